@@ -13,3 +13,6 @@ before that check can still be refused. Following only the monotonic clock would
 **Tests.** "the time for a message's expiry survives a step of the local clock"; `client_that_only_reads_storage_refreshes_its_registry_and_clock`.
 
 **Cost.** Two requests after a step.
+
+**Limit.** `message_is_assigned_right_after_a_step_of_the_clock` is the expected failure of the Rust client. It steps the mock nodes' clocks,
+so a fix that watches the local clock needs another test.

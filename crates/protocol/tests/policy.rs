@@ -449,6 +449,17 @@ fn stranger_cannot_write_to_a_paused_log() {
 }
 
 #[test]
+fn former_controller_cannot_write_to_a_paused_log() {
+    let mut fixture = Fixture::new();
+    fixture.spawn_controlled_process("controller");
+    let successor = Some(Controller::Key(get_key("successor")));
+    fixture.send_action("controller", Action::SetController(successor)).unwrap();
+    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    assert_error(fixture.send_action("stranger", Action::Retire), "is not its controller");
+    expect_failure!(assert!(fixture.send_action("controller", Action::Retire).is_err()));
+}
+
+#[test]
 fn flooder_whose_messages_exceed_the_burst_keeps_nobody_out() {
     let owner = get_key("owner");
     let bounds = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(1) };

@@ -6,11 +6,12 @@
 #[macro_use]
 mod expect_failure;
 
+mod convictions;
 mod host_faults;
-mod interfaces;
 mod marker;
 mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/support.rs"]
 mod support;
+#[path = "../operations/user.rs"]
 mod user;

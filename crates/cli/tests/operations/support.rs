@@ -52,6 +52,17 @@ pub fn build_command(directory: &Path, arguments: &str) -> Command {
     command
 }
 
+/// Compiles `host_faults.c` in `directory`, and makes `command` run with `fault`.
+pub fn inject_fault(command: &mut Command, directory: &Path, fault: &str) {
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/host_faults.c");
+    let library = directory.join("host_faults.so");
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", source, "-ldl", "-o"]).arg(&library);
+    assert!(compiler.status().unwrap().success());
+    // `LD_PRELOAD` cannot hold a path with a space.
+    command.env("LD_PRELOAD", "./host_faults.so").env("HOST_FAULT", fault);
+}
+
 /// Runs a command that must succeed, and returns its JSON result.
 pub fn run_json(directory: &Path, arguments: &str) -> Value {
     let output = build_command(directory, arguments).arg("--json").output().unwrap();

@@ -23,6 +23,8 @@ pub type PageAlteration = fn(&mut Vec<FeedRow>, &mut LanePosition);
 #[derive(Clone)]
 pub enum SchedulerBehavior {
     Honest,
+    /// Honest, and rejects a message that has expired by its clock.
+    RejectExpired,
     Ignore,
     Reject(Error),
     /// Stores the message, then denies it.
@@ -217,11 +219,17 @@ impl Model {
         let message_id = message.compute_id();
         self.watches.extend(watch.then_some((CascadeId::new(message.target, message_id), route)));
         let reject = |error| Packet::Rejected(vec![(message_id, error)]);
+        let (expires_at, minimum) = (message.expires_at, self.get_clock_time(route.0));
         let reply = match self.behavior.clone() {
-            SchedulerBehavior::Honest => match self.find_slot(message_id) {
-                Some(slot) => reject(Error::DuplicateMessage { slot }),
-                None => Packet::Assigned(Box::new(self.store_message(message.into()))),
-            },
+            SchedulerBehavior::RejectExpired if expires_at < minimum => {
+                reject(Error::Expired { expires_at, minimum })
+            }
+            SchedulerBehavior::Honest | SchedulerBehavior::RejectExpired => {
+                match self.find_slot(message_id) {
+                    Some(slot) => reject(Error::DuplicateMessage { slot }),
+                    None => Packet::Assigned(Box::new(self.store_message(message.into()))),
+                }
+            }
             SchedulerBehavior::Ignore => return,
             SchedulerBehavior::Reject(error) => reject(error),
             SchedulerBehavior::StoreAndReject(error) => {
@@ -237,6 +245,10 @@ impl Model {
             }
         };
         self.outbox.push((route, reply));
+    }
+
+    fn get_clock_time(&self, node: NodeId) -> Timestamp {
+        get_wall_time().saturating_add_signed(*self.clock_errors.get(&node).unwrap_or(&0))
     }
 
     fn find_slot(&self, message_id: MessageId) -> Option<Slot> {
@@ -296,8 +308,7 @@ impl Model {
     }
 
     fn answer_request(&self, node: NodeId, lane: LaneId, request: Request) -> Result<Response> {
-        let time =
-            get_wall_time().saturating_add_signed(*self.clock_errors.get(&node).unwrap_or(&0));
+        let time = self.get_clock_time(node);
         let not_found = || Error::NotFound("requested item".to_owned());
         Ok(match request {
             Request::GetStatus => Response::Status(LaneStatus {

@@ -25,17 +25,19 @@ fn only_two_messages_of_a_lane_grow_at_a_time_and_states_stay_near_the_budget() 
     harness.check_exactly_once();
 }
 
-/// Spawns a guest that fills 24 MiB of its initial memory, and sends to the process in the payload.
-fn spawn_filler(harness: &mut Harness) -> ProcessId {
-    let text = r#"(module
+/// Spawns a guest that fills 24 MiB of its `page_count` pages, and sends to the process in the payload.
+fn spawn_filler(harness: &mut Harness, page_count: u64) -> ProcessId {
+    let text = format!(
+        r#"(module
         (import "veract" "read_payload" (func $read_payload (param i32)))
         (import "veract" "send" (func $send (param i32 i32 i32)))
-        (memory (export "memory") 400)
+        (memory (export "memory") {page_count})
         (func (export "veract_handle") (param $kind i32) (param $length i32)
             (br_if 0 (i32.eqz (local.get $length)))
             (memory.fill (i32.const 0) (i32.const 7) (i32.const 25165824))
             (call $read_payload (i32.const 0))
-            (call $send (i32.const 0) (i32.const 0) (i32.const 0))))"#;
+            (call $send (i32.const 0) (i32.const 0) (i32.const 0))))"#
+    );
     let network = &mut harness.backend.network;
     let module = wat::parse_str(text).unwrap();
     if harness.backend.objects.insert(hash_object(&module), module.clone().into()).is_none() {
@@ -59,18 +61,24 @@ fn count_concurrent_reads(harness: &mut Harness, process: ProcessId, request: Re
     concurrent_count
 }
 
-#[test]
-fn only_two_messages_of_a_lane_fill_reserved_memory_at_a_time() {
+/// Sends a message to each of six fillers of `page_count` pages, and returns how many run at once.
+pub fn count_concurrent_fills(page_count: u64) -> u64 {
     let mut harness = Harness::with_settings(20_000, ComputeOptions::default());
     let receiver = harness.spawn_process("owner", 0);
-    for process in [(); 6].map(|()| spawn_filler(&mut harness)) {
+    for process in [(); 6].map(|()| spawn_filler(&mut harness, page_count)) {
         let message =
             harness.backend.network.sign_message(&derive_key("client"), process, &receiver.0);
         harness.backend.schedule_messages(vec![message.into()]);
     }
     harness.run_until(SECOND, |harness| harness.get_head_slot(receiver) > 1);
-    assert_eq!(harness.get_head_slot(receiver), 1 + 2);
+    let concurrent_count = harness.get_head_slot(receiver) - 1;
     harness.run_until(SECOND, |harness| harness.get_head_slot(receiver) == 1 + 6);
+    concurrent_count
+}
+
+#[test]
+fn only_two_messages_of_a_lane_fill_reserved_memory_at_a_time() {
+    assert_eq!(count_concurrent_fills(400), 2);
 }
 
 #[test]
@@ -86,7 +94,7 @@ fn only_two_dry_runs_of_a_lane_grow_at_a_time() {
 #[test]
 fn only_two_queries_of_a_lane_fill_reserved_memory_at_a_time() {
     let mut harness = Harness::new();
-    let process = spawn_filler(&mut harness);
+    let process = spawn_filler(&mut harness, 400);
     let request = Request::ReadState { process, slot: 1, query: Some("fill".into()) };
     assert_eq!(count_concurrent_reads(&mut harness, process, request), 2);
 }

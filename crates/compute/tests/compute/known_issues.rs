@@ -9,6 +9,7 @@ use veract_examples::{COUNTER, STRESS};
 use veract_machine::Peer;
 use veract_protocol::{wire::*, *};
 
+use crate::growth::count_concurrent_fills;
 use crate::harness::Harness;
 use crate::spawns;
 
@@ -109,4 +110,16 @@ fn child_id_at_the_end_of_a_long_chain_waits_for_its_spawn() {
     harness.send_command(parent, &format!("send {directory} echo {child}"));
     harness.run_for(3 * SECOND);
     expect_failure!(assert_eq!(harness.get_head_slot(directory), 1));
+}
+
+/// A call with a permit may write all its memory, and its state then holds a copy. These guests
+/// write only 24 MiB, so the test compares what the permits admit, and not the unit's actual use.
+#[test]
+fn permits_of_a_lane_admit_no_more_memory_than_its_allowance() {
+    const PAGE_COUNT: u64 = 12_000;
+    const LANE_ALLOWANCE_BYTES: u64 = 2_560 << 20;
+    let concurrent_count = count_concurrent_fills(PAGE_COUNT);
+    assert!(concurrent_count <= 2, "{concurrent_count} calls ran at once");
+    let admitted_bytes = concurrent_count * 2 * (PAGE_COUNT << 16);
+    expect_failure!(assert!(admitted_bytes <= LANE_ALLOWANCE_BYTES, "{admitted_bytes} bytes"));
 }

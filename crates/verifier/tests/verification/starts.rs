@@ -43,7 +43,7 @@ fn attest_state(network: &Network, answer: &StateAnswer, signers: &[NodeId]) -> 
 }
 
 /// Returns the bundle that replays the true log from `state` to `slot`.
-fn build_bundle(network: &Network, state: &Process, start: BundleStart, slot: Slot) -> Bundle {
+pub fn build_bundle(network: &Network, state: &Process, start: BundleStart, slot: Slot) -> Bundle {
     let log = network.chain.read_log(state.id(), state.slot() + 1..=slot);
     let mut end = state.fork();
     for entry in &log.entries {

@@ -58,18 +58,6 @@ test("a module with deep operand stacks is verified", async () => {
   expectFailure(() => assert.equal(error, undefined));
 });
 
-test("a cascade with 20 MB of control characters in its outputs settles", async () => {
-  const { genesis } = cluster;
-  const gatewayUrls = [cluster.getNode("scheduler-0").http_url];
-  const sender = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
-  const { process } = await client.spawnProcess(key, await readModule("stress"));
-  const outcome = await sender
-    .settleMessage(key, process, `fanout 2 self fanout 10 self echo ${"\x01".repeat(1_000_000)}`)
-    .then(({ outcome }) => outcome.status, String);
-  assert.match(outcome, /success|response size in bytes/);
-  assert.equal(outcome, "success");
-});
-
 test("a feed with a large result in each of many shards is read", async (context) => {
   const shardCount = 104;
   const layout = "--schedulers 1 --compute 3 --storage 1";

@@ -79,3 +79,15 @@ test("the time for a message's expiry survives a step of the local clock", async
   const timeMs = await sender.getNetworkTime();
   assert.ok(timeMs > initialTimeMs - 30_000, "the time follows the step");
 });
+
+test("a cascade with 20 MB of control characters in its outputs settles", async () => {
+  const { genesis } = cluster;
+  const gatewayUrls = [cluster.getNode("scheduler-0").http_url];
+  const sender = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  const outcome = await sender
+    .settleMessage(key, process, `fanout 2 self fanout 10 self echo ${"\x01".repeat(1_000_000)}`)
+    .then(({ outcome }) => outcome.status, String);
+  assert.match(outcome, /success|response size in bytes/);
+  assert.equal(outcome, "success");
+});

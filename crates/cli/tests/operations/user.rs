@@ -10,21 +10,6 @@ use crate::support::*;
 
 pub const MINIMAL_LAYOUT: Layout = Layout { scheduler_count: 1, storage_count: 1, ..SMALL_LAYOUT };
 
-/// Starts the nodes of [`MINIMAL_LAYOUT`] from `network init`, at the loopback address or name `host`.
-pub fn start_closed_network(host: &str) -> ClusterDirectory {
-    let directory = ClusterDirectory::new();
-    let path = directory.path();
-    let roles = ["storage", "scheduler", "compute", "compute", "compute"];
-    let ports = veract_cluster::reserve_port_pairs(path, roles.len()).unwrap();
-    let format_node =
-        |(role, port)| format!("[[nodes]]\nrole = '{role}'\nhosts = ['{host}']\nport = {port}\n");
-    let nodes: String = roles.into_iter().zip(ports).map(format_node).collect();
-    std::fs::write(path.join("inventory.toml"), nodes).unwrap();
-    run_json(path, "network init inventory.toml --out .");
-    run_json(path, "cluster up --dir .");
-    directory
-}
-
 pub struct User<'a> {
     pub directory: &'a Path,
 }

@@ -1,4 +1,4 @@
-// Preloaded by host_faults.rs. The environment variable HOST_FAULT selects one fault.
+// Preloaded by `inject_fault`. The environment variable HOST_FAULT selects one fault.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>

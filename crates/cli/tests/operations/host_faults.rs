@@ -1,0 +1,135 @@
+//! Faults of a node's host, which `host_faults.c` and resource limits inject without privileges.
+
+use std::fs;
+use std::process::{Child, Stdio};
+use std::thread::sleep;
+use std::time::{Duration, Instant};
+
+use veract_cluster::{Cluster, Layout};
+
+use crate::support::*;
+use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
+
+/// Restarts the node `name` with `fault`. The node exits when the result is dropped.
+fn restart_with_fault(cluster: &Cluster, name: &str, fault: &str) -> Child {
+    let directory = &cluster.directory().0;
+    cluster.kill_node(name).unwrap();
+    let arguments = format!("node --config nodes/{name}/node.toml --exit-on-stdin-close");
+    let mut command = build_command(directory, &arguments);
+    inject_fault(&mut command, directory, fault);
+    command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap()
+}
+
+/// Returns the body of `path` at the node `name`, or `None` unless its status is 200.
+fn fetch_path(cluster: &Cluster, name: &str, path: &str) -> Option<String> {
+    let agent: ureq::Agent = ureq::Agent::config_builder().proxy(None).build().into();
+    let url = format!("{}/{path}", cluster.find_node(name).unwrap().http_url);
+    agent.get(url).call().ok()?.body_mut().read_to_string().ok()
+}
+
+/// Restarts the node `name` with `fault`. Returns its exit code, or `None` once its lanes are
+/// ready. `/ready` fails while a volume refuses writes.
+fn find_startup_exit_code(cluster: &Cluster, name: &str, fault: &str) -> Option<i32> {
+    let (mut node, mut exit_status) = (restart_with_fault(cluster, name, fault), None);
+    wait_until("the node exits or is ready", || {
+        exit_status = node.try_wait().unwrap();
+        let url = cluster.find_node(name).unwrap().http_url;
+        let report = veract_cluster::fetch_report(&url, cluster.registry().network_id());
+        exit_status.is_some()
+            || report.is_ok_and(|report| {
+                !report.lanes.is_empty() && report.get_lane_unready_reason().is_none()
+            })
+    });
+    node.wait().unwrap();
+    exit_status.map(|status| status.code().unwrap())
+}
+
+/// Polls `condition`, and returns whether it holds at every sample during `duration`.
+fn holds_throughout(duration: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start_time = Instant::now();
+    while condition() {
+        if start_time.elapsed() >= duration {
+            return true;
+        }
+        sleep(Duration::from_millis(100));
+    }
+    false
+}
+
+#[test]
+fn volume_that_hangs_in_the_creation_of_a_file_is_reported() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    let mut node = restart_with_fault(&cluster, "storage-0", "hung_volume");
+    wait_for_healthy_status(user.directory);
+    let process = user.spawn_process("example:counter");
+    wait_until("the creation of a pack blocks", || {
+        user.run_lines(&format!("send {process} --wait"));
+        user.directory.join("creation.blocked").exists()
+    });
+    wait_until("the status names the stalled disk", || {
+        let output = user.build_command("network status").output().unwrap();
+        assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
+        String::from_utf8_lossy(&output.stdout).contains("disk_stalled")
+    });
+    node.kill().and_then(|()| node.wait()).unwrap();
+}
+
+#[test]
+fn storage_node_starts_after_an_added_volume_has_turned_read_only() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT });
+    let user = User::new(&cluster);
+    wait_for_checkpoint(&user);
+    cluster.kill_node("storage-0").unwrap();
+    let volume = user.directory.join("added-volume");
+    let config_file = cluster.find_node("storage-0").unwrap().config;
+    let config = fs::read_to_string(&config_file).unwrap();
+    fs::write(config_file, format!("added_volumes = ['{}']\n{config}", volume.display())).unwrap();
+    cluster.restart_all_nodes().unwrap();
+    cluster.kill_node("storage-0").unwrap();
+    // Free space decides which volume gets a pack, so the test moves the packs itself.
+    fs::create_dir_all(volume.join("objects/packs")).unwrap();
+    for pack in fs::read_dir(user.directory.join("data/storage-0/objects/packs")).unwrap() {
+        let pack = pack.unwrap();
+        fs::rename(pack.path(), volume.join("objects/packs").join(pack.file_name())).unwrap();
+    }
+    assert_eq!(find_startup_exit_code(&cluster, "storage-0", "none"), None);
+    let exit_code = find_startup_exit_code(&cluster, "storage-0", "read_only_volume");
+    assert_eq!(exit_code, None);
+}
+
+/// `deploy/veract@.service` does not restart a node that exits with 2.
+#[test]
+fn full_disk_does_not_end_a_node_with_the_exit_code_of_invalid_input() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    assert_eq!(find_startup_exit_code(&cluster, "compute-0", "none"), None);
+    assert_eq!(find_startup_exit_code(&cluster, "compute-0", "no_free_block"), None);
+    let exit_code = find_startup_exit_code(&cluster, "compute-0", "full_disk");
+    assert_ne!(exit_code, Some(2));
+}
+
+#[test]
+fn unit_that_cannot_run_any_guest_is_not_ready() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let process_id = cluster.find_node("compute-0").unwrap().find_pid().unwrap();
+    let status = fs::read_to_string(format!("/proc/{process_id}/status")).unwrap();
+    let size_line = status.lines().find(|line| line.starts_with("VmSize:")).unwrap();
+    let size_kib: u64 = size_line.split_whitespace().nth(1).unwrap().parse().unwrap();
+    // A guest's memory reserves more than 4 GiB of address space.
+    let limit = (size_kib << 10) + (3 << 30);
+    rlimit::prlimit(process_id as i32, rlimit::Resource::AS, Some((limit, limit)), None).unwrap();
+    user.spawn_process("example:counter");
+    wait_until("the unit's engine fails", || {
+        let metrics = fetch_path(&cluster, "compute-0", "metrics").unwrap();
+        let mut samples =
+            metrics.lines().filter(|line| line.starts_with("veract_compute_host_fail"));
+        samples.any(|line| !line.ends_with(" 0"))
+    });
+    sleep(Duration::from_secs(10));
+    let is_unready = holds_throughout(Duration::from_secs(30), || {
+        fetch_path(&cluster, "compute-0", "ready").is_none()
+    });
+    assert!(fetch_path(&cluster, "compute-0", "health").is_some());
+    assert!(is_unready);
+}

@@ -1,0 +1,12 @@
+# `cluster up` waits for a convicted unit
+
+**Found by** an independent model tester of the verifiers.
+
+**How it showed.** After a conviction and `cluster down`, `cluster up` had not returned after 110 s, also on release 18840e1. The network worked.
+
+**Cause.** The command omits the nodes that cannot connect according to the cluster's registry file. A conviction does not update that file,
+so the command starts the unit and waits until its timeout. Its error then names the conviction.
+
+**Fix.** None was attempted. The command would have to learn of convictions from the nodes that it has started.
+
+**Test.** The expected failure `cluster_up_does_not_wait_for_a_convicted_unit`.
