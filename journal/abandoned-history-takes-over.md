@@ -12,7 +12,7 @@ leader is right.
 **Fix.** A poll that needs consent moves the logs to the terms of a new epoch, which the control lane records in the registry
 (docs/replication.md, Recoveries). Commands cover that record's hash, so an offer of the abandoned registry fails its first check. The status
 names the node whose log is of an earlier epoch than the leader's, and says to keep its data. No remedy says to delete a registry file without a
-copy, and `restore` no longer deletes the one beside the key.
+copy, and `restore` no longer deletes the one beside the key. At first, epochs also let [a minority's consent](minority-consent-replaces-history.md) outrank an intact majority.
 
 **Rejected.** A record of each lane's last kept height: statements name no height. A new network id: it changes every log hash. An
 administrator's signature: storage hosts lack that key. Signing votes for a history: the term already names it, and a client with an old

@@ -8,6 +8,7 @@ the public registry, and spawned a process.
 **Cause.** Only its sequence number kept a command from applying twice, and a restore lowers that number.
 
 **Fix.** Policy and membership commands sign the history id, and the control lane records the recovery before any other change.
+The restore itself then still [repeated such an admission](restore-readmits-revoked-key.md).
 
 **Tests.** `command_applies_only_in_its_own_history`, `nothing_that_was_signed_or_seen_before_a_restore_counts_after_it`.
 

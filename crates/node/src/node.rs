@@ -23,7 +23,7 @@ use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
 use crate::object_collector::start_object_collector;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
-use crate::recovery::restart_process;
+use crate::recovery::{restart_process, restore_process_name};
 use crate::registry_cache::{
     self, apply_cached_registry, apply_node_registry, maintain_registry_cache,
 };
@@ -55,6 +55,7 @@ pub struct Node {
 impl Node {
     /// Reads the configuration at `path`, sets the process up, and finds the key in the registry.
     pub fn open(path: &Path) -> Result<Self, NodeError> {
+        restore_process_name();
         let config = NodeConfig::read(path)?;
         let secret_key = read_key_file(&config.key_file)?;
         let registry = read_registry(&config.network_file)?;
@@ -131,15 +132,22 @@ impl Node {
             tokio::task::spawn_blocking(|| remove_record_when_ready(host, data_directory));
         }
         let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
+        let is_storage = self.descriptor.role == veract_protocol::NodeRole::Storage;
         tokio::spawn(maintain_registry_cache(
             host.subscribe_registry(),
             cache_file,
+            is_storage,
             Arc::default(),
         ));
-        if self.descriptor.role == veract_protocol::NodeRole::Storage {
+        if is_storage {
             let registry_file = get_node_registry_path(&self.config.key_file);
             let error = self.sources.registry_file_error.clone();
-            tokio::spawn(maintain_registry_cache(host.subscribe_registry(), registry_file, error));
+            tokio::spawn(maintain_registry_cache(
+                host.subscribe_registry(),
+                registry_file,
+                true,
+                error,
+            ));
             let data_directory = self.config.data_directory.clone();
             tokio::spawn(crate::registry_offers::offer_registry(host.clone(), data_directory));
         }

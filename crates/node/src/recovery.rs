@@ -12,6 +12,11 @@ use veract_protocol::{RESTORE_REMEDY, Registry};
 use crate::NodeError;
 use crate::logging::Logger;
 
+/// Opens the running program, also if an upgrade has replaced or deleted its file.
+const RUNNING_PROGRAM_PATH: &str = "/proc/self/exe";
+const PROCESS_NAME_PATH: &str = "/proc/self/comm";
+const PROCESS_NAME_VARIABLE: &str = "VERACT_PROCESS_NAME";
+
 /// Writes `registry` to `cache_file`, and runs the program again in this process. Returns why not.
 pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Logger) -> NodeError {
     let Some(update) = registry.to_update() else {
@@ -24,6 +29,18 @@ pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Lo
     }
     tracing::warn!(epoch = registry.recovery_epoch(), "restarting after the network's recovery");
     drop(logger);
-    let restart = |program| Command::new(program).args(std::env::args_os().skip(1)).exec();
-    NodeError::Restart(std::env::current_exe().map_or_else(|error| error, restart))
+    let mut arguments = std::env::args_os();
+    let mut command = Command::new(RUNNING_PROGRAM_PATH);
+    command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    if let Ok(name) = std::fs::read_to_string(PROCESS_NAME_PATH) {
+        command.env(PROCESS_NAME_VARIABLE, name.trim_end());
+    }
+    NodeError::Restart(command.exec())
+}
+
+/// Sets the name that the process had before [`restart_process`], which changes it to `exe`.
+pub(crate) fn restore_process_name() {
+    if let Ok(name) = std::env::var(PROCESS_NAME_VARIABLE) {
+        _ = std::fs::write(PROCESS_NAME_PATH, name);
+    }
 }

@@ -5,11 +5,13 @@
 //!
 //! A storage node also keeps it beside its key. After the loss or rollback of its data directory it
 //! would otherwise take an earlier replica set for the current one, and start another history.
+//! Its files also follow the policy: a restore applies their records, and must not end between an
+//! admission and its revocation.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -21,6 +23,9 @@ use veract_protocol::{PublicKey, RecoveryEpoch, Registry, RegistryVersion};
 
 pub(crate) const FILE_NAME: &str = "network.registry";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
+/// A change of the policy alone waits for this multiple of the last write's duration. Any owner can
+/// cause such a change, and each write takes time in proportion to the whole registry.
+const POLICY_WRITE_DELAY_FACTOR: u32 = 10;
 /// After these errors, only the next change causes another attempt.
 const READ_ONLY_ERRORS: [ErrorKind; 2] =
     [ErrorKind::PermissionDenied, ErrorKind::ReadOnlyFilesystem];
@@ -53,25 +58,36 @@ fn count_changes(registry: &Registry) -> (u64, usize, RecoveryEpoch) {
     (registry.command_count(), registry.convictions().len(), registry.recovery_epoch())
 }
 
-/// Rewrites the registry file at `path` whenever it lacks a change to the set of admitted keys.
+/// Rewrites the registry file at `path` whenever it lacks a change to the set of admitted keys, or with
+/// `tracks_policy` a change of the policy.
 pub(crate) async fn maintain_registry_cache(
     mut registries: watch::Receiver<Arc<Registry>>,
     path: PathBuf,
+    tracks_policy: bool,
     write_error: WriteError,
 ) {
+    let count_tracked_changes = |registry: &Registry| {
+        (count_changes(registry), if tracks_policy { registry.policy().version() } else { 0 })
+    };
     let (genesis, saved_path) = (registries.borrow().genesis().clone(), path.clone());
     let read_saved = move || apply_registry_file(Registry::new(genesis).ok()?, &saved_path).ok();
     let saved = tokio::task::spawn_blocking(read_saved).await.ok().flatten();
-    let mut saved_counts = saved.as_ref().map(count_changes).unwrap_or_default();
+    let mut saved_counts = saved.as_ref().map(count_tracked_changes).unwrap_or_default();
     loop {
-        let changed = registries.wait_for(|registry| count_changes(registry) != saved_counts);
+        let changed =
+            registries.wait_for(|registry| count_tracked_changes(registry) != saved_counts);
         let Ok(registry) = changed.await.map(|registry| registry.clone()) else { return };
-        let client = Client::new(registry.clone());
+        let (client, started_at) = (Client::new(registry.clone()), Instant::now());
         let result = save_registry(&client, registry.version(), path.clone()).await;
         let file_error = result.as_ref().err().filter(|error| error.is::<ConfigError>());
         *write_error.lock() = file_error.map(ToString::to_string);
         match result {
-            Ok(()) => saved_counts = count_changes(&registry),
+            Ok(()) => {
+                saved_counts = count_tracked_changes(&registry);
+                let delay = (started_at.elapsed() * POLICY_WRITE_DELAY_FACTOR).min(RETRY_DELAY);
+                let changed = registries.wait_for(|next| count_changes(next) != saved_counts.0);
+                _ = tokio::time::timeout(delay, changed).await;
+            }
             Err(error) => {
                 tracing::warn!(%error, "cannot cache the registry");
                 let is_read_only = matches!(
@@ -79,7 +95,7 @@ pub(crate) async fn maintain_registry_cache(
                     Some(ConfigError::Io { error, .. }) if READ_ONLY_ERRORS.contains(&error.kind())
                 );
                 match is_read_only {
-                    true => saved_counts = count_changes(&registry),
+                    true => saved_counts = count_tracked_changes(&registry),
                     false => tokio::time::sleep(RETRY_DELAY).await,
                 }
             }

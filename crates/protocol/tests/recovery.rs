@@ -54,6 +54,29 @@ fn missing_module_is_absent_until_its_next_upload() {
 }
 
 #[test]
+fn recovery_subtracts_each_lost_upload_once_from_its_owner() {
+    let owners = ["first", "second"].map(|name| derive_key(name).public_key());
+    let [kept, lost] = [b"kept", b"lost"].map(|module| hash_object(module));
+    let recover =
+        |epoch| RegistryChange::Recovery(Recovery { epoch, missing_modules: vec![lost, lost] });
+    let mut registry = TestNetwork::new(Parameters::default()).registry;
+    for (change, expected) in [
+        (RegistryChange::OwnedModule(kept, owners[0]), [1, 0]),
+        (RegistryChange::OwnedModule(lost, owners[0]), [2, 0]),
+        (recover(EPOCH), [1, 0]),
+        (recover(EPOCH + 1), [1, 0]),
+        (RegistryChange::OwnedModule(lost, owners[1]), [1, 1]),
+        (recover(EPOCH + 2), [1, 0]),
+        (RegistryChange::Module(lost), [1, 0]),
+        (recover(EPOCH + 3), [1, 0]),
+    ] {
+        registry = apply_change(&registry, change).unwrap();
+        let rules = owners.map(|owner| registry.policy().find_owner(&owner));
+        assert_eq!(rules.map(|rules| rules.map_or(0, |rules| rules.module_count)), expected);
+    }
+}
+
+#[test]
 fn only_a_storage_update_replaces_an_abandoned_registry() {
     let mut recovered = TestNetwork::new(Parameters::default());
     let (genesis, mut abandoned) = (recovered.registry.clone(), recovered.clone());

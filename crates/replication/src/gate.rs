@@ -91,6 +91,8 @@ pub(crate) struct Poll {
     pub forced_membership: Option<u32>,
     /// The latest replica sets that a member has sent because the poller's registry lacked them.
     pub later_sets: Option<Box<KnownSets>>,
+    /// Since when the answers have satisfied [`Self::allows_override`].
+    pub overridable_since: Option<Uptime>,
 }
 
 /// Returns how many of `member_count` disks may be rolled back and not yet caught up at once.
@@ -239,13 +241,29 @@ impl Poll {
             return true;
         }
         let own = KnownSets::new(registry, lane);
-        let later = self.later_sets.as_deref().filter(|later| later.version > own.version);
         let has_answered = |node| self.answers.contains_key(&node);
-        later.unwrap_or(&own).excludes_unreported_sets(
+        self.select_known_sets(&own).excludes_unreported_sets(
             poller,
             &self.get_memberships(),
             has_answered,
         )
+    }
+
+    /// Returns whether an operator's consent may end this poll. It starts an epoch that outranks
+    /// every other log, so no majority may be able to serve beside it.
+    pub fn allows_override(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
+        let own = KnownSets::new(registry, lane);
+        let known = self.select_known_sets(&own);
+        let Some(certified) = self.get_memberships().pop_first() else { return false };
+        let members = own.sets.get(certified).or(known.sets.get(certified));
+        let has_consent = |node| self.answers.get(&node).is_some_and(|answer| answer.is_overridden);
+        members.is_some_and(|set| has_majority(set, |node| self.answers.contains_key(&node)))
+            && (self.has_latest_membership(poller, registry, lane)
+                || known.can_abandon_sets(certified + 1, has_consent))
+    }
+
+    fn select_known_sets<'a>(&'a self, own: &'a KnownSets) -> &'a KnownSets {
+        self.later_sets.as_deref().filter(|later| later.version > own.version).unwrap_or(own)
     }
 
     /// Returns whether operators have accepted data loss on a majority of every replica set.

@@ -74,6 +74,14 @@ impl KnownSets {
         })
     }
 
+    /// Returns whether the nodes that satisfy `has_consent` may abandon the sets from index `first`
+    /// on: they are a majority of the latest set, or none of those sets has a majority without them.
+    pub fn can_abandon_sets(&self, first: usize, has_consent: impl Fn(NodeId) -> bool) -> bool {
+        let may_serve = |node| !self.removed_nodes.contains(&node) && !has_consent(node);
+        self.sets.last().is_some_and(|latest| has_majority(latest, &has_consent))
+            || self.sets.iter().skip(first).all(|set| !has_majority(set, may_serve))
+    }
+
     /// Returns whether no leader skips set `index`, whichever version of the registry it has.
     fn is_unavoidable(&self, index: usize) -> bool {
         let set = &self.sets[index];

@@ -5,6 +5,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::load::Load;
+use crate::restore_inputs::remove_registry_files;
 use crate::support::*;
 
 /// Runs the `sh` block that follows `heading` in docs/operations.md.
@@ -49,6 +50,23 @@ fn network_restored_from_a_backup_taken_under_load_passes_the_audit() {
     let is_running =
         |node: &serde_json::Value| node["name"] == "scheduler-1" && node["status"] != "removed";
     assert!(!nodes.as_array().unwrap().iter().any(is_running), "{nodes}");
+    assert_failure(path, &lost_send, 2, "unknown process");
+    assert_eq!(run_json(path, &spawn_counter(path))["slot"], 2);
+    assert!(run_json(path, "audit")["slot_count"].as_u64().unwrap() > 20);
+
+    // Without the registry files, the same restore loses their records.
+    run_json(path, "policy close --key administrator.key");
+    let lost_registry = fs::read(path.join("network.registry")).unwrap();
+    run_json(path, "cluster down --dir .");
+    remove_registry_files(path);
+    fs::remove_dir_all(path.join("data.old")).unwrap();
+    run_documented_commands(path, "### Restoring the whole network");
+    fs::write(path.join("network.registry"), lost_registry).unwrap();
+    assert_failure(path, "policy show", 1, "rename network.registry");
+    let status = build_command(path, "network status").output().unwrap();
+    let status = String::from_utf8_lossy(&status.stdout);
+    assert!(status.contains("but that of this program has later records"), "{status}");
+    fs::remove_file(path.join("network.registry")).unwrap();
     assert_failure(path, &lost_send, 2, "unknown process");
     assert_eq!(run_json(path, &spawn_counter(path))["slot"], 2);
     assert!(run_json(path, "audit")["slot_count"].as_u64().unwrap() > 20);
@@ -112,4 +130,91 @@ fn restored_tier_binds_no_slot_without_consent() {
     wait_until("the disk no longer counts as restored", || {
         !path.join("data/storage-0/backup.toml").exists()
     });
+}
+
+#[test]
+fn restore_admits_no_key_that_was_revoked_after_the_last_membership_change() {
+    for keeps_node_files in [true, false] {
+        let directory = start_network();
+        let path = directory.path();
+        let user = veract_config::read_key_file(&path.join("user.key")).unwrap().public_key();
+        run_json(path, "policy close --key administrator.key");
+        run_documented_commands(path, "## Backups");
+        run_json(path, &format!("policy admit {user} --key administrator.key"));
+        run_json(path, "network drain-node scheduler-1");
+        let revocation = run_json(path, &format!("policy revoke {user} --key administrator.key"));
+        let node_files =
+            [0, 1, 2].map(|index| path.join(format!("nodes/storage-{index}/network.registry")));
+        if keeps_node_files {
+            fs::remove_file(path.join("network.registry")).unwrap();
+            let genesis = veract_config::read_registry(&path.join("network.toml")).unwrap();
+            wait_until("the storage nodes save the revocation", || {
+                node_files.iter().all(|file| {
+                    let saved = veract_config::apply_registry_file(genesis.clone(), file).unwrap();
+                    saved.version() >= revocation["registry_version"].as_u64().unwrap()
+                })
+            });
+        } else {
+            run_json(path, "cluster down --dir .");
+            node_files.iter().for_each(|file| _ = fs::remove_file(file));
+        }
+        run_documented_commands(path, "### Restoring the whole network");
+        assert_failure(path, "spawn example:counter --key user.key", 2, "is not admitted");
+    }
+}
+
+#[test]
+fn lost_modules_and_processes_count_towards_no_limit() {
+    let directory = start_network();
+    let path = directory.path();
+    let user = veract_config::read_key_file(&path.join("user.key")).unwrap().public_key();
+    let limits = "--modules 2 --processes 2 --key administrator.key";
+    run_json(path, &format!("policy limit {user} {limits}"));
+    run_json(path, "spawn example:stress --key user.key --wait");
+    run_documented_commands(path, "## Backups");
+    let reach_limits = || {
+        spawn_counter(path);
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let _guard = runtime.enter();
+        let client =
+            veract_client::Client::new(directory.open_cluster().unwrap().registry().clone());
+        wait_until("the registry counts both processes", || {
+            let registry = runtime.block_on(client.refresh_registry()).unwrap();
+            registry.policy().find_owner(&user).is_some_and(|rules| rules.is_at_process_limit())
+        });
+    };
+    reach_limits();
+    run_json(path, "network drain-node scheduler-1");
+    run_documented_commands(path, "### Restoring the whole network");
+    reach_limits();
+}
+
+#[test]
+fn workers_restart_at_a_recovery_without_their_program_file() {
+    let directory = start_network();
+    let path = directory.path();
+    let send = spawn_counter(path);
+    // With `fs::copy`, a child of another test could inherit the descriptor and cause ETXTBSY.
+    let program = path.join("old-veract");
+    assert!(Command::new("cp").arg(EXECUTABLE).arg(&program).status().unwrap().success());
+    let cluster = veract_cluster::Cluster::open(&program, path).unwrap();
+    cluster.restart_all_nodes().unwrap();
+    let names = ["storage-0", "storage-1", "storage-2"];
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for name in &names[..2] {
+        cluster.start_node(name).unwrap();
+        wait_for_report(&cluster, name);
+    }
+    let pid = cluster.find_node("compute-0").unwrap().find_pid().unwrap();
+    fs::remove_file(program).unwrap();
+    for name in &names[..2] {
+        run_json(path, &format!("network accept-data-loss --config nodes/{name}/node.toml --yes"));
+    }
+    wait_until("the unit restarts in the same process", || {
+        let environment = fs::read(format!("/proc/{pid}/environ")).unwrap_or_default();
+        String::from_utf8_lossy(&environment).contains("VERACT_PROCESS_NAME")
+            && fs::read_to_string(format!("/proc/{pid}/comm")).unwrap() == "old-veract\n"
+    });
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(run_json(path, &send)["slot"], 2);
 }

@@ -81,6 +81,23 @@ impl Policy {
         Ok(())
     }
 
+    /// Applies the recovery at `version`, which has lost one module of each of `module_owners`. It may
+    /// have lost any process, so compute units report all process counts again.
+    pub(crate) fn remove_lost_usage(
+        &mut self,
+        version: RegistryVersion,
+        module_owners: impl Iterator<Item = PublicKey>,
+    ) {
+        for owner in module_owners {
+            self.update_owner(owner, |policy| policy.module_count -= 1);
+        }
+        let counted = self.owners.iter().filter(|(_, policy)| policy.process_count > 0);
+        for owner in Vec::from_iter(counted.map(|(owner, _)| *owner)) {
+            self.version = version;
+            self.update_owner(owner, |policy| (policy.process_count, policy.shard_count) = (0, 0));
+        }
+    }
+
     pub(super) fn set_admitted(&mut self, key: PublicKey, is_admitted: bool) {
         self.has_revocations |= !is_admitted;
         self.update_owner(key, |policy| {

@@ -1,7 +1,7 @@
 //! Recoveries: each starts a history that no signature, command or certificate of an earlier one
 //! belongs to (docs/replication.md).
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -108,11 +108,19 @@ impl Registry {
         ensure!(epoch > previous, Malformed, "recovery epoch {epoch} is not above {previous}");
         let id = NetworkId(self.last_record_hash.0);
         Arc::make_mut(&mut self.histories).push(History { epoch, first_version: self.version, id });
-        for module in &recovery.missing_modules {
-            if self.has_module(*module) {
-                self.toggle_module(*module);
+        let modules = recovery.missing_modules.iter().copied();
+        let mut lost = BTreeSet::from_iter(modules.filter(|module| self.has_module(*module)));
+        lost.iter().for_each(|module| self.toggle_module(*module));
+        // Only the last upload of a module counts: a recovery has subtracted each earlier one.
+        let owners = self.records.iter().rev().filter_map(|record| match &record.change {
+            RegistryChange::OwnedModule(module, owner) => lost.remove(module).then_some(*owner),
+            RegistryChange::Module(module) => {
+                lost.remove(module);
+                None
             }
-        }
+            _ => None,
+        });
+        self.policy.remove_lost_usage(self.version, owners);
         Ok(self)
     }
 

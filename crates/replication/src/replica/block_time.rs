@@ -9,7 +9,7 @@ use super::{Replica, messaging::Peer};
 
 impl Peer {
     /// Advances `time`, which is from the peer's last header, by the age of that header.
-    fn extrapolate_time<C>(&self, context: &Context<C>, time: Timestamp) -> Timestamp {
+    pub(super) fn extrapolate_time<C>(&self, context: &Context<C>, time: Timestamp) -> Timestamp {
         time.saturating_add(context.now.saturating_sub(self.received_instant))
     }
 }
@@ -61,7 +61,7 @@ impl Replica {
     }
 
     /// Returns the wall clocks of this node and of the voters that it hears, in ascending order.
-    pub(super) fn list_wall_times<C>(&self, context: &Context<C>) -> Vec<Timestamp> {
+    fn list_wall_times<C>(&self, context: &Context<C>) -> Vec<Timestamp> {
         let peer_times = self
             .list_connected_voters()
             .map(|peer| peer.extrapolate_time(context, peer.header.wall_time));

@@ -25,7 +25,7 @@ impl Replica {
     }
 
     /// Lets the restart gate proceed with the members that answer. Blocks that only the other
-    /// members hold may be lost. An election still needs a majority.
+    /// members hold may be lost. It has no effect until those others cannot be a majority.
     pub fn accept_data_loss(&mut self) {
         if !self.is_data_loss_accepted {
             self.epochs.mark_recorded_as_used();
@@ -62,7 +62,8 @@ impl Replica {
     fn build_poll_answer(&self) -> PollAnswer {
         PollAnswer {
             is_ready: self.is_past_gate(),
-            is_overridden: self.is_gate_overridden && !self.is_past_gate(),
+            is_overridden: (self.is_gate_overridden || self.is_data_loss_accepted)
+                && !self.is_past_gate(),
             origin: self.disk_origin,
             term: self.raft.term,
             last: self.log().get_last(),
@@ -166,8 +167,11 @@ impl Replica {
         // A majority's override applies to the others too: one of them may hold that majority's floor.
         let is_overridden = self.is_data_loss_accepted
             || self.gate == Gate::Polling && recovery_poll.is_overridden(replica_sets);
+        let allows_override =
+            recovery_poll.allows_override(self.identity.node_id, &registry, self.lane);
+        poll.overridable_since = allows_override.then(|| poll.overridable_since.unwrap_or(now));
         if is_overridden
-            && now - poll.started_at >= OVERRIDE_DELAY
+            && poll.overridable_since.is_some_and(|since| now - since >= OVERRIDE_DELAY)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
@@ -181,6 +185,7 @@ impl Replica {
             // Once the lane has a leader, a member that answered from behind its gate may be past it,
             // and one that answered in an earlier term may have discarded a change of the set.
             let has_leader = self.get_leader().is_some();
+            let awaits_consent = self.is_data_loss_accepted && !allows_override;
             let others = self
                 .membership
                 .members
@@ -190,6 +195,7 @@ impl Replica {
             let recipients = others.filter(|node| {
                 poll.answers.get(node).is_none_or(|answer| {
                     has_leader && (!answer.is_ready || answer.term < self.raft.term)
+                        || awaits_consent && !answer.is_overridden
                 })
             });
             self.send_poll(context, recipients.collect(), poll.started_at);

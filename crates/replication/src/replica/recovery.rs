@@ -107,10 +107,14 @@ impl Replica {
     }
 
     /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.
+    /// A majority has answered the poll. Its clocks count also if they are silent now, or if a log
+    /// that has lost blocks does not name them as voters.
     fn start_epoch<C>(&mut self, context: &Context<C>, floor_term: u64) {
-        let times = self.list_wall_times(context);
-        let has_majority = times.len() >= raft::majority(self.membership.get_voters().len());
-        let time = if has_majority { times[(times.len() - 1) / 2] } else { context.wall_time };
+        let peers = self.membership.members.iter().filter_map(|node| self.peers.get(node));
+        let peer_times = peers.map(|peer| peer.extrapolate_time(context, peer.header.wall_time));
+        let mut times = Vec::from_iter(peer_times.chain([context.wall_time]));
+        times.sort_unstable();
+        let time = times[(times.len() - 1) / 2];
         let logged_epoch = get_term_epoch(floor_term.max(self.log().get_last().term));
         let known_epoch = logged_epoch.max(self.epochs.recorded).max(self.epochs.started);
         self.epochs.started = (time / SECOND).max(known_epoch + 1);

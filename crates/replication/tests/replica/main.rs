@@ -8,6 +8,7 @@ mod input;
 mod known_issues;
 mod membership;
 mod node;
+mod overrides;
 mod random_faults;
 mod relay;
 mod restart_gate;

@@ -147,7 +147,7 @@ fn candidate_asks_a_leaving_node_that_missed_the_change() {
 }
 
 /// Adds and starts nodes until there are `node_count`, and commits blocks in the last set.
-fn grow_cluster(cluster: &mut Cluster, node_count: usize) {
+pub fn grow_cluster(cluster: &mut Cluster, node_count: usize) {
     while cluster.nodes.len() < node_count {
         let index = add_node(cluster);
         cluster.start_node(index);

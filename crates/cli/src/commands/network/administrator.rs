@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use veract_client::Client;
 use veract_config::{
-    ConfigError, NetworkDirectory, get_node_registry_path, read_key_file, read_registry,
-    read_site_command, write_registry_file, write_registry_updates,
+    ConfigError, NetworkDirectory, get_node_registry_path, get_registry_path, read_key_file,
+    read_registry, read_site_command, write_registry_file, write_registry_updates,
 };
 use veract_protocol::{
     AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion, SecretKey,
@@ -92,22 +92,13 @@ impl Administrator {
         command: AdministratorCommand,
     ) -> CommandResult<RegistryVersion> {
         let version = self.client.change_membership(command).await?;
-        if let Err(Failure { error, .. }) = self.save_registry(version).await {
-            self.output.print_progress(format_args!(
-                "warning: the change is applied, but the registry file is not updated: {error:#}"
-            ));
-        }
+        warn_if_unsaved(&self.output, self.save_registry(version).await);
         Ok(version)
     }
 
     /// Updates the registry file beside the genesis file.
     pub async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
-        // Otherwise a slower command could replace the file with an older registry.
-        let _lock = lock_path(&self.network_file)?;
-        let version = self.client.get_current_registry().await?.version().max(minimum_version);
-        let updates = self.client.get_registry_history(version).await?;
-        write_registry_updates(&self.network_file, &updates)?;
-        Ok(())
+        save_registry_file(&self.client, &self.network_file, minimum_version).await
     }
 
     /// Writes the registry beside the key of the added storage node `name`, which can then start
@@ -136,4 +127,40 @@ fn find_site_command(
     let nodes = registry.nodes().iter();
     let mut commands = nodes.map(|node| read_site_command(&directory.node_config_file(&node.name)));
     Ok(commands.find_map(Result::transpose).transpose()?)
+}
+
+/// Adds the policy command of `key` at `version` to the registry file beside the genesis file, if
+/// there is one and `key` is the administrator's. A restore applies the policy of that file.
+pub async fn save_policy_command(
+    client: &Client,
+    options: &GlobalOptions,
+    key: &SecretKey,
+    version: RegistryVersion,
+) {
+    if key.public_key() == client.registry().administrator()
+        && let Ok(network_file) = options.find_network_file()
+        && get_registry_path(&network_file).exists()
+    {
+        warn_if_unsaved(&options.output, save_registry_file(client, &network_file, version).await);
+    }
+}
+
+async fn save_registry_file(
+    client: &Client,
+    network_file: &Path,
+    minimum_version: RegistryVersion,
+) -> CommandResult {
+    // Otherwise a slower command could replace the file with an older registry.
+    let _lock = lock_path(network_file)?;
+    let version = client.get_current_registry().await?.version().max(minimum_version);
+    write_registry_updates(network_file, &client.get_registry_history(version).await?)?;
+    Ok(())
+}
+
+fn warn_if_unsaved(output: &Output, result: CommandResult) {
+    if let Err(Failure { error, .. }) = result {
+        output.print_progress(format_args!(
+            "warning: the change is applied, but the registry file is not updated: {error:#}"
+        ));
+    }
 }

@@ -2,7 +2,7 @@
 
 mod accept_data_loss;
 mod add_node;
-mod administrator;
+pub(super) mod administrator;
 mod init;
 mod loss_check;
 mod remove_node;

@@ -10,6 +10,7 @@ use veract_client::Client;
 use veract_protocol::policy::{OwnerLimits, Policy, PolicyAction, StrangerBounds};
 use veract_protocol::{ProcessId, PublicKey};
 
+use crate::commands::network::administrator::save_policy_command;
 use crate::connection::TimeoutArguments;
 use crate::failure::CommandResult;
 use crate::input::KeyArguments;
@@ -131,6 +132,7 @@ impl SignerArguments {
         let key = self.key.read_key()?;
         self.timeout.run_client(options, async |client| {
             let version = client.change_policy_with(&key, build_action).await?;
+            save_policy_command(client, options, &key, version).await;
             options.output.print_result(&json!({ "registry_version": version }), || {
                 format!("applied in registry version {version}")
             });

@@ -5,6 +5,7 @@ use veract_protocol::policy::{PolicyAction, Scope};
 use veract_protocol::{ProcessId, PublicKey};
 
 use super::SignerArguments;
+use crate::commands::network::administrator::save_policy_command;
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
 
@@ -35,6 +36,7 @@ impl ScopeArguments {
         let (scope, key) = (self.get_scope(), self.signer.key.read_key()?);
         self.signer.timeout.run_client(options, async |client| {
             let version = client.change_policy(&key, build_action(scope)).await?;
+            save_policy_command(client, options, &key, version).await;
             let registry = client.registry();
             let pause = match scope {
                 Scope::Process(process) => {
