@@ -13,13 +13,17 @@ pub const MAX_SMALL_REPLAY_BYTES: usize = 16 << 20;
 /// Enough to fill 32 MB.
 pub const MAX_SMALL_ENTRY_FUEL: u64 = 4_000_000;
 const MAX_LARGE_REPLAYS: usize = 2;
+const EXECUTION_INDEX: usize = 0;
 
 /// The permits of one lane. Each kind of work has its own, so that readers cannot delay a load.
 pub struct ReplayGate([Arc<Semaphore>; 4]);
 
 impl Default for ReplayGate {
     fn default() -> Self {
-        Self(std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_LARGE_REPLAYS))))
+        let semaphores = std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_LARGE_REPLAYS)));
+        // A cheap message may need a permit too, so one owner's slow ones must not hold all.
+        semaphores[EXECUTION_INDEX].add_permits(1);
+        Self(semaphores)
     }
 }
 
@@ -58,7 +62,7 @@ impl ReplayPermit {
 
     pub async fn acquire(&mut self, ReplayGate(semaphores): &ReplayGate, kind: TaskKind) {
         let index = match kind {
-            TaskKind::Execution(_) => 0,
+            TaskKind::Execution(_) => EXECUTION_INDEX,
             TaskKind::Read => 1,
             TaskKind::ExpensiveRead => 2,
             _ => 3,
@@ -70,5 +74,24 @@ impl ReplayPermit {
             };
             self.guards = Some((semaphores[index].acquire_arc().await, owner_guard));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn messages_of_one_owner_leave_a_permit_for_another() {
+        let (gate, busy_owner) = (ReplayGate::default(), OwnerGate::default());
+        let try_acquire = |owner: &OwnerGate| {
+            let mut permit = ReplayPermit::new(Some(owner.clone()));
+            permit.acquire(&gate, TaskKind::Execution(0)).now_or_never().map(|()| permit)
+        };
+        let permits = [(); 3].map(|()| try_acquire(&busy_owner));
+        assert_eq!(permits.iter().flatten().count(), MAX_LARGE_REPLAYS);
+        assert!(try_acquire(&OwnerGate::default()).is_some());
     }
 }

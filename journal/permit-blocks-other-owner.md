@@ -1,0 +1,11 @@
+# One owner's slow messages held every memory permit
+
+**Found by** an independent model tester of the limits. Beside two slow messages of another owner, a cheap one took 7.6 to 11.6 s instead of 0.02 s.
+
+**Cause.** Since [unwritten memory needs a permit](guest-memory-without-permit.md), cheap messages of such guests need one too, and one owner could hold both of a lane.
+
+**Fix.** Messages have a third permit, and an owner still holds at most two.
+
+**Test.** `messages_of_one_owner_leave_a_permit_for_another`.
+
+**Cost.** One more growing call per lane. Two owners together can still delay a third by one slow message.
