@@ -113,7 +113,7 @@ async fn answer_question(
                 check_limit("answer size in bytes", get_encoded_size(&response), MAX_ANSWER_BYTES)?;
                 return Ok(Some(response));
             }
-            Err(HostError::GrowthExceeded) if replay.kind == TaskKind::ExpensiveRead => {
+            Err(HostError::GrowthExceeded) if !permit.is_acquired() => {
                 permit.acquire(&io.replay_gate, replay.kind).await
             }
             Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => return Ok(None),

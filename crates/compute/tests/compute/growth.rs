@@ -26,6 +26,7 @@ fn only_two_messages_of_a_lane_grow_at_a_time_and_states_stay_near_the_budget() 
 }
 
 /// Spawns a guest that fills 24 MiB of its `page_count` pages, and sends to the process in the payload.
+/// With a payload of one byte, it only counts to 10,000.
 fn spawn_filler(harness: &mut Harness, page_count: u64) -> ProcessId {
     let text = format!(
         r#"(module
@@ -34,6 +35,11 @@ fn spawn_filler(harness: &mut Harness, page_count: u64) -> ProcessId {
         (memory (export "memory") {page_count})
         (func (export "veract_handle") (param $kind i32) (param $length i32)
             (br_if 0 (i32.eqz (local.get $length)))
+            (if (i32.eq (local.get $length) (i32.const 1)) (then
+                (loop (br_if 0 (i32.lt_u
+                    (local.tee $length (i32.add (local.get $length) (i32.const 1)))
+                    (i32.const 10000))))
+                (return)))
             (memory.fill (i32.const 0) (i32.const 7) (i32.const 25165824))
             (call $read_payload (i32.const 0))
             (call $send (i32.const 0) (i32.const 0) (i32.const 0))))"#
@@ -97,4 +103,17 @@ fn only_two_queries_of_a_lane_fill_reserved_memory_at_a_time() {
     let process = spawn_filler(&mut harness, 400);
     let request = Request::ReadState { process, slot: 1, query: Some("fill".into()) };
     assert_eq!(count_concurrent_reads(&mut harness, process, request), 2);
+}
+
+#[test]
+fn cheap_query_does_not_wait_for_the_permits_of_dry_runs() {
+    let mut harness = Harness::new();
+    let (process, sender) = (spawn_filler(&mut harness, 400), derive_key("owner").public_key());
+    let mut requests =
+        vec![Request::DryRun { process, slot: 1, sender, payload: "fill".into() }; 12];
+    requests.push(Request::ReadState { process, slot: 1, query: Some("1".into()) });
+    harness.start_requests(harness.list_members(process)[0], LaneId(0), requests);
+    harness.run_until(10 * SECOND, |harness| harness.client_responses.contains_key(&12));
+    assert!(harness.client_responses.values().all(Result::is_ok));
+    assert!(harness.client_responses.len() <= 1 + 2, "{}", harness.client_responses.len());
 }
