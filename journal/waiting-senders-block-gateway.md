@@ -8,6 +8,6 @@
 
 **Fix.** A message that has its slot leaves the window 2 s after it was sent. A share is at least 1.
 
-**Tests.** `held_cascades_of_many_keys_do_not_block_another_user_of_the_same_client`.
+**Tests.** `held_cascades_of_many_keys_do_not_block_another_user_of_the_same_client`. With exactly one window of messages it also passed without the fix, so it sends one and a half.
 
 **Cost.** If cascades take over 2 s, a client can have more than 8,192 open at one scheduler. The scheduler's own window still applies.

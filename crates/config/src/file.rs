@@ -99,7 +99,8 @@ fn write_atomically(
 }
 
 /// Like [`fs::write`], and then syncs the file and its directory. A failure leaves an earlier file
-/// as it was. It follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
+/// as it was, if a rename can replace it.
+/// It follows a symbolic link, and `path` may be a pipe or a device, which is not synced.
 pub fn write_file_durably(path: &Path, bytes: &[u8]) -> io::Result<()> {
     use io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem, ResourceBusy};
     // Such a path names an open file, whose holder would not see a replacement.

@@ -275,7 +275,8 @@ async fn held_cascades_of_many_keys_do_not_block_another_user_of_the_same_client
         timeout: Duration::from_secs(300),
     });
     const WINDOW_SIZE: u64 = 8_192;
-    for tag in 0..WINDOW_SIZE {
+    // Without a surplus that fills the escalations, one of those would deliver the last message.
+    for tag in 0..WINDOW_SIZE + WINDOW_SIZE / 2 {
         let message =
             client.sign_message(&SecretKey::generate(), process, format!("send {paused}"));
         submitter.submit(message, tag).await;
