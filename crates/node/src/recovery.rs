@@ -28,6 +28,7 @@ pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Lo
         return error.into();
     }
     tracing::warn!(epoch = registry.recovery_epoch(), "restarting after the network's recovery");
+    park_panicking_threads();
     drop(logger);
     let mut arguments = std::env::args_os();
     let mut command = Command::new(RUNNING_PROGRAM_PATH);
@@ -38,9 +39,45 @@ pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Lo
     NodeError::Restart(command.exec())
 }
 
+/// While a process is in `execve`, Linux refuses it new threads. The panic of another thread that
+/// starts one then must not abort the process before `execve` has ended that thread.
+fn park_panicking_threads() {
+    let (caller, previous_hook) = (std::thread::current().id(), std::panic::take_hook());
+    std::panic::set_hook(Box::new(move |panic| {
+        while std::thread::current().id() != caller {
+            std::thread::park();
+        }
+        previous_hook(panic)
+    }));
+}
+
 /// Sets the name that the process had before [`restart_process`], which changes it to `exe`.
 pub(crate) fn restore_process_name() {
     if let Ok(name) = std::env::var(PROCESS_NAME_VARIABLE) {
         _ = std::fs::write(PROCESS_NAME_PATH, name);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restart_survives_threads_that_start_during_it() {
+        const CHILD_VARIABLE: &str = "VERACT_TEST_CHILD";
+        if std::env::var_os(CHILD_VARIABLE).is_some() {
+            std::panic::set_hook(Box::new(|_| std::process::exit(1)));
+            for _ in 0..4 {
+                std::thread::spawn(|| while std::thread::spawn(|| ()).join().is_ok() {});
+            }
+            park_panicking_threads();
+            panic!("{}", Command::new("true").exec());
+        }
+        for _ in 0..50 {
+            let mut child = Command::new(RUNNING_PROGRAM_PATH);
+            child.arg("restart_survives_threads_that_start_during_it").env(CHILD_VARIABLE, "1");
+            let output = child.output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+        }
     }
 }
