@@ -6,13 +6,14 @@
 
 **Cause.** TypeScript kept its clock's offset for 10 s. A Rust client that only used storage and schedulers kept it for good.
 
-**Fix.** TypeScript compares the wall clock with the monotonic one before it signs, and checks the time again if they have moved apart by 2 s.
-Rust checks it with each [refresh of the registry](client-keeps-old-registry.md). Its `sign_message` makes no request, so a message that is signed
-before that check can still be refused. Following only the monotonic clock would be wrong instead after a suspension.
+**Fix.** Both clients compare the wall clock with the monotonic one before they sign, and check the time again if they have moved apart by 2 s.
+Rust at first checked it only with each [refresh of the registry](client-keeps-old-registry.md), which left 10 s of refusals, also through a gateway's time.
+Following only the monotonic clock would be wrong after a suspension.
 
-**Tests.** "the time for a message's expiry survives a step of the local clock"; `client_that_only_reads_storage_refreshes_its_registry_and_clock`.
+**Tests.** "the time for a message's expiry survives a step of the local clock"; `client_that_only_reads_storage_refreshes_its_registry_and_clock`;
+`gateway_reports_the_time_of_the_network_right_after_a_step_of_its_clock`. The last steps a real process's clock. It replaces an expected failure
+that stepped the mock nodes' clocks, which no client can notice without a request.
 
 **Cost.** Two requests after a step.
 
-**Limit.** `message_is_assigned_right_after_a_step_of_the_clock` is the expected failure of the Rust client. It steps the mock nodes' clocks,
-so a fix that watches the local clock needs another test.
+**Limit.** Rust's `sign_message` makes no request, so it uses the result of the last check.

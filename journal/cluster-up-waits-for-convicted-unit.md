@@ -7,6 +7,8 @@
 **Cause.** The command omits the nodes that cannot connect according to the cluster's registry file. A conviction does not update that file,
 so the command starts the unit and waits until its timeout. Its error then names the conviction.
 
-**Fix.** None was attempted. The command would have to learn of convictions from the nodes that it has started.
+**Fix.** The command also reads the longest registry file that a local storage node has saved.
 
-**Test.** The expected failure `cluster_up_does_not_wait_for_a_convicted_unit`.
+**Test.** `cluster_up_does_not_wait_for_a_convicted_unit`.
+
+**Cost.** Each `cluster` command verifies that file. Not timed.

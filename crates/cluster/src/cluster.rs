@@ -9,7 +9,9 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use veract_config::{ConfigError, NetworkDirectory, NodeConfig, Settings, read_registry};
+use veract_config::{
+    ConfigError, NetworkDirectory, NodeConfig, Settings, apply_registry_file, read_registry,
+};
 use veract_protocol::{NodeDescriptor, NodeRole, Registry};
 
 use crate::layout::build_loopback_groups;
@@ -28,6 +30,8 @@ pub struct Cluster {
     directory: NetworkDirectory,
     registry: Registry,
     nodes: Mutex<Vec<LocalNode>>,
+    /// The names of removed and convicted nodes.
+    removed_nodes: HashSet<String>,
     /// The processes that this handle started, by node name.
     children: Mutex<HashMap<String, Child>>,
     /// Nodes that are not expected to be ready: removed ones, and those stopped or paused here.
@@ -37,6 +41,16 @@ pub struct Cluster {
     adopted_nodes: Mutex<HashSet<String>>,
     pub(crate) stopped_cpu_time: Mutex<Duration>,
     temporary_directory: Option<TemporaryDirectory>,
+}
+
+/// Returns the names of the nodes that may not connect. A conviction does not update the cluster's
+/// `registry`, so the longest registry file of its `nodes` extends it, unless that is unreadable.
+fn list_removed_nodes(registry: &Registry, nodes: &[LocalNode]) -> HashSet<String> {
+    let files = nodes.iter().map(|node| &node.registry_file);
+    let file = files.max_by_key(|file| file.metadata().map_or(0, |metadata| metadata.len()));
+    let latest = file.and_then(|file| apply_registry_file(registry.clone(), file).ok());
+    let nodes = latest.as_ref().unwrap_or(registry).nodes().iter();
+    nodes.filter(|node| !node.can_connect()).map(|node| node.name.clone()).collect()
 }
 
 impl Cluster {
@@ -52,13 +66,15 @@ impl Cluster {
         }
         let registry = read_registry(&directory.network_file())?;
         let nodes = registry.nodes().iter().map(|node| LocalNode::load(&directory, node));
-        let removed_nodes = registry.nodes().iter().filter(|node| !node.can_connect());
+        let nodes: Vec<_> = nodes.filter_map(Result::transpose).collect::<Result<_>>()?;
+        let removed_nodes = list_removed_nodes(&registry, &nodes);
         Ok(Self {
             executable: executable.to_owned(),
-            nodes: Mutex::new(nodes.filter_map(Result::transpose).collect::<Result<_>>()?),
+            nodes: Mutex::new(nodes),
             children: Mutex::default(),
             adopted_nodes: Mutex::default(),
-            inactive_nodes: Mutex::new(removed_nodes.map(|node| node.name.clone()).collect()),
+            inactive_nodes: Mutex::new(removed_nodes.clone()),
+            removed_nodes,
             stopped_cpu_time: Mutex::default(),
             temporary_directory: None,
             directory,
@@ -252,7 +268,7 @@ impl Cluster {
     }
 
     fn is_removed(&self, node: &LocalNode) -> bool {
-        self.registry.find_node_by_name(&node.name).is_some_and(|node| !node.can_connect())
+        self.removed_nodes.contains(&node.name)
     }
 
     fn probe_unready_reason(&self, node: &LocalNode) -> Option<String> {

@@ -35,6 +35,9 @@ pub struct LocalNode {
     pub http_url: String,
     #[serde(skip)]
     pid_file: PathBuf,
+    /// Only a storage node writes it.
+    #[serde(skip)]
+    pub(crate) registry_file: PathBuf,
     #[serde(skip)]
     listen_addresses: [SocketAddr; 2],
 }
@@ -80,6 +83,7 @@ impl LocalNode {
             address: descriptor.address.clone(),
             http_url: descriptor.http_url.clone(),
             pid_file,
+            registry_file: veract_config::get_node_registry_path(&config.key_file),
             listen_addresses: addresses,
         }))
     }

@@ -10,7 +10,9 @@ use rustix::process::{FlockType, Pid, fcntl_getlk};
 use veract_config::{NodeConfig, NodeReport};
 use veract_protocol::NetworkId;
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// For each of connecting, sending, the response's headers and its body. The system's resolver has
+/// its own timeouts, which let it pass a silent name server.
+const STAGE_TIMEOUT: Option<Duration> = Some(Duration::from_secs(2));
 const MAX_PARALLEL_REQUESTS: usize = 64;
 
 pub(crate) type ProbeResult = Result<NodeReport, String>;
@@ -18,7 +20,9 @@ pub(crate) type ProbeResult = Result<NodeReport, String>;
 static AGENT: LazyLock<ureq::Agent> = LazyLock::new(|| {
     // A node's operator must not be able to redirect the probe elsewhere.
     let config = ureq::Agent::config_builder().proxy(None).max_redirects(0);
-    config.max_idle_connections(0).timeout_global(Some(REQUEST_TIMEOUT)).build().into()
+    let config = config.timeout_connect(STAGE_TIMEOUT).timeout_send_request(STAGE_TIMEOUT);
+    let config = config.timeout_recv_response(STAGE_TIMEOUT).timeout_recv_body(STAGE_TIMEOUT);
+    config.max_idle_connections(0).build().into()
 });
 
 /// Returns the report of the node of network `network_id` at `http_url`, or why there is none.

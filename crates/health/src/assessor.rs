@@ -38,6 +38,7 @@ fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
 /// Returns the assessment of the surveyor that reaches the most nodes. If none answers, the caller
 /// surveys the network itself.
 pub async fn fetch_assessment(client: &Client) -> Assessment {
+    client.resolve_node_addresses().await;
     let client = &client.with_timeout(SURVEYOR_TIMEOUT);
     let ask_surveyor = |node| fetch_json::<Assessment>(client, node, Request::GetAssessment);
     let answers =

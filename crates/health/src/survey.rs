@@ -44,14 +44,14 @@ pub struct Survey {
 
 impl Survey {
     /// Asks every node and lane. It needs no quorum, and takes a few seconds at most.
-    pub async fn collect(client: &Client) -> Self {
-        let client = &client.with_timeout(ANSWER_TIMEOUT);
-        let survey = Self::collect_once(client).await;
+    pub async fn collect(caller: &Client) -> Self {
+        let survey = Self::collect_once(caller).await;
+        let client = &caller.with_timeout(ANSWER_TIMEOUT);
         // After a failure the survey stands, and its users see that its registry is old.
         let _ = tokio::time::timeout(2 * ANSWER_TIMEOUT, survey.update_registry(client)).await;
         let registry = client.registry();
         if registry.nodes().len() > survey.registry.nodes().len() {
-            return Self::collect_once(client).await;
+            return Self::collect_once(caller).await;
         }
         let mut survey = Self { registry: registry.clone(), ..survey };
         survey.answers.retain(|id, _| registry.get_node(*id).is_ok_and(Node::can_connect));
@@ -91,6 +91,8 @@ impl Survey {
     }
 
     async fn collect_once(client: &Client) -> Self {
+        client.resolve_node_addresses().await;
+        let client = &client.with_timeout(ANSWER_TIMEOUT);
         let registry = client.registry();
         let ask_node = async |node: &Node| {
             let deadline = Instant::now() + ANSWER_TIMEOUT;

@@ -1,7 +1,7 @@
 //! Opening a connection: TCP, TLS, then one hello frame from the dialer and one in reply.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::pki_types::ServerName;
@@ -16,15 +16,14 @@ use crate::budget::Reservation;
 use crate::error::{Refusal, TransportError, run_with_timeout};
 use crate::frame::FrameQueue;
 use crate::receiver::FrameReceiver;
+use crate::resolver::resolve_address;
 use crate::sender::FrameSender;
-use crate::socket::configure_socket;
+use crate::socket::{configure_socket, connect_any};
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
 pub const WIRE_VERSION: u16 = 4;
 
-/// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
-const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const MAX_HELLO_BYTES: usize = 1024;
 
@@ -138,15 +137,9 @@ impl Connector {
         run_with_timeout("handshake", HANDSHAKE_TIMEOUT, Box::pin(handshake)).await
     }
 
-    /// Returns a TCP connection, and the time that it took after the resolution of `address`.
+    /// Returns a TCP connection, and the time of its TCP handshake.
     async fn open_stream(&self, address: &str) -> Result<(TcpStream, Duration), TransportError> {
-        let connect = async {
-            let addresses: Vec<_> = tokio::net::lookup_host(address).await?.collect();
-            let started_at = Instant::now();
-            Ok((TcpStream::connect(&addresses[..]).await?, started_at.elapsed()))
-        };
-        let (stream, round_trip) =
-            run_with_timeout("TCP connect", CONNECT_TIMEOUT, connect).await?;
+        let (stream, round_trip) = connect_any(resolve_address(address).await?).await?;
         configure_socket(&stream)?;
         Ok((stream, round_trip))
     }

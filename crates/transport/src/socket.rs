@@ -3,12 +3,20 @@
 use std::convert::Infallible;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use futures::stream::{FuturesUnordered, StreamExt};
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
+
+use crate::error::{TransportError, run_with_timeout};
+
+/// Covers two SYN packets, a second apart. Dialing again is quicker than TCP's next retransmission.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// The time after which a host's next address is tried beside the pending ones, as in RFC 8305.
+const NEXT_ADDRESS_DELAY: Duration = Duration::from_millis(250);
 
 /// How long data to a node may stay unacknowledged. TCP doubles its retransmission delay, so after
 /// a longer partition a new connection recovers sooner than the old one.
@@ -35,6 +43,29 @@ pub fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)
+}
+
+/// Returns the first connection to one of `addresses`, and the time of its TCP handshake.
+pub(crate) async fn connect_any(
+    addresses: Vec<SocketAddr>,
+) -> Result<(TcpStream, Duration), TransportError> {
+    let connect_address = |address: SocketAddr| {
+        run_with_timeout("TCP connect", CONNECT_TIMEOUT, async move {
+            let started_at = Instant::now();
+            Ok((TcpStream::connect(address).await?, started_at.elapsed()))
+        })
+    };
+    let (mut addresses, mut attempts) = (addresses.into_iter(), FuturesUnordered::new());
+    let mut last_error = io::Error::from(io::ErrorKind::AddrNotAvailable).into();
+    loop {
+        attempts.extend(addresses.next().map(connect_address));
+        match timeout(NEXT_ADDRESS_DELAY, attempts.next()).await {
+            Ok(Some(Ok(connection))) => return Ok(connection),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
+        }
+    }
 }
 
 /// Binds a socket whose sends fail instead of fragmenting.
@@ -129,6 +160,17 @@ mod tests {
 
     /// The BPF instruction `ret #0`, which drops every packet.
     const DROP_PACKET: SockFilter = SockFilter::new(0x06, 0, 0, 0);
+
+    #[tokio::test]
+    async fn later_address_is_tried_while_the_first_drops_packets() {
+        let listeners = [(); 2].map(|()| bind_listener(([127, 0, 0, 1], 0).into()).unwrap());
+        SockRef::from(&listeners[0]).attach_filter(&[DROP_PACKET]).unwrap();
+        let addresses = listeners.each_ref().map(|listener| listener.local_addr().unwrap());
+        let (stream, _) = connect_any(addresses.into()).await.unwrap();
+        assert_eq!(stream.peer_addr().unwrap(), addresses[1]);
+        let outcome = connect_any(vec![addresses[0]]).await;
+        assert!(matches!(outcome, Err(TransportError::Timeout { .. })), "{outcome:?}");
+    }
 
     /// Writes one byte to a peer that drops every packet for `loss_time` from `loss_delay` on, and
     /// returns whether the connection survives.

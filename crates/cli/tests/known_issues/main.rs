@@ -6,8 +6,6 @@
 #[macro_use]
 mod expect_failure;
 
-mod convictions;
-mod host_faults;
 mod marker;
 mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]

@@ -11,6 +11,7 @@
 #include <string.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <time.h>
 #include <unistd.h>
 
 static int has_fault(const char *name) { return strcmp(getenv("HOST_FAULT"), name) == 0; }
@@ -60,4 +61,13 @@ ssize_t write(int descriptor, const void *bytes, size_t length) {
     return -1;
   }
   return syscall(SYS_write, descriptor, bytes, length);
+}
+
+// The wall clock is an hour ahead once the file `clock.stepped` exists.
+int clock_gettime(clockid_t clock, struct timespec *time) {
+  int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME && has_fault("clock_step") && access("clock.stepped", F_OK) == 0) {
+    time->tv_sec += 3600;
+  }
+  return result;
 }

@@ -133,3 +133,50 @@ fn unit_that_cannot_run_any_guest_is_not_ready() {
     assert!(fetch_path(&cluster, "compute-0", "health").is_some());
     assert!(is_unready);
 }
+
+/// Starts the nodes of `MINIMAL_LAYOUT` from `network init`, at the loopback address or name `host`.
+fn start_closed_network(host: &str) -> ClusterDirectory {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    let roles = ["storage", "scheduler", "compute", "compute", "compute"];
+    let ports = veract_cluster::reserve_port_pairs(path, roles.len()).unwrap();
+    let format_node =
+        |(role, port)| format!("[[nodes]]\nrole = '{role}'\nhosts = ['{host}']\nport = {port}\n");
+    let nodes: String = roles.into_iter().zip(ports).map(format_node).collect();
+    std::fs::write(path.join("inventory.toml"), nodes).unwrap();
+    run_json(path, "network init inventory.toml --out .");
+    run_json(path, "cluster up --dir .");
+    directory
+}
+
+#[test]
+fn client_connects_while_the_first_name_server_is_silent() {
+    let directory = start_closed_network("localhost");
+    let path = directory.path();
+    let spawned = run_json(path, "spawn example:counter --key administrator.key");
+    let process = spawned["process"].as_str().unwrap();
+    let send = format!("send {process} --key administrator.key --wait --timeout 30");
+    for arguments in
+        [&send, &format!("verify {process}"), "network status", "cluster status --dir ."]
+    {
+        let mut command = build_command(path, arguments);
+        inject_fault(&mut command, path, "silent_name_server");
+        let output = command.output().unwrap();
+        assert!(output.status.success(), "{arguments}: {output:?}");
+    }
+}
+
+#[test]
+fn gateway_reports_the_time_of_the_network_right_after_a_step_of_its_clock() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let mut node = restart_with_fault(&cluster, "compute-0", "clock_step");
+    let fetch_time = || {
+        let body = fetch_path(&cluster, "compute-0", "v1/registry")?;
+        serde_json::from_str::<serde_json::Value>(&body).unwrap()["time"].as_u64()
+    };
+    wait_until("the gateway answers", || fetch_time().is_some());
+    fs::write(cluster.directory().0.join("clock.stepped"), "").unwrap();
+    let error = fetch_time().unwrap().abs_diff(veract_client::get_wall_time());
+    assert!(error < 60 * veract_protocol::SECOND, "the time is wrong by {error} µs");
+    node.kill().and_then(|()| node.wait()).unwrap();
+}

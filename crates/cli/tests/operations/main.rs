@@ -9,6 +9,7 @@ mod benchmarks;
 mod checkpoint_space;
 mod cluster_commands;
 mod compatibility;
+mod convictions;
 mod datagrams;
 mod durability;
 mod grown_tiers;

@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, check_limit};
+use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_TIMESTAMP_SKEW, check_limit};
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     AdministratorCommand, Error, Hash, LaneId, ProcessId, PublicKey, Registry, RegistryChange,
-    RegistryRecord, RegistryUpdate, RegistryVersion, SecretKey, ensure, hash_object,
+    RegistryRecord, RegistryUpdate, RegistryVersion, SecretKey, Timestamp, ensure, hash_object,
 };
 use veract_verifier::{abridge_proof, restore_proof};
 
 use super::{Requester, expect_response};
-use crate::{ClientError, Result};
+use crate::{ClientError, Result, get_wall_time};
 
 /// A call that depends on the current committees refreshes an older registry in the background.
 const BACKGROUND_REFRESH_AGE: Duration = Duration::from_secs(1);
@@ -27,8 +27,8 @@ const MAX_REGISTRY_AGE: Duration = Duration::from_secs(10);
 pub(super) struct RegistryCache {
     current: RwLock<Arc<Registry>>,
     created_at: Instant,
-    /// The end of the last attempt to synchronize.
-    refreshed_at: Mutex<Option<Instant>>,
+    /// The end of the last attempt to synchronize, on the monotonic and the wall clock.
+    refreshed_at: Mutex<Option<(Instant, Timestamp)>>,
     /// Locked during a refresh, so that concurrent calls share one.
     refresh: Arc<tokio::sync::Mutex<()>>,
 }
@@ -43,8 +43,16 @@ impl RegistryCache {
         }
     }
 
+    fn record_refresh(&self) {
+        *self.refreshed_at.lock() = Some((Instant::now(), get_wall_time()));
+    }
+
+    /// A step of the wall clock, or a suspension of this machine, voids the last synchronization.
     fn get_age(&self) -> Duration {
-        self.refreshed_at.lock().map_or(Duration::MAX, |time| time.elapsed())
+        let Some((instant, wall_time)) = *self.refreshed_at.lock() else { return Duration::MAX };
+        let age = instant.elapsed();
+        let step = get_wall_time().abs_diff(wall_time + age.as_micros() as Timestamp);
+        if step > MAX_TIMESTAMP_SKEW { Duration::MAX } else { age }
     }
 }
 
@@ -95,7 +103,7 @@ impl Requester {
         if is_doubtful {
             requester.check_stored_version(version).await?;
         }
-        *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
+        self.shared.registry.record_refresh();
         Ok(())
     }
 
@@ -341,7 +349,7 @@ impl Requester {
             if !matches!(refresh, Ok(Ok(()))) {
                 tracing::debug!(?refresh, "registry refresh failed");
                 // Later calls continue with the old registry, and retry in the background.
-                *self.shared.registry.refreshed_at.lock() = Some(Instant::now());
+                self.shared.registry.record_refresh();
             }
         })
     }

@@ -44,6 +44,7 @@ pub use search::ProcessPage;
 pub use source::NetworkSource;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, Slot};
+use veract_transport::resolve_address;
 
 use self::conflict::ConflictReports;
 use self::connection::{ConnectionPool, Dial, TrafficClass};
@@ -176,6 +177,15 @@ impl Requester {
         response.unwrap_or_else(|_| {
             Err(Error::Unavailable(format!("no response within {:?}", self.timeout)))
         })
+    }
+
+    /// Waits for the first lookup of each node's host name. A slow name server would otherwise use up
+    /// a short timeout, and the nodes would seem to be down.
+    pub async fn resolve_node_addresses(&self) {
+        let registry = self.registry();
+        let nodes = registry.nodes().iter().filter(|node| node.can_connect());
+        let lookups = Vec::from_iter(nodes.map(|node| resolve_address(&node.address)));
+        _ = tokio::time::timeout(self.timeout, futures::future::join_all(lookups)).await;
     }
 
     fn get_connection(&self, node: NodeId, class: TrafficClass) -> Dial {

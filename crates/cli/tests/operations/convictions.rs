@@ -8,7 +8,7 @@ use veract_verifier::ComputeStatement;
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User};
 
-/// The command takes the nodes' statuses from the registry file, which lacks the conviction.
+/// The cluster's registry file lacks the conviction.
 #[tokio::test]
 async fn cluster_up_does_not_wait_for_a_convicted_unit() {
     let cluster = start_cluster(Layout { compute_count: 4, ..MINIMAL_LAYOUT });
@@ -30,10 +30,13 @@ async fn cluster_up_does_not_wait_for_a_convicted_unit() {
     let client = Client::new(registry.clone());
     let refutation = client.run_verifier(move |verifier| verifier.refute_statement(statement));
     client.submit_fraud_proof(refutation.await.unwrap().file).await.unwrap();
-    // This omits the killed unit.
-    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    let storage = veract_config::NodeConfig::read(&cluster.find_node("storage-0").unwrap().config);
+    let file = veract_config::get_node_registry_path(&storage.unwrap().key_file);
+    wait_until("storage saves the conviction", || {
+        let saved = veract_config::apply_registry_file(registry.clone(), &file).unwrap();
+        !saved.get_node(culprit).unwrap().can_connect()
+    });
 
-    let output = user.build_command("cluster up --dir . --timeout 5").output().unwrap();
-    assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
-    expect_failure!(assert!(output.status.success(), "{output:?}"));
+    let output = user.build_command("cluster up --dir . --timeout 30").output().unwrap();
+    assert!(output.status.success(), "{output:?}");
 }
