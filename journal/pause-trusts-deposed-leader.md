@@ -7,6 +7,11 @@ within 0.3 s of the cut exited with 0, and a later message on the other side ran
 
 **Cause.** The client asks only the holders that one leader names. Nothing makes the lane's majority hold the pause's registry version.
 
-**Fix.** None was attempted. A client that asks a majority still leaves a gap: a new holder must also confirm its registry after its grant.
+**Fix.** A block names the oldest registry version that later proposals may use. `pause` now waits until a committed block of each affected lane names
+the pause's version, which binds every later leader and scheduler. An idle leader appends empty blocks for that on request, at most ten per second.
+Asking a majority for the holders was rejected: a later holder could still have an old registry.
 
-**Test.** The expected failure `pause_is_not_confirmed_by_the_holder_that_a_deposed_leader_names`.
+**Tests.** `pause_is_not_confirmed_by_the_holder_that_a_deposed_leader_names`, `pause_returns_only_once_its_lanes_enforce_it` and
+`pause_returns_once_the_log_of_each_idle_lane_requires_it`.
+
+**Cost.** `pause` takes at least 2 s, the notice that schedulers get of a registry version. One more request type.

@@ -379,6 +379,9 @@ pub enum Request {
     ChangeConfirmedPolicy(PolicyCommand, crate::policy::PolicyConfirmation),
     /// Like `ChangeConfirmedPolicy`, with the assignment of a spawn that the command's signer owns.
     ChangeOwnerPolicy(PolicyCommand, Option<crate::policy::PolicyConfirmation>, Box<Assignment>),
+    /// To any replica. `Done` if a committed block requires this registry version of all later
+    /// proposals. Otherwise the error `Unavailable`, and an idle leader appends a block.
+    EnforceRegistryVersion(RegistryVersion),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

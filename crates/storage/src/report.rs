@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use veract_protocol::{
-    Error, LaneId, LaneReport, Registry, ReportQuery, Result, Signed, ensure,
+    Error, LaneId, LaneReport, MILLISECOND, Registry, RegistryVersion, ReportQuery, Result, Signed,
+    Timestamp, ensure,
     limits::MAX_TIMESTAMP_SKEW,
     wire::{LaneStatus, Response},
 };
@@ -74,6 +75,28 @@ pub fn require_recent_block(
     {
         lane.view.lock().required_block_time = required_time;
     }
+}
+
+/// Fails unless a committed block requires `version`. Only blocks raise that requirement, once the
+/// schedulers have had their notice, so the leader appends one if its last is not recent.
+pub fn enforce_registry_version(
+    lane: &SharedLane,
+    ledger: &Ledger,
+    status: &LaneStatus,
+    version: RegistryVersion,
+) -> Result<()> {
+    const EMPTY_BLOCK_INTERVAL: Timestamp = 100 * MILLISECOND;
+    let required_version = ledger.committed().registry_version;
+    if required_version >= version {
+        return Ok(());
+    }
+    if lane.id != LaneId::CONTROL && version <= status.registry_version {
+        lane.view.lock().required_block_time = status.time.saturating_sub(EMPTY_BLOCK_INTERVAL);
+    }
+    Err(Error::Unavailable(format!(
+        "lane {} still accepts proposals of registry version {required_version}",
+        lane.id
+    )))
 }
 
 /// Refuses a statement about absence while the replica has no `membership` to name in it.

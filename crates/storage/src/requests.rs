@@ -18,7 +18,7 @@ use crate::{
     denial::{bind_identity, plan_denial, plan_slot_denial},
     ledger::Ledger,
     reader::{Reader, convert_store_error},
-    report::{plan_report, require_recent_block},
+    report::{enforce_registry_version, plan_report, require_recent_block},
     shared_lane::SharedNode,
     state_reader::StateReader,
     step::{Append, Step, Validation},
@@ -75,6 +75,10 @@ pub fn plan_request(
                 require_recent_block(lane, node, ledger, &mut status);
             }
             plan_report(query, &registry, node.clone(), ledger, membership, status)
+        })?,
+        Request::EnforceRegistryVersion(version) => state.read(1, |ledger| {
+            enforce_registry_version(lane, ledger, &build_status(ledger), version)?;
+            Ok(Response::Done.into())
         })?,
         Request::DenyOrigin(claim) => {
             plan_denial(claim, bind_identity(&node.identity, &registry), state)?

@@ -286,3 +286,17 @@ async fn held_cascades_of_many_keys_do_not_block_another_user_of_the_same_client
     }
     client.settle(client.sign_message(&owner, process, "echo")).await.unwrap();
 }
+
+/// No later leader or scheduler can then store a message under an earlier registry.
+#[tokio::test]
+async fn pause_returns_once_the_log_of_each_idle_lane_requires_it() {
+    let cluster = start_cluster(crate::user::MINIMAL_LAYOUT);
+    let client = Client::new(cluster.registry().clone());
+    let key = veract_protocol::testing::derive_key("owner");
+    let version = client.pause(&key, Scope::Owner(key.public_key())).await.unwrap();
+    for lane in client.registry().parameters().lanes() {
+        let height = client.get_lane_status(lane).await.unwrap().height;
+        let blocks = client.read_blocks(lane, height..=height).await.unwrap();
+        assert!(blocks[0].metadata.registry_version >= version, "lane {lane}");
+    }
+}

@@ -1,14 +1,13 @@
 //! Changes the policy, and explains its effects.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
 use veract_protocol::wire::{ProcessFilter, Request, Response};
 use veract_protocol::{
-    Assignment, ClientMessage, Error, LaneId, NodeId, ProcessId, PublicKey, Registry,
-    RegistryChange, RegistryVersion, SecretKey, ShardId, Slot,
+    Assignment, ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange,
+    RegistryVersion, SecretKey, Slot,
 };
 
 use super::Requester;
@@ -85,7 +84,7 @@ impl Requester {
     /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
     /// It needs a `confirmation` if its signer's permissions have changed since its last command.
     ///
-    /// A pause returns once the schedulers of its shards defer messages, and otherwise times out. A
+    /// A pause returns once its lanes enforce it, after about 2 s, and otherwise times out. A
     /// process's resumption waits up to 1.5 s until it has handled those.
     pub async fn submit_confirmed_policy_command(
         &self,
@@ -94,71 +93,42 @@ impl Requester {
     ) -> Result<RegistryVersion> {
         let action = command.action;
         let version = self.record_policy_command(command, confirmation).await?;
-        let wait_for_effect = async {
-            match action {
-                PolicyAction::Pause(_) => self.wait_for_schedulers(version).await,
-                PolicyAction::Resume(Scope::Process(process)) => {
-                    self.wait_for_deferred_messages(process).await
-                }
-                _ => {}
+        match action {
+            PolicyAction::Pause(scope) => self.wait_for_enforcement(scope, version).await?,
+            PolicyAction::Resume(Scope::Process(process)) => {
+                let effect = self.wait_for_deferred_messages(process);
+                _ = tokio::time::timeout(EFFECT_TIMEOUT, effect).await;
             }
-        };
-        _ = tokio::time::timeout(EFFECT_TIMEOUT, wait_for_effect).await;
-        if let PolicyAction::Pause(scope) = action {
-            let outcome = tokio::time::timeout(self.timeout, self.wait_for_holders(scope, version));
-            outcome.await.map_err(|_| ClientError::Timeout {
-                timeout: self.timeout,
-                cause: format!(
-                    "registry version {version} has the pause, but a scheduler of its processes has \
-                     not confirmed it, and may still assign messages that run at once"
-                ),
-            })?;
+            _ => {}
         }
         Ok(version)
     }
 
-    /// Waits until each scheduler that holds a shard of `scope` has the registry of `version`.
-    async fn wait_for_holders(&self, scope: Scope, version: RegistryVersion) {
-        let parameters = *self.registry().parameters();
-        let is_affected =
-            |shard| !matches!(scope, Scope::Process(process) if process.shard() != shard);
-        let check_lane = async |lane| {
-            // A holder that does not answer is asked again, unless it has been replaced.
-            let requester = self.with_lookup_timeout(1);
-            let Ok(status) = requester.get_lane_status(lane).await else { return false };
-            let holders = parameters.get_shards(lane).zip(status.holders);
-            let holders =
-                holders.filter_map(|(shard, holder)| holder.filter(|_| is_affected(shard)));
-            let schedulers = BTreeSet::from_iter(holders.map(|holder| holder.scheduler));
-            let reads = schedulers.into_iter().map(|node| requester.read_registry_version(node));
-            join_all(reads).await.into_iter().all(|adopted| adopted >= Some(version))
+    /// Waits until the log of each lane of `scope` requires `version`. That binds every later leader
+    /// and scheduler, unlike the word of the current ones.
+    async fn wait_for_enforcement(&self, scope: Scope, version: RegistryVersion) -> Result<()> {
+        let lanes = match scope {
+            Scope::Process(process) => vec![self.get_process_lane(process)?],
+            _ => self.registry().parameters().lanes().collect(),
         };
-        let lanes = parameters.lanes().filter(|lane| parameters.get_shards(*lane).any(is_affected));
-        let check_lane = &check_lane;
-        let wait_for_lane = |lane| async move {
-            while !check_lane(lane).await {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        };
-        join_all(Vec::from_iter(lanes.map(wait_for_lane))).await;
-    }
-
-    async fn read_registry_version(&self, node: NodeId) -> Option<RegistryVersion> {
-        let response = self.request_node(node, LaneId::CONTROL, Request::GetObservation).await;
-        let Ok(Response::Json(json)) = response else { return None };
-        serde_json::from_slice::<serde_json::Value>(&json).ok()?["report"]["registry_version"]
-            .as_u64()
-    }
-
-    /// Waits until every scheduler that answers has the registry of `version`, since any may get a shard.
-    async fn wait_for_schedulers(&self, version: RegistryVersion) {
-        let schedulers = self.registry().rank_schedulers(ShardId(0)).into_iter();
-        join_all(schedulers.map(|node| async move {
-            while self.read_registry_version(node).await.is_some_and(|adopted| adopted < version) {
-                tokio::time::sleep(POLL_INTERVAL).await;
-            }
-        }))
-        .await;
+        let requests = lanes.into_iter().map(|lane| {
+            let request = Request::EnforceRegistryVersion(version);
+            let verify = |_: &Registry, response| match response {
+                Response::Done => Ok(()),
+                _ => Err(Error::Malformed("response is not Done".to_owned())),
+            };
+            self.request_storage(lane, request, move || self.list_leader_first(lane), verify)
+        });
+        match try_join_all(Vec::from_iter(requests)).await {
+            Err(ClientError::Timeout { timeout, cause }) => Err(ClientError::Timeout {
+                timeout,
+                cause: format!(
+                    "registry version {version} has the pause, but a lane of its processes has not \
+                     confirmed it, and may still store messages that run at once: {cause}"
+                ),
+            }),
+            outcome => outcome.map(drop),
+        }
     }
 
     async fn wait_for_deferred_messages(&self, process: ProcessId) {

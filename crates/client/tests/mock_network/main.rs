@@ -2,7 +2,6 @@
 
 mod feed;
 mod former_leader;
-mod known_issues;
 mod model;
 mod proxy;
 mod reads;

@@ -23,8 +23,6 @@ pub type PageAlteration = fn(&mut Vec<FeedRow>, &mut LanePosition);
 #[derive(Clone)]
 pub enum SchedulerBehavior {
     Honest,
-    /// Honest, and rejects a message that has expired by its clock.
-    RejectExpired,
     Ignore,
     Reject(Error),
     /// Stores the message, then denies it.
@@ -35,6 +33,8 @@ pub enum SchedulerBehavior {
 
 pub struct Model {
     pub ledger: TestNetwork,
+    /// Whether a committed block of each lane requires the latest registry version.
+    pub is_registry_enforced: bool,
     pub outbox: Vec<(Route, Packet)>,
     pub leader: NodeId,
     pub holder: Holder,
@@ -79,6 +79,7 @@ impl Model {
     pub fn new(ledger: TestNetwork) -> Self {
         Self {
             ledger,
+            is_registry_enforced: false,
             outbox: Vec::new(),
             leader: INITIAL_LEADER,
             holder: Holder { scheduler: NodeId(0), epoch: 1 },
@@ -219,17 +220,11 @@ impl Model {
         let message_id = message.compute_id();
         self.watches.extend(watch.then_some((CascadeId::new(message.target, message_id), route)));
         let reject = |error| Packet::Rejected(vec![(message_id, error)]);
-        let (expires_at, minimum) = (message.expires_at, self.get_clock_time(route.0));
         let reply = match self.behavior.clone() {
-            SchedulerBehavior::RejectExpired if expires_at < minimum => {
-                reject(Error::Expired { expires_at, minimum })
-            }
-            SchedulerBehavior::Honest | SchedulerBehavior::RejectExpired => {
-                match self.find_slot(message_id) {
-                    Some(slot) => reject(Error::DuplicateMessage { slot }),
-                    None => Packet::Assigned(Box::new(self.store_message(message.into()))),
-                }
-            }
+            SchedulerBehavior::Honest => match self.find_slot(message_id) {
+                Some(slot) => reject(Error::DuplicateMessage { slot }),
+                None => Packet::Assigned(Box::new(self.store_message(message.into()))),
+            },
             SchedulerBehavior::Ignore => return,
             SchedulerBehavior::Reject(error) => reject(error),
             SchedulerBehavior::StoreAndReject(error) => {
@@ -373,8 +368,9 @@ impl Model {
             Request::SubmitFraudProof(_) | Request::ChangeConfirmedPolicy(..) => {
                 Response::Registered(0)
             }
-            Request::GetObservation => {
-                Response::Json(r#"{"report":{"registry_version":0}}"#.into())
+            Request::EnforceRegistryVersion(_) if self.is_registry_enforced => Response::Done,
+            Request::EnforceRegistryVersion(_) => {
+                return Err(Error::Unavailable("no block requires the version".to_owned()));
             }
             _ => return Err(not_found()),
         })

@@ -168,15 +168,38 @@ async fn late_request_is_not_hedged_to_an_overloaded_node() {
 }
 
 #[tokio::test]
-async fn pause_returns_only_once_the_holder_has_confirmed_it() {
+async fn pause_returns_only_once_its_lanes_enforce_it() {
     let (network, client) = MockNetwork::start();
     let key = derive_key("owner");
     let scope = veract_protocol::policy::Scope::Owner(key.public_key());
-    network.update(|model| model.overloaded = [model.holder.scheduler].into());
     let error = client.with_timeout(SHORT_TIMEOUT).pause(&key, scope).await.unwrap_err();
     assert!(error.to_string().contains("has not confirmed it"), "{error}");
-    network.update(|model| model.holder = Holder { scheduler: NodeId(1), epoch: 2 });
+    network.update(|model| model.is_registry_enforced = true);
     client.pause(&key, scope).await.unwrap();
+}
+
+/// The client reaches neither the data lanes' new leader nor the scheduler that it has appointed.
+#[tokio::test]
+async fn pause_is_not_confirmed_by_the_holder_that_a_deposed_leader_names() {
+    const NEW_LEADER: NodeId = NodeId(12);
+    const NEW_HOLDER: Holder = Holder { scheduler: NodeId(1), epoch: 2 };
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        (model.paused, model.holder) = ([NEW_LEADER, NEW_HOLDER.scheduler].into(), NEW_HOLDER);
+        model.alter_response = |node, response| match response {
+            Response::Status(status) if node == INITIAL_LEADER => {
+                status.holders.fill(Some(Holder { scheduler: NodeId(0), epoch: 1 }))
+            }
+            Response::Status(status) if !status.holders.is_empty() => {
+                (status.leader, status.certified_time) = (Some(NEW_LEADER), 1)
+            }
+            _ => {}
+        };
+    });
+    let key = derive_key("owner");
+    let scope = veract_protocol::policy::Scope::Owner(key.public_key());
+    let error = client.with_timeout(SHORT_TIMEOUT).pause(&key, scope).await.unwrap_err();
+    assert!(error.to_string().contains("has not confirmed it"), "{error}");
 }
 
 #[tokio::test]
