@@ -7,12 +7,15 @@ use std::path::Path;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use toml_parser::{Source, lexer::TokenKind};
 
 use crate::{ConfigError, Result};
 
 /// A genesis file with the largest permitted node count is about 5 MiB. Parsing can take many
 /// times the size of a file in memory.
 const MAX_TEXT_BYTES: u64 = 8 << 20;
+/// A key or value can take over 1 KiB once parsed. An inventory has at most 16 for each of 20,000 nodes.
+const MAX_ITEM_COUNT: usize = 350_000;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum WriteMode {
@@ -26,11 +29,25 @@ pub(crate) enum WriteMode {
 /// hold a secret key.
 pub(crate) fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
+    let item_count = count_items(&text);
+    if item_count > MAX_ITEM_COUNT {
+        let cause = format!(
+            "count of keys and values is {item_count}, above the limit of {MAX_ITEM_COUNT}"
+        );
+        return Err(ConfigError::invalid_file(path, cause));
+    }
     toml::from_str(&text).map_err(|error| {
         let offset = error.span().map_or(0, |span| span.start);
         let line_number = text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1;
         ConfigError::invalid_file(path, format_args!("line {line_number}: {}", error.message()))
     })
+}
+
+/// Counts the tokens that start a key, value or table, in constant memory.
+fn count_items(text: &str) -> usize {
+    use TokenKind::{Comma, Dot, Equals, LeftSquareBracket};
+    let tokens = Source::new(text).lex();
+    tokens.filter(|token| matches!(token.kind(), Comma | Dot | Equals | LeftSquareBracket)).count()
 }
 
 pub(crate) fn check_version(path: &Path, actual: u32, expected: u32) -> Result<()> {

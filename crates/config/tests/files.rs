@@ -126,3 +126,16 @@ fn example_inventory_describes_the_standard_cluster() {
     let registry = initialize_network(include_str!("../../../deploy/inventory.toml")).1.unwrap();
     assert_eq!((registry.nodes().len(), *registry.parameters()), (14, Default::default()));
 }
+
+#[test]
+fn file_with_more_values_than_any_network_needs_is_refused_before_it_is_parsed() {
+    for item in ["1,", "{a=1},", "{a.a.a.a.a.a=1},", "[[[[1]]]],"] {
+        let text = format!("nodes = [{}]", item.repeat((2 << 20) / item.len()));
+        let error = initialize_network(text).1.unwrap_err().to_string();
+        assert!(error.contains("count of keys and values"), "{error}");
+    }
+    let node = r#"{role="compute",hosts=["a.b.c.d"],count=1,name="a",port=1,site="a"},"#;
+    let text = format!("nodes = [{}]", node.repeat(20_000));
+    let error = initialize_network(text).1.unwrap_err().to_string();
+    assert!(error.contains("port 1 of a.b.c.d"), "{error}");
+}
