@@ -9,7 +9,7 @@ use crate::error::TransportError;
 /// affect clients with small requests and responses.
 const UNCHARGED_BYTES: usize = 64 << 10;
 
-/// Counts the bytes in partially received frames and in send queues.
+/// Counts the bytes in frames that no handler has taken yet, and in send queues.
 pub(crate) struct BufferBudget {
     limit: usize,
     used_bytes: AtomicUsize,

@@ -93,12 +93,22 @@ pub(crate) struct FrameDecoder {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     body: Vec<u8>,
+    /// The size of the large frames that were completed since [`Self::release_frames`].
+    completed_bytes: usize,
 }
 
 impl FrameDecoder {
     pub fn new(limit: usize) -> Self {
         let (header, reservation) = Default::default();
-        Self { limit, hello_limit: None, reservation, header, header_length: 0, body: Vec::new() }
+        Self {
+            limit,
+            hello_limit: None,
+            reservation,
+            header,
+            header_length: 0,
+            body: Vec::new(),
+            completed_bytes: 0,
+        }
     }
 
     /// Returns how much of the next frame's body has arrived.
@@ -108,6 +118,12 @@ impl FrameDecoder {
 
     pub fn has_partial_frame(&self) -> bool {
         self.header_length > 0
+    }
+
+    /// Ends the charge for the completed frames, which the caller has dropped or passed on.
+    pub fn release_frames(&mut self) {
+        self.completed_bytes = 0;
+        self.reservation.shrink_to(self.body.capacity());
     }
 
     /// Consumes all of `input`, and appends the frames that it completes to `frames`.
@@ -127,10 +143,14 @@ impl FrameDecoder {
             if self.body.len() < length {
                 break;
             }
+            // Small frames stay free, so that a full budget does not affect their senders.
+            if length > MAX_PREALLOCATED_BYTES {
+                self.completed_bytes += length;
+            }
             frames.push_back(std::mem::take(&mut self.body).into());
             (self.header_length, self.hello_limit) = (0, None);
         }
-        self.reservation.resize(self.body.capacity())
+        self.reservation.resize(self.body.capacity() + self.completed_bytes)
     }
 
     /// Returns the current frame's length once its header is complete.
@@ -184,6 +204,18 @@ mod tests {
     fn oversized_length_is_refused_before_its_body_arrives() {
         let result = FrameDecoder::new(100).decode(&101u32.to_le_bytes(), &mut VecDeque::new());
         assert!(matches!(result, Err(TransportError::FrameTooLarge { length: 101, limit: 100 })));
+    }
+
+    #[test]
+    fn complete_frame_stays_charged_while_it_waits_for_its_handler() {
+        let (budget, mut decoder) = (BufferBudget::new(8 << 20), FrameDecoder::new(1 << 20));
+        decoder.reservation = budget.create_reservation();
+        let (input, mut frames) =
+            ([&(1u32 << 20).to_le_bytes()[..], &vec![0; 1 << 20]].concat(), VecDeque::new());
+        decoder.decode(&input, &mut frames).unwrap();
+        assert_eq!((frames.len(), budget.get_used_bytes()), (1, 960 << 10));
+        decoder.release_frames();
+        assert_eq!(budget.get_used_bytes(), 0);
     }
 
     #[test]

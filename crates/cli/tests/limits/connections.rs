@@ -86,7 +86,7 @@ async fn oversized_lists_and_payloads_are_refused() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "sends several GiB"]
 async fn floods_of_the_largest_frames_use_bounded_memory() {
-    let cluster = CappedCluster::start(3_000).await;
+    let cluster = CappedCluster::start(2_000).await;
     let message = cluster.client.sign_message(&cluster.key, cluster.process, vec![b' '; 7_000]);
     let frames = [
         encode_request(LaneId::CONTROL, Request::PutObjects(vec![Bytes::new(); 8_000_000])),

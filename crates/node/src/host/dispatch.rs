@@ -5,8 +5,9 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use veract_machine::{Address, Machine, Peer, Role};
+use veract_protocol::limits::MAX_FRAME_BYTES;
 use veract_protocol::wire::{Envelope, Packet};
 use veract_protocol::{NodeId, PublicKey, decode, encode};
 use veract_transport::{Contact, Handler, TransportError};
@@ -96,14 +97,21 @@ impl<R: Role> Dispatcher<R> {
                 pending.wake_threads();
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
             }
-            let envelope @ Envelope { target_lane, .. } = decode_envelope(peer, &frame)?;
+            let mut envelope = decode_within_budget(peer, &frame).await?;
+            let target_lane = envelope.target_lane;
             let lane = self.0.find_receiver(peer, &envelope).ok_or_else(|| {
                 TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
             })?;
             let mut permit = lane.capacity.try_reserve(peer, frame.len());
             if permit.is_none() {
                 pending.wake_threads();
+                // No budget covers a client's decoded packet while it waits.
+                let kept = Some(envelope).filter(|_| !matches!(peer, Peer::Client(_)));
                 permit = Some(lane.capacity.reserve(peer, frame.len()).await);
+                envelope = match kept {
+                    Some(envelope) => envelope,
+                    None => decode_within_budget(peer, &frame).await?,
+                };
             }
             lane.accept_envelope(peer, envelope, permit);
             pending.insert(lane);
@@ -111,6 +119,20 @@ impl<R: Role> Dispatcher<R> {
         pending.run_or_wake();
         Ok(())
     }
+}
+
+/// A packet can take eight times the size of its frame. So a node decodes only this much of its
+/// clients' large frames at a time.
+static DECODING_BUDGET: Semaphore = Semaphore::const_new(MAX_FRAME_BYTES);
+const MAX_UNBUDGETED_FRAME_BYTES: usize = 256 << 10;
+
+async fn decode_within_budget(peer: Peer, frame: &[u8]) -> Result<Envelope, TransportError> {
+    let _permit = match matches!(peer, Peer::Client(_)) && frame.len() > MAX_UNBUDGETED_FRAME_BYTES
+    {
+        true => Some(DECODING_BUDGET.acquire_many(frame.len() as u32).await),
+        false => None,
+    };
+    decode_envelope(peer, frame)
 }
 
 fn decode_envelope(peer: Peer, frame: &[u8]) -> Result<Envelope, TransportError> {

@@ -61,6 +61,7 @@ impl Endpoint {
                     // A client that does not read its responses gets no more work done.
                     sender.wait_until_drained(self.limits.client_queue_bytes / 8).await?;
                     self.deliver_frames(peer, frames).await?;
+                    receiver.decoder.release_frames();
                     if slice_bytes >= TIME_SLICE_BYTES {
                         slice_bytes = 0;
                         tokio::task::yield_now().await;
