@@ -11,8 +11,9 @@ nothing settled.
 for a pause.
 
 **First attempt.** With only that, the reproduction still failed in one of six runs. By reading, speculative forks and worker slices from before the
-limit were adopted without a check. They are now discarded too; no deterministic test covers that part.
+limit were adopted without a check. They are now discarded too.
 
-**Tests.** `spawns_in_flight_at_the_process_limit_do_not_block_other_processes`.
+**Tests.** `spawns_in_flight_at_the_process_limit_do_not_block_other_processes`, `spawn_that_ran_ahead_of_the_process_limit_is_held` and
+`spawn_in_a_slice_that_began_before_the_process_limit_is_held`.
 
 **Cost.** The owner's processes with messages in flight are loaded again once.

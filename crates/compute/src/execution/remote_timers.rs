@@ -1,7 +1,8 @@
 //! Charges a timer for what its cascade sends in the shards of other committees.
 //!
 //! Only the committee in which a cascade starts knows whether a timer has started it, and only that one
-//! can hold the timer. So the others send it their readings of every cascade that is not small.
+//! can hold the timer. So the others send it their readings of every cascade that is not small,
+//! and of a sample of the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,8 +20,20 @@ use super::{Executor, metering::MeterKey, slot_usage::SAMPLE_BYTES};
 
 /// Few cascades of small messages have three samples in one shard.
 const MIN_FORWARDED_BYTES: u64 = 3 * SAMPLE_BYTES;
+/// Smaller readings are forwarded for one in this many cascades, which pays for the others too.
+const CASCADES_PER_SAMPLE: u64 = 8;
 /// Batches the readings, and lets the timer's committee execute its slot first.
 const FORWARDING_DELAY: u64 = 250 * MILLISECOND;
+
+fn is_sampled(cascade: CascadeId) -> bool {
+    u64::from(cascade.0[15]).is_multiple_of(CASCADES_PER_SAMPLE)
+}
+
+/// Returns what a reading of `value` for `cascade` costs its timer. Its mean over all cascades is `value`.
+fn estimate_charge(cascade: CascadeId, value: u64) -> u64 {
+    let small_bytes = value.min(MIN_FORWARDED_BYTES);
+    value - small_bytes + u64::from(is_sampled(cascade)) * CASCADES_PER_SAMPLE * small_bytes
+}
 
 /// The latest value from each member of one shard's committee, and how much of that is charged.
 #[derive(Default)]
@@ -45,8 +58,9 @@ impl RemoteTimers {
 
     /// Notes that the meter `key` has risen to `value`.
     pub fn record_value(&mut self, now: Instant, key @ (_, runaway, shard): MeterKey, value: u64) {
-        if value >= MIN_FORWARDED_BYTES
-            && matches!(runaway, Runaway::Cascade(cascade) if cascade.shard() != shard)
+        if let Runaway::Cascade(cascade) = runaway
+            && cascade.shard() != shard
+            && (value >= MIN_FORWARDED_BYTES || is_sampled(cascade))
         {
             self.changed.insert(key);
             self.forward_at.get_or_insert(now + FORWARDING_DELAY);
@@ -116,7 +130,7 @@ impl Executor {
             {
                 let remote_timers = &mut self.meters.remote_timers;
                 // Colluders must not overflow a meter or a token bucket.
-                let value = total.min(u32::MAX.into());
+                let value = estimate_charge(cascade, total.min(u32::MAX.into()));
                 let increase = remote_timers.add_reading(
                     (cascade, shard),
                     (value, unit),

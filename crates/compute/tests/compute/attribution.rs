@@ -189,3 +189,45 @@ fn owner_pays_for_the_copies_that_its_timers_repeat() {
     harness.run_with_metering(SECOND);
     assert_eq!(harness.list_throttled_owners(), ["flooder"]);
 }
+
+/// A restart can lose the meter of the flood, and the answers to it would then count in full.
+#[test]
+fn meters_of_a_throttled_flood_decay() {
+    let mut harness = Harness::new();
+    let [flooder, target] = harness.spawn_pair([0, 1], 64 << 10);
+    harness.send_command(flooder, &format!("fanout 400 {target} relay 2"));
+    harness.run_with_metering(5 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    let mut read_totals_after = |duration| {
+        harness.run_for(duration);
+        harness.recorded.clear();
+        harness.run_for(4 * SECOND);
+        OWNERS.map(|owner| {
+            let readings = harness.recorded.iter().flat_map(|(_, packet)| match packet {
+                Packet::ReportUsage(readings) => &readings[..],
+                _ => &[],
+            });
+            let readings =
+                readings.filter(|reading| reading.owner == derive_key(owner).public_key());
+            readings.map(|reading| reading.total).max().unwrap()
+        })
+    };
+    let (initial_totals, totals) = (read_totals_after(0), read_totals_after(96 * SECOND));
+    // Ten sweeps each leave 31/32.
+    assert_eq!([0, 1].map(|index| 100 * totals[index] / initial_totals[index]), [72; 2]);
+}
+
+#[test]
+fn timer_pays_for_small_cascades_in_another_lane() {
+    let mut harness = Harness::new();
+    let [ticker, _] = harness.spawn_pair([0, 0], 4 << 20);
+    let sender = harness.spawn_process("flooder", 1);
+    let build_command =
+        |index| format!("start-timers 1 {} send {sender} send-bytes 8000 self;", index * 20_000);
+    // The first round stays at a third of the limit.
+    for (timer_count, expected) in [(150, &[][..]), (1_000, &["flooder"])] {
+        harness.send_command(ticker, &String::from_iter((1..=timer_count).map(build_command)));
+        harness.run_with_metering(21 * SECOND);
+        assert_eq!(harness.list_throttled_owners(), expected);
+    }
+}

@@ -73,3 +73,44 @@ fn byte_limit_applies_to_a_throttled_runaway() {
     // A burst of one second and one more message are allowed.
     assert!(byte_count <= 12 * BYTES_PER_SECOND, "{byte_count} bytes in 10 s");
 }
+
+#[test]
+fn spawn_that_ran_ahead_of_the_process_limit_is_held() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.is_feed_pushed = false;
+    harness.drop_deliveries(true);
+    harness.send_command(process, &format!("spawn {} inherit", STRESS.hash()));
+    harness.push_tentative_block(LaneId(0));
+    harness.run_for(2 * MILLISECOND);
+    reach_process_limit(&mut harness, 1);
+    harness.run_for(2 * MILLISECOND);
+    harness.resume_feeds();
+    harness.drop_deliveries(false);
+    harness.send_command(process, "echo");
+    harness.run_for(3 * SECOND);
+    check_spawn_is_held(&mut harness);
+}
+
+#[test]
+fn spawn_in_a_slice_that_began_before_the_process_limit_is_held() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "spin 100000");
+    harness.send_command(process, &format!("spawn {} inherit", STRESS.hash()));
+    harness.run_until(SECOND, |harness| harness.get_counter("compute_worker_slices") > 0);
+    reach_process_limit(&mut harness, 1);
+    harness.run_for(3 * SECOND);
+    check_spawn_is_held(&mut harness);
+}
+
+/// Checks that the only process has no child until its owner's limit is lifted.
+#[track_caller]
+fn check_spawn_is_held(harness: &mut Harness) {
+    assert_eq!(harness.backend.logs.len(), 1);
+    harness.change_policy(
+        "administrator",
+        PolicyAction::SetLimits(get_owner(), OwnerLimits::default()),
+    );
+    harness.run_until(3 * SECOND, |harness| harness.backend.logs.len() == 2);
+}
