@@ -9,10 +9,10 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::task::JoinSet;
-use veract_protocol::limits::{TARGET_BATCH_BYTES, check_limit};
+use veract_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES, check_limit};
 use veract_protocol::wire::{
     FeedPage, FeedRow, LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter, Request,
-    ResultFilter,
+    ResultFilter, SINGLE_SLOT_PAGE_BYTES,
 };
 use veract_protocol::{Height, LaneId, Registry, ShardId, Timestamp, get_encoded_size};
 
@@ -25,6 +25,8 @@ use crate::{ClientError, Result};
 /// The length of a round at the end of the feed. Each costs every shard's committee two signatures.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_ROUND_BLOCKS: Height = 256;
+/// In a lane with more shards, the size of the blocks also limits the first round.
+const MAX_NARROW_LANE_SHARDS: usize = 16;
 const DEFAULT_BUFFER_BYTES: usize = 128 << 20;
 
 #[derive(Clone, Debug)]
@@ -51,6 +53,8 @@ struct ShardProgress {
     /// The rows that wait for the other shards of the lane.
     rows: VecDeque<FeedRow>,
     is_requested: bool,
+    /// Whether the row after `end` is too large for a page of several slots.
+    is_at_large_row: bool,
 }
 
 struct LaneRound {
@@ -60,6 +64,8 @@ struct LaneRound {
     /// The height of the lane when the round began.
     certified_height: Height,
     shards: Vec<ShardProgress>,
+    /// The rows that were requested singly. The lanes take turns.
+    large_row_count: usize,
 }
 
 impl LaneRound {
@@ -90,7 +96,8 @@ pub struct ProcessFeed {
 }
 
 impl ProcessFeed {
-    /// Limits the pages that the feed holds, one of each shard. Each may exceed its share by one result.
+    /// Limits the pages that the feed holds, one of each shard. Each may exceed its share by one row
+    /// within [`PageQuery::get_row_limit`].
     pub fn set_buffer_bytes(&mut self, byte_count: usize) {
         self.buffer_bytes = byte_count;
     }
@@ -150,7 +157,7 @@ impl ProcessFeed {
         !self.rounds.is_empty()
     }
 
-    /// Requests at most one page of each shard, and returns the items that this completes.
+    /// Requests at most one page of each shard and a few large rows, and returns the items that this completes.
     pub async fn advance(&mut self) -> Result<Vec<FeedItem>> {
         self.advance_within(Duration::ZERO).await
     }
@@ -165,6 +172,7 @@ impl ProcessFeed {
                 self.shrink_count = (self.shrink_count + 3).min(TARGET_BATCH_BYTES.ilog2());
             }
         })?;
+        self.fetch_large_rows().await?;
         let mut items = Vec::new();
         for (index, round) in self.rounds.iter_mut().enumerate() {
             let end = round.shards.iter().map(|shard| shard.end).min().expect("a lane has shards");
@@ -193,15 +201,27 @@ impl ProcessFeed {
     async fn start_round(&mut self) -> Result<()> {
         let (requester, parameters) = (&self.requester, *self.requester.registry().parameters());
         // The first round fixes the end of a backfill.
-        let max_age =
-            if self.end_heights.is_empty() { Duration::ZERO } else { LEADER_CHECK_INTERVAL };
+        let is_first = self.end_heights.is_empty();
+        let max_age = if is_first { Duration::ZERO } else { LEADER_CHECK_INTERVAL };
         let plan_round = async |(lane, start): (LaneId, LanePosition)| {
             let confirmed_height = requester.confirm_leader(lane, max_age).await?;
             let verify = |_: &Registry, response| expect_response!(response, Status);
             let status = requester.request_leader_first(lane, Request::GetStatus, verify).await?;
             let certified_height = status.height.max(confirmed_height);
-            let last_height =
+            let mut last_height =
                 certified_height.clamp(start.height, start.height.saturating_add(MAX_ROUND_BLOCKS));
+            let lane_shards = Vec::from_iter(parameters.get_shards(lane));
+            let first_height = start.height.saturating_add(start.has_passed(start.height).into());
+            // Storage reads the blocks once for each shard, and a gateway opens a feed for each response.
+            if is_first && lane_shards.len() > MAX_NARROW_LANE_SHARDS && first_height < last_height
+            {
+                let request = Request::ReadFeed { shards: lane_shards, first_height, last_height };
+                let verify = |_: &Registry, response| expect_response!(response, Feed);
+                if let Some(batch) = requester.request_leader_first(lane, request, verify).await? {
+                    let later_count = batch.blocks.len().saturating_sub(1) as Height;
+                    last_height = last_height.min(first_height + later_count);
+                }
+            }
             // Without new blocks, one committee suffices to confirm the history and the height.
             let shard_count = if start.has_passed(last_height) { 1 } else { usize::MAX };
             let build_progress = |shard| ShardProgress {
@@ -209,6 +229,7 @@ impl ProcessFeed {
                 end: start,
                 rows: VecDeque::new(),
                 is_requested: false,
+                is_at_large_row: false,
             };
             let shards =
                 parameters.get_shards(lane).take(shard_count).map(build_progress).collect();
@@ -217,6 +238,7 @@ impl ProcessFeed {
                 last_time: None,
                 certified_height,
                 shards,
+                large_row_count: 0,
             })
         };
         let starts = parameters.lanes().zip(self.cursor.positions.iter().copied());
@@ -232,38 +254,73 @@ impl ProcessFeed {
     async fn fetch_pages(&mut self, period: Duration) -> Result<()> {
         let shard_count = usize::from(self.requester.registry().parameters().shard_count);
         let max_bytes = TARGET_BATCH_BYTES.min(self.buffer_bytes / shard_count);
-        // Each page is hashed and decoded on its own task.
-        let mut requests = JoinSet::new();
+        let max_bytes = ((max_bytes >> self.shrink_count) as u32).max(SINGLE_SLOT_PAGE_BYTES + 1);
+        let mut shards = Vec::new();
         for (lane_index, round) in self.rounds.iter().enumerate() {
             for (shard_index, progress) in round.shards.iter().enumerate() {
                 let is_complete =
                     progress.is_requested && progress.end.has_passed(round.last_height);
-                if is_complete || !progress.rows.is_empty() {
+                if is_complete || !progress.rows.is_empty() || progress.is_at_large_row {
                     continue;
                 }
-                let query = PageQuery {
-                    shard: progress.shard,
-                    after: progress.end,
-                    last_height: round.last_height,
-                    processes: self.processes,
-                    results: self.results.clone(),
-                    max_bytes: (max_bytes >> self.shrink_count) as u32,
-                    nonce: self.nonce,
-                };
-                let requester = self.requester.clone();
                 // An idle lane has one request, which takes the whole period.
-                let position = u32::from(query.shard.0) + 1;
+                let position = u32::from(progress.shard.0) + 1;
                 let delay = match round.shards.len() {
                     1 => period,
                     _ => period * position / shard_count as u32,
                 };
-                requests.spawn(async move {
-                    if !delay.is_zero() {
-                        tokio::time::sleep(delay).await;
-                    }
-                    (lane_index, shard_index, requester.request_feed_page(&query).await)
-                });
+                shards.push((lane_index, shard_index, delay));
             }
+        }
+        self.request_pages(shards, max_bytes).await
+    }
+
+    /// Adds some large rows that are next in their lanes, and so need not be held. Of lanes that have
+    /// had equally many, the oldest row comes first, as a client that verifies the pages requires.
+    async fn fetch_large_rows(&mut self) -> Result<()> {
+        let mut candidates = Vec::new();
+        for (lane_index, round) in self.rounds.iter().enumerate() {
+            let first = round.shards.iter().enumerate().min_by_key(|(_, shard)| shard.end);
+            if let Some((shard_index, shard)) = first.filter(|(_, shard)| shard.is_at_large_row) {
+                candidates.push((round.large_row_count, shard.end.time, lane_index, shard_index));
+            }
+        }
+        candidates.sort_unstable();
+        candidates.truncate((self.buffer_bytes / MAX_FRAME_BYTES).max(1));
+        let mut shards = Vec::new();
+        for (_, _, lane_index, shard_index) in candidates {
+            self.rounds[lane_index].large_row_count += 1;
+            shards.push((lane_index, shard_index, Duration::ZERO));
+        }
+        self.request_pages(shards, SINGLE_SLOT_PAGE_BYTES).await
+    }
+
+    /// Adds a page to each of `shards`: the index of its lane, its index there, and the request's delay.
+    async fn request_pages(
+        &mut self,
+        shards: Vec<(usize, usize, Duration)>,
+        max_bytes: u32,
+    ) -> Result<()> {
+        // Each page is hashed and decoded on its own task.
+        let mut requests = JoinSet::new();
+        for (lane_index, shard_index, delay) in shards {
+            let round = &self.rounds[lane_index];
+            let query = PageQuery {
+                shard: round.shards[shard_index].shard,
+                after: round.shards[shard_index].end,
+                last_height: round.last_height,
+                processes: self.processes,
+                results: self.results.clone(),
+                max_bytes,
+                nonce: self.nonce,
+            };
+            let requester = self.requester.clone();
+            requests.spawn(async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                (lane_index, shard_index, requester.request_feed_page(&query).await)
+            });
         }
         while let Some(outcome) = requests.join_next().await {
             let (lane_index, shard_index, page) = outcome.expect("a request does not panic");
@@ -282,6 +339,7 @@ impl ProcessFeed {
                 return Err(history_error);
             }
             let progress = &mut round.shards[shard_index];
+            progress.is_at_large_row = end == progress.end && !end.has_passed(round.last_height);
             (progress.end, progress.rows, progress.is_requested) = (end, rows.into(), true);
             self.proofs.iter_mut().for_each(|proofs| proofs.push(proof.clone()));
         }

@@ -6,6 +6,8 @@ mod failed_spawns;
 mod lookup;
 mod page;
 mod rows;
+mod slot_code;
+mod slots;
 mod states;
 
 use std::{
@@ -16,14 +18,15 @@ use std::{
     },
 };
 
-use page::{EventQueue, FeedEvent, PageTask};
+use page::{EventQueue, FeedEvent, PageTask, check_deadline};
 use parking_lot::Mutex;
+use slots::SlotCache;
 use states::StateCache;
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
-    Error, Registry, Result, SECOND, ensure, get_encoded_size,
+    Error, Registry, Result, SECOND, ShardId, ensure, get_encoded_size,
     limits::{TARGET_BATCH_BYTES, check_limit},
-    wire::{MAX_FILTER_BYTES, PageQuery},
+    wire::{LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter},
 };
 
 use super::plan::{REQUEST_OVERHEAD_BYTES, ReadSources};
@@ -32,23 +35,31 @@ use crate::{Context, replay::Snapshot, tasks::Io};
 /// Pages that are built concurrently in a lane.
 const MAX_ACTIVE_PAGES: usize = 8;
 const MAX_WAITING_BYTES_PER_PEER: usize = 1 << 20;
-/// A page that is not built this long after its request is refused. Its caller's timeout is near.
-const MAX_PAGE_TIME: u64 = 20 * SECOND;
 /// The replayed states are freed this long after the last page that used any.
 const STATE_LIFETIME: u64 = 10 * SECOND;
+/// The same for executed slots. A retry may be a person's.
+const SLOT_LIFETIME: u64 = 600 * SECOND;
 
 struct PageRequest {
     from: Address,
     id: u64,
     query: PageQuery,
-    deadline: Instant,
+    received_at: Instant,
 }
 
 struct ActivePage {
     from: Address,
     id: u64,
+    start: PageStart,
+    received_at: Instant,
     is_cancelled: Arc<AtomicBool>,
+    /// Whether it may have used a revoked checkpoint.
+    is_revoked: bool,
+    has_replays: bool,
 }
+
+/// What a retry has in common with its first request.
+type PageStart = (ShardId, LanePosition, ProcessFilter);
 
 pub struct FeedReads {
     io: Io,
@@ -59,6 +70,8 @@ pub struct FeedReads {
     events: EventQueue,
     states: Arc<Mutex<StateCache>>,
     states_expire_at: Option<Instant>,
+    slots: Arc<Mutex<SlotCache>>,
+    slots_expire_at: Option<Instant>,
     pub state_budget: usize,
 }
 
@@ -72,12 +85,14 @@ impl FeedReads {
             events: EventQueue::default(),
             states: Arc::default(),
             states_expire_at: None,
+            slots: Arc::default(),
+            slots_expire_at: None,
             state_budget: 0,
         }
     }
 
     pub fn count_state_bytes(&self) -> usize {
-        self.states.lock().count_bytes()
+        self.states.lock().count_bytes() + self.slots.lock().count_bytes()
     }
 
     pub fn enqueue_page(
@@ -89,7 +104,7 @@ impl FeedReads {
     ) -> Result<()> {
         self.check_query(&context.registry, &query)?;
         let size = REQUEST_OVERHEAD_BYTES + get_encoded_size(&query);
-        let request = PageRequest { from, id, query, deadline: context.now + MAX_PAGE_TIME };
+        let request = PageRequest { from, id, query, received_at: context.now };
         self.waiting.push(from.peer, size, request)
     }
 
@@ -119,17 +134,46 @@ impl FeedReads {
 
     /// Forgets every replayed state and refuses the pages in progress: a checkpoint was revoked.
     pub fn discard_states(&mut self) {
-        self.active.values().for_each(|page| page.is_cancelled.store(true, Relaxed));
+        for page in self.active.values_mut() {
+            page.is_cancelled.store(true, Relaxed);
+            page.is_revoked = true;
+        }
         self.free_states();
+        self.free_slots();
+    }
+
+    fn free_slots(&mut self) {
+        let slots = std::mem::take(&mut self.slots);
+        if self.slots_expire_at.take().is_some() {
+            self.drop_on_worker(slots);
+        }
     }
 
     fn free_states(&mut self) {
         let states = std::mem::take(&mut self.states);
         if self.states_expire_at.take().is_some() {
-            self.io.start_task(async move |io| {
-                io.run_on_worker(TaskKind::Background, |_| drop(states)).await
-            });
+            self.drop_on_worker(states);
         }
+    }
+
+    fn drop_on_worker(&self, cache: impl Send + 'static) {
+        self.io.start_task(async move |io| {
+            io.run_on_worker(TaskKind::Background, |_| drop(cache)).await
+        });
+    }
+
+    /// Refuses a retry while its earlier attempt finishes a slot, which it would otherwise repeat.
+    fn check_earlier_attempts(&self, start: PageStart, now: Instant) -> Result<()> {
+        self.active.values().filter(|page| page.start == start && page.has_replays).try_for_each(
+            |page| {
+                ensure!(
+                    !page.is_cancelled.load(Relaxed),
+                    Overloaded,
+                    "an earlier request still builds the page; a retry continues it"
+                );
+                check_deadline(page.received_at, now)
+            },
+        )
     }
 
     pub fn has_work(&self) -> bool {
@@ -138,7 +182,7 @@ impl FeedReads {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        self.states_expire_at
+        self.states_expire_at.into_iter().chain(self.slots_expire_at).min()
     }
 
     /// Starts the waiting pages and answers the finished ones. Returns the states that the unfinished
@@ -147,8 +191,10 @@ impl FeedReads {
         let mut progress = Vec::new();
         while let Some(event) = { self.events.lock().pop_front() } {
             match event {
-                FeedEvent::Lookup(lookup) => {
+                FeedEvent::Lookup(number, lookup) => {
                     if lookup.answer(sources) {
+                        self.active.get_mut(&number).expect("the page is active").has_replays =
+                            true;
                         self.states_expire_at = Some(context.now + STATE_LIFETIME);
                     }
                     // One look-up keeps a round short.
@@ -158,7 +204,9 @@ impl FeedReads {
                     let page = self.active.remove(&number).expect("a page finishes once");
                     if page.is_cancelled.load(Relaxed) {
                         *response = Err(Error::Unavailable("the page was cancelled".to_owned()));
-                    } else {
+                    }
+                    if page.has_replays && !page.is_revoked {
+                        self.states_expire_at = Some(context.now + STATE_LIFETIME);
                         progress.append(&mut snapshots);
                     }
                     context.send_response(page.from, page.id, *response);
@@ -166,22 +214,49 @@ impl FeedReads {
             }
         }
         if self.states_expire_at.is_some_and(|expires_at| expires_at <= context.now) {
-            self.free_states();
+            match self.active.values().any(|page| page.has_replays) {
+                true => self.states_expire_at = Some(context.now + STATE_LIFETIME),
+                false => self.free_states(),
+            }
+        }
+        if std::mem::take(&mut self.slots.lock().is_used) {
+            self.slots_expire_at = Some(context.now + SLOT_LIFETIME);
+        }
+        if self.slots_expire_at.is_some_and(|expires_at| expires_at <= context.now) {
+            // The active pages keep their handles to the cache.
+            self.slots_expire_at = None;
+            self.drop_on_worker(self.slots.lock().take_slots());
         }
         while self.active.len() < MAX_ACTIVE_PAGES
-            && let Some(PageRequest { from, id, query, deadline }) = self.waiting.pop()
+            && let Some(PageRequest { from, id, query, received_at }) = self.waiting.pop()
         {
+            let start = (query.shard, query.after, query.processes);
+            if let Err(error) = self.check_earlier_attempts(start, context.now) {
+                context.send_response(from, id, Err(error));
+                continue;
+            }
             self.started_count += 1;
             self.states.lock().budget = self.state_budget;
+            self.slots.lock().budget = self.state_budget / 2;
             let task = PageTask {
                 number: self.started_count,
-                deadline,
+                received_at,
                 is_cancelled: Arc::default(),
                 states: self.states.clone(),
+                slots: self.slots.clone(),
                 events: self.events.clone(),
             };
             let is_cancelled = task.is_cancelled.clone();
-            self.active.insert(task.number, ActivePage { from, id, is_cancelled });
+            let page = ActivePage {
+                from,
+                id,
+                start,
+                received_at,
+                is_cancelled,
+                is_revoked: false,
+                has_replays: false,
+            };
+            self.active.insert(task.number, page);
             self.io.start_task(|io| task.run(io, query));
         }
         progress

@@ -1,14 +1,17 @@
 //! The results of every process of an owner or a module.
 
+use std::time::Duration;
+
 use axum::extract::{Query, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::sse::{Event, KeepAlive, Sse};
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{Client, ClientError, FeedItem, ProcessFeed, ProcessFilter, ResultFilter};
 use veract_protocol::wire::FeedPage;
-use veract_protocol::{Hash, PublicKey};
+use veract_protocol::{Hash, PublicKey, get_encoded_size};
 
 use super::results::RESULT_OVERHEAD_BYTES;
 use crate::encoding::Base64;
@@ -19,6 +22,8 @@ use crate::view::FeedItemView;
 pub(super) const FEED_BUFFER_BYTES: usize = 16 << 20;
 /// A response takes further pages of its range of blocks until they have this size.
 const TARGET_PROOF_BYTES: usize = 8 << 20;
+/// It waits this long for those pages, so that the caller's timeout does not discard the first ones.
+const MAX_EXTENSION_TIME: Duration = Duration::from_secs(3);
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -84,14 +89,16 @@ fn prepare_response(
 ) -> (usize, impl FnOnce() -> FeedResponse + use<>) {
     let (cursor, at_end) = (feed.cursor().to_string(), feed.is_at_end());
     let heights = feed.end_heights().to_vec();
-    let estimate_size = |item: &FeedItem| {
-        RESULT_OVERHEAD_BYTES + cursor.len() + item.row.result.estimate_output_bytes()
-    };
-    let byte_count = items.iter().map(estimate_size).sum::<usize>() + count_bytes(&proofs);
+    let byte_count = estimate_item_bytes(feed, &items) + count_bytes(&proofs);
     (byte_count, move || {
         let results = items.iter().map(Into::into).collect();
         FeedResponse { results, cursor, at_end, heights, proof: Base64::encode(&proofs) }
     })
+}
+
+fn estimate_item_bytes(feed: &ProcessFeed, items: &[FeedItem]) -> usize {
+    let overhead_bytes = RESULT_OVERHEAD_BYTES + feed.cursor().to_string().len();
+    items.iter().map(|item| overhead_bytes + item.row.result.estimate_output_bytes()).sum()
 }
 
 fn count_bytes(pages: &[FeedPage]) -> usize {
@@ -108,20 +115,27 @@ pub(super) async fn get_feed_page(
     let has_nonce = parameters.nonce.is_some();
     let mut feed = parameters.open_feed(&client)?;
     let (mut items, mut proofs) = (Vec::new(), Vec::new());
-    if has_nonce {
-        // Units continue their replays best from the end of a round.
-        while proofs.is_empty()
-            || (feed.is_within_round() && count_bytes(&proofs) < TARGET_PROOF_BYTES)
-        {
-            let outcome = feed.advance().await;
-            proofs.append(&mut feed.take_proofs());
-            match outcome {
-                Err(ClientError::LaneHistoryChanged { .. }) => break,
-                outcome => drop(outcome?),
+    let (mut byte_count, mut outcome) = (0, feed.advance().await);
+    let deadline = Instant::now() + MAX_EXTENSION_TIME;
+    loop {
+        let pages = feed.take_proofs();
+        byte_count += get_encoded_size(&pages);
+        proofs.extend(pages);
+        match outcome {
+            Err(ClientError::LaneHistoryChanged { .. }) if has_nonce => break,
+            Ok(_) if has_nonce => {}
+            outcome => {
+                let new_items = outcome?;
+                byte_count += estimate_item_bytes(&feed, &new_items);
+                items.extend(new_items);
             }
         }
-    } else {
-        items = feed.advance().await?;
+        // Units continue their replays best from the end of a round.
+        if !feed.is_within_round() || byte_count >= TARGET_PROOF_BYTES {
+            break;
+        }
+        let Ok(next_outcome) = timeout_at(deadline, feed.advance()).await else { break };
+        outcome = next_outcome;
     }
     let (byte_count, build_response) = prepare_response(&feed, items, proofs);
     serialize_response(byte_count, build_response).await

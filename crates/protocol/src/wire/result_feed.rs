@@ -14,6 +14,10 @@ use crate::{
 
 /// The encoded size of the tags of one [`ResultFilter`].
 pub const MAX_FILTER_BYTES: usize = 16 << 10;
+/// The [`PageQuery::max_bytes`] that asks for one slot of any size.
+pub const SINGLE_SLOT_PAGE_BYTES: u32 = 1;
+/// The size of the rows with which the pages of all shards together may exceed a small `max_bytes`.
+const MAX_EXCESS_BYTES: usize = 32 << 20;
 
 /// Selects processes. The default selects every spawned one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -75,10 +79,20 @@ pub struct PageQuery {
     pub processes: ProcessFilter,
     pub results: ResultFilter,
     /// The page ends early, with the slot at which those of `processes` reach this size. A slot also
-    /// counts one byte for every 1,024 fuel.
+    /// counts one byte for every 1,024 fuel. It also ends before a row above [`Self::get_row_limit`].
     pub max_bytes: u32,
     /// Shows the caller that [`PageStatement::certified_height`] is recent.
     pub nonce: u64,
+}
+
+impl PageQuery {
+    /// Returns the maximum encoded size of a row, which bounds the pages of all shards together.
+    pub fn get_row_limit(&self, shard_count: u16) -> usize {
+        match self.max_bytes {
+            ..=SINGLE_SLOT_PAGE_BYTES => usize::MAX,
+            max_bytes => (MAX_EXCESS_BYTES / usize::from(shard_count)).max(max_bytes as usize),
+        }
+    }
 }
 
 /// One selected slot.

@@ -74,6 +74,7 @@ function parseJson(text: string): unknown {
 export class Gateway {
   /** The bytes of all response bodies so far. */
   receivedByteCount = 0;
+  hasOpenedStream = false;
   /** The time of the last chunk of a response that has not ended yet. */
   lastChunkTime = -Infinity;
 
@@ -94,7 +95,9 @@ export class Gateway {
   async *streamEvents(request: GatewayRequest): AsyncGenerator<unknown, void> {
     const decoder = new TextDecoder();
     let partialLine = "";
-    for await (const chunk of this.#readChunks(await this.#sendRequest(request))) {
+    const response = await this.#sendRequest(request);
+    this.hasOpenedStream = true;
+    for await (const chunk of this.#readChunks(response)) {
       const lines = decoder.decode(chunk, { stream: true }).split("\n");
       lines[0] = partialLine + (lines[0] ?? "");
       partialLine = lines.pop() ?? "";

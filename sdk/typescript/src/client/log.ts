@@ -1,6 +1,12 @@
 /** Verified log pages and subscriptions. */
 
-import { ensureEqual, InvalidInputError, StaleAnswerError } from "../errors.js";
+import {
+  ensureEqual,
+  InvalidInputError,
+  StaleAnswerError,
+  UnavailableError,
+  VerificationError,
+} from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import {
   checkLogPage,
@@ -115,7 +121,10 @@ type PageCheck<T> = (
   position: Position,
 ) => T[];
 
-/** Yields the pages that one gateway streams and advances `position`, until it fails or is idle. */
+/**
+ * Yields the pages that one gateway streams and advances `position`, until it fails or is idle.
+ * Returns the error if the stream was refused, or its first page was invalid.
+ */
 async function* streamPages<T extends Cursor>(
   connection: Connection,
   url: string,
@@ -124,7 +133,8 @@ async function* streamPages<T extends Cursor>(
   limits: { pageTimeoutMs: number },
   signal: AbortSignal | undefined,
   check: PageCheck<T>,
-): AsyncGenerator<T[]> {
+): AsyncGenerator<T[], Error | undefined> {
+  const firstSlot = position.from;
   const controller = new AbortController();
   const closeStream = () => controller.abort();
   signal?.addEventListener("abort", closeStream);
@@ -158,17 +168,20 @@ async function* streamPages<T extends Cursor>(
     let emptyPageCount = 0;
     while (!signal?.aborted && emptyPageCount < MAX_KEEP_ALIVE_COUNT) {
       const page = await waitForPage();
-      if (!page) return;
+      if (!page) break;
       if (page.length > 0) Object.assign(position, resolveStart({ after: page.at(-1) }));
       emptyPageCount = page.length > 0 ? 0 : emptyPageCount + 1;
       yield page;
     }
   } catch (error) {
     if (!isGatewayFailure(error)) throw error;
+    const isInvalid = error instanceof VerificationError && position.from === firstSlot;
+    if (isInvalid || !gateway.hasOpenedStream) return error;
   } finally {
     signal?.removeEventListener("abort", closeStream);
     closeStream();
   }
+  return undefined;
 }
 
 /** Yields the pages of a process's `resource` in order. It resumes at another gateway on failure. */
@@ -183,6 +196,7 @@ export async function* subscribePages<T extends Cursor>(
   checkRange(position.from, undefined);
   const rule = defineReadRule(connection, { process, slot: 1n });
   const limits = { pageTimeoutMs: INITIAL_PAGE_TIMEOUT_MS };
+  let firstFailureTime: number | undefined;
   while (!signal?.aborted) {
     // A stream of another history fails like any invalid one, and this check then names the cause.
     if (position.cursor) await checkCursor(connection, process, position.cursor);
@@ -195,7 +209,7 @@ export async function* subscribePages<T extends Cursor>(
       }
       return gateway.url;
     });
-    yield* streamPages(
+    const cause = yield* streamPages(
       connection,
       url,
       `${path}/${resource}/events`,
@@ -204,6 +218,14 @@ export async function* subscribePages<T extends Cursor>(
       signal,
       check,
     );
+    const { timeoutMs } = connection.pool;
+    if (!cause || signal?.aborted) {
+      firstFailureTime = undefined;
+    } else if (performance.now() - (firstFailureTime ??= performance.now()) >= timeoutMs) {
+      throw new UnavailableError(`no valid stream within ${timeoutMs} ms: ${cause.message}`, {
+        cause,
+      });
+    }
     connection.pool.demoteGateway(url);
     await raceWithTimeout([], RECONNECT_DELAY_MS);
   }

@@ -109,7 +109,11 @@ async function fetchProgress(
         const { end = position, certifiedHeight } = progress[lane] ?? {};
         ensure(certifiedHeight !== undefined, `the response has no page of lane ${lane}`);
         const height = getMaximum(knownHeight, claimedHeights[lane]);
-        if (comparePositions(end, position) === 0 && !hasPassed(position, height)) {
+        // A response has room for few large rows, so a lane may wait for the older rows of another.
+        const isAhead = progress.some(
+          ({ rows: [first] }) => first && first.row.position.time <= position.time,
+        );
+        if (comparePositions(end, position) === 0 && !hasPassed(position, height) && !isAhead) {
           throw new StaleAnswerError(
             `the gateway withholds lane ${lane} from height ${position.height} to ${height}`,
           );

@@ -281,3 +281,44 @@ test("a gateway's time that is not a number is ignored", async (context) => {
   });
   assert.equal((await readFeed(await cluster.connectClient([url]))).length, expected.length);
 });
+
+test("a subscription fails if its stream is refused for the whole timeout", async (context) => {
+  const url = await startMockGateway(context, async (request) =>
+    request.url?.includes("/events")
+      ? { status: 503, json: { error: "too many subscriptions" } }
+      : forwardRequest(request, honestUrl),
+  );
+  const { genesis } = cluster;
+  const client = await Client.connect({ genesis, gatewayUrls: [url], timeoutMs: 5000 });
+  const options = { signal: AbortSignal.timeout(60_000) };
+  await Promise.all(
+    [client.subscribeLog(process, options), client.subscribeResults(process, options)].map(
+      (items) =>
+        assert.rejects(items.next(), {
+          name: UnavailableError.name,
+          message: /too many subscriptions/,
+        }),
+    ),
+  );
+});
+
+test("a feed with a large result in each of many shards is read", async (context) => {
+  const shardCount = 104;
+  const layout = "--schedulers 1 --compute 3 --storage 1";
+  const wideCluster = await TestCluster.startWithShards(shardCount, layout.split(" "));
+  context.after(() => wideCluster.stop());
+  const { genesis } = wideCluster;
+  const gatewayUrls = [wideCluster.getNode("scheduler-0").http_url];
+  const reader = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
+  const moduleHash = await reader.uploadModule(module, key);
+  const payload = `echo ${"x".repeat(1_040_000)}`;
+  const processes = [];
+  for (let firstShard = 0; firstShard < shardCount; firstShard += 8) {
+    const spawnProcess = async (_: unknown, index: number) =>
+      (await reader.spawnProcess(key, moduleHash, { shard: firstShard + index, payload })).process;
+    processes.push(...(await Promise.all(Array.from({ length: 8 }, spawnProcess))));
+  }
+  const actual = [];
+  for await (const item of reader.readProcessFeed({ owner })) actual.push(item.process);
+  assert.deepEqual(actual.sort(), processes.sort());
+});

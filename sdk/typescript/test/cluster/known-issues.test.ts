@@ -2,11 +2,10 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
-import { Client, SecretKey, verifyProcess } from "@veract/sdk";
+import { SecretKey, verifyProcess } from "@veract/sdk";
 import { encodeUnsigned } from "../../src/vm/binary.js";
 import { TestCluster } from "../support/cluster.js";
 import { expectFailure } from "../support/expect-failure.js";
-import { readModule } from "../support/fixtures.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -56,27 +55,4 @@ test("a module with deep operand stacks is verified", async () => {
   const error = await findVerificationError(450);
   assert.match(error ?? "stack", /stack/);
   expectFailure(() => assert.equal(error, undefined));
-});
-
-test("a feed with a large result in each of many shards is read", async (context) => {
-  const shardCount = 104;
-  const layout = "--schedulers 1 --compute 3 --storage 1";
-  const wideCluster = await TestCluster.startWithShards(shardCount, layout.split(" "));
-  context.after(() => wideCluster.stop());
-  const { genesis } = wideCluster;
-  const gatewayUrls = [wideCluster.getNode("scheduler-0").http_url];
-  const reader = await Client.connect({ genesis, gatewayUrls, timeoutMs: 180_000 });
-  const module = await reader.uploadModule(await readModule("stress"), key);
-  const payload = `echo ${"x".repeat(1_040_000)}`;
-  for (let firstShard = 0; firstShard < shardCount; firstShard += 8) {
-    const spawnProcess = (_: unknown, index: number) =>
-      reader.spawnProcess(key, module, { shard: firstShard + index, payload });
-    await Promise.all(Array.from({ length: 8 }, spawnProcess));
-  }
-  const outcome = await reader
-    .readProcessFeed({ owner: key.publicKey })
-    .next()
-    .then(({ value }) => value?.outcome.status, String);
-  assert.match(String(outcome), /success|response size in bytes/);
-  expectFailure(() => assert.equal(outcome, "success"));
 });

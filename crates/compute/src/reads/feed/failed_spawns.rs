@@ -8,7 +8,7 @@ use veract_protocol::{
     wire::{Request, Response},
 };
 
-use super::{lookup::SlotCode, rows::RowWriter};
+use super::{rows::RowWriter, slot_code::SlotCode};
 use crate::{
     storage::{self, unpack_response},
     tasks::Io,

@@ -4,52 +4,20 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use veract_protocol::{
-    ExecutionResult, Hash, HashedEntry, ProcessId, PublicKey, Slot, Status, wire::ProcessFilter,
-};
+use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot, wire::ProcessFilter};
 use veract_vm::{Process, limits::MAX_LISTED_UPGRADE_COUNT};
 
-use super::{blocks::PositionedEntry, states::StateCache};
+use super::{
+    blocks::PositionedEntry,
+    slot_code::SlotCode,
+    slots::{ExecutedSlot, SlotCache},
+    states::StateCache,
+};
 use crate::{
     execution::BacklogStatus,
     reads::plan::ReadSources,
     replay::{Replay, Snapshot},
 };
-
-/// Whose slot it is, and which code ran it.
-#[derive(Clone, Copy)]
-pub struct SlotCode {
-    pub owner: PublicKey,
-    pub module: Hash,
-    pub previous_module: Option<Hash>,
-}
-
-impl SlotCode {
-    pub fn from_spawn(spawn: &veract_protocol::Spawn) -> Self {
-        Self { owner: spawn.owner, module: spawn.module, previous_module: None }
-    }
-
-    /// Returns `None` for any other slot before a successful spawn. `state` is at the slot or later, and lists its upgrades since.
-    pub fn find(entry: &HashedEntry, status: Status, state: &Process) -> Option<Self> {
-        if let Some(spawn) = entry.message.spawn().filter(|_| status != Status::AlreadySpawned) {
-            return Some(Self::from_spawn(spawn));
-        }
-        let spawn = state.spawn().filter(|_| status != Status::NotSpawned)?;
-        let (module, previous_module) =
-            match state.upgrades().iter().find(|upgrade| upgrade.slot >= entry.slot) {
-                None => (spawn.module, None),
-                Some(later) if later.slot > entry.slot => (later.previous_module, None),
-                Some(upgrade) => (upgrade.module, Some(upgrade.previous_module)),
-            };
-        Some(Self { owner: spawn.owner, module, previous_module })
-    }
-
-    pub fn is_match(&self, filter: ProcessFilter) -> bool {
-        filter.owner.is_none_or(|owner| owner == self.owner)
-            && (filter.module)
-                .is_none_or(|module| module == self.module || Some(module) == self.previous_module)
-    }
-}
 
 /// Whether `state` shows the code of the earlier or equal `slot`.
 fn lists_upgrades_since(state: &Process, slot: Slot) -> bool {
@@ -92,6 +60,8 @@ pub struct Chunk {
     pub bases: BTreeMap<ProcessId, Base>,
     /// The last entries, from the first one on that this unit is about to execute.
     pub postponed: Vec<PositionedEntry>,
+    /// The slots that only an earlier execution has excluded.
+    pub excluded: Vec<ExecutedSlot>,
 }
 
 /// A task's request to its machine.
@@ -100,6 +70,7 @@ pub struct Lookup {
     pub filter: ProcessFilter,
     pub may_postpone: bool,
     pub states: Arc<Mutex<StateCache>>,
+    pub slots: Arc<Mutex<SlotCache>>,
     pub sender: oneshot::Sender<Chunk>,
 }
 
@@ -124,6 +95,18 @@ impl Lookup {
                 let code = SlotCode::find(&entry, result.outcome.status, state);
                 chunk.steps.push(((position, entry), Step::Executed((code, result).into())));
                 continue;
+            }
+            match self.slots.lock().find_slot(&entry) {
+                Some(ExecutedSlot { code, result: Some(result), .. }) => {
+                    let step = Step::Executed((*code, result.clone()).into());
+                    chunk.steps.push(((position, entry), step));
+                    continue;
+                }
+                Some(slot) if slot.code.is_some_and(|code| !code.is_match(self.filter)) => {
+                    chunk.excluded.push(slot.clone());
+                    continue;
+                }
+                _ => {}
             }
             let is_pending = match sources.executor.get_backlog_status(process, slot) {
                 Some(status) => status == BacklogStatus::Progressing,

@@ -12,16 +12,20 @@ use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 use parking_lot::Mutex;
 use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
-    Bytes, Error, Hash, Height, Result, Signed, Slot, ensure, hash_object,
-    wire::{EntryRange, FeedPage, PageOutcome, PageQuery, PageStatement, Request, Response},
+    Bytes, Error, Hash, Height, Result, SECOND, Signed, Slot, ensure, hash_object,
+    wire::{
+        EntryRange, FeedPage, LanePosition, PageOutcome, PageQuery, PageStatement, Request,
+        Response,
+    },
 };
 use veract_vm::HostError;
 
 use super::{
-    blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, PageEntries, read_page_entries},
+    blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, PageEntries, PositionedEntry, read_page_entries},
     failed_spawns::load_failed_spawn,
     lookup::{Base, Chunk, Lookup},
     rows::{RowWriter, Stop},
+    slots::{ExecutedSlot, SlotCache},
     states::StateCache,
 };
 use crate::{
@@ -38,15 +42,18 @@ const MAX_CHUNK_ENTRIES: usize = 256;
 const MAX_PREFETCHED_SLOTS: Slot = 256;
 const MAX_PREFETCHED_BYTES: usize = 16 << 20;
 const MAX_CONCURRENT_REPLAYS: usize = 8;
+/// A page that is not built this long after its request is refused. Its caller's timeout is near.
+const MAX_PAGE_TIME: u64 = 20 * SECOND;
+/// A page that takes longer keeps its slots: its caller may time out, also for another shard's page.
+const SLOW_PAGE_TIME: u64 = 3 * SECOND;
+/// After this, a page replays only the base of its next step, so that each attempt passes some steps.
+const MAX_PREPARATION_TIME: u64 = MAX_PAGE_TIME / 2;
 
 pub enum FeedEvent {
-    Lookup(Lookup),
+    /// With the number of its page.
+    Lookup(u64, Lookup),
     /// `snapshots` are the progress of the replays that a failed page has not finished.
-    Finished {
-        number: u64,
-        response: Box<Result<Response>>,
-        snapshots: Vec<Snapshot>,
-    },
+    Finished { number: u64, response: Box<Result<Response>>, snapshots: Vec<Snapshot> },
 }
 
 /// What the tasks of one lane report to it.
@@ -55,9 +62,20 @@ pub type EventQueue = Arc<Mutex<VecDeque<FeedEvent>>>;
 pub struct PageTask {
     pub events: EventQueue,
     pub number: u64,
-    pub deadline: Instant,
+    pub received_at: Instant,
     pub is_cancelled: Arc<AtomicBool>,
     pub states: Arc<Mutex<StateCache>>,
+    pub slots: Arc<Mutex<SlotCache>>,
+}
+
+/// Refuses a page that was requested at `received_at`, if its deadline has passed.
+pub fn check_deadline(received_at: Instant, now: Instant) -> Result<()> {
+    ensure!(
+        now < received_at + MAX_PAGE_TIME,
+        Overloaded,
+        "the page was not built in time; a retry continues it"
+    );
+    Ok(())
 }
 
 impl PageTask {
@@ -78,45 +96,20 @@ impl PageTask {
         snapshots: &mut Vec<Snapshot>,
     ) -> Result<Response> {
         self.check_caller(io)?;
-        let Some(PageEntries { mut entries, mut end, last_time, certified_height }) =
+        let Some(PageEntries { entries, end, last_time, certified_height }) =
             read_page_entries(io, &query).await?
         else {
             return Ok(sign_page(io, query, PageOutcome::HistoryChanged, 0, Bytes::new()));
         };
-        let (mut writer, mut wait_count) = (RowWriter::new(query), 0);
-        while !entries.is_empty() {
-            self.check_caller(io)?;
-            let (sender, receiver) = oneshot::channel();
-            self.events.lock().push_back(FeedEvent::Lookup(Lookup {
-                entries: entries.drain(..entries.len().min(MAX_CHUNK_ENTRIES)).collect(),
-                filter: writer.query.processes,
-                may_postpone: wait_count < MAX_WAIT_COUNT,
-                states: self.states.clone(),
-                sender,
-            }));
-            let Chunk { steps, bases, postponed } =
-                receiver.await.expect("the machine answers each look-up");
-            (writer.steps, writer.bases) = (steps.into(), bases);
-            let stop;
-            (writer, stop) = self.run_chunk(io, writer).await;
-            match stop {
-                Ok(Stop::Full(position)) => {
-                    end = position;
-                    break;
-                }
-                Ok(_) => {}
-                Err(error) => {
-                    snapshots.extend(writer.bases.into_values().filter_map(get_progress));
-                    return Err(error);
-                }
-            }
-            if !postponed.is_empty() {
-                io.sleep(INITIAL_WAIT << wait_count).await;
-                wait_count += 1;
-            }
-            let unused = writer.steps.drain(..).map(|(entry, _)| entry).chain(postponed);
-            unused.rev().for_each(|entry| entries.push_front(entry));
+        let writer = RowWriter::new(query, io.registry().parameters().shard_count);
+        let (mut writer, outcome) = self.write_rows(io, writer, entries).await;
+        if outcome.is_err()
+            || self.is_cancelled.load(Relaxed)
+            || io.now() >= self.received_at + SLOW_PAGE_TIME
+        {
+            *snapshots = take_progress(&mut writer);
         }
+        let end = outcome?.unwrap_or(end);
         let sign_rows = move |io: &Io| {
             let (query, rows) = writer.into_rows();
             let outcome = PageOutcome::Rows { end, last_time, hash: hash_object(&rows) };
@@ -125,10 +118,59 @@ impl PageTask {
         Ok(io.run_on_worker(TaskKind::Read, sign_rows).await)
     }
 
+    /// Passes `entries` to `writer`, and returns the end of the page if it is full.
+    async fn write_rows(
+        &self,
+        io: &Io,
+        mut writer: RowWriter,
+        mut entries: VecDeque<PositionedEntry>,
+    ) -> (RowWriter, Result<Option<LanePosition>>) {
+        let mut wait_count = 0;
+        while !entries.is_empty() {
+            if let Err(error) = self.check_caller(io) {
+                return (writer, Err(error));
+            }
+            let (sender, receiver) = oneshot::channel();
+            self.events.lock().push_back(FeedEvent::Lookup(
+                self.number,
+                Lookup {
+                    entries: entries.drain(..entries.len().min(MAX_CHUNK_ENTRIES)).collect(),
+                    filter: writer.query.processes,
+                    may_postpone: wait_count < MAX_WAIT_COUNT,
+                    states: self.states.clone(),
+                    slots: self.slots.clone(),
+                    sender,
+                },
+            ));
+            let Chunk { steps, bases, postponed, excluded } =
+                receiver.await.expect("the machine answers each look-up");
+            (writer.steps, writer.bases) = (steps.into(), bases);
+            writer.passed_slots.extend(excluded);
+            let stop;
+            (writer, stop) = self.run_chunk(io, writer).await;
+            match stop {
+                Ok(Stop::Full(position)) => return (writer, Ok(Some(position))),
+                Ok(_) => {}
+                Err(error) => return (writer, Err(error)),
+            }
+            if !postponed.is_empty() {
+                io.sleep(INITIAL_WAIT << wait_count).await;
+                wait_count += 1;
+            }
+            let unused = writer.steps.drain(..).map(|(entry, _)| entry).chain(postponed);
+            unused.rev().for_each(|entry| entries.push_front(entry));
+        }
+        (writer, Ok(None))
+    }
+
+    fn keep_slots(&self, slots: Vec<ExecutedSlot>) {
+        let displaced = self.slots.lock().insert_slots(slots);
+        drop(displaced);
+    }
+
     fn check_caller(&self, io: &Io) -> Result<()> {
         ensure!(!self.is_cancelled.load(Relaxed), Unavailable, "the page was cancelled");
-        ensure!(io.now() < self.deadline, Overloaded, "the page was not built in time");
-        Ok(())
+        check_deadline(self.received_at, io.now())
     }
 
     /// Runs the steps of `writer` until they or the page end, or the states must be released.
@@ -143,7 +185,7 @@ impl PageTask {
             let (states, max_growth_bytes) = (self.states.clone(), permit.get_growth_limit());
             let run_steps = move |io: &Io| {
                 let stop = writer.run_steps(io.vm(), max_growth_bytes);
-                if !matches!(stop, Stop::NeedsBase(_) | Stop::NeedsSpawn(..) | Stop::Failed(_)) {
+                if matches!(stop, Stop::Done | Stop::Full(_) | Stop::Memory) {
                     writer.release_states(&states);
                 }
                 (writer, stop)
@@ -153,10 +195,12 @@ impl PageTask {
             // The replay of a base acquires a permit of its own.
             permit = ReplayPermit::new(None);
             io.count("compute_replayed_slots", std::mem::take(&mut writer.replayed_slot_count));
+            self.keep_slots(std::mem::take(&mut writer.later_slots));
             outcome = match stop {
+                Stop::Fuel => self.check_caller(io),
                 Stop::NeedsBase(process) => match writer.bases.get_mut(&process) {
                     Some(Base::Behind { replay, slot, log_hash, .. }) => {
-                        self.advance_replay(io, replay, *slot, *log_hash).await
+                        self.advance_replay(io, replay, *slot, *log_hash, MAX_PAGE_TIME).await
                     }
                     _ => unreachable!("only a base that is behind is needed"),
                 },
@@ -208,17 +252,20 @@ impl PageTask {
             replays.push(
                 async move {
                     if state_bytes.load(Relaxed) < MAX_SMALL_REPLAY_BYTES {
-                        self.advance_replay(io, replay, range.last_slot, range.log_hash).await?;
+                        // A replay that fails here continues when its step comes.
+                        let EntryRange { last_slot, log_hash, .. } = range;
+                        _ = self
+                            .advance_replay(io, replay, last_slot, log_hash, MAX_PREPARATION_TIME)
+                            .await;
                         state_bytes.fetch_add(replay.snapshot.state.resident_bytes(), Relaxed);
                     }
-                    Ok(())
                 }
                 .boxed(),
             );
         }
         // No replay is dropped while a worker has its entries, so a failure keeps all progress.
-        let outcomes = stream::iter(replays).buffer_unordered(MAX_CONCURRENT_REPLAYS);
-        outcomes.collect::<Vec<Result<()>>>().await.into_iter().collect()
+        stream::iter(replays).buffer_unordered(MAX_CONCURRENT_REPLAYS).collect::<()>().await;
+        Ok(())
     }
 
     async fn advance_replay(
@@ -227,8 +274,9 @@ impl PageTask {
         replay: &mut Replay,
         slot: Slot,
         log_hash: Hash,
+        timeout: u64,
     ) -> Result<()> {
-        (replay.deadline, replay.kind) = (self.deadline, TaskKind::ExpensiveRead);
+        (replay.deadline, replay.kind) = (self.received_at + timeout, TaskKind::ExpensiveRead);
         (replay.is_cancelled, replay.prefetch_hash) =
             (Some(self.is_cancelled.clone()), Some(log_hash));
         replay.advance_to(io, slot, slot).await
@@ -255,9 +303,17 @@ async fn remove_other_owners(io: &Io, writer: &mut RowWriter) -> Result<()> {
     Ok(())
 }
 
-fn get_progress(base: Base) -> Option<Snapshot> {
-    let Base::Behind { replay, .. } = base else { return None };
-    Some(replay.snapshot).filter(|snapshot| snapshot.slot() > 0)
+/// Returns the states of the remaining steps. That of the next step is last, so a cache drops it last.
+fn take_progress(writer: &mut RowWriter) -> Vec<Snapshot> {
+    let bases =
+        writer.steps.iter().filter_map(|((_, entry), _)| writer.bases.remove(&entry.process()));
+    let mut snapshots = Vec::from_iter(bases.map(|base| match base {
+        Base::Ready(snapshot) => *snapshot,
+        Base::Behind { replay, .. } => replay.snapshot,
+    }));
+    snapshots.retain(|snapshot| snapshot.slot() > 0);
+    snapshots.reverse();
+    snapshots
 }
 
 fn sign_page(

@@ -6,13 +6,16 @@ use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use veract_protocol::{
     Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, Status, get_encoded_size,
+    limits::TARGET_BATCH_BYTES,
     wire::{FeedRow, LanePosition, PageQuery},
 };
-use veract_vm::{HostError, Vm};
+use veract_vm::{Applied, HostError, Vm};
 
 use super::{
     blocks::PositionedEntry,
-    lookup::{Base, SlotCode, Step},
+    lookup::{Base, Step},
+    slot_code::SlotCode,
+    slots::ExecutedSlot,
     states::StateCache,
 };
 use crate::{
@@ -22,12 +25,16 @@ use crate::{
 
 /// See [`PageQuery::max_bytes`].
 const FUEL_PER_BYTE: u64 = 1_024;
+/// The fuel after which a worker returns, so that the page's deadline is checked.
+const SLICE_FUEL: u64 = 100_000_000;
 
 /// Why [`RowWriter::run_steps`] has returned.
 pub enum Stop {
     Done,
-    /// The page has reached its size with the entry before this point.
+    /// The page has reached its size with the entry before this point, or the next row is too large.
     Full(LanePosition),
+    /// The replays have used [`SLICE_FUEL`].
+    Fuel,
     /// The states have grown too large to be held together.
     Memory,
     /// The base of the next step has to be replayed outside this worker.
@@ -44,6 +51,11 @@ pub struct RowWriter {
     /// For processes that are not spawned, the code of any earlier spawn that the query may select.
     pub failed_spawns: BTreeMap<ProcessId, Option<SlotCode>>,
     pub replayed_slot_count: u64,
+    /// The slots up to the next step. A retry needs them if the caller does not get this page.
+    pub passed_slots: Vec<ExecutedSlot>,
+    /// The slots beyond those, which the states have passed too.
+    pub later_slots: Vec<ExecutedSlot>,
+    max_row_bytes: usize,
     /// Starts with room for `row_count`.
     bytes: Vec<u8>,
     row_count: u32,
@@ -54,9 +66,12 @@ pub struct RowWriter {
 }
 
 impl RowWriter {
-    pub fn new(query: PageQuery) -> Self {
+    pub fn new(query: PageQuery, shard_count: u16) -> Self {
         let (steps, bases, replayed_slot_count, row_count, cost, grown_bytes) = Default::default();
         Self {
+            max_row_bytes: query.get_row_limit(shard_count),
+            passed_slots: Vec::new(),
+            later_slots: Vec::new(),
             query,
             steps,
             bases,
@@ -76,13 +91,17 @@ impl RowWriter {
 
     /// Consumes `steps` in order. No replayed slot adds more than `max_growth_bytes`.
     pub fn run_steps(&mut self, vm: &Vm, max_growth_bytes: usize) -> Stop {
+        let (filter, mut fuel) = (self.query.processes, SLICE_FUEL);
         while let Some(((position, entry), step)) = self.steps.pop_front() {
             let (mut code, result) = match step {
                 Step::Executed(executed) => *executed,
-                Step::Replay => match self.replay_entry(vm, &entry, max_growth_bytes) {
+                Step::Replay => match self.replay_entry(vm, &entry, max_growth_bytes, &mut fuel) {
                     Ok(replayed) => replayed,
                     Err(stop) => {
                         self.steps.push_front(((position, entry), Step::Replay));
+                        if matches!(stop, Stop::Memory) {
+                            self.replay_later_slots(vm, max_growth_bytes);
+                        }
                         return stop;
                     }
                 },
@@ -99,18 +118,57 @@ impl RowWriter {
                 };
                 code = *spawn_code;
             }
-            let Some(code) = code.filter(|code| code.is_match(self.query.processes)) else {
+            let Some(code) = code.filter(|code| code.is_match(filter)) else {
+                self.passed_slots.push(ExecutedSlot::new(code, result, filter));
                 continue;
             };
             let SlotCode { module, previous_module, .. } = code;
             let is_message =
                 entry.message.body().is_some_and(|body| *body.action() == Action::Message);
-            self.add_row(FeedRow { position, module, previous_module, is_message, result });
+            let row = FeedRow { position, module, previous_module, is_message, result };
+            let is_added = self.add_row(&row);
+            let slot = ExecutedSlot::new(Some(code), row.result, filter);
+            if !is_added {
+                self.later_slots.push(slot);
+                return Stop::Full(LanePosition {
+                    entry_count: position.entry_count - 1,
+                    ..position
+                });
+            }
+            self.passed_slots.push(slot);
             if self.cost >= self.query.max_bytes.into() {
                 return Stop::Full(position);
             }
         }
         Stop::Done
+    }
+
+    /// Runs the remaining steps of the loaded states before these are released. Large states whose
+    /// slots alternate would otherwise be loaded once for each slot.
+    fn replay_later_slots(&mut self, vm: &Vm, max_growth_bytes: usize) {
+        let (mut fuel, mut byte_count) = (SLICE_FUEL, 0);
+        for ((_, entry), step) in &self.steps {
+            let (Step::Replay, Some(Base::Ready(snapshot))) =
+                (step, self.bases.get_mut(&entry.process()))
+            else {
+                continue;
+            };
+            let (initial_bytes, state) = (snapshot.state.resident_bytes(), &mut snapshot.state);
+            let Ok((applied, cost)) = vm.apply_with_limits(state, entry, fuel, max_growth_bytes)
+            else {
+                return;
+            };
+            let code = SlotCode::find(entry, applied.result.outcome.status, state);
+            let slot = ExecutedSlot::new(code, applied.result, self.query.processes);
+            fuel = fuel.saturating_sub(cost);
+            byte_count +=
+                slot.estimate_size() + state.resident_bytes().saturating_sub(initial_bytes);
+            self.replayed_slot_count += 1;
+            self.later_slots.push(slot);
+            if byte_count >= TARGET_BATCH_BYTES {
+                return;
+            }
+        }
     }
 
     /// Moves the states of `bases` to `cache`.
@@ -129,13 +187,19 @@ impl RowWriter {
         }
     }
 
-    fn add_row(&mut self, row: FeedRow) {
+    /// Returns `false`, and adds nothing, if `row` is selected and exceeds `max_row_bytes`.
+    fn add_row(&mut self, row: &FeedRow) -> bool {
+        let (size, is_selected) = (get_encoded_size(row), self.query.results.is_match(&row.result));
+        if is_selected && size > self.max_row_bytes {
+            return false;
+        }
         let fuel: u64 = row.result.outcomes().map(|outcome| outcome.fuel_used).sum();
-        self.cost += get_encoded_size(&row) as u64 + fuel / FUEL_PER_BYTE;
-        if self.query.results.is_match(&row.result) {
+        self.cost += size as u64 + fuel / FUEL_PER_BYTE;
+        if is_selected {
             row.serialize(&mut self.bytes).expect("writing to a vector cannot fail");
             self.row_count += 1;
         }
+        true
     }
 
     fn replay_entry(
@@ -143,9 +207,13 @@ impl RowWriter {
         vm: &Vm,
         entry: &HashedEntry,
         max_growth_bytes: usize,
+        slice_fuel: &mut u64,
     ) -> Result<(Option<SlotCode>, ExecutionResult), Stop> {
         if self.grown_bytes > MAX_SMALL_REPLAY_BYTES {
             return Err(Stop::Memory);
+        }
+        if *slice_fuel == 0 {
+            return Err(Stop::Fuel);
         }
         let process = entry.process();
         let base = self.bases.get_mut(&process).expect("a look-up adds the base of each replay");
@@ -166,7 +234,8 @@ impl RowWriter {
         let Base::Ready(snapshot) = base else { unreachable!("the base was just made ready") };
         let initial_bytes = snapshot.state.resident_bytes();
         let output = vm.apply_with_limits(&mut snapshot.state, entry, u64::MAX, max_growth_bytes);
-        let result = output.map_err(Stop::Failed)?.0.result;
+        let (Applied { result, .. }, cost) = output.map_err(Stop::Failed)?;
+        *slice_fuel = slice_fuel.saturating_sub(cost);
         self.grown_bytes += snapshot.state.resident_bytes().saturating_sub(initial_bytes);
         self.replayed_slot_count += 1;
         Ok((SlotCode::find(entry, result.outcome.status, &snapshot.state), result))

@@ -1,5 +1,6 @@
 //! The pages of result feeds.
 
+use veract_compute::ComputeOptions;
 use veract_protocol::{testing::derive_key, wire::*, *};
 
 use crate::harness::Harness;
@@ -99,4 +100,24 @@ fn page_is_built_while_the_followers_lack_a_few_blocks() {
         let query = build_query(&harness, "owner", 1 << 20);
         assert_eq!(read_pages(&mut harness, member, query).1.len(), 1);
     }
+}
+
+#[test]
+fn large_states_with_alternating_slots_are_not_reloaded_for_each_slot() {
+    let options = ComputeOptions { memory_budget_bytes: 512 << 20, ..ComputeOptions::default() };
+    let mut harness = Harness::with_settings(20_000, options);
+    let processes = harness.spawn_processes("owner", 4, "grow 9000");
+    for _ in 0..20 {
+        processes.iter().for_each(|process| harness.send_command(*process, "echo"));
+    }
+    harness.run_for(SECOND);
+    let initial_count = harness.get_counter("compute_replayed_slots");
+    let (unit, query) =
+        (harness.list_non_members(processes[0])[0], build_query(&harness, "owner", 1 << 20));
+    let pages = read_pages(&mut harness, unit, query.clone());
+    let replayed_count = harness.get_counter("compute_replayed_slots") - initial_count;
+    assert_eq!(pages.1.len(), 84);
+    assert!(replayed_count < 2 * 84, "{replayed_count} slots were replayed");
+    let member = harness.list_members(processes[0])[0];
+    assert_eq!(read_pages(&mut harness, member, query), pages);
 }
