@@ -106,6 +106,23 @@ impl ResultCollector {
     }
 }
 
+/// What a later [`Replay`] towards the same slot needs in order to repeat no work of an earlier one.
+#[derive(Clone)]
+pub struct ReplayProgress {
+    pub snapshot: Snapshot,
+    link: Option<ChainLink>,
+    rebuilds_checkpoints: bool,
+    next_search: Instant,
+    has_executed: bool,
+}
+
+impl ReplayProgress {
+    /// Whether the replay has executed a slot or has searched for a checkpoint.
+    pub fn has_work(&self) -> bool {
+        self.has_executed || self.next_search > 0
+    }
+}
+
 /// A replay in progress. After an error, `snapshot` is still a valid state.
 pub struct Replay {
     pub snapshot: Snapshot,
@@ -126,6 +143,7 @@ pub struct Replay {
     pub kind: TaskKind,
     pub owner_gate: Option<OwnerGate>,
     next_search: Instant,
+    has_executed: bool,
 }
 
 impl Replay {
@@ -144,6 +162,28 @@ impl Replay {
             kind,
             owner_gate: None,
             next_search: 0,
+            has_executed: false,
+        }
+    }
+
+    pub fn get_progress(&self) -> ReplayProgress {
+        ReplayProgress {
+            snapshot: self.snapshot.clone(),
+            link: self.link.clone(),
+            rebuilds_checkpoints: self.rebuilds_checkpoints,
+            next_search: self.next_search,
+            has_executed: self.has_executed,
+        }
+    }
+
+    /// Continues from `progress`, unless `snapshot` is already beyond it.
+    pub fn resume_from(&mut self, progress: ReplayProgress) {
+        let ReplayProgress { snapshot, link, rebuilds_checkpoints, next_search, has_executed } =
+            progress;
+        if snapshot.slot() >= self.snapshot.slot() {
+            self.entries.retain(|entry| entry.slot > snapshot.slot());
+            (self.snapshot, self.link, self.has_executed) = (snapshot, link, has_executed);
+            (self.rebuilds_checkpoints, self.next_search) = (rebuilds_checkpoints, next_search);
         }
     }
 
@@ -175,8 +215,10 @@ impl Replay {
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
             {
+                let started_at = io.now();
                 self.restore_checkpoint(io, restore_limit, prefetch_slot, &mut permit).await?;
-                self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL;
+                // Searches that wait for unreachable holders take at most half of the time.
+                self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL.max(io.now() - started_at);
             } else if self.entries.is_empty() {
                 self.entries = storage::read_entries_to_hash(
                     io,
@@ -226,6 +268,7 @@ impl Replay {
         (self.snapshot.state, self.entries, self.collector, end) =
             io.run_on_worker(self.kind, work).await;
         io.count("compute_replayed_slots", self.snapshot.slot() - first_slot);
+        self.has_executed |= self.snapshot.slot() > first_slot;
         match end {
             SliceEnd::Limit => Ok(false),
             SliceEnd::Checkpoint if self.is_tentative => Err(Error::Unavailable(

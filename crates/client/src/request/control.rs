@@ -1,4 +1,4 @@
-//! The control lane: the registry, modules, fraud proofs and checkpoint objects.
+//! The control lane: the registry, modules and fraud proofs.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,12 +6,12 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_TIMESTAMP_SKEW, check_limit};
+use veract_protocol::limits::{MAX_MODULE_BYTES, MAX_TIMESTAMP_SKEW, check_limit};
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
-    AdministratorCommand, Error, Hash, LaneId, ProcessId, PublicKey, Registry, RegistryChange,
-    RegistryRecord, RegistryUpdate, RegistryVersion, SecretKey, Timestamp, ensure, hash_object,
+    AdministratorCommand, Error, Hash, LaneId, PublicKey, Registry, RegistryChange, RegistryRecord,
+    RegistryUpdate, RegistryVersion, SecretKey, Timestamp, ensure, hash_object,
 };
 use veract_verifier::{abridge_proof, restore_proof};
 
@@ -292,21 +292,6 @@ impl Requester {
         self.request_leader_first(LaneId::CONTROL, Request::GetBlob(hash), verify).await
     }
 
-    /// Returns the checkpoint objects of `process` with `hashes`, in the same order.
-    pub async fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>> {
-        let holders = self.registry().get_object_holders(process);
-        let list_holders = || self.peers().order_nodes(&holders, rand::random::<u16>().into());
-        let mut objects = Vec::with_capacity(hashes.len());
-        while let Some(missing) = hashes[objects.len()..].chunks(MAX_BATCH_ITEMS).next() {
-            let verify = |_: &Registry, response| check_object_prefix(missing, response);
-            let request = Request::GetObjects(missing.to_vec());
-            objects.extend(
-                self.request_storage(LaneId::CONTROL, request, list_holders, verify).await?.1,
-            );
-        }
-        Ok(objects)
-    }
-
     /// Starts a background refresh unless the last one was recent.
     pub(crate) fn refresh_old_registry(&self) {
         if self.shared.registry.get_age() > BACKGROUND_REFRESH_AGE {
@@ -408,20 +393,8 @@ impl Requester {
     }
 }
 
-fn check_object(expected: Hash, object: Bytes) -> Result<Bytes, Error> {
+pub(super) fn check_object(expected: Hash, object: Bytes) -> Result<Bytes, Error> {
     let actual = hash_object(&object);
     ensure!(actual == expected, InvalidProof, "object has hash {actual}, expected {expected}");
     Ok(object)
-}
-
-/// Returns the objects of `response` up to the first that is absent, and fails if there are none.
-fn check_object_prefix(hashes: &[Hash], response: Response) -> Result<Vec<Bytes>, Error> {
-    let present = expect_response!(response, Objects)?.into_iter().map_while(|object| object);
-    let objects: Vec<_> = hashes
-        .iter()
-        .zip(present)
-        .map(|(hash, object)| check_object(*hash, object))
-        .collect::<Result<_, _>>()?;
-    ensure!(!objects.is_empty(), NotFound, "checkpoint object {}", hashes[0]);
-    Ok(objects)
 }

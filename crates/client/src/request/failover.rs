@@ -97,23 +97,36 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     /// Waits for the next response of any node, and fails after the requester's timeout.
     pub async fn receive_response(&mut self) -> Result<NodeResponse> {
         loop {
-            let now = Instant::now();
-            let remaining = self.requester.timeout.saturating_sub(now - self.started_at);
-            if remaining.is_zero() {
-                return Err(self.build_timeout_error());
-            }
-            // A response that is already here is not late, however long this task has waited to run.
-            let step = match self.steps.next().now_or_never().flatten() {
-                Some(step) => Some(step),
-                None => self.wait_for_step(now, remaining).await,
-            };
-            if let Some((node, step)) = step
-                && let Some(response) = self.advance_attempt(node, step).transpose()
-            {
-                self.finish_attempt(node);
-                return Ok((node, response));
+            if let Some(response) = self.receive_event().await? {
+                return Ok(response);
             }
         }
+    }
+
+    /// Like [`Self::receive_response`], and returns `None` whenever an attempt may have become late.
+    pub async fn receive_event(&mut self) -> Result<Option<NodeResponse>> {
+        let now = Instant::now();
+        let remaining = self.requester.timeout.saturating_sub(now - self.started_at);
+        if remaining.is_zero() {
+            return Err(self.build_timeout_error());
+        }
+        // A response that is already here is not late, however long this task has waited to run.
+        let step = match self.steps.next().now_or_never().flatten() {
+            Some(step) => Some(step),
+            None => self.wait_for_step(now, remaining).await,
+        };
+        if let Some((node, step)) = step
+            && let Some(response) = self.advance_attempt(node, step).transpose()
+        {
+            self.finish_attempt(node);
+            return Ok(Some((node, response)));
+        }
+        Ok(None)
+    }
+
+    /// Whether `node` has an attempt in flight that is past its deadline.
+    pub fn is_late(&self, node: NodeId) -> bool {
+        self.in_flight.iter().any(|attempt| attempt.node == node && attempt.is_late)
     }
 
     /// Starts the attempts that are due, and returns `None` once others may be.

@@ -14,6 +14,7 @@ mod lane;
 mod leader_check;
 mod log;
 mod log_reader;
+mod objects;
 mod peer;
 mod policy;
 mod position;

@@ -12,6 +12,8 @@ use crate::timing::{MAX_BACKOFF, RoundTripEstimator};
 
 /// Time for which a node that another one overtook is asked last.
 const SLOW_NODE_PENALTY: Duration = Duration::from_secs(3);
+/// Time for which no search for an object waits again for a holder that did not answer one.
+const OBJECT_TIMEOUT_PENALTY: Duration = Duration::from_secs(10);
 
 /// Clones share their state.
 #[derive(Clone, Default)]
@@ -26,6 +28,8 @@ struct State {
     overtaken_at: HashMap<NodeId, Instant>,
     /// When each node last refused a request as overloaded.
     overloaded_at: HashMap<NodeId, Instant>,
+    /// When a search for an object last ended without the answer of each node.
+    object_timeout_at: HashMap<NodeId, Instant>,
 }
 
 impl Peers {
@@ -49,6 +53,15 @@ impl Peers {
     /// Whether `node` has refused a request within the longest pause before a retry.
     pub fn is_overloaded(&self, node: NodeId) -> bool {
         self.0.lock().overloaded_at.get(&node).is_some_and(|since| since.elapsed() < MAX_BACKOFF)
+    }
+
+    pub fn record_object_timeout(&self, node: NodeId) {
+        self.0.lock().object_timeout_at.insert(node, Instant::now());
+    }
+
+    pub fn has_object_timeout(&self, node: NodeId) -> bool {
+        let timeout_at = self.0.lock().object_timeout_at.get(&node).copied();
+        timeout_at.is_some_and(|since| since.elapsed() < OBJECT_TIMEOUT_PENALTY)
     }
 
     /// Returns `nodes` rotated by `offset`, with the slow ones last.

@@ -3,6 +3,7 @@
 mod feed;
 mod former_leader;
 mod model;
+mod objects;
 mod proxy;
 mod reads;
 mod refusals;

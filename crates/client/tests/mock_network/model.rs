@@ -336,6 +336,7 @@ impl Model {
                 };
                 Response::Report(Box::new(Signed::new(&self.ledger.get_identity(node), report)))
             }
+            Request::GetObjects(hashes) => Response::Objects(vec![None; hashes.len()]),
             Request::GetRegistry { .. } => Response::Registry(None),
             Request::GetHeads(processes) => Response::Heads(
                 processes.into_iter().map(|process| self.get_head(process)).collect(),

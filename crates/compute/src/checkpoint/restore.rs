@@ -22,7 +22,7 @@ use crate::{
 const LEAF_BYTES: usize = 16 << 10;
 const OBJECTS_PER_REQUEST: usize = (1 << 20) / LEAF_BYTES;
 /// Failed requests that one restore repeats. A step back would add a replay and uploads to the load
-/// of holders that are only busy.
+/// of holders that are only busy. An object that most holders lack was freed, and gets no retry.
 const MAX_RETRY_COUNT: usize = 3;
 
 #[derive(Default)]
@@ -46,6 +46,7 @@ pub async fn restore_latest(
 ) -> Result<CheckpointSearch> {
     let (first_slot, mut slot) = slots.into_inner();
     let (mut search, mut skipped_slots) = (CheckpointSearch::default(), 0_u64);
+    let mut failed_holders = Vec::new();
     while first_slot <= slot {
         let response =
             storage::request_from_replicas(io, io.lane, Request::FindCheckpoint { process, slot })
@@ -58,12 +59,14 @@ pub async fn restore_latest(
         else {
             break;
         };
-        let Checkpoint { slot: checkpoint_slot, state_root, .. } = counted.checkpoint;
+        let Checkpoint { slot: checkpoint_slot, state_root, parent, .. } = counted.checkpoint;
         let (last_slot, last_hash) = later_head.unzip();
         let read_slots = checkpoint_slot..=last_slot.unwrap_or(checkpoint_slot);
         let entries =
             storage::read_entries_to_hash(io, kind, process, read_slots, last_hash).await?;
-        match restore_state(io, kind, counted.clone(), entries[0].log_hash(), permit).await {
+        let log_hash = entries[0].log_hash();
+        match restore_state(io, kind, counted.clone(), log_hash, &mut failed_holders, permit).await
+        {
             Ok((state, mut holders)) => {
                 io.count("compute_checkpoint_restores", 1);
                 if search.has_found_damage {
@@ -87,9 +90,10 @@ pub async fn restore_latest(
                 search.has_found_damage = true;
                 // Many consecutive checkpoints can share one lost object, so the step back doubles.
                 slot = (checkpoint_slot - 1).saturating_sub(skipped_slots);
-                skipped_slots = skipped_slots
-                    .saturating_mul(2)
-                    .max(io.registry().parameters().checkpoint_slots);
+                // Fuel can put checkpoints much closer together than `checkpoint_slots`.
+                let interval =
+                    checkpoint_slot.saturating_sub(parent.map_or(0, |parent| parent.slot));
+                skipped_slots = skipped_slots.saturating_mul(2).max(interval);
             }
         }
     }
@@ -97,16 +101,20 @@ pub async fn restore_latest(
 }
 
 /// Returns the state of `counted` and the holders that were not found to lack any of its objects.
-/// `log_hash` is that of the certified log at the checkpoint's slot.
+/// `log_hash` is that of the certified log at the checkpoint's slot. It asks none of `failed_holders`,
+/// and adds those that it gives up, so that one search waits for an unreachable holder only once.
 async fn restore_state(
     io: &Io,
     kind: TaskKind,
     counted: CountedCheckpoint,
     log_hash: Hash,
+    failed_holders: &mut Vec<NodeId>,
     permit: &mut ReplayPermit,
 ) -> Result<(Process, Vec<NodeId>)> {
     let (registry, now, checkpoint) = (io.registry(), io.now(), counted.checkpoint);
     let mut holders = io.replicas.lock().rank_holders(&registry, checkpoint.process, now);
+    let holder_count = holders.len();
+    holders.retain(|holder| !failed_holders.contains(holder));
     ensure!(!registry.is_revoked(&counted), InvalidProof, "checkpoint is revoked");
     io.run_on_worker(kind, move |_| counted.verify(&registry)).await?;
     let mut restore = StateRestore::new(checkpoint.state_root);
@@ -131,9 +139,11 @@ async fn restore_state(
         holders.retain(|other| *other != holder);
         if level.is_reachable {
             exhausted.push(holder);
-        } else if retry_count < MAX_RETRY_COUNT {
+        } else if retry_count < MAX_RETRY_COUNT && 2 * exhausted.len() <= holder_count {
             retry_count += 1;
             candidates.push_back(holder);
+        } else {
+            failed_holders.push(holder);
         }
     }
     let state = io.run_on_worker(kind, move |_| restore.finish()).await.map_err(convert_error)?;

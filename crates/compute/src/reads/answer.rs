@@ -16,7 +16,7 @@ use super::{
 };
 use crate::{
     modules::load_module,
-    replay::{Replay, ResultCollector, Snapshot},
+    replay::{Replay, ReplayProgress, ResultCollector, Snapshot},
     replay_gate::ReplayPermit,
     tasks::Io,
 };
@@ -38,6 +38,8 @@ pub struct ReadOutput {
     pub snapshots: Vec<Snapshot>,
     /// The results that they passed.
     pub runs: Vec<ResultRun>,
+    /// The target slot of each replay, and where it has ended.
+    pub progress: Vec<(Slot, ReplayProgress)>,
 }
 
 pub async fn execute_plan(
@@ -51,11 +53,13 @@ pub async fn execute_plan(
         .iter_mut()
         .for_each(|replay| (replay.deadline, replay.kind) = (deadline, kind));
     let (mut snapshots, mut runs) = (Vec::new(), Vec::new());
+    let (target_slots, mut progress) = (plan.list_target_slots(), Vec::new());
     let outcome = match plan {
         ReadPlan::State { mut replay, slot, question } => {
             let base_slot = replay.snapshot.slot();
             let response =
                 answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
+            progress.push(replay.get_progress());
             snapshots.extend(Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot));
             response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered)
         }
@@ -71,11 +75,13 @@ pub async fn execute_plan(
             // The requester repeats its request, so a failed replay only yields fewer messages.
             _ = replay.advance_to(io, last_slot, last_slot).await;
             let origin = replay.snapshot.parent;
+            progress.push(replay.get_progress());
             snapshots.push(replay.snapshot);
             ReadOutcome::Deliveries(replay.collector.deliveries, origin)
         }
         ReadPlan::Results { cached, mut replays } => {
             let response = answer_results(io, kind, cached, &mut replays).await;
+            progress.extend(replays.iter().map(Replay::get_progress));
             for replay in replays.into_iter().filter(|replay| replay.snapshot.slot() > 0) {
                 runs.push(replay.collector.passed);
                 snapshots.push(replay.snapshot);
@@ -83,7 +89,12 @@ pub async fn execute_plan(
             ReadOutcome::Answered(response.into())
         }
     };
-    ReadOutput { outcome, snapshots, runs }
+    ReadOutput {
+        outcome,
+        snapshots,
+        runs,
+        progress: target_slots.into_iter().zip(progress).collect(),
+    }
 }
 
 async fn answer_question(

@@ -10,6 +10,7 @@ mod query_batch;
 mod recent;
 mod replayed;
 mod snapshots;
+mod unfinished;
 
 use std::collections::VecDeque;
 
@@ -23,6 +24,7 @@ use replayed::ReplayedResults;
 pub use replayed::ResultRun;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
+use unfinished::UnfinishedReplays;
 use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
@@ -121,6 +123,7 @@ pub struct Reads {
     recent: RecentSlots,
     replayed: ReplayedResults,
     snapshots: SnapshotCache,
+    unfinished: UnfinishedReplays,
     /// A read that overlaps a revocation may have used the revoked checkpoint, and runs again.
     revocation_count: usize,
 }
@@ -140,12 +143,14 @@ impl Reads {
             recent,
             replayed,
             snapshots,
+            unfinished: UnfinishedReplays::default(),
             revocation_count: 0,
         }
     }
 
     pub fn set_budget(&mut self, budget: LaneBudget) {
         (self.recent.budget, self.snapshots.budget) = (budget.recent_slots, budget.snapshots);
+        self.unfinished.budget = budget.snapshots;
         self.replayed.budget = budget.replayed_results;
         self.feed.state_budget = budget.states / FEED_STATE_DIVISOR;
     }
@@ -178,6 +183,7 @@ impl Reads {
         self.recent.remove_process(process);
         self.replayed.remove_process(process);
         self.snapshots.remove_process(process);
+        self.unfinished.remove_process(process);
         self.feed.discard_states();
         self.revocation_count += 1;
     }
@@ -235,9 +241,10 @@ impl Reads {
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
         self.resume_postponed_reads(context, executor);
         self.replayed.remove_old_runs(context.now);
-        let removed = self
+        let mut removed = self
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
+        removed.extend(self.unfinished.remove_expired(context.now));
         self.free_snapshots(removed);
         let Self { feed, answers, recent, replayed, snapshots, .. } = self;
         let registry = &context.registry.clone();
@@ -294,6 +301,10 @@ impl Reads {
         let is_valid = revocation_count == self.revocation_count;
         if is_valid {
             output.runs.into_iter().for_each(|run| self.replayed.insert_run(context.now, run));
+            for (slot, progress) in output.progress {
+                let removed = self.unfinished.record_progress(context.now, slot, progress);
+                self.free_snapshots(removed);
+            }
             for snapshot in output.snapshots {
                 self.cache_snapshot(Origin::Read, snapshot);
             }
@@ -405,7 +416,8 @@ impl Reads {
         spans: Vec<ReplaySpan>,
     ) {
         let (number, is_cancelled) = self.active.start_read(read.from.peer, spans);
-        for replay in plan.replays_mut() {
+        for (slot, replay) in plan.list_target_slots().into_iter().zip(plan.replays_mut()) {
+            self.unfinished.resume_replay(self.io.now(), replay, slot);
             replay.is_cancelled = Some(is_cancelled.clone());
         }
         // A batch answers only what is cheap, also after it has waited for the execution in vain.

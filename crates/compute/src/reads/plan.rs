@@ -158,6 +158,18 @@ impl ReadPlan {
         }
     }
 
+    /// Returns, for each of [`Self::replays_mut`], the slot that it must reach before it yields anything.
+    pub fn list_target_slots(&self) -> Vec<Slot> {
+        let get_slot =
+            |replay: &Replay| replay.collector.slots.first().map_or(0, |first| first - 1);
+        match self {
+            Self::State { slot, .. } => vec![*slot],
+            Self::Deliveries(Some(replay)) => vec![get_slot(replay)],
+            Self::Results { replays, .. } => replays.iter().map(get_slot).collect(),
+            Self::Queries(_) | Self::Deliveries(None) => Vec::new(),
+        }
+    }
+
     pub fn replays_mut(&mut self) -> &mut [Replay] {
         match self {
             Self::State { replay, .. } | Self::Deliveries(Some(replay)) => {

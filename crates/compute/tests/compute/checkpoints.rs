@@ -1,3 +1,5 @@
+mod freed;
+
 use std::{cell::RefCell, rc::Rc};
 
 use veract_compute::ComputeOptions;

@@ -4,9 +4,7 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_compute::ComputeOptions;
 use veract_examples::{COUNTER, STRESS};
-use veract_machine::Peer;
 use veract_protocol::{wire::*, *};
 
 use crate::growth::count_concurrent_fills;
@@ -58,31 +56,6 @@ fn module_feed_advances_past_the_long_computation_of_another_module() {
     let is_expected = |response: &_| matches!(response, Ok(_) | Err(Error::Overloaded(_)));
     assert!(responses.iter().all(is_expected), "{responses:?}");
     expect_failure!(assert!(responses.iter().any(Result::is_ok), "{responses:?}"));
-}
-
-#[test]
-fn slot_behind_freed_checkpoints_is_read_while_one_object_holder_is_down() {
-    let mut harness = Harness::with_settings(8, ComputeOptions::default());
-    let process = harness.spawn_process("owner", 0);
-    harness.send_commands(process, "echo", 400);
-    harness.run_for(5 * SECOND);
-    assert!(harness.backend.checkpoints.len() >= 37);
-    harness.backend.objects.clear();
-    let holder = Peer::Node(harness.registry().get_object_holders(process)[0]);
-    harness.is_lost = Box::new(move |_, to, packet| {
-        let Packet::Request { request, .. } = packet else { return false };
-        to.peer == holder && matches!(**request, Request::GetObjects(_))
-    });
-    let unit = harness.list_non_members(process)[0];
-    let request = Request::ReadState { process, slot: 300, query: None };
-    harness.start_requests(unit, LaneId(0), vec![request.clone()]);
-    let is_answered = (0..120).any(|_| {
-        harness.run_for(SECOND);
-        let Some((_, response)) = harness.client_responses.pop_first() else { return false };
-        harness.start_requests(unit, LaneId(0), vec![request.clone()]);
-        response.is_ok()
-    });
-    expect_failure!(assert!(is_answered));
 }
 
 #[test]
