@@ -107,6 +107,7 @@ impl PageTask {
             || self.is_cancelled.load(Relaxed)
             || io.now() >= self.received_at + SLOW_PAGE_TIME
         {
+            self.keep_slots(std::mem::take(&mut writer.passed_slots));
             *snapshots = take_progress(&mut writer);
         }
         let end = outcome?.unwrap_or(end);

@@ -1,6 +1,7 @@
 //! The pages of result feeds.
 
 use veract_compute::ComputeOptions;
+use veract_examples::{COUNTER, STRESS};
 use veract_protocol::{testing::derive_key, wire::*, *};
 
 use crate::harness::Harness;
@@ -100,6 +101,88 @@ fn page_is_built_while_the_followers_lack_a_few_blocks() {
         let query = build_query(&harness, "owner", 1 << 20);
         assert_eq!(read_pages(&mut harness, member, query).1.len(), 1);
     }
+}
+
+/// Repeats `query` at a unit on which each replayed slot takes `slot_time`, and returns the rows of
+/// the first page that arrives within a caller's timeout. The first attempt must fail.
+fn retry_slow_page(
+    harness: &mut Harness,
+    unit: NodeId,
+    mut query: PageQuery,
+    slot_time: u64,
+) -> Vec<FeedRow> {
+    const CALLER_TIMEOUT: u64 = 30 * SECOND;
+    for attempt in 0..4 {
+        let start_time = harness.now;
+        harness.start_requests(unit, LaneId(0), vec![Request::ReadFeedPage(query.clone())]);
+        while harness.client_responses.is_empty() {
+            assert!(harness.now < start_time + 10 * CALLER_TIMEOUT, "unit {unit} does not answer");
+            let initial_count = harness.get_counter("compute_replayed_slots");
+            harness.run_for(MILLISECOND);
+            harness.now +=
+                slot_time * (harness.get_counter("compute_replayed_slots") - initial_count);
+        }
+        match harness.client_responses.remove(&0).unwrap() {
+            Ok(Response::FeedPage(page)) if harness.now < start_time + CALLER_TIMEOUT => {
+                assert!(attempt > 0, "the page needed no retry");
+                return decode(&page.rows).unwrap();
+            }
+            response => {
+                assert!(matches!(response, Ok(_) | Err(Error::Overloaded(_))), "{response:?}")
+            }
+        }
+        // The retry comes after the replayed states have expired, and covers more blocks.
+        harness.now += 20 * SECOND;
+        harness.spawn_process("other", 2);
+        (query.last_height, query.nonce) =
+            (harness.backend.get_status(LaneId(0)).height, attempt + 1);
+    }
+    panic!("no attempt got the page");
+}
+
+/// The feed has to replay an upgradable process of another module, whose fuel does not end the page.
+#[test]
+fn module_feed_advances_past_the_long_computation_of_another_module() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 0);
+    harness.send_command(parent, &format!("spawn-controlled {}", STRESS.hash()));
+    harness.run_for(100 * MILLISECOND);
+    let child = *harness.backend.logs.keys().find(|process| **process != parent).unwrap();
+    harness.send_commands(child, "spin 10000", 1_200);
+    harness.run_for(SECOND);
+    let processes = ProcessFilter { owner: None, module: Some(COUNTER.hash()) };
+    let query = PageQuery { processes, ..build_query(&harness, "owner", 10_000) };
+    let unit = harness.list_non_members(child)[0];
+    assert_eq!(retry_slow_page(&mut harness, unit, query, 30 * MILLISECOND), []);
+}
+
+#[test]
+fn feed_advances_past_slots_that_take_longer_than_its_timeout() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.send_commands(process, "spin 20000000", 2);
+    harness.run_for(SECOND);
+    let (unit, query) =
+        (harness.list_non_members(process)[0], build_query(&harness, "owner", 1 << 20));
+    let rows = retry_slow_page(&mut harness, unit, query, 36 * SECOND);
+    let (_, applied) = harness.replay_log(process, 3);
+    assert!(rows.iter().map(|row| &row.result).eq(applied.iter().map(|slot| &slot.result)));
+}
+
+#[test]
+fn feed_resumes_at_processes_that_are_slow_to_reload() {
+    let mut harness = Harness::new();
+    let processes = harness.spawn_processes("owner", 30, "spin 1000000");
+    harness.run_for(SECOND);
+    let unit = harness.list_non_members(processes[0])[0];
+    let after = LanePosition::from_header(
+        harness.backend.network.lanes[&LaneId(0)].last().unwrap().header(),
+    );
+    processes.iter().for_each(|process| harness.send_command(*process, "echo"));
+    harness.run_for(SECOND);
+    let query = PageQuery { after, ..build_query(&harness, "owner", 1 << 20) };
+    let rows = retry_slow_page(&mut harness, unit, query, SECOND);
+    assert!(rows.iter().map(|row| row.result.process).eq(processes));
 }
 
 #[test]
