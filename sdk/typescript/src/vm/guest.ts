@@ -11,6 +11,7 @@ import {
   type CompiledModule,
   type GuestState,
   Instance,
+  StackExhaustionError,
   type TransactionResult,
 } from "./instance.js";
 import { CHUNK_BYTES, isImageChunk } from "./state.js";
@@ -20,11 +21,13 @@ const MIN_REDO_LOG_BYTES = 4 << 20;
 const TRANSACTION_OVERHEAD_BYTES = 512;
 /** The price of `memory.copy`. */
 const BYTES_PER_FUEL = 8;
+/** Interpreted fuel counts this many times against the budget of a replay. */
+const INTERPRETER_FUEL_FACTOR = 500n;
 
 export class Guest {
   /** The memory right after instantiation. */
   readonly image: Uint8Array;
-  /** The fuel equivalent of the rollbacks and comparisons so far, which a replay counts against its budget. */
+  /** The fuel equivalent of the rollbacks, comparisons and interpretation so far, which a replay counts against its budget. */
   rollbackFuel = 0n;
   /** The chunks that a forged state holds although they equal the image, until a commit changes them. */
   redundantOffsets = new Set<number>();
@@ -61,7 +64,12 @@ export class Guest {
   /** Runs `transaction`, and commits it if it succeeds and is neither a query nor an export. */
   async runTransaction(transaction: Transaction): Promise<TransactionResult> {
     if (this.#needsRollback) await this.#rollBack();
-    const result = await this.#instance.runTransaction(transaction);
+    const compiledResult = await this.#instance
+      .runTransaction(transaction)
+      .catch((error: unknown) => {
+        if (!(error instanceof StackExhaustionError)) throw error;
+      });
+    const result = compiledResult ?? (await this.#interpretTransaction(transaction));
     const { kind, payload, exportedState } = transaction;
     if (!result.effects || kind === TransactionKind.query || kind === TransactionKind.export) {
       this.#needsRollback = true;
@@ -71,8 +79,16 @@ export class Guest {
     if (this.redundantOffsets.size > 0) this.#updateRedundantOffsets();
     this.#redoLog.push(transaction);
     this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + payload.length + exportedState.length;
-    if (this.#redoLogBytes > Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length))
-      this.#takeSnapshot();
+    const maxRedoLogBytes = Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length);
+    // A rollback repeats transactions in compiled code.
+    if (!compiledResult || this.#redoLogBytes > maxRedoLogBytes) this.#takeSnapshot();
+    return result;
+  }
+
+  async #interpretTransaction(transaction: Transaction): Promise<TransactionResult> {
+    await this.#rollBack();
+    const result = await this.#instance.runTransaction(transaction, true);
+    this.rollbackFuel += result.outcome.fuelUsed * INTERPRETER_FUEL_FACTOR;
     return result;
   }
 

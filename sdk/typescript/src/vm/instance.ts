@@ -12,6 +12,7 @@ import {
   type Transaction,
   TransactionKind,
 } from "./host.js";
+import { Interpreter, type StateExports } from "./interpreter.js";
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
 
 const STACK_UNITS = 65_536;
@@ -36,15 +37,12 @@ export interface TransactionResult {
   effects?: HostCall;
 }
 
+/** Compiled code has exhausted the stack of the engine. The interpreter has no such limit. */
+export class StackExhaustionError extends ResourceError {}
+
 type GuestFunction = (...values: number[]) => void | Promise<void>;
 
-interface GuestExports {
-  memory: WebAssembly.Memory;
-  "veract:fuel": { value: bigint };
-  "veract:stack": { value: number };
-  "veract:page_limit": { value: number };
-  "veract:get_global": (ordinal: number) => bigint;
-  "veract:set_global": (ordinal: number, bits: bigint) => void;
+interface GuestExports extends StateExports {
   "veract:start"?: GuestFunction;
   veract_handle: GuestFunction;
 }
@@ -72,8 +70,8 @@ function findValidInterface(module: Uint8Array): ModuleInterface | undefined {
   }
 }
 
-function throwHostFailure(cause: unknown, advice = ""): never {
-  throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}${advice}`, {
+function throwHostFailure(cause: unknown): never {
+  throw new ResourceError(`the WebAssembly engine failed: ${describeError(cause)}`, {
     cause,
   });
 }
@@ -94,11 +92,12 @@ export class Instance {
   readonly #callHandler: GuestFunction;
   /** Guest code runs only inside `runTransaction`, which sets this first. */
   #call!: HostCall;
+  readonly #imports = createImports(() => this.#call);
+  #interpreter: Interpreter | undefined;
 
   constructor(readonly module: CompiledModule) {
     try {
-      const imports = createImports(() => this.#call);
-      this.#exports = new WebAssembly.Instance(module.compiled, imports)
+      this.#exports = new WebAssembly.Instance(module.compiled, this.#imports)
         .exports as unknown as GuestExports;
     } catch (error) {
       throwHostFailure(error);
@@ -127,7 +126,10 @@ export class Instance {
     globals.forEach((bits, ordinal) => this.#exports["veract:set_global"](ordinal, bits));
   }
 
-  async runTransaction(transaction: Transaction): Promise<TransactionResult> {
+  async runTransaction(
+    transaction: Transaction,
+    isInterpreted = false,
+  ): Promise<TransactionResult> {
     const exports = this.#exports;
     const limit = transaction.fuelLimit;
     const call = (this.#call = new HostCall(transaction, exports.memory));
@@ -137,7 +139,7 @@ export class Instance {
       transaction.spawn.memoryPages,
       this.module.maximumPages,
     );
-    const failure = await this.#callGuest(transaction);
+    const failure = await this.#callGuest(transaction, isInterpreted);
     const fuelUsed = limit - exports["veract:fuel"].value + BigInt(call.hostFuel);
     if (fuelUsed > limit)
       return { outcome: { status: "out_of_fuel", fuelUsed: limit, output: EMPTY_BYTES } };
@@ -148,19 +150,36 @@ export class Instance {
     };
   }
 
+  #bindInterpreter(name: string): GuestFunction {
+    const interpreter = (this.#interpreter ??= new Interpreter(
+      this.module.bytes,
+      this.#exports,
+      this.#imports,
+    ));
+    return (...values) => interpreter.callExport(name, values);
+  }
+
   /** Returns the failure, or undefined if the guest returned. */
-  async #callGuest({ kind, payload }: Transaction): Promise<Omit<Outcome, "fuelUsed"> | undefined> {
+  async #callGuest(
+    { kind, payload }: Transaction,
+    isInterpreted: boolean,
+  ): Promise<Omit<Outcome, "fuelUsed"> | undefined> {
     const exports = this.#exports;
+    const callStart =
+      isInterpreted && this.#callStart ? this.#bindInterpreter("veract:start") : this.#callStart;
+    const callHandler = isInterpreted ? this.#bindInterpreter("veract_handle") : this.#callHandler;
     try {
-      if (kind === TransactionKind.init || kind === TransactionKind.migrate)
-        await this.#callStart?.();
-      await this.#callHandler(kind, payload.length);
+      if (kind === TransactionKind.init || kind === TransactionKind.migrate) await callStart?.();
+      await callHandler(kind, payload.length);
       this.#call.checkTransfer();
       return undefined;
     } catch (error) {
       if (error instanceof HostCallError) return error;
       // Engines report the exhaustion of their own stack as a RangeError or InternalError.
-      if (error instanceof RangeError) throwHostFailure(error, LARGER_STACK_ADVICE);
+      if (error instanceof Error && ["RangeError", "InternalError"].includes(error.name)) {
+        const message = `the WebAssembly engine failed: ${error.message}${LARGER_STACK_ADVICE}`;
+        throw new StackExhaustionError(message, { cause: error });
+      }
       if (!(error instanceof WebAssembly.RuntimeError)) throwHostFailure(error);
       if (exports["veract:page_limit"].value === -1) throwHostFailure("out of memory");
       return {

@@ -193,7 +193,7 @@ function writeInstruction(
   }
 }
 
-function readLocalDeclarations(reader: Reader): { count: number; type: number }[] {
+export function readLocalDeclarations(reader: Reader): { count: number; type: number }[] {
   return readVector(reader, () => ({ count: readUnsigned(reader), type: readValueType(reader) }));
 }
 

@@ -14,12 +14,12 @@ const FUEL_PER_PAGE = 1024;
 const MINUS_ONE = [Opcode.i32Const, 0x7f];
 const TRAP_IF_TRUE = encodeIf(Opcode.unreachable);
 
-const TO_BITS: Partial<Record<number, number[]>> = {
+export const TO_BITS: Partial<Record<number, number[]>> = {
   [i32]: [Opcode.i64ExtendI32U],
   [f32]: [Opcode.i32ReinterpretF32, Opcode.i64ExtendI32U],
   [f64]: [Opcode.i64ReinterpretF64],
 };
-const FROM_BITS: Partial<Record<number, number[]>> = {
+export const FROM_BITS: Partial<Record<number, number[]>> = {
   [i32]: [Opcode.i32WrapI64],
   [f32]: [Opcode.i32WrapI64, Opcode.f32ReinterpretI32],
   [f64]: [Opcode.f64ReinterpretI64],

@@ -26,8 +26,8 @@ const FUNCTION_TYPE_TAG = 0x60;
 const FINAL_SUBTYPE_TAG = 0x4f;
 const FUNCTION_REFERENCE_TYPE = 0x70;
 /** `ref null`, which the short form of a reference type omits. */
-const NULLABLE_REFERENCE_TAG = 0x63;
-const SectionId = {
+export const NULLABLE_REFERENCE_TAG = 0x63;
+export const SectionId = {
   custom: 0,
   type: 1,
   import: 2,
@@ -37,10 +37,11 @@ const SectionId = {
   global: 6,
   export: 7,
   start: 8,
+  element: 9,
   code: 10,
   dataCount: 12,
 } as const;
-const ExternalKind = { function: 0, memory: 2, global: 3 } as const;
+export const ExternalKind = { function: 0, memory: 2, global: 3 } as const;
 
 const ZERO_I32_GLOBAL = [ValueType.i32, 1, Opcode.i32Const, 0, Opcode.end];
 const ZERO_I64_GLOBAL = [ValueType.i64, 1, Opcode.i64Const, 0, Opcode.end];
@@ -54,7 +55,7 @@ export interface RewrittenModule {
 }
 
 /** A module's sections by id. An absent section reads as an empty vector. */
-class Sections {
+export class Sections {
   readonly contents = new Map<number, Uint8Array>();
   readonly #header: Uint8Array;
 
@@ -99,11 +100,11 @@ class Sections {
   }
 }
 
-function encodeSized(content: ArrayLike<number>): Uint8Array {
+export function encodeSized(content: ArrayLike<number>): Uint8Array {
   return concatenateBytes([encodeUnsigned(content.length), content]);
 }
 
-function readType(reader: Reader): FunctionType {
+export function readType(reader: Reader): FunctionType {
   let tag = reader.readByte();
   if (tag === FINAL_SUBTYPE_TAG && readUnsigned(reader) === 0) tag = reader.readByte();
   ensure(tag === FUNCTION_TYPE_TAG, "only function types are supported");
@@ -115,7 +116,7 @@ function readType(reader: Reader): FunctionType {
   return type;
 }
 
-function encodeType({ parameters, results }: FunctionType): number[] {
+export function encodeType({ parameters, results }: FunctionType): number[] {
   return [FUNCTION_TYPE_TAG, ...encodeSized(parameters), ...encodeSized(results)];
 }
 
@@ -129,15 +130,14 @@ function normalizeTable(reader: Reader): number[] {
   return [elementType, flags, ...limits.flatMap(encodeUnsigned)];
 }
 
-/** Returns the import's type index. */
-function readImport(reader: Reader): number {
+export function readImport(reader: Reader): { name: string; typeIndex: number } {
   const module = decodeText(readSized(reader));
-  readSized(reader);
+  const name = decodeText(readSized(reader)) ?? "";
   ensure(
     module === "veract" && reader.readByte() === ExternalKind.function,
     'a module may import only functions from "veract"',
   );
-  return readUnsigned(reader);
+  return { name, typeIndex: readUnsigned(reader) };
 }
 
 function readMemory(reader: Reader) {
@@ -155,15 +155,15 @@ function readGlobal(reader: Reader) {
   return global;
 }
 
-function readExport(reader: Reader) {
+export function readExport(reader: Reader) {
   return {
-    name: decodeText(readSized(reader)),
+    name: decodeText(readSized(reader)) ?? "",
     kind: reader.readByte(),
     index: readUnsigned(reader),
   };
 }
 
-function encodeExport(name: string, kind: number, index: number): number[] {
+export function encodeExport(name: string, kind: number, index: number): number[] {
   return [...encodeSized(encodePayload(name)), kind, ...encodeUnsigned(index)];
 }
 
