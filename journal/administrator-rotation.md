@@ -29,4 +29,4 @@ stored version 1 updates do not have. Such a rule would also fall to the keys of
 | **Refuse a file that contradicts `network.registry`, and say in the verdict when no known storage node has certified it** | Storage nodes do not lie, so one known signer proves the history. Without one, the verdict names its further assumption. The explorer does the latter. |
 
 `registry_that_a_replaced_administrator_key_forged_is_disclosed_or_refused` builds the forgery. A Rust client asks the genesis nodes over
-TLS, so only they could mislead it. A TypeScript client that has only the genesis and a dishonest gateway remains exposed.
+TLS, so only they could mislead it. A TypeScript client that has only the genesis and [only dishonest gateways](replaced-administrator-forges-registry.md) remains exposed.

@@ -11,3 +11,6 @@
 **Test.** `dry_run_whose_answer_exceeds_a_frame_is_refused`.
 
 **Cost.** Such a dry run still has no answer, although the message itself could run.
+
+**In TypeScript,** a later tester found that an answer just below that limit exceeded the client's 128 MiB of JSON. Dry runs now have the limit of cascades, 448 MiB.
+The test is "a dry run whose JSON exceeds 128 MiB is read".

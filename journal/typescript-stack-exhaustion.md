@@ -13,4 +13,4 @@ A worker with a larger stack was rejected, since browsers have none. Spilling op
 **Tests.** The profile case "recursion with a full operand stack", and "a module with deep operand stacks is verified". `interpreter.test.ts` repeats the
 generated logs, golden logs and profile cases with every transaction interpreted.
 
-**Cost.** About 600 lines. Other modules are not affected. One call may run 2^29 interpreted instructions; beyond that there is still no verdict.
+**Cost.** About 500 lines. Other modules are not affected. One call may run 2^29 interpreted instructions; beyond that there is still no verdict.

@@ -4,6 +4,7 @@ import { type Client, isHex } from "@veract/sdk";
 import { type Content, createElement, renderForm, renderHeading, renderNotice } from "./dom.js";
 import { getProcessUrl } from "./format.js";
 import { renderOutage } from "./health.js";
+import { renderHistoryChange, waitForHistoryChange } from "./history.js";
 import { LiveContent } from "./live.js";
 import { getClient, isSavedCopy } from "./network.js";
 import { renderFilePage } from "./pages/file.js";
@@ -47,6 +48,13 @@ class Router {
   /** It keeps its files, network and verdicts while other pages are open. */
   #filePage: Content[] | undefined;
 
+  #hasHistoryChanged = false;
+
+  /** Replaces every page that shows the network, until a reload has emptied the caches. */
+  recordHistoryChange(): void {
+    [this.#hasHistoryChanged, this.#processPage] = [true, undefined];
+  }
+
   /** Returns whether the page was replaced. Another slot of the same process only updates it. */
   showRoute(route: Route): boolean {
     if (route.page === "process" && route.process === this.#processPage?.process) {
@@ -63,6 +71,7 @@ class Router {
     if (route.page === "file") return (this.#filePage ??= renderFilePage());
     if (route.page === "invalid")
       return [renderHeading("Page not found"), renderNotice("warning", route.cause)];
+    if (this.#hasHistoryChanged) return renderHistoryChange();
     const processPage = this.#processPage;
     const renderContent = (client: Client) => {
       if (processPage) return processPage.render(client);
@@ -130,4 +139,9 @@ export function startApplication(): void {
   document.body.prepend(header, isSavedCopy() ? "" : watchServingNode(), router.main);
   addEventListener("hashchange", openPage);
   showPage();
+  const isWatching = () => !["file", "invalid"].includes(parseRoute(location.hash).page);
+  void waitForHistoryChange(isWatching).then(() => {
+    router.recordHistoryChange();
+    showPage();
+  });
 }

@@ -130,15 +130,30 @@ test("a page is not healthy beside a lane without a leader", async (context) => 
   assert.doesNotMatch(await page.getByRole("heading", { level: 1 }).innerText(), /healthy/);
 });
 
-test("a process's page says that a restore has changed its history", async (context) => {
+test("every open page says that a restore has changed the history", async (context) => {
   const key = SecretKey.generate();
   const { process } = await client.spawnProcess(key, await readModule("counter"));
   const restoreNetwork = await cluster.backUp();
-  await client.settleMessage(key, process, "");
+  const { messageId } = await client.sendMessage(key, process, "");
   const page = await openPage(context, browser, `${url}#/process/${process}`);
   await page.getByText("Slots 1 to 2 of 2").waitFor();
+  const pinnedPage = await openPage(context, browser, `${url}#/process/${process}/1`);
+  await pinnedPage.getByText("State at slot 1").waitFor();
+  const messagePage = await openPage(context, browser, `${url}#/message/${messageId}`);
+  await messagePage.getByText("settled", { exact: true }).first().waitFor();
   await restoreNetwork();
-  await page.getByText("The history of this process has changed").waitFor();
+  for (const shownPage of [page, pinnedPage, messagePage])
+    await shownPage.getByText("The history of this network has changed").waitFor();
   await page.getByRole("button", { name: "Show the current history" }).click();
   await page.getByText("Slots 1 to 1 of 1").waitFor();
+});
+
+test("a page says that another network has taken its node's address", async (context) => {
+  const page = await openPage(context, browser, url);
+  await page.route("**/v1/registry*", async (route) => {
+    const json = (await (await route.fetch()).json()) as object;
+    await route.fulfill({ json: { ...json, network_id: "00".repeat(32) } });
+  });
+  await page.getByText("The history of this network has changed").waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
 });

@@ -1,6 +1,7 @@
 //! Payloads that are given and shown as JSON, through the interface description of their module.
 
 use std::collections::HashMap;
+use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use serde::Serialize;
@@ -116,11 +117,13 @@ pub struct LogDecoder<'a> {
     interface: Option<Interface>,
     /// Whether the module may have changed since `interface` was read.
     is_stale: bool,
+    /// Set after a failed read. The delay keeps an outage from costing a timeout for each entry.
+    retry_at: Option<Instant>,
 }
 
 impl<'a> LogDecoder<'a> {
     pub fn new(client: &'a Client, output: Output) -> Self {
-        Self { client, output, interface: None, is_stale: true }
+        Self { client, output, interface: None, is_stale: true, retry_at: None }
     }
 
     /// Returns the value of each payload that its module's interface describes.
@@ -179,14 +182,16 @@ impl<'a> LogDecoder<'a> {
         decode_slot(self.get_interface(process, slot).await, result, is_message, old_events)
     }
 
-    /// Returns the interface after `slot`. It is read again only if `is_stale`.
+    /// Returns the interface after `slot`. It is read again only if `is_stale`, or at `retry_at`.
     async fn get_interface(&mut self, process: ProcessId, slot: Slot) -> Option<&Interface> {
+        self.is_stale |= self.retry_at.take_if(|time| *time <= Instant::now()).is_some();
         if std::mem::take(&mut self.is_stale) {
             let result = self.client.read_interface(process, Some(slot)).await;
             self.interface = result.unwrap_or_else(|error| {
                 self.output.print_progress(format_args!(
-                    "warning: payloads from slot {slot} on are not decoded: {error}"
+                    "warning: payloads from slot {slot} on are not decoded for now: {error}"
                 ));
+                self.retry_at = Some(Instant::now() + self.client.timeout());
                 None
             });
         }

@@ -2,13 +2,13 @@
 
 use std::ops::Deref;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{
     Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, Registry,
-    SecretKey, ShardId, Spawn, Timestamp,
+    SecretKey, ShardId, Spawn,
 };
 
 use crate::ClientLimits;
@@ -17,11 +17,6 @@ use crate::stream::Subscriber;
 use crate::{
     AssignedMessage, Cascade, ClientError, Completion, EventKind, Requester, Result, StreamOptions,
 };
-
-/// Returns this machine's wall clock in microseconds since the Unix epoch.
-pub fn get_wall_time() -> Timestamp {
-    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Timestamp)
-}
 
 /// A verifying client of one network. Clones are cheap and share connections.
 #[derive(Clone)]

@@ -36,7 +36,7 @@ mod timing;
 pub use attestation::AttestedResult;
 pub use budget::ClientLimits;
 pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUTPUT_BYTES};
-pub use client::{Client, get_wall_time};
+pub use client::Client;
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
@@ -44,5 +44,6 @@ pub use request::{
 };
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
+pub use timing::get_wall_time;
 pub use veract_protocol::wire::{FeedRow, ProcessFilter, ResultFilter};
 pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};

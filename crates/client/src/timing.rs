@@ -1,6 +1,8 @@
 //! The round-trip estimate from which the client's timeouts follow, and its backoff.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
+
+use veract_protocol::Timestamp;
 
 /// Scheduling delay that any exchange may take beyond its round trip.
 const SLACK: Duration = Duration::from_millis(20);
@@ -79,6 +81,11 @@ impl Backoff {
         };
         delay.clamp(SLACK / 2, max_delay).mul_f32(rand::random_range(0.5..1.0))
     }
+}
+
+/// Returns this machine's wall clock in microseconds since the Unix epoch.
+pub fn get_wall_time() -> Timestamp {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |elapsed| elapsed.as_micros() as Timestamp)
 }
 
 #[cfg(test)]

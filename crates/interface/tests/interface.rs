@@ -173,3 +173,11 @@ fn random_payloads_decode_exactly_when_the_guest_decodes_them() {
     }
     assert!(valid_count > 1_000, "{valid_count}");
 }
+
+#[test]
+fn description_texts_are_valid_as_the_vectors_say() {
+    for vector in list_vectors("description_texts") {
+        let outcome = Interface::parse(vector["text"].as_str().unwrap().as_bytes());
+        assert_eq!(outcome.is_ok(), vector["is_valid"], "{vector}: {outcome:?}");
+    }
+}

@@ -55,11 +55,6 @@ export class ProcessLog {
     this.content = new LiveContent(() => this.#renderPage(), { getKey });
   }
 
-  /** The latest of the entries that are shown. */
-  get lastEntry(): HashedEntry | undefined {
-    return this.#entries[0];
-  }
-
   async #fetchResults(entries: HashedEntry[]): Promise<void> {
     const missing = entries.filter(({ slot }) => !this.#results.has(slot));
     const [from, to] = [missing.at(-1)?.slot, missing[0]?.slot];

@@ -1,18 +1,10 @@
 /** A process's state at a slot, and its log up to that slot. Without a slot, it follows the log. */
 
-import {
-  type Client,
-  type Cursor,
-  getShard,
-  type Hex,
-  HistoryChangedError,
-  isPaused,
-} from "@veract/sdk";
+import { type Client, getShard, type Hex, isPaused } from "@veract/sdk";
 import {
   type Content,
   createElement,
   renderBadge,
-  renderButton,
   renderCode,
   renderFields,
   renderForm,
@@ -30,13 +22,8 @@ import { renderProcessCode } from "./process-code.js";
 import { ProcessLog } from "./process-log.js";
 import { ProcessQuery } from "./process-query.js";
 
-const HISTORY_CHECK_INTERVAL_MS = 3000;
-
 export class ProcessPage {
   readonly #element = createElement("div", {});
-  /** The highest entry that was shown before the last check of the history. */
-  #cursor: Cursor | undefined;
-  #historyCheckTime = -Infinity;
   #requestedSlot: bigint | undefined;
   #lastSlot = 0n;
   readonly #slotInput = createElement("input", {
@@ -75,27 +62,6 @@ export class ProcessPage {
     const from = this.#lastSlot + 1n;
     const { lastSlot } = await client.readLog(this.process, { from, to: from });
     if (lastSlot > this.#lastSlot) this.#lastSlot = lastSlot;
-  }
-
-  /** Replaces the page if the log no longer contains what it has shown. */
-  async #checkHistory(client: Client, shownEntry: Cursor | undefined): Promise<void> {
-    if (!shownEntry) return;
-    const cursor = (this.#cursor ??= shownEntry);
-    if (performance.now() - this.#historyCheckTime < HISTORY_CHECK_INTERVAL_MS) return;
-    try {
-      await client.checkCursor(this.process, cursor);
-    } catch (error) {
-      if (!(error instanceof HistoryChangedError)) throw error;
-      const notice = renderNotice(
-        "failure",
-        "The history of this process has changed",
-        `The network was restored from a backup, and no longer has slot ${formatCount(cursor.slot)} as this page showed it.`,
-        renderButton("Show the current history", () => location.reload()),
-      );
-      this.#element.replaceChildren(renderHeading("Process"), notice);
-    }
-    this.#historyCheckTime = performance.now();
-    if (shownEntry.slot > cursor.slot) this.#cursor = shownEntry;
   }
 
   #renderSummary({ registry }: Client, info: ProcessInfo | undefined): Content[] {
@@ -158,10 +124,7 @@ export class ProcessPage {
       slot: this.#getSlot(),
       lastSlot: this.#lastSlot,
     }));
-    const reloadSummary = async () => {
-      await this.#checkHistory(client, log.lastEntry);
-      return this.#renderSummary(client, await loadInfo());
-    };
+    const reloadSummary = async () => this.#renderSummary(client, await loadInfo());
     const summary = new LiveContent(reloadSummary, {
       placeholder: this.#renderSummary(client, info),
       keepsPlaceholder: true,

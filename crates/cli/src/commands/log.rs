@@ -4,6 +4,7 @@ use serde::Serialize;
 use serde_json::Value;
 use veract_client::{Cursor, ErrorKind, LogEntries};
 use veract_gateway::view::EntryView;
+use veract_gateway::view::decode_text;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 
 use crate::connection::TimeoutArguments;
@@ -109,10 +110,37 @@ fn format_entry(entry: &HashedEntry, last_slot: Slot, value: Option<&Value>) -> 
         Action::Reply { status, .. } => format!("reply {} from", format_status(*status)),
     };
     let payload = value.map_or_else(
-        || format_excerpt(entry.message.payload()),
+        || format_raw_payload(entry.message.payload()),
         |value| format_quoted_excerpt(&value.to_string()),
     );
     format!("{}/{last_slot}  {}  {action} {sender}  {payload}", entry.slot, entry.message_id())
         .trim_end()
         .to_owned()
+}
+
+/// Marks text that could pass for a decoded value or for other bytes.
+fn format_raw_payload(payload: &[u8]) -> String {
+    let is_ambiguous = |text: &&str| {
+        text.trim() != *text
+            || ["0x", "text \""].iter().any(|prefix| text.starts_with(prefix))
+            || serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok()
+    };
+    match decode_text(payload).filter(is_ambiguous) {
+        Some(text) => format_quoted_excerpt(&format!("text {}", serde_json::Value::from(text))),
+        None => format_excerpt(payload),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::format_raw_payload;
+
+    #[test]
+    fn different_payloads_are_shown_differently() {
+        assert_eq!(format_raw_payload(b"echo a"), "echo a");
+        assert_eq!(format_raw_payload(b"echo a "), r#"text "echo a ""#);
+        assert_eq!(format_raw_payload(&[0, 0xff]), "0x00ff");
+        assert_eq!(format_raw_payload(b"0x00ff"), r#"text "0x00ff""#);
+        assert_eq!(format_raw_payload(br#"{"Bid":5}"#), r#"text "{\"Bid\":5}""#);
+    }
 }

@@ -1,6 +1,8 @@
 //! Payloads that a module's interface encodes, before and after an upgrade.
 
 use std::fs;
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
 
 use serde_json::json;
 
@@ -43,4 +45,34 @@ fn controlling_process_cannot_upgrade_to_an_incompatible_interface() {
     user.run_lines(&format!("send {parent} --wait --data-hex {command}"));
     let results = user.run_lines(&format!("results {process}"));
     assert_eq!(results[1]["status"], "not_upgradable");
+}
+
+#[test]
+fn follower_decodes_payloads_again_after_an_outage_of_the_units() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    write_modules(&user);
+    let process = user.spawn_process("old.wasm --controller self --wait");
+    let send = format!("send {process} --wait --data-hex 0005");
+    user.run_lines(&send);
+    let units = ["compute-0", "compute-1", "compute-2"];
+    units.iter().for_each(|unit| cluster.kill_node(unit).unwrap());
+    let mut command = user.build_command(&format!("log {process} --follow --json --timeout 3"));
+    let mut follower = command.stdout(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut payloads = lines.map(|line| {
+        serde_json::from_str::<serde_json::Value>(&line.unwrap()).unwrap()["payload_json"].clone()
+    });
+    let payload_in_outage = payloads.nth(1);
+    // The follower's delay before another attempt.
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    units.iter().for_each(|unit| cluster.start_node(unit).unwrap());
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    user.run_lines(&send);
+    let later_payload = payloads.next();
+    follower.kill().and_then(|()| follower.wait()).unwrap();
+    assert_eq!(
+        [payload_in_outage, later_payload],
+        [json!(null), json!({ "Deposit": 5 })].map(Some)
+    );
 }

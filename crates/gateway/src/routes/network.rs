@@ -50,6 +50,8 @@ pub(super) struct RegistryParameters {
 
 #[derive(Serialize, ToSchema)]
 pub(super) struct RegistryResponse {
+    #[schema(value_type = String)]
+    network_id: NetworkId,
     /// The latest version that the gateway knows.
     version: u64,
     /// The network's time in microseconds since the Unix epoch, without proof.
@@ -76,7 +78,8 @@ pub(super) async fn get_registry(
             .as_ref()
             .map(Base64::encode);
     }
-    Ok(Json(RegistryResponse { version, time: client.get_network_time(), proof }))
+    let network_id = client.registry().network_id();
+    Ok(Json(RegistryResponse { network_id, version, time: client.get_network_time(), proof }))
 }
 
 #[derive(Serialize, ToSchema)]

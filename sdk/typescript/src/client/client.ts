@@ -85,10 +85,16 @@ function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex
   return entry;
 }
 
+interface TrackedCursor extends Cursor {
+  recoveryEpoch: bigint;
+  /** The highest slot from before a recovery, until the log is known to contain it. */
+  unchecked: Cursor | undefined;
+}
+
 export class Client {
   readonly #connection: Connection;
   /** The highest verified position of recently used processes, least recent first. */
-  readonly #cursors = new Map<Hex, Cursor>();
+  readonly #cursors = new Map<Hex, TrackedCursor>();
 
   private constructor(connection: Connection) {
     this.#connection = connection;
@@ -394,6 +400,8 @@ export class Client {
       path: "dry-run",
       query: { sender: validateId("sender", sender) },
       body: encodePayload(payload),
+      // An answer of 32 MiB has its payloads as escaped text, as base64 and in each signer's proof.
+      maxJsonBytes: MAX_CASCADE_JSON_BYTES,
     };
     return this.#fetchAnswer(DRY_RUN_FORMAT, process, slot, request, (answer) => {
       ensure(
@@ -513,10 +521,15 @@ export class Client {
     format: AnswerFormat<Statement>,
     process: Hex,
     slot: bigint | undefined,
-    { path, query, body }: GatewayRequest,
+    { path, query, body, maxJsonBytes }: GatewayRequest,
     extractValue: (statement: Statement) => Value,
   ): Promise<Answer & Value> {
-    const request = { path: `${getProcessPath(process)}/${path}`, query: { ...query, slot }, body };
+    const request = {
+      path: `${getProcessPath(process)}/${path}`,
+      query: { ...query, slot },
+      body,
+      maxJsonBytes,
+    };
     const payload = body instanceof Uint8Array ? body : undefined;
     const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n, payload });
     const fetchAnswer = (minimumSlot: bigint) =>
@@ -550,7 +563,16 @@ export class Client {
   async #readFromKnownSlot<T>(process: Hex, read: (knownSlot: bigint) => Promise<T>): Promise<T> {
     const cursor = this.#cursors.get(process);
     try {
-      return await read(cursor?.slot ?? 0n);
+      const value = await read(cursor?.slot ?? 0n);
+      // A log that has grown again after a recovery passes the comparison of slots.
+      const unchecked = this.#findUncheckedCursor(process);
+      if (unchecked) {
+        const { recoveryEpoch } = this.registry;
+        await this.checkCursor(process, unchecked);
+        const highest = this.#cursors.get(process);
+        if (highest) Object.assign(highest, { recoveryEpoch, unchecked: undefined });
+      }
+      return value;
     } catch (error) {
       if (cursor && error instanceof UnavailableError && error.cause instanceof StaleAnswerError) {
         await this.checkCursor(process, cursor).catch((cause: unknown) => {
@@ -561,12 +583,22 @@ export class Client {
     }
   }
 
+  #findUncheckedCursor(process: Hex): Cursor | undefined {
+    const cursor = this.#cursors.get(process);
+    return (
+      cursor?.unchecked ??
+      (cursor?.recoveryEpoch === this.registry.recoveryEpoch ? undefined : cursor)
+    );
+  }
+
   #recordSlot<T extends Cursor & { process: Hex }>(position: T): T {
     const { process, slot, logHash } = position;
     const cursors = this.#cursors;
     const highest = cursors.get(process);
+    const { recoveryEpoch } = this.registry;
+    const cursor = { slot, logHash, recoveryEpoch, unchecked: this.#findUncheckedCursor(process) };
     cursors.delete(process);
-    cursors.set(process, highest && highest.slot > slot ? highest : { slot, logHash });
+    cursors.set(process, highest && highest.slot > slot ? highest : cursor);
     if (cursors.size > MAX_TRACKED_PROCESS_COUNT)
       cursors.delete(cursors.keys().next().value ?? process);
     return position;

@@ -8,6 +8,7 @@ import {
   VerificationError,
 } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
+import { decode, defineList } from "../protocol/codec.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
 import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/registry.js";
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
@@ -16,6 +17,7 @@ import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-p
 import { decodeField, type Gateway, type GatewayRequest, getField, readNumber } from "./gateway.js";
 import { generateNonce } from "./signing.js";
 
+const REGISTRY_FILE_VERSION = 1;
 const DEFAULT_TIMEOUT_MS = 30_000;
 /** Bounds how long an honest gateway leaves the client unaware of a conviction. */
 const MAX_REGISTRY_AGE_MS = 10_000;
@@ -23,6 +25,8 @@ const MAX_REGISTRY_AGE_MS = 10_000;
 export type ConnectOptions = {
   /** The time limit of each request, retries included. Default: 30,000. */
   timeoutMs?: number;
+  /** The contents of `network.registry`. Keys that it has replaced can no longer forge a registry. */
+  registryFile?: Uint8Array;
 } & (
   | {
       genesis: Genesis;
@@ -52,6 +56,21 @@ function listGenesisUrls({ nodes }: Genesis): string[] {
   return [...urls.splice(Math.floor(Math.random() * urls.length)), ...urls];
 }
 
+async function loadRegistry(genesis: Genesis, { registryFile }: ConnectOptions): Promise<Registry> {
+  let registry = new Registry(genesis);
+  if (!registryFile) return registry;
+  ensureEqual("version of registryFile", registryFile[0] ?? 0, REGISTRY_FILE_VERSION);
+  for (const update of decode(defineList(registryUpdateCodec), registryFile.subarray(1)))
+    registry = await registry.applyUpdate(update);
+  return registry;
+}
+
+/** It includes the last record of `base`, which shows whether the network still has that. */
+function fetchUpdate(gateway: Gateway, base: Registry): Promise<unknown> {
+  const query = { after_version: base.version > 0n ? base.version - 1n : 0n };
+  return gateway.fetchJson({ path: "registry", query });
+}
+
 export class Connection {
   #refreshTime = -Infinity;
   /** The wall clock at `#refreshTime`. */
@@ -70,25 +89,25 @@ export class Connection {
     const timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
     if ("genesis" in options) {
       const urls = options.gatewayUrls ?? listGenesisUrls(options.genesis);
-      return new Connection(new GatewayPool(urls, timeoutMs), new Registry(options.genesis));
+      return new Connection(
+        new GatewayPool(urls, timeoutMs),
+        await loadRegistry(options.genesis, options),
+      );
     }
     const pool = new GatewayPool(options.gatewayUrls, timeoutMs);
-    return pool.runOperation(async (gateway) => {
+    const genesis = await pool.runOperation(async (gateway) => {
       const genesis = decodeField(genesisCodec, await gateway.fetchJson({ path: "genesis" }));
       ensureEqual("network id of the gateway", computeNetworkId(genesis), options.networkId);
-      return new Connection(pool, new Registry(genesis));
+      return genesis;
     });
+    return new Connection(pool, await loadRegistry(genesis, options));
   }
 
   /** Applies every registry update that `gateway` has. Fails if a recovery has lost a known record. */
   async refreshRegistry(gateway: Gateway): Promise<Registry> {
     for (;;) {
       const base = this.registry;
-      // The last known record shows whether the network still has it.
-      const json = await gateway.fetchJson({
-        path: "registry",
-        query: { after_version: base.version > 0n ? base.version - 1n : 0n },
-      });
+      const json = await fetchUpdate(gateway, base);
       const differenceUs =
         readNumber(getField(json, "time")) - (Date.now() + this.#clockOffsetMs) * 1000;
       this.#isClockDoubtful = Math.abs(differenceUs) > MAX_TIMESTAMP_SKEW;
@@ -96,8 +115,18 @@ export class Connection {
         if (base.version > 0n) await this.#checkStoredVersion(gateway, base);
         break;
       }
-      const next = await base.applyUpdate(decodeField(registryUpdateCodec, json));
+      const update = decodeField(registryUpdateCodec, json);
+      const next = await base.applyUpdate(update);
       if (next === base) break;
+      // A replaced administrator key can add storage nodes of its own, which certify that.
+      if (update.proof.signatures.every(({ signer }) => signer >= base.nodes.length)) {
+        const fetchOther = async (other: Gateway) => {
+          const otherUpdate = decodeField(registryUpdateCodec, await fetchUpdate(other, base));
+          return [await base.applyUpdate(otherUpdate), otherUpdate] as const;
+        };
+        for (const [other, otherUpdate] of await this.pool.askOthers(gateway, fetchOther))
+          await Promise.all([other.applyUpdate(update), next.applyUpdate(otherUpdate)]);
+      }
       if (next.version > this.registry.version) this.registry = next;
     }
     [this.#refreshTime, this.#refreshWallTime] = [performance.now(), Date.now()];

@@ -20,6 +20,8 @@ const INITIAL_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 1000;
 /** A refusal without proof ends a request only if a second gateway agrees. */
 const REQUIRED_REFUSAL_COUNT = 2;
+const COMPARED_GATEWAY_COUNT = 8;
+const COMPARISON_TIMEOUT_MS = 3000;
 
 type Attempt<T> = { url: string } & ({ value: T } | { error: unknown });
 
@@ -95,6 +97,18 @@ export class GatewayPool {
       clearTimeout(diagnosisTimer);
       controller.abort();
     });
+  }
+
+  /** Returns the results of `operation` at those gateways besides `gateway` where it succeeds in time. */
+  async askOthers<T>(gateway: Gateway, operation: (other: Gateway) => Promise<T>): Promise<T[]> {
+    const signal = AbortSignal.timeout(
+      Math.min(COMPARISON_TIMEOUT_MS, Math.ceil(this.timeoutMs / 2)),
+    );
+    const urls = this.#urls.filter((url) => url !== gateway.url).slice(0, COMPARED_GATEWAY_COUNT);
+    const results = await Promise.allSettled(
+      urls.map((url) => operation(new Gateway(url, signal))),
+    );
+    return results.flatMap((result) => (result.status === "fulfilled" ? [result.value] : []));
   }
 
   async #runAttempts<T>(

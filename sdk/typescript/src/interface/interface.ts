@@ -5,6 +5,7 @@ import { decodeText } from "../protocol/bytes.js";
 import { Reader, Writer } from "../protocol/codec.js";
 import { readSized } from "../vm/binary.js";
 import { type Converter, ensureMatch, type JsonValue, PayloadReader } from "./scalars.js";
+import { parseDescriptionText } from "./syntax.js";
 import { buildConverter, buildMembers, listMembers, runWithin, splitVariant } from "./types.js";
 
 const SECTION_NAME = "veract:interface";
@@ -35,7 +36,9 @@ export class ModuleInterface {
       return value;
     };
     const takeTypes = (name: string) =>
-      runWithin(name, () => buildMembers(listMembers(takeMember(name) ?? {}), 1));
+      runWithin(name, () =>
+        buildMembers(listMembers(members.has(name) ? takeMember(name) : {}), 1),
+      );
     const version = takeMember("version");
     ensure(VERSIONS.includes(version), `version is ${JSON.stringify(version)}, expected 1 to 2`);
     const [queryKind, variants] = splitVariant(members.get("query")) ?? [];
@@ -66,7 +69,7 @@ export class ModuleInterface {
       const [section, ...others] = findSections(module);
       ensure(others.length === 0, "the module has two such sections");
       ensureAtMost("size in bytes", section?.length ?? 0, MAX_SECTION_BYTES);
-      return section && (JSON.parse(decodeText(section) ?? "") as JsonValue);
+      return section && parseDescriptionText(decodeText(section) ?? "");
     });
     return description === undefined ? undefined : ModuleInterface.fromDescription(description);
   }

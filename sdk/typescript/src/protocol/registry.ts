@@ -121,7 +121,7 @@ export const registryUpdateCodec = defineStruct({
 /** A published fraud proof, and the registry version that recorded it. */
 export type Conviction = Decoded<typeof convictionCodec> & { version: bigint };
 
-const hashCommand = defineHash(HashTag.administratorCommand, defineStruct(commandFields));
+export const hashCommand = defineHash(HashTag.administratorCommand, defineStruct(commandFields));
 export const hashRegistryRecord = defineRecordHash(RecordTag.registry, registryRecordCodec);
 
 function checkNodeStrings(id: number, strings: readonly string[]): void {

@@ -59,6 +59,7 @@ const lostProof = await fetchResultProof(longer, 3);
 const staleClient = await Client.connect({ genesis, timeoutMs: 5000 });
 await staleClient.readState(shorter);
 await staleClient.readState(equal);
+await staleClient.readState(longer);
 const lostState = (await (
   await fetch(`${gatewayUrl}/v1/processes/${equal}/state`)
 ).json()) as Record<string, unknown>;
@@ -110,6 +111,11 @@ test("a cursor that the backup holds resumes, and so does a slot", async () => {
 test("a client that has seen lost slots names the cause once, and then reads on", async () => {
   await assert.rejects(staleClient.readState(shorter), isHistoryChange);
   assert.equal((await staleClient.readState(shorter)).slot, 1n);
+});
+
+test("a client that has seen lost slots notices it although the log is longer again", async () => {
+  await assert.rejects(staleClient.readState(longer), isHistoryChange);
+  assert.equal((await staleClient.readState(longer)).slot, 4n);
 });
 
 test("a gateway cannot splice two histories, between pages or within one", async (context) => {

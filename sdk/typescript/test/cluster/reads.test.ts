@@ -91,3 +91,16 @@ test("a cascade with 20 MB of control characters in its outputs settles", async 
   assert.match(outcome, /success|response size in bytes/);
   assert.equal(outcome, "success");
 });
+
+test("a dry run whose JSON exceeds 128 MiB is read", async () => {
+  const gatewayUrls = [cluster.getNode("scheduler-0").http_url];
+  const reader = await Client.connect({
+    genesis: cluster.genesis,
+    gatewayUrls,
+    timeoutMs: 120_000,
+  });
+  const { process } = await reader.spawnProcess(key, await readModule("stress"));
+  const payload = `fanout 2000 ${process} ${"ignore ".padEnd(8000, "\x01")}`;
+  const { outbox } = await reader.dryRunMessage(key.publicKey, process, payload);
+  assert.equal(outbox.length, 2000);
+});

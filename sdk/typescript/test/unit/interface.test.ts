@@ -12,6 +12,7 @@ import {
 import { listIncompatibilities } from "../../src/interface/compatibility.js";
 import { encodeBid } from "../../src/market.js";
 import { encodePayload, type Payload } from "../../src/protocol/bytes.js";
+import { encodeSized } from "../../src/vm/rewrite.js";
 import { readJson, readModule } from "../support/fixtures.js";
 
 type Vector = Record<"type" | "value" | "description", JsonValue> & { payload: Hex; error: string };
@@ -83,4 +84,16 @@ test("the auction's description encodes a bid", async () => {
   const bid = { Bid: { amount: 300n, account: { shard: 2, opening_balance: 1000 } } };
   const expected = encodeBid({ process: "0002".padEnd(48, "0"), openingBalance: 1000n }, 300n);
   assert.deepEqual(auction?.encode("message", bid), expected);
+});
+
+test("the text of a description is valid exactly if it is for the nodes", () => {
+  const { description_texts: cases } = vectors as unknown as {
+    description_texts: { text: string; is_valid: boolean }[];
+  };
+  for (const { text, is_valid: isValid } of cases) {
+    const section = [...encodeSized(encodePayload("veract:interface")), ...encodePayload(text)];
+    const module = Uint8Array.of(0, 97, 115, 109, 1, 0, 0, 0, 0, ...encodeSized(section));
+    if (isValid) assert(ModuleInterface.fromModule(module), text);
+    else assert.throws(() => ModuleInterface.fromModule(module), InterfaceError, text);
+  }
 });

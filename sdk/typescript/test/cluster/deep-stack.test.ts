@@ -1,11 +1,10 @@
-/** Expected failures, for known issues of the README. */
+/** A module that exhausts the engine's stack. */
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { SecretKey, verifyProcess } from "@veract/sdk";
 import { encodeUnsigned } from "../../src/vm/binary.js";
 import { TestCluster } from "../support/cluster.js";
-import { expectFailure } from "../support/expect-failure.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -52,7 +51,5 @@ test("a module with deep operand stacks is verified", async () => {
     );
   };
   assert.equal(await findVerificationError(20), undefined);
-  const error = await findVerificationError(450);
-  assert.match(error ?? "stack", /stack/);
-  expectFailure(() => assert.equal(error, undefined));
+  assert.equal(await findVerificationError(450), undefined);
 });

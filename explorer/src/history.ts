@@ -1,0 +1,38 @@
+/** Notices that the network no longer has the history from which this page has shown and cached data. */
+
+import { RESTORE_REMEDY } from "../../sdk/typescript/src/protocol/registry.js";
+import { type Content, renderButton, renderHeading, renderNotice } from "./dom.js";
+import { getClient } from "./network.js";
+
+const CHECK_INTERVAL_MS = 1000;
+
+/** Resolves after a recovery, or once another network has the serving node's address. */
+export async function waitForHistoryChange(isWatching: () => boolean): Promise<void> {
+  let firstEpoch: bigint | undefined;
+  const hasChanged = async (): Promise<boolean> => {
+    const client = await getClient();
+    const report = (await client.fetchUnverified({
+      path: "registry",
+      query: { after_version: 2n ** 63n },
+    })) as { network_id: string };
+    if (report.network_id !== client.registry.networkId) return true;
+    const { recoveryEpoch } = await client.refreshRegistry();
+    return recoveryEpoch !== (firstEpoch ??= recoveryEpoch);
+  };
+  // Other failures are outages, which the pages report.
+  const isRecordLost = (error: unknown): boolean => String(error).includes(RESTORE_REMEDY);
+  while (!(isWatching() && (await hasChanged().catch(isRecordLost))))
+    await new Promise((resolve) => setTimeout(resolve, CHECK_INTERVAL_MS));
+}
+
+export function renderHistoryChange(): Content[] {
+  return [
+    renderHeading("Outdated page"),
+    renderNotice(
+      "failure",
+      "The history of this network has changed",
+      "It was restored from a backup or replaced, and may no longer have what this page showed.",
+      renderButton("Show the current history", () => location.reload()),
+    ),
+  ];
+}
