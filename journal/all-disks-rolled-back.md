@@ -11,15 +11,11 @@ became ready, and the next message got slot 2 after slot 6. Without the rollback
 reports its disk as damaged, so it refills from an intact majority or waits for `accept-data-loss`, which starts a new history. A recovery
 raises the terms, so the file is never lowered. The same run now waits, and works after consent.
 
-**Still open.** A snapshot of each whole host also rolls that file back, and the run again gave slot 2 after slot 6. Such a tier has the same
-bytes as one that stopped at the time of the snapshot, so no rule on the storage nodes can tell them apart. The file also lags by up to about
-a second, and a node that cannot write it only logs a warning.
+A snapshot of each whole host also rolls that file back: see [all-hosts-rolled-back.md](all-hosts-rolled-back.md).
 
-**Rejected, not built.** Asking the workers at a start: they keep nothing on disk, and waiting for them would let one stopped worker block storage.
-Inode numbers: they miss snapshots, and flag a harmless move of a data directory.
+**Rejected, not built.** Inode numbers: they miss snapshots, and flag a harmless move of a data directory.
 
-**Tests.** `rollback_of_all_data_directories_binds_no_slot_without_consent`, and the expected failure
-`tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again`. Three tests that need an undetected loss now remove the file.
+**Tests.** `rollback_of_all_data_directories_binds_no_slot_without_consent`. Three tests that need an undetected loss now remove the file.
 
 **Cost.** While a log grows, at most one more fsync of the write-ahead log and one of a small file per second; the effect on latency was not measured.
 A tier in which a majority has lost its data now needs `accept-data-loss`.

@@ -1,5 +1,6 @@
 //! The node process: hosts one role's machines on real threads and sockets, and serves HTTP.
 
+mod certificate_cache;
 mod error;
 mod host;
 mod http;

@@ -18,6 +18,8 @@ use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
 use veract_storage::DiskOrigin;
 use veract_transport::bind_listener;
 
+use crate::certificate_cache::track_certificates;
+use crate::host::Surveyor;
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
@@ -47,6 +49,7 @@ pub struct Node {
     site_command: Option<veract_protocol::AdministratorCommand>,
     pub(crate) sources: RoleSources,
     pub(crate) disk_origin: DiskOrigin,
+    pub(crate) surveyor: Option<Arc<Surveyor>>,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
     _logger: Logger,
@@ -89,6 +92,7 @@ impl Node {
             site_command,
             sources: RoleSources::default(),
             disk_origin: DiskOrigin::Live,
+            surveyor: None,
             node_runtimes,
             client_runtime,
             _logger: logger,
@@ -109,6 +113,10 @@ impl Node {
         let host = Host::new(role, options);
         host.set_accepts_offers(!self.disk_origin.has_consent());
         let _runtime_guard = self.client_runtime.enter();
+        match self.surveyor.clone() {
+            Some(surveyor) => host.serve_surveys(surveyor),
+            None => track_certificates(self.registry.clone(), &self.config.data_directory),
+        }
         let monitor = Monitor::start(
             &host,
             create_client(&host, ClientLimits::default()),

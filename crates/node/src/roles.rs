@@ -10,6 +10,7 @@ use veract_scheduler::SchedulerRole;
 use veract_storage::{DiskOrigin, StorageRole, read_stored_registry};
 use veract_store::{DirectoryDisk, Store, StoreOptions};
 
+use crate::host::Surveyor;
 use crate::log_positions::track_log_positions;
 use crate::pid_file::retry_while_busy;
 use crate::resources::get_disk_reserve_bytes;
@@ -58,7 +59,11 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
                 DiskOrigin::Live if is_rolled_back => DiskOrigin::Damaged,
                 origin => origin,
             };
-            let role = StorageRole::new(identity, store).with_disk_origin(disk_origin);
+            let surveyor = Arc::new(Surveyor::new(store.clone(), node.registry.clone()));
+            let witnesses = node.surveyor.insert(surveyor).witnesses.clone();
+            let role = StorageRole::new(identity, store)
+                .with_disk_origin(disk_origin)
+                .with_witnesses(witnesses);
             node.serve(role.with_speculation(is_speculative))
         }
     }

@@ -54,7 +54,9 @@ impl Certificate {
             registry.get_replica_sets(lane).get(membership as usize).ok_or_else(|| {
                 Error::StaleRegistry(format!("lane {lane} has no replica set {membership}"))
             })?;
-        verify_quorum(registry, &self.vote, &self.signatures, replicas, replicas.len() / 2 + 1)
+        verify_quorum(registry, &self.vote, &self.signatures, replicas, replicas.len() / 2 + 1)?;
+        registry.record_certificate(self);
+        Ok(())
     }
 }
 

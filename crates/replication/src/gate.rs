@@ -230,14 +230,22 @@ impl Poll {
         self.select_sets(replica_sets).is_some_and(|sets| sets.into_iter().all(covers_set))
     }
 
-    /// Returns whether the answers show that `lane` has not gone on in a later set than they report.
-    pub fn has_latest_membership(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
-        let Some(sets) = self.select_sets(registry.get_replica_sets(lane)) else { return false };
+    /// Returns whether every quorum of the reported sets has a member that is past its gate.
+    pub fn has_ready_members(&self, replica_sets: &[Vec<NodeId>]) -> bool {
         let has_ready_witness = |members: &Vec<NodeId>| {
             let answers = members.iter().filter_map(|member| self.answers.get(member));
             answers.filter(|answer| answer.is_ready).count() > count_minority(members)
         };
-        if sets.into_iter().all(has_ready_witness) {
+        self.select_sets(replica_sets).is_some_and(|sets| sets.into_iter().all(has_ready_witness))
+    }
+
+    /// Returns whether the answers show that `lane` has not gone on in a later set than they report.
+    pub fn has_latest_membership(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
+        let replica_sets = registry.get_replica_sets(lane);
+        if self.select_sets(replica_sets).is_none() {
+            return false;
+        }
+        if self.has_ready_members(replica_sets) {
             return true;
         }
         let own = KnownSets::new(registry, lane);

@@ -17,6 +17,8 @@ mod sync_queue;
 pub mod timing;
 mod transfer_rate;
 mod wire;
+mod witness_wire;
+mod witnesses;
 
 use std::sync::Arc;
 
@@ -29,6 +31,8 @@ pub use status::{GateStatus, Status};
 pub use transfer_rate::TransferRate;
 use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
 pub use wire::{OtherRoles, Prepared};
+pub use witness_wire::{SurveyAnswer, WitnessMessage};
+pub use witnesses::Witnesses;
 
 /// What became of a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -24,6 +24,12 @@ pub enum GateStatus {
         damaged: Vec<NodeId>,
         waiting_for: Vec<NodeId>,
     },
+    /// Like `Polling`, and `witness` holds the certificate of a block that the answering logs lack.
+    RolledBack {
+        witness: NodeId,
+        height: Height,
+        waiting_for: Vec<NodeId>,
+    },
     /// The node lacks sealed blocks, as after the loss of a volume, and fetches them from its peers.
     Repairing {
         segment_count: usize,
@@ -48,6 +54,14 @@ fn format_nodes(nodes: &[NodeId]) -> String {
     Vec::from_iter(nodes.iter().map(NodeId::to_string)).join(", ")
 }
 
+fn write_awaited_nodes(formatter: &mut fmt::Formatter<'_>, waiting_for: &[NodeId]) -> fmt::Result {
+    write!(formatter, "restart gate is waiting ")?;
+    if !waiting_for.is_empty() {
+        write!(formatter, "for nodes {}, or ", format_nodes(waiting_for))?;
+    }
+    Ok(())
+}
+
 impl fmt::Display for GateStatus {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -61,10 +75,7 @@ impl fmt::Display for GateStatus {
                 format_nodes(waiting_for)
             ),
             Self::AwaitingConsent { restored, waiting_for } => {
-                write!(formatter, "restart gate is waiting ")?;
-                if !waiting_for.is_empty() {
-                    write!(formatter, "for nodes {}, or ", format_nodes(waiting_for))?;
-                }
+                write_awaited_nodes(formatter, waiting_for)?;
                 write!(
                     formatter,
                     "for an operator to accept data loss with `veract network accept-data-loss`, \
@@ -73,15 +84,21 @@ impl fmt::Display for GateStatus {
                 )
             }
             Self::LostRecords { damaged, waiting_for } => {
-                write!(formatter, "restart gate is waiting ")?;
-                if !waiting_for.is_empty() {
-                    write!(formatter, "for nodes {}, or ", format_nodes(waiting_for))?;
-                }
+                write_awaited_nodes(formatter, waiting_for)?;
                 write!(
                     formatter,
                     "for an operator to accept data loss, because the disks of nodes {} have lost \
                      records; see \"Damaged disks\" in docs/operations.md",
                     format_nodes(damaged)
+                )
+            }
+            Self::RolledBack { witness, height, waiting_for } => {
+                write_awaited_nodes(formatter, waiting_for)?;
+                write!(
+                    formatter,
+                    "for an operator to accept data loss, because node {witness} holds the \
+                     certificate of block {height}, which the replicas have lost; see \"Disk \
+                     snapshots\" in docs/operations.md"
                 )
             }
             Self::Repairing { segment_count } => write!(

@@ -7,7 +7,7 @@ use veract_protocol::{
     Identity, LaneId, Registry, Result,
     wire::{Packet, Request},
 };
-use veract_replication::DiskOrigin;
+use veract_replication::{DiskOrigin, Witnesses};
 use veract_store::Store;
 
 use crate::{StorageMachine, shared_lane::SharedNode, step::get_request_machine};
@@ -38,6 +38,12 @@ impl StorageRole {
     /// Tells the restart gates whether a backup has filled the store.
     pub fn with_disk_origin(mut self, disk_origin: DiskOrigin) -> Self {
         self.get_unshared_node().disk_origin = disk_origin;
+        self
+    }
+
+    /// Makes the restart gates wait for the surveys of `witnesses`, and check their certificates.
+    pub fn with_witnesses(mut self, witnesses: Arc<Witnesses>) -> Self {
+        self.get_unshared_node().witnesses = Some(witnesses);
         self
     }
 

@@ -12,7 +12,7 @@ use veract_protocol::{
     RegistryVersion, Result, Timestamp, ensure,
     wire::{Holder, LaneStatus},
 };
-use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica};
+use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica, Witnesses};
 use veract_store::{LaneLog, Store};
 
 use crate::{ledger::Ledger, node_roles::NodeRoles, reader::Reader};
@@ -25,6 +25,7 @@ pub struct SharedNode {
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
     pub disk_origin: DiskOrigin,
+    pub witnesses: Option<Arc<Witnesses>>,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
 }
@@ -32,8 +33,8 @@ pub struct SharedNode {
 impl SharedNode {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
         let (roles, max_fan_out) = (NodeRoles::default(), DEFAULT_MAX_FAN_OUT);
-        let (disk_origin, lanes) = Default::default();
-        Self { identity, store, roles, max_fan_out, disk_origin, lanes }
+        let (disk_origin, witnesses, lanes) = Default::default();
+        Self { identity, store, roles, max_fan_out, disk_origin, witnesses, lanes }
     }
 
     /// Opens the Raft log of `lane`. Blocking.
@@ -41,6 +42,7 @@ impl SharedNode {
         Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
             .with_max_fan_out(registry, self.max_fan_out)
             .with_disk_origin(self.disk_origin)
+            .with_witnesses(self.witnesses.clone())
     }
 
     /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.

@@ -52,6 +52,11 @@ impl FrameQueue {
         self.reservation.resize(self.byte_count)
     }
 
+    /// Like [`Self::push`], ahead of all other frames. No byte may have been taken yet.
+    pub fn push_first(&mut self, frame: Bytes) -> Result<(), TransportError> {
+        self.push(frame).map(|()| self.frames.rotate_right(1))
+    }
+
     /// Removes and returns up to `max_bytes` of the byte stream, which may end inside a frame.
     pub fn take_bytes(&mut self, max_bytes: usize) -> Vec<u8> {
         let length = self.byte_count.min(max_bytes);

@@ -83,6 +83,14 @@ impl FrameSender {
         result.inspect_err(|error| self.close_locked(&mut state, error.clone()))
     }
 
+    /// Queues `frame` ahead of all others. It must precede [`Self::attach_session`].
+    pub(crate) fn enqueue_first(&self, frame: Bytes) {
+        let mut state = self.0.state.lock();
+        if let Err(error) = state.queue.push_first(frame) {
+            self.close_locked(&mut state, error);
+        }
+    }
+
     /// Writes the queued frames. A failure surfaces at the receiver and at later sends.
     pub fn flush(&self) {
         let Some(session) = self.claim_writer() else { return };

@@ -10,7 +10,7 @@ use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
 use veract_blackbox::workload::MIN_PROCESS_COUNT;
 use veract_client::ErrorKind;
 use veract_examples::COUNTER;
-use veract_protocol::{NodeRole, SecretKey};
+use veract_protocol::{LaneId, NodeRole, SecretKey};
 
 use crate::{LOAD, start_cluster};
 
@@ -69,6 +69,7 @@ async fn loss_of_every_disk_is_reported() {
     cluster.kill_all_nodes().unwrap();
     for node in cluster.nodes() {
         remove_log_positions(&node.config);
+        _ = std::fs::remove_file(node.config.with_file_name("network.registry"));
         std::fs::remove_dir_all(node.data_directory).unwrap();
     }
     cluster.start_all_nodes().unwrap();
@@ -78,8 +79,8 @@ async fn loss_of_every_disk_is_reported() {
     assert!(verdict[&Promise::P1].count >= history.submissions.len(), "{verdict:#?}");
 }
 
-/// Storage cannot detect a rollback of all its disks, and binds the lost slots again. Compute units
-/// that kept running still hold states of the lost log.
+/// Compute units that keep running hold states of the lost log, whose slots storage binds again once
+/// the operator has accepted the loss.
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn state_of_a_lost_log_is_refused_after_every_disk_is_rolled_back() {
     let cluster = &start_cluster().cluster;
@@ -98,6 +99,18 @@ async fn state_of_a_lost_log_is_refused_after_every_disk_is_rolled_back() {
     restart_storage(disks::copy_disk);
     client.settle(client.sign_message(&key, process, "lost")).await.unwrap();
     restart_storage(disks::restore_disk);
+    let deadline = std::time::Instant::now() + Duration::from_secs(90);
+    while client.registry().recovery_epoch() == 0
+        || cluster.wait_until_ready(Duration::from_secs(5)).is_err()
+    {
+        assert!(std::time::Instant::now() < deadline, "the network has not recovered");
+        for node in cluster.nodes().iter().filter(|node| node.role == NodeRole::Storage) {
+            let config = veract_config::NodeConfig::read(&node.config).unwrap();
+            _ = veract_node::accept_data_loss(&config, &[LaneId::CONTROL, LaneId(0)]).await;
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        _ = client.with_timeout(Duration::from_secs(1)).refresh_registry().await;
+    }
 
     // Slot 2 is first the head, and then an earlier slot.
     for expected_slot in [2, 3] {

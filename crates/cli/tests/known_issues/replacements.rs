@@ -77,29 +77,6 @@ fn backup_of_one_node_of_five_keeps_every_checkpoint() {
     expect_failure!(assert!(has_root_object));
 }
 
-/// A snapshot of a whole host also holds the log positions beside the key.
-#[test]
-fn tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again() {
-    let cluster = start_cluster(MINIMAL_LAYOUT);
-    let user = User::new(&cluster);
-    let process = user.spawn_process("example:counter");
-    let restart_storage_after = |script: &str| {
-        cluster.kill_node("storage-0").unwrap();
-        let mut shell = std::process::Command::new("sh");
-        assert!(
-            shell.args(["-ec", script]).current_dir(user.directory).status().unwrap().success()
-        );
-        cluster.start_node("storage-0").unwrap();
-    };
-    restart_storage_after("tar -cSf snapshot.tar data/storage-0 nodes/storage-0");
-    assert_eq!(user.run_lines(&format!("send {process}"))[0]["slot"], 2);
-    cluster.kill_node("scheduler-0").unwrap();
-    restart_storage_after("rm -r data/storage-0 nodes/storage-0; tar -xf snapshot.tar");
-    cluster.start_node("scheduler-0").unwrap();
-    let output = user.build_command(&format!("send {process}")).output().unwrap();
-    expect_failure!(assert!(!output.status.success(), "{output:?}"));
-}
-
 #[test]
 fn units_become_ready_after_an_accepted_loss_of_segments() {
     let cluster = start_cluster(MINIMAL_LAYOUT);

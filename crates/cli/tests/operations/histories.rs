@@ -304,17 +304,18 @@ fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
     let copy_disks = |from: &str, to: &str| {
         copy_data_directories(&cluster, from, to);
         for name in ALL_STORAGE {
-            // As after a snapshot of the whole host, nothing reveals the rollback.
+            // As after a snapshot of the whole host, only the workers reveal the rollback.
             _ = fs::remove_file(path.join(format!("nodes/{name}/node.key.positions")));
             cluster.start_node(name).unwrap();
         }
-        cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
     };
     copy_disks("data", "snapshots");
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
     for _ in 0..20 {
         settle_command(path, &process, "echo lost");
     }
     copy_disks("snapshots", "data");
+    crate::rollbacks::accept_data_loss(&cluster);
     for _ in 0..3 {
         run_json(path, &format!("send {process} --key user.key --data other"));
     }

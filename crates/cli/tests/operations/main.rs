@@ -27,6 +27,7 @@ mod partial_replication;
 mod policy;
 mod recovery;
 mod restore_inputs;
+mod rollbacks;
 mod runaways;
 mod sites;
 mod slowness;

@@ -59,11 +59,16 @@ impl<R: Role> Handler for Dispatcher<R> {
         pending.run_or_wake();
     }
 
+    fn build_first_frame(&self, node: NodeId) -> Option<Bytes> {
+        self.0.build_certificates_frame(node)
+    }
+
     fn handle_key_refusal(&self, node: NodeId) {
         self.0.refusing_nodes.lock().insert(node);
     }
 
     fn handle_disconnect(&self, peer: Peer) {
+        self.0.cancel_survey_request(peer);
         self.0.notify_lanes(|| Event::Disconnect(peer));
     }
 }
@@ -99,6 +104,9 @@ impl<R: Role> Dispatcher<R> {
             }
             let mut envelope = decode_within_budget(peer, &frame).await?;
             let target_lane = envelope.target_lane;
+            if self.0.accept_survey_packet(peer, &envelope.packet) {
+                continue;
+            }
             let lane = self.0.find_receiver(peer, &envelope).ok_or_else(|| {
                 TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
             })?;

@@ -8,6 +8,7 @@ mod lane;
 mod monitoring_requests;
 mod pool;
 mod round_statistics;
+mod surveys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -27,6 +28,7 @@ use self::dispatch::Dispatcher;
 use self::inbox::Event;
 use self::lane::Lane;
 use self::pool::Pools;
+pub(crate) use self::surveys::Surveyor;
 
 pub struct HostOptions {
     pub identity: Identity,
@@ -60,6 +62,7 @@ pub struct Host<R: Role> {
     rejected_packet_count: AtomicU64,
     refusing_nodes: Mutex<BTreeSet<NodeId>>,
     monitoring: OnceLock<monitoring_requests::MonitoringServer>,
+    surveyor: OnceLock<Arc<Surveyor>>,
 }
 
 /// Everything that the monitoring endpoints show.
@@ -91,6 +94,7 @@ impl<R: Role> Host<R> {
             rejected_packet_count: AtomicU64::new(0),
             refusing_nodes: Mutex::default(),
             monitoring: OnceLock::new(),
+            surveyor: OnceLock::new(),
         });
         let Identity { network_id, node_id: node, secret_key: ref key, .. } = identity;
         let options =

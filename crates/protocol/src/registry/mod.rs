@@ -1,6 +1,7 @@
 //! The registry: nodes, their work, modules and convictions, derived from genesis and the control lane.
 
 mod change;
+mod latest_certificates;
 mod placement;
 mod recovery;
 mod rotation;
@@ -95,6 +96,7 @@ pub struct Registry {
     convictions: Arc<Vec<(RegistryVersion, Conviction)>>,
     policy: Policy,
     verified_quorums: Arc<quick_cache::sync::Cache<Hash, ()>>,
+    latest_certificates: latest_certificates::LatestCertificates,
 }
 
 impl Registry {

@@ -86,9 +86,14 @@ impl Registry {
 
     /// Returns the update from genesis to this version, if an update has produced this version.
     pub fn to_update(&self) -> Option<RegistryUpdate> {
-        let proof = self.proof.as_deref()?.clone();
-        let records = self.get_records_after(0).cloned().collect();
-        Some(RegistryUpdate { base_version: 0, records, proof })
+        self.build_update_after(0)
+    }
+
+    /// Like [`Self::to_update`], with only the records after `base_version`, if there are any.
+    pub fn build_update_after(&self, base_version: RegistryVersion) -> Option<RegistryUpdate> {
+        let proof = self.proof.as_deref().filter(|_| base_version < self.version)?.clone();
+        let records = self.get_records_after(base_version).cloned().collect();
+        Some(RegistryUpdate { base_version, records, proof })
     }
 
     /// Like [`Self::apply_update`], and also leaves this history for a later one that `update`

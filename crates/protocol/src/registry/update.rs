@@ -36,6 +36,7 @@ impl Registry {
             convictions: Arc::default(),
             policy: Policy::new(&genesis),
             verified_quorums: Arc::new(quick_cache::sync::Cache::new(VERIFIED_QUORUM_CAPACITY)),
+            latest_certificates: Arc::default(),
         };
         registry.add_nodes(&genesis.nodes)?;
         for role in [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage] {

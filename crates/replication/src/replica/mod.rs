@@ -18,6 +18,7 @@ mod recovery;
 mod refill;
 mod relay;
 mod repair;
+mod rollback;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -103,6 +104,7 @@ pub struct Replica {
     is_application_complete: bool,
     diverged_height: Option<Height>,
     epochs: Epochs,
+    rollback: rollback::RollbackCheck,
 
     sync_queue: SyncQueue<Output>,
     /// The term and incarnations digest that were last written.
@@ -183,6 +185,7 @@ impl Replica {
             is_application_complete: true,
             diverged_height: None,
             epochs: Epochs::default(),
+            rollback: rollback::RollbackCheck::default(),
             sync_queue: SyncQueue::new(),
             written_metadata: Default::default(),
             election: Election::default(),
@@ -319,6 +322,7 @@ impl Replica {
     ) {
         self.observe_context(context);
         self.resume_append(context, application);
+        self.check_witnessed_certificates(context);
         self.advance_poll(context);
         self.run_election_timer(context, application);
         self.run_leader(context, application);
@@ -408,7 +412,8 @@ impl Replica {
             certified_height: self.log().get_certified_height(),
             lag: self.announced_height.saturating_sub(self.get_committed_height()),
             is_behind: self.is_behind(),
-            has_old_disk: self.disk_origin != DiskOrigin::Live,
+            has_old_disk: self.disk_origin != DiskOrigin::Live
+                || self.rollback.lost_block.is_some(),
             peer_lags: followers.map(|node| (node, self.get_peer_lag(node))).collect(),
             membership: self.get_last_membership(),
             is_changing_membership: self.is_member()

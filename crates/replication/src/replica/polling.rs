@@ -29,6 +29,7 @@ impl Replica {
     pub fn accept_data_loss(&mut self) {
         if !self.is_data_loss_accepted {
             self.epochs.mark_recorded_as_used();
+            self.rollback.discard_survey();
         }
         self.is_data_loss_accepted =
             self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
@@ -48,6 +49,7 @@ impl Replica {
         self.sync_queue.clear_outputs();
         self.gate = Gate::Polling;
         self.poll = None;
+        self.rollback.discard_survey();
     }
 
     /// Returns whether the gate allows a ballot for a candidate whose log ends at `last`.
@@ -141,6 +143,9 @@ impl Replica {
         }
         let now = self.clock.uptime;
         let current = current.filter(|poll| now - poll.started_at < POLL_ROUND_DURATION);
+        if current.is_none() {
+            self.rollback.expire_survey(&context.registry);
+        }
         let mut poll = current.unwrap_or_else(|| Poll { started_at: now, ..Poll::default() });
         poll.answers.insert(self.identity.node_id, self.build_poll_answer());
 
@@ -148,17 +153,25 @@ impl Replica {
         let replica_sets = registry.get_replica_sets(self.lane);
         // A vote counts this replica as a holder of all earlier blocks.
         let has_all_segments = self.gate != Gate::Polling || self.repair.lost_segment_count == 0;
+        let mut may_have_loss = true;
         if has_all_segments
             && poll.is_complete(self.identity.node_id, replica_sets)
             && poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
         {
-            return self.complete_poll(context, &poll);
+            let has_ready_members = poll.has_ready_members(replica_sets);
+            if self.confirm_floor(context, poll.get_floor(replica_sets), has_ready_members) {
+                return self.complete_poll(context, &poll);
+            }
+            // Consent that the poll turns out not to need must start no recovery.
+            may_have_loss = self.rollback.lost_block.is_some();
         }
         let recovery_poll = poll.to_recovery_poll(replica_sets);
-        if has_all_segments
+        if may_have_loss
+            && has_all_segments
             && recovery_poll.is_complete_with_consent(self.identity.node_id, replica_sets)
             && recovery_poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
             && !recovery_poll.may_be_partial_restore(&registry, self.lane)
+            && self.rollback.poll_survey(&registry)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
@@ -170,8 +183,10 @@ impl Replica {
         let allows_override =
             recovery_poll.allows_override(self.identity.node_id, &registry, self.lane);
         poll.overridable_since = allows_override.then(|| poll.overridable_since.unwrap_or(now));
-        if is_overridden
+        if may_have_loss
+            && is_overridden
             && poll.overridable_since.is_some_and(|since| now - since >= OVERRIDE_DELAY)
+            && self.rollback.poll_survey(&registry)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
@@ -215,7 +230,7 @@ impl Replica {
         self.gate = Gate::CatchingUp {
             floor: poll.get_floor(context.registry.get_replica_sets(self.lane)),
         };
-        self.is_data_loss_accepted = false;
+        (self.is_data_loss_accepted, self.rollback.lost_block) = (false, None);
         (self.epochs.is_required, self.epochs.forced_membership) = (false, poll.forced_membership);
         self.refresh_membership(&context.registry);
         if self.get_leader().is_none() {
@@ -283,6 +298,9 @@ impl Replica {
             let answers = self.poll.iter().flat_map(|poll| &poll.answers);
             let consenting = answers.filter(|(_, answer)| answer.origin.has_consent());
             let consenting = Vec::from_iter(consenting.map(|(node, _)| *node));
+            if let Some((witness, height)) = self.rollback.lost_block {
+                return GateStatus::RolledBack { witness, height, waiting_for };
+            }
             match [DiskOrigin::Restored, DiskOrigin::Damaged].map(list_nodes) {
                 [restored, _] if !restored.is_empty() => {
                     GateStatus::AwaitingConsent { restored, waiting_for }

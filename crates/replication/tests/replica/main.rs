@@ -13,5 +13,6 @@ mod random_faults;
 mod relay;
 mod restart_gate;
 mod restores;
+mod rollbacks;
 mod skipped_sets;
 mod storage_faults;

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
-use veract_replication::{Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica};
+use veract_replication::{
+    Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica, Witnesses,
+};
 use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 
 /// Asserts that the replica reports each block once, in order.
@@ -43,7 +45,8 @@ impl Process {
         let replica =
             Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed)
                 .with_max_fan_out(registry, node.max_fan_out)
-                .with_disk_origin(node.disk_origin);
+                .with_disk_origin(node.disk_origin)
+                .with_witnesses(node.witnesses.clone());
         Self {
             replica,
             store,
@@ -62,6 +65,7 @@ pub struct Node {
     pub id: NodeId,
     pub disk: Arc<MemoryDisk>,
     pub disk_origin: DiskOrigin,
+    pub witnesses: Option<Arc<Witnesses>>,
     /// If present, the node has this registry instead of the cluster's.
     pub stale_registry: Option<Arc<Registry>>,
     pub process: Option<Process>,
@@ -81,6 +85,7 @@ impl Node {
             id,
             disk,
             disk_origin: DiskOrigin::Live,
+            witnesses: None,
             stale_registry: None,
             process: None,
             start_count: 0,

@@ -179,6 +179,7 @@ impl StorageJob for CutMachine {
     fn flush(&mut self, context: &mut Context) {
         let Lanes { lanes, cuts } = &mut self.committed;
         if cuts.check_blocks(context, &mut self.replica, lanes)
+            || self.replica.has_witness_input()
             || context.now >= self.step_deadline
             || context.registry.version() != self.registry_version
         {

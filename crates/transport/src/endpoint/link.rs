@@ -196,6 +196,9 @@ impl LinkTask {
             state.is_connected = true;
             state.sender.clone()
         };
+        if let Some(frame) = self.endpoint.handler.build_first_frame(self.peer) {
+            sender.enqueue_first(frame);
+        }
         let session = receiver.session.clone();
         sender.attach_session(session.clone());
         let (error, replacement) = tokio::select! {

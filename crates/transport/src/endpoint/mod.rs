@@ -56,6 +56,10 @@ pub trait Handler: Send + Sync + 'static {
     /// Takes the frames of datagrams, with their senders. They have no order relative to any other
     /// frame, and no backpressure: the handler drops what it has no room for.
     fn handle_datagrams(&self, _frames: Vec<(NodeId, Bytes)>) {}
+    /// Returns a frame that precedes all queued ones on a new connection to `node`.
+    fn build_first_frame(&self, _node: NodeId) -> Option<Bytes> {
+        None
+    }
     /// Reports that `node` refused a dial because its registry does not admit this node's key.
     fn handle_key_refusal(&self, _node: NodeId) {}
     /// Reports that a connection ended or a dial failed.

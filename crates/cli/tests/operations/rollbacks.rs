@@ -1,0 +1,188 @@
+//! Storage hosts that have lost certified blocks or registry records which other nodes still know of.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+use veract_cluster::{Cluster, Layout};
+use veract_protocol::{Certificate, Hash, NodeRole, decode};
+
+use crate::support::*;
+use crate::user::{MINIMAL_LAYOUT, User};
+
+const LOSS_TEXT: &str = "which the replicas have lost";
+
+fn list_names(cluster: &Cluster, roles: &[NodeRole]) -> Vec<String> {
+    let nodes = cluster.nodes().into_iter().filter(|node| roles.contains(&node.role));
+    nodes.map(|node| node.name.clone()).collect()
+}
+
+fn run_script(directory: &Path, script: &str) {
+    assert!(
+        Command::new("sh").args(["-ec", script]).current_dir(directory).status().unwrap().success()
+    );
+}
+
+fn restart_storage_after(cluster: &Cluster, script: &str) {
+    let names = list_names(cluster, &[NodeRole::Storage]);
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    run_script(&cluster.directory().0, script);
+    names.iter().for_each(|name| cluster.start_node(name).unwrap());
+}
+
+/// Returns a process whose slot 2 follows a snapshot of the storage hosts, key directories included.
+fn assign_after_snapshot(cluster: &Cluster, user: &User) -> String {
+    let process = user.spawn_process("example:counter --wait");
+    restart_storage_after(cluster, "tar -cSf snapshot.tar data/storage-* nodes/storage-*");
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 2);
+    process
+}
+
+fn roll_back_storage(cluster: &Cluster) {
+    restart_storage_after(cluster, "rm -r data/storage-* nodes/storage-*; tar -xf snapshot.tar");
+}
+
+/// Returns why each unready lane of the node `name` is unready, or `None` if it reports no lane.
+fn list_unready_reasons(cluster: &Cluster, name: &str) -> Option<Vec<String>> {
+    let url = cluster.find_node(name).unwrap().http_url.clone();
+    let lanes = veract_cluster::fetch_report(&url, cluster.registry().network_id()).ok()?.lanes;
+    (!lanes.is_empty()).then(|| lanes.into_iter().filter_map(|lane| lane.unready_reason).collect())
+}
+
+fn assert_no_slot_is_bound(cluster: &Cluster, user: &User, process: &str) {
+    let output = user.build_command(&format!("send {process} --timeout 3")).output().unwrap();
+    assert_eq!(output.status.code(), Some(3), "{output:?}");
+    wait_until("a storage node names the lost block", || {
+        let names = list_names(cluster, &[NodeRole::Storage]);
+        let mut reasons =
+            names.iter().filter_map(|name| list_unready_reasons(cluster, name)).flatten();
+        reasons.any(|reason| reason.contains(LOSS_TEXT))
+    });
+}
+
+/// Gives consent to each storage node that asks for it, until all are ready.
+pub fn accept_data_loss(cluster: &Cluster) {
+    wait_until("the storage nodes are ready", || {
+        let mut is_ready = true;
+        for name in list_names(cluster, &[NodeRole::Storage]) {
+            let reasons = list_unready_reasons(cluster, &name);
+            is_ready &= reasons.as_ref().is_some_and(Vec::is_empty);
+            if reasons.iter().flatten().any(|reason| reason.contains("accept data loss")) {
+                let command =
+                    format!("network accept-data-loss --config nodes/{name}/node.toml --yes");
+                build_command(&cluster.directory().0, &command).output().unwrap();
+            }
+        }
+        is_ready
+    });
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+}
+
+fn assert_consent_starts_a_history(cluster: &Cluster, user: &User, process: &str) {
+    accept_data_loss(cluster);
+    assert_eq!(user.run_lines(&format!("send {process} --wait --timeout 90"))[0]["slot"], 2);
+    assert_eq!(run_json(user.directory, "audit")["violations"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again() {
+    for layout in [MINIMAL_LAYOUT, SMALL_LAYOUT] {
+        let cluster = start_cluster(layout);
+        let user = User::new(&cluster);
+        let process = assign_after_snapshot(&cluster, &user);
+        // Only the compute units know of the slot.
+        let schedulers = list_names(&cluster, &[NodeRole::Scheduler]);
+        schedulers.iter().for_each(|name| cluster.kill_node(name).unwrap());
+        run_script(user.directory, "rm -r data/scheduler-*");
+        roll_back_storage(&cluster);
+        schedulers.iter().for_each(|name| cluster.start_node(name).unwrap());
+        assert_no_slot_is_bound(&cluster, &user, &process);
+        assert_consent_starts_a_history(&cluster, &user, &process);
+    }
+}
+
+#[test]
+fn rolled_back_lane_gets_no_consent_beside_other_lanes() {
+    let cluster = start_cluster(Layout { replication_factor: Some(3), ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    let process = assign_after_snapshot(&cluster, &user);
+    roll_back_storage(&cluster);
+    assert_no_slot_is_bound(&cluster, &user, &process);
+    let command = "network accept-data-loss --config nodes/storage-0/node.toml";
+    wait_until("the command asks for a restore", || {
+        user.build_command(command).output().unwrap().status.code() == Some(1)
+    });
+    assert_failure(user.directory, &format!("{command} --yes"), 1, "restore the whole network");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scheduler_that_starts_after_the_rollback_stops_the_tier_only_until_its_recovery() {
+    let cluster = start_cluster(Layout { scheduler_count: 1, ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    let process = assign_after_snapshot(&cluster, &user);
+    let client = veract_client::Client::new(cluster.registry().clone());
+    client.read_log(process.parse().unwrap(), 2..=2, false).await.unwrap();
+    let latest = client.registry().list_latest_certificates();
+    let cut =
+        latest.iter().find(|held| held.vote.lane == veract_protocol::LaneId::CUTS).unwrap().vote;
+    user.run_lines(&format!("send {process}"));
+    let path = user.directory.join("data/scheduler-0/latest.certificates");
+    let mut saved_bytes = Vec::new();
+    wait_until("the scheduler saves the certificate", || {
+        saved_bytes = fs::read(&path).unwrap_or_default();
+        decode::<(u8, Vec<Certificate>, Hash)>(&saved_bytes).is_ok_and(|(_, saved, _)| {
+            saved.iter().any(|held| held.vote.lane == cut.lane && held.vote.height >= cut.height)
+        })
+    });
+    cluster.kill_all_nodes().unwrap();
+    roll_back_storage(&cluster);
+    for name in list_names(&cluster, &[NodeRole::Storage]) {
+        wait_until("the node is ready", || {
+            list_unready_reasons(&cluster, &name) == Some(Vec::new())
+        });
+    }
+    cluster.start_node("scheduler-0").unwrap();
+    assert_no_slot_is_bound(&cluster, &user, &process);
+    cluster.start_all_nodes().unwrap();
+    assert_consent_starts_a_history(&cluster, &user, &process);
+
+    cluster.kill_all_nodes().unwrap();
+    fs::write(path, saved_bytes).unwrap();
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 3);
+}
+
+/// The longest log, which wins the election, is that of a node which missed the rotation.
+#[test]
+fn recovery_keeps_a_rotation_that_only_another_running_node_knows() {
+    for forgetful_hosts in ["data/compute-* data/scheduler-*", "nodes/storage-* data/storage-2"] {
+        let cluster = start_cluster(SMALL_LAYOUT);
+        let user = User::new(&cluster);
+        let path = user.directory;
+        user.spawn_process("example:counter --wait");
+        run_json(path, "cluster restart --dir . storage-2");
+        cluster.kill_node("storage-2").unwrap();
+        run_json(path, "key generate --out new.key");
+        run_json(path, "network rotate-administrator new.key");
+        for host in ["nodes/storage-0", "data/compute-0"] {
+            wait_until("the node saves the rotation", || {
+                let file = path.join(host).join("network.registry");
+                let saved = veract_config::apply_registry_file(cluster.registry().clone(), &file);
+                saved.is_ok_and(|registry| registry.command_count() == 1)
+            });
+        }
+        cluster.kill_all_nodes().unwrap();
+        run_script(path, "rm -r data/storage-0 data/storage-1");
+        run_script(
+            path,
+            &format!("for host in . {forgetful_hosts}; do rm -f $host/network.registry; done"),
+        );
+        cluster.start_all_nodes().unwrap();
+        wait_until("the unit runs", || list_unready_reasons(&cluster, "compute-0").is_some());
+        accept_data_loss(&cluster);
+        run_json(path, "network drain-node scheduler-1 --administrator-key new.key");
+    }
+}

@@ -1,0 +1,64 @@
+//! Keeps the latest certificates of a scheduler or compute unit in its data directory, so that it
+//! still reveals a rollback of the storage hosts after its own restart.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use veract_protocol::{Certificate, Hash, NetworkId, Registry, decode, encode, hash_object};
+
+const FILE_NAME: &str = "latest.certificates";
+const FILE_VERSION: u8 = 1;
+const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+
+fn compute_checksum(network_id: NetworkId, certificates: &[Arc<Certificate>]) -> Hash {
+    hash_object(&encode(&(network_id, certificates)))
+}
+
+/// Records the certificates of `data_directory` in `registry`, and keeps that file current.
+pub(crate) fn track_certificates(registry: Arc<Registry>, data_directory: &Path) {
+    let (network_id, path) = (registry.network_id(), data_directory.join(FILE_NAME));
+    let mut saved = read_certificates(network_id, &path).unwrap_or_default();
+    saved.iter().for_each(|certificate| registry.record_certificate(certificate));
+    let mut has_failed = false;
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(WRITE_INTERVAL);
+            let latest = registry.list_latest_certificates();
+            if latest == saved {
+                continue;
+            }
+            match write_certificates(network_id, &latest, &path) {
+                Ok(()) => (saved, has_failed) = (latest, false),
+                Err(_) if has_failed => {}
+                Err(error) => {
+                    tracing::warn!(?path, %error, "cannot save the certificates that reveal a rollback");
+                    has_failed = true;
+                }
+            }
+        }
+    });
+}
+
+/// Returns `None` if the file is absent, damaged, or of another version or network.
+fn read_certificates(network_id: NetworkId, path: &Path) -> Option<Vec<Arc<Certificate>>> {
+    let (version, certificates, checksum): (u8, Vec<_>, Hash) =
+        decode(&fs::read(path).ok()?).ok()?;
+    let expected = (FILE_VERSION, compute_checksum(network_id, &certificates));
+    ((version, checksum) == expected).then_some(certificates)
+}
+
+/// Writes in place and without an fsync, which would delay those of a storage node on the same disk.
+fn write_certificates(
+    network_id: NetworkId,
+    certificates: &[Arc<Certificate>],
+    path: &Path,
+) -> io::Result<()> {
+    let bytes = encode(&(FILE_VERSION, certificates, compute_checksum(network_id, certificates)));
+    let file = File::options().write(true).create(true).truncate(false).open(path)?;
+    file.write_all_at(&bytes, 0)?;
+    file.set_len(bytes.len() as u64)
+}

@@ -1,0 +1,97 @@
+//! The certificates that other nodes of any role hold, which reveal a rollback of every replica.
+//!
+//! The node's host collects them, and its replicas compare them with their logs.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use parking_lot::Mutex;
+use veract_protocol::{Certificate, LaneId, NodeId, Registry};
+
+use crate::membership::has_majority;
+
+/// The last certificate of one log that each node has sent.
+pub(crate) type Certificates = BTreeMap<NodeId, Arc<Certificate>>;
+
+/// What a storage node's host shares with its replicas. In a **survey**, the host asks every node for
+/// its latest certificates and registry records.
+pub struct Witnesses {
+    state: Mutex<State>,
+    wake_host: Box<dyn Fn() + Send + Sync>,
+}
+
+#[derive(Default)]
+struct State {
+    certificates: BTreeMap<LaneId, Certificates>,
+    started_survey: u64,
+    /// The number of the last survey that has ended, and the node's registry at that time.
+    ended_survey: Option<(u64, Arc<Registry>)>,
+}
+
+impl Witnesses {
+    /// After each call of `wake_host`, the host must start a survey.
+    pub fn new(wake_host: impl Fn() + Send + Sync + 'static) -> Self {
+        Self { state: Mutex::default(), wake_host: Box::new(wake_host) }
+    }
+
+    /// Passes `certificate` to its log's replica, unless it is invalid, of an abandoned history, or
+    /// has no quorum without removed keys, which may have leaked.
+    pub fn add_certificate(
+        &self,
+        registry: &Registry,
+        sender: NodeId,
+        certificate: Arc<Certificate>,
+    ) {
+        let vote = certificate.vote;
+        let is_admitted_signer = |node: NodeId| {
+            certificate.signatures.iter().any(|(signer, _)| *signer == node)
+                && registry.get_node(node).is_ok_and(|node| node.can_connect())
+        };
+        if certificate.verify(registry).is_ok()
+            && has_majority(
+                &registry.get_replica_sets(vote.lane)[vote.membership as usize],
+                is_admitted_signer,
+            )
+        {
+            self.state
+                .lock()
+                .certificates
+                .entry(vote.lane)
+                .or_default()
+                .insert(sender, certificate);
+        }
+    }
+
+    /// Returns the number of the new survey. The first is 1.
+    pub fn start_survey(&self) -> u64 {
+        let mut state = self.state.lock();
+        state.started_survey += 1;
+        state.started_survey
+    }
+
+    /// `registry` has the records that survey `number` has found.
+    pub fn end_survey(&self, number: u64, registry: Arc<Registry>) {
+        self.state.lock().ended_survey = Some((number, registry));
+    }
+
+    /// Returns the number of a survey that starts after this call.
+    pub(crate) fn request_survey(&self) -> u64 {
+        let number = self.state.lock().started_survey + 1;
+        (self.wake_host)();
+        number
+    }
+
+    /// Returns whether survey `number` has ended, and `registry` has the records that it found.
+    pub(crate) fn has_survey_ended(&self, number: u64, registry: &Registry) -> bool {
+        let state = self.state.lock();
+        let ended = state.ended_survey.as_ref();
+        ended.is_some_and(|(last, found)| *last >= number && !found.is_later_than(registry))
+    }
+
+    pub(crate) fn has_certificates(&self, lane: LaneId) -> bool {
+        self.state.lock().certificates.contains_key(&lane)
+    }
+
+    pub(crate) fn take_certificates(&self, lane: LaneId) -> Certificates {
+        self.state.lock().certificates.remove(&lane).unwrap_or_default()
+    }
+}

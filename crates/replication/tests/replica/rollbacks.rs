@@ -1,0 +1,109 @@
+//! Certificates from nodes outside the replica set, after every replica was rolled back.
+
+use std::sync::Arc;
+
+use veract_protocol::{Certificate, NodeId, SECOND, Statement, Vote, testing::build_identity};
+use veract_replication::{GateStatus, Witnesses};
+
+use crate::cluster::Cluster;
+use crate::membership::{add_node, remove_node, wait_for_latest_set};
+
+const WITNESS: NodeId = NodeId(0);
+
+fn list_witnesses(cluster: &Cluster) -> impl Iterator<Item = &Arc<Witnesses>> {
+    cluster.nodes.iter().filter_map(|node| node.witnesses.as_ref())
+}
+
+fn restart_with_witnesses(cluster: &mut Cluster, indexes: &[usize]) {
+    indexes.iter().for_each(|index| cluster.kill_node(*index));
+    for &index in indexes {
+        cluster.nodes[index].witnesses = Some(Arc::new(Witnesses::new(|| ())));
+        cluster.start_node(index);
+    }
+}
+
+/// Runs for `seconds`, in each of which a survey finds `certificate`.
+fn run_surveys(cluster: &mut Cluster, seconds: u64, certificate: Option<&Arc<Certificate>>) {
+    for _ in 0..seconds {
+        for witnesses in list_witnesses(cluster) {
+            let number = witnesses.start_survey();
+            if let Some(certificate) = certificate {
+                witnesses.add_certificate(&cluster.registry, WITNESS, certificate.clone());
+            }
+            witnesses.end_survey(number, cluster.registry.clone());
+        }
+        cluster.flush_all();
+        cluster.run_for(SECOND);
+    }
+}
+
+/// Returns a restarted cluster, and the certificate of a block that all its disks have lost.
+fn start_rolled_back_cluster() -> (Cluster, Arc<Certificate>) {
+    let mut cluster = Cluster::start(3);
+    let snapshots = Vec::from_iter(cluster.nodes.iter().map(|node| node.disk.take_snapshot()));
+    cluster.commit_blocks(5);
+    let lost = cluster.get_replica(0).get_certificate().unwrap().clone();
+    for (index, snapshot) in snapshots.iter().enumerate() {
+        cluster.kill_node(index);
+        cluster.nodes[index].disk.restore_snapshot(snapshot);
+    }
+    restart_with_witnesses(&mut cluster, &[0, 1, 2]);
+    (cluster, lost)
+}
+
+#[test]
+fn lost_certificate_closes_the_gates_only_until_a_recovery_abandons_it() {
+    let (mut cluster, lost) = start_rolled_back_cluster();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.find_leader(), None, "no survey has ended");
+    run_surveys(&mut cluster, 20, Some(&lost));
+    let gate = cluster.get_replica(0).get_status().gate;
+    assert!(
+        matches!(gate, GateStatus::RolledBack { witness: WITNESS, height, .. } if height == lost.vote.height),
+        "{gate}"
+    );
+    assert_eq!(cluster.find_leader(), None);
+
+    cluster.certified_roots.clear();
+    for node in &mut cluster.nodes[..2] {
+        node.process.as_mut().unwrap().replica.accept_data_loss();
+    }
+    run_surveys(&mut cluster, 10, Some(&lost));
+    cluster.wait_until_converged(SECOND);
+    restart_with_witnesses(&mut cluster, &[0, 1, 2]);
+    run_surveys(&mut cluster, 10, Some(&lost));
+    cluster.wait_until_converged(SECOND);
+}
+
+#[test]
+fn neither_a_forged_nor_a_stored_certificate_closes_a_gate() {
+    let mut cluster = Cluster::start(1);
+    let stored = cluster.get_replica(0).get_certificate().unwrap().clone();
+    let added = add_node(&mut cluster);
+    cluster.start_node(added);
+    wait_for_latest_set(&mut cluster, 10 * SECOND);
+    crate::membership::drain_node(&mut cluster, 0);
+    wait_for_latest_set(&mut cluster, 10 * SECOND);
+    remove_node(&mut cluster, 0);
+    cluster.commit_blocks(1);
+    cluster.kill_node(0);
+
+    let removed = build_identity(&cluster.registry, cluster.nodes[0].id);
+    let forge_certificate = |membership, signer| {
+        let vote = Vote { height: 1_000, term: 50, membership, ..stored.vote };
+        Arc::new(Certificate {
+            vote,
+            signatures: vec![(signer, removed.sign(vote.compute_digest()))],
+        })
+    };
+    let from_removed_key = forge_certificate(0, removed.node_id);
+    from_removed_key.verify(&cluster.registry).unwrap();
+    for certificate in
+        [from_removed_key, forge_certificate(2, cluster.nodes[added].id), stored.clone()]
+    {
+        restart_with_witnesses(&mut cluster, &[added]);
+        run_surveys(&mut cluster, 5, Some(&certificate));
+        assert!(cluster.get_replica(added).is_ready());
+        cluster.commit_blocks(1);
+    }
+}
