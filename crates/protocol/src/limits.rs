@@ -31,6 +31,8 @@ pub const MAX_EVENTS_PER_CALL: usize = 1_024;
 pub const MAX_EVENTS_PER_SLOT: usize = 3 * MAX_EVENTS_PER_CALL;
 /// Leaves under one signature, records in one block, or items in one request.
 pub const MAX_BATCH_ITEMS: usize = 4_096;
+/// Messages of one escalation among which a lane leader looks for admissible ones.
+pub const MAX_ESCALATION_BATCH_ITEMS: usize = 1_024;
 /// Size at which senders close a batch. The last item may exceed it.
 pub const TARGET_BATCH_BYTES: usize = 2 << 20;
 pub const MAX_PROPOSAL_BYTES: usize = 12 << 20;

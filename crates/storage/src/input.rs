@@ -9,16 +9,13 @@ use veract_protocol::{
     Registry, RegistryVersion, Result, ShardId, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
-    limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
+    limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_ESCALATION_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
     policy::MeterReading,
     wire::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
 
 use crate::{cut_packets::check_packet, step::Append};
-
-/// One ignored message is enough to replace a scheduler, so few are tracked.
-pub const MAX_ESCALATIONS_PER_PEER: usize = 4;
 
 /// A packet whose sender's role and signatures are verified.
 pub enum Input {
@@ -146,7 +143,7 @@ impl LeaderInput {
                 Self::ReleaseGrant { scheduler, grant }
             }
             (Packet::Submit { mut messages, .. }, _) => {
-                messages.truncate(MAX_ESCALATIONS_PER_PEER);
+                messages.truncate(MAX_ESCALATION_BATCH_ITEMS);
                 Self::EscalateMessages(verify_client_messages(registry, messages)?)
             }
             (Packet::Deliver(deliveries), _) => {

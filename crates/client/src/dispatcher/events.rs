@@ -7,6 +7,7 @@ use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, NodeId, Slot, 
 
 use super::resolution::{Resolution, resolve_message};
 use super::submission::{ResolutionState, Submission};
+use super::timers::MAX_ESCALATED_MESSAGES;
 use super::{Dispatcher, Input};
 use crate::attestation::ResultBatch;
 use crate::request::Conflict;
@@ -87,11 +88,14 @@ impl Dispatcher {
         let cascade = CascadeId::new(assigned.entry().process(), message_id);
         if let Some(submission) = self.find_unassigned(cascade, message_id) {
             submission.set_assigned(assigned, now);
-            let latency = now - submission.submitted_at;
+            let (latency, is_escalated) = (now - submission.submitted_at, submission.is_escalated);
             if submission.is_complete() {
                 self.complete_submission(cascade);
             }
             self.pacing.record_assignment(latency);
+            if is_escalated {
+                self.escalation_limit = MAX_ESCALATED_MESSAGES;
+            }
         }
     }
 
@@ -222,7 +226,7 @@ impl Dispatcher {
         submission.resolution = ResolutionState::Running;
         self.resolution_count += 1;
         let (requester, message) = (self.requester.clone(), submission.message.clone());
-        let claim = submission.rejection.clone();
+        let claim = (submission.predict_expiry(requester.get_network_time())).or_else(|| submission.rejection.clone());
         self.requests.spawn(async move {
             Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim).await))
         });

@@ -112,6 +112,9 @@ struct Dispatcher {
     is_polling: bool,
     polled_at: Option<Instant>,
     next_escalation_at: Instant,
+    /// The size of the next escalation. It doubles until an escalated message is assigned, because
+    /// any number of inadmissible messages may precede an admissible one.
+    escalation_limit: usize,
     next_scan_at: Instant,
     pacing: Pacing,
 }
@@ -138,6 +141,7 @@ impl Dispatcher {
             is_polling: false,
             polled_at: None,
             next_escalation_at: Instant::now(),
+            escalation_limit: timers::MAX_ESCALATED_MESSAGES,
             pacing: Pacing::default(),
             next_scan_at: Instant::now(),
         }

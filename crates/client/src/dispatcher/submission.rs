@@ -3,7 +3,8 @@
 use std::time::{Duration, Instant};
 
 use smallvec::SmallVec;
-use veract_protocol::{ClientMessage, Error, MessageId, Refusal, Registry};
+use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
+use veract_protocol::{ClientMessage, Error, MessageId, Refusal, Registry, Timestamp};
 
 use super::pacing::Pacing;
 use crate::cascade::CascadeTracker;
@@ -32,6 +33,7 @@ pub(super) struct Submission {
     pub retry_at: Option<Instant>,
     /// The submission, or the last escalation.
     pub escalated_at: Instant,
+    pub is_escalated: bool,
     /// The earliest time of the next pull.
     pub pull_at: Instant,
     /// The last assignment, result or change of route.
@@ -64,6 +66,7 @@ impl Submission {
             resolution: ResolutionState::Idle,
             retry_at: None,
             escalated_at: now,
+            is_escalated: false,
             pull_at: now,
             progressed_at: now,
             has_lost_packets: false,
@@ -111,6 +114,13 @@ impl Submission {
             None => now - self.submitted_at >= assignment_timeout,
             Some(_) => now - self.progressed_at >= pacing.get_stall_time(),
         }
+    }
+
+    /// Returns the refusal to expect if the message has expired by `time`. A silent scheduler sends none.
+    pub fn predict_expiry(&self, time: Timestamp) -> Option<Error> {
+        let expires_at = self.message.expires_at;
+        (expires_at.saturating_add(MAX_TIMESTAMP_SKEW) < time)
+            .then_some(Error::Expired { expires_at, minimum: time })
     }
 
     /// Whether to ask for what is missing.

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use veract_protocol::CascadeId;
-use veract_protocol::limits::TARGET_BATCH_BYTES;
+use veract_protocol::limits::{MAX_ESCALATION_BATCH_ITEMS, TARGET_BATCH_BYTES};
 
 use super::Dispatcher;
 use super::events::MAX_RESOLUTIONS;
@@ -12,8 +12,9 @@ use super::submission::ResolutionState;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
 /// Lengthens the interval with the backlog, so that scans take a constant share of the time.
 const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
-/// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom.
-const MAX_ESCALATED_MESSAGES: usize = 16;
+/// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom. An
+/// escalation exceeds this number only by messages that were in no earlier one.
+pub(super) const MAX_ESCALATED_MESSAGES: usize = 16;
 /// The submission table keeps at least this capacity after a burst.
 const RETAINED_CAPACITY: usize = 1_024;
 
@@ -58,7 +59,7 @@ impl Dispatcher {
         self.pull_overdue(pulled, now);
         select_earliest(unresolved, MAX_RESOLUTIONS)
             .for_each(|cascade| self.start_resolution(cascade));
-        self.escalate_messages(select_earliest(ignored, MAX_ESCALATED_MESSAGES), now);
+        self.escalate_messages(select_earliest(ignored, self.escalation_limit), now);
         if has_overdue {
             self.poll_status(poll_interval, now);
         }
@@ -90,23 +91,38 @@ impl Dispatcher {
     /// Sends the first of `cascades` to the lane leader, and again to their scheduler.
     fn escalate_messages(&mut self, cascades: impl Iterator<Item = CascadeId>, now: Instant) {
         let (mut messages, mut byte_count) = (Vec::new(), 0);
-        for cascade in cascades {
+        let network_time = self.requester.get_network_time();
+        for (index, cascade) in cascades.enumerate() {
             let Some(submission) =
                 self.submissions.get_mut(&cascade).filter(|_| byte_count < TARGET_BATCH_BYTES)
             else {
                 break;
             };
-            submission.escalated_at = now;
+            let is_additional = index >= MAX_ESCALATED_MESSAGES;
+            if is_additional && submission.is_escalated {
+                continue;
+            }
+            (submission.escalated_at, submission.is_escalated) = (now, true);
             submission.sent_count += 1;
             byte_count += submission.message.body.payload.len();
-            messages.push(submission.message.clone());
+            messages.push((submission.submitted_at, submission.message.clone()));
+            let is_expired = submission.predict_expiry(network_time).is_some();
             // The leader's copy starts no watch, and this client's copy may wait for the window.
             if submission.tracker.is_some() {
                 self.start_watch(cascade);
             }
-            self.queue_message(cascade);
+            if is_expired {
+                self.start_resolution(cascade);
+            }
+            if !is_additional {
+                self.queue_message(cascade);
+            }
         }
         if !messages.is_empty() {
+            self.escalation_limit = (2 * self.escalation_limit).min(MAX_ESCALATION_BATCH_ITEMS);
+            // The leader tracks only the first few admissible ones.
+            messages.sort_by_key(|(submitted_at, _)| *submitted_at);
+            let messages = messages.into_iter().map(|(_, message)| message).collect();
             let is_connected = self.links.values().all(|link| link.sender.is_some());
             self.next_escalation_at = now + self.pacing.get_escalation_interval(is_connected);
             let (requester, lane) = (self.requester.with_lookup_timeout(3), self.lane);

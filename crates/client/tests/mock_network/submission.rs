@@ -127,6 +127,40 @@ async fn true_rejections_are_confirmed() {
 }
 
 #[tokio::test]
+async fn expired_message_is_rejected_although_its_scheduler_is_silent() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| model.behavior = SchedulerBehavior::Ignore);
+    let (network_id, expires_at) = (client.registry().network_id(), get_wall_time() - 10 * SECOND);
+    let (key, body) = (derive_key("sender"), Body::from_payload(""));
+    let expired = ClientMessage::sign(network_id, &key, build_process(0), 0, expires_at, body);
+    let error = client.submit(expired).await.unwrap_err();
+    assert!(matches!(error, ClientError::Rejected(Error::Expired { .. })), "{error}");
+}
+
+/// No message is stored, as if all were inadmissible. The scheduler gets a copy of 16 messages
+/// with each escalation, so the copies count those.
+#[tokio::test]
+async fn last_message_of_a_batch_is_in_one_of_the_first_escalations() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| model.behavior = SchedulerBehavior::Ignore);
+    let submissions = (0..500).map(|_| client.submit(sign_tree(&client, 1)));
+    // The client asks for the verdict on an expired message when it escalates it.
+    let (network_id, expires_at) = (client.registry().network_id(), get_wall_time() - 10 * SECOND);
+    let (key, body) = (derive_key("sender"), Body::from_payload(""));
+    let last = ClientMessage::sign(network_id, &key, build_process(0), 0, expires_at, body);
+    let submit_last = async {
+        network.wait_until(|model| model.submitted.len() >= 500).await;
+        client.submit(last).await.unwrap_err()
+    };
+    tokio::select! {
+        _ = futures::future::join_all(submissions) => panic!("the submissions have ended"),
+        error = submit_last => assert!(matches!(error, ClientError::Rejected(_)), "{error}"),
+    }
+    let copy_count = network.update(|model| model.submitted.len()) - 501;
+    assert!(copy_count < 480, "{copy_count} copies preceded the last message's escalation");
+}
+
+#[tokio::test]
 async fn forged_copy_does_not_fail_the_genuine_message() {
     let (network, client) = MockNetwork::start();
     network.update(|model| {

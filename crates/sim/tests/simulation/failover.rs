@@ -193,6 +193,23 @@ fn escalation_of_messages_that_are_about_to_expire_causes_no_failover() {
     simulation.heal_and_verify();
 }
 
+/// A client that cannot reach its scheduler escalates the same batch again and again.
+#[test]
+fn valid_message_is_escalated_behind_expired_ones() {
+    let mut simulation = Simulation::new(1);
+    let time = simulation.world.get_time();
+    let valid = simulation.sign_with_expiry(0, time + 60 * SECOND);
+    let expired = (1..=8).map(|nonce| simulation.sign_with_expiry(nonce, time - 10 * SECOND));
+    let messages = Vec::from_iter(expired.chain([valid.clone()]));
+    simulation.world.oracle.add_client_message(valid.compute_id());
+    for _ in 0..10 {
+        let packet = Packet::Submit { messages: messages.clone(), watch: false };
+        simulation.world.send_from_client(simulation.get_leader(), simulation.lane, packet);
+        simulation.world.run_for(SECOND);
+    }
+    assert!(simulation.world.oracle.find_slot(valid.compute_id()).is_some());
+}
+
 /// The oracle fails on any proposal whose grant is not certified.
 #[test]
 fn scheduler_signs_nothing_under_a_grant_that_never_commits() {

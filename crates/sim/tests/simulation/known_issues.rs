@@ -5,35 +5,10 @@
 mod expect_failure;
 
 use veract_machine::Peer;
-use veract_protocol::testing::derive_key;
-use veract_protocol::wire::Packet;
-use veract_protocol::{Body, ClientMessage, MILLISECOND, NodeRole, SECOND, Timestamp};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{Conditions, CutKind, Fault, Layout};
 
 use crate::support::Simulation;
-
-impl Simulation {
-    fn sign_with_expiry(&self, nonce: u64, expires_at: Timestamp) -> ClientMessage {
-        let (network_id, key) = (self.world.oracle.registry().network_id(), derive_key("client"));
-        ClientMessage::sign(
-            network_id,
-            &key,
-            self.process,
-            nonce,
-            expires_at,
-            Body::from_payload(""),
-        )
-    }
-
-    /// Sends a message with the default expiry, runs for `duration`, and returns whether the message has a slot.
-    fn is_assigned_within(&mut self, duration: u64) -> bool {
-        let message = self.sign_with_expiry(0, self.world.get_time() + 60 * SECOND);
-        let message_id = message.compute_id();
-        self.world.submit_messages([message]);
-        self.world.run_for(duration);
-        self.world.client.assignments.contains_key(&message_id)
-    }
-}
 
 /// A new holder loads one page of message ids per round trip, which outlasts an escalation's deadline.
 #[test]
@@ -80,23 +55,6 @@ fn lane_moves_from_a_leader_that_no_compute_unit_reaches() {
     simulation.assign_command("relay 2", 10 * SECOND);
     simulation.world.run_for(60 * SECOND);
     expect_failure!(assert_eq!(simulation.world.oracle.get_last_slot(process), initial_slot + 3));
-}
-
-/// A client that cannot reach its scheduler escalates the same batch again and again.
-#[test]
-fn valid_message_is_escalated_behind_expired_ones() {
-    let mut simulation = Simulation::new(1);
-    let time = simulation.world.get_time();
-    let valid = simulation.sign_with_expiry(0, time + 60 * SECOND);
-    let expired = (1..=8).map(|nonce| simulation.sign_with_expiry(nonce, time - 10 * SECOND));
-    let messages = Vec::from_iter(expired.chain([valid.clone()]));
-    simulation.world.oracle.add_client_message(valid.compute_id());
-    for _ in 0..10 {
-        let packet = Packet::Submit { messages: messages.clone(), watch: false };
-        simulation.world.send_from_client(simulation.get_leader(), simulation.lane, packet);
-        simulation.world.run_for(SECOND);
-    }
-    expect_failure!(assert!(simulation.world.oracle.find_slot(valid.compute_id()).is_some()));
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! A world with the standard workload, and steady load on one process.
 
-use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, ProcessId, SECOND};
+use veract_protocol::testing::derive_key;
+use veract_protocol::{Body, ClientMessage, Timestamp, LaneId, MILLISECOND, MessageId, NodeId, ProcessId, SECOND};
 use veract_sim::{Layout, Workload, World};
 
 pub struct Simulation {
@@ -66,6 +67,27 @@ impl Simulation {
         self.world.wait_until("assignment", timeout, |world| {
             world.client.assignments.contains_key(&message_id)
         })
+    }
+
+    pub fn sign_with_expiry(&self, nonce: u64, expires_at: Timestamp) -> ClientMessage {
+        let (network_id, key) = (self.world.oracle.registry().network_id(), derive_key("client"));
+        ClientMessage::sign(
+            network_id,
+            &key,
+            self.process,
+            nonce,
+            expires_at,
+            Body::from_payload(""),
+        )
+    }
+
+    /// Sends a message with the default expiry, runs for `duration`, and returns whether the message has a slot.
+    pub fn is_assigned_within(&mut self, duration: u64) -> bool {
+        let message = self.sign_with_expiry(0, self.world.get_time() + 60 * SECOND);
+        let message_id = message.compute_id();
+        self.world.submit_messages([message]);
+        self.world.run_for(duration);
+        self.world.client.assignments.contains_key(&message_id)
     }
 
     /// Sends 3,000 messages/s for `duration`, and returns the longest time without a new slot.

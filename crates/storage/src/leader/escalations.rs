@@ -12,7 +12,8 @@ use veract_protocol::{
     wire::Packet,
 };
 
-use crate::{Context, clock::Uptime, input::MAX_ESCALATIONS_PER_PEER, ledger::Ledger};
+use super::escalation_queue::EscalationQueue;
+use crate::{Context, clock::Uptime, ledger::Ledger};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;
@@ -26,8 +27,12 @@ const MIN_HEARD_UNIT_COUNT: usize = 8;
 /// A delivery without the committee's threshold occupies its sender's quota only for this long.
 const ATTESTATION_TIMEOUT: u64 = 2 * SECOND;
 const RETENTION: u64 = 10 * SECOND;
+/// One ignored message is enough to replace a scheduler, so few are tracked.
+const MAX_ESCALATIONS_PER_PEER: usize = 4;
 const MAX_CLIENT_ESCALATIONS: usize = 64;
-/// Of those, only this many may exceed [`LARGE_MESSAGE_BYTES`], so that all fit in the 4 MiB that
+/// Escalations pass an exhausted credit, so an overloaded lane tracks only this many.
+const MAX_OVERLOAD_CLIENT_ESCALATIONS: usize = 4;
+/// Besides those, this many may exceed [`LARGE_MESSAGE_BYTES`], so that all fit in the 4 MiB that
 /// a scheduler queues for one peer. An honest scheduler would otherwise refuse some and be replaced.
 const MAX_LARGE_CLIENT_ESCALATIONS: usize = 2;
 const LARGE_MESSAGE_BYTES: usize = 16 << 10;
@@ -53,11 +58,14 @@ pub struct Escalations {
     /// A scheduler exempts forwarded messages from the policy, so that a refusal under it never costs a
     /// grant. The leader applies it instead.
     limiter: ClientLimiter,
+    /// Those of small messages, and of large ones.
+    queues: [EscalationQueue; 2],
+    pub is_overloaded: bool,
 }
 
 impl Default for Escalations {
     fn default() -> Self {
-        Self { escalations: BTreeMap::new(), limiter: ClientLimiter::for_escalations() }
+        Self { escalations: BTreeMap::new(), limiter: ClientLimiter::for_escalations(), queues: Default::default(), is_overloaded: false }
     }
 }
 
@@ -66,26 +74,30 @@ impl Escalations {
         &mut self,
         registry: &Registry,
         state: &LaneState,
-        now: Uptime,
+        (now, block_time): (Uptime, Timestamp),
         sender: Peer,
         messages: Vec<(MessageId, veract_protocol::Result<Message>)>,
     ) {
-        for (message_id, message) in messages.into_iter().take(MAX_ESCALATIONS_PER_PEER) {
-            if let Ok(message) = message
-                && !self.escalations.contains_key(&message_id)
-                && self.has_client_capacity(&message)
-                && let Ok(shard) = state.get_shard(message.target().shard())
-                && self.limiter.check_message(registry.policy(), now, shard, &message).is_ok()
-                && self.track_message(now, sender, message_id, &message).is_some()
-            {
-                let head = shard.get_head(message.target());
-                self.limiter.record_message(registry.policy(), now, &head, &message);
+        let admissible = (messages.into_iter())
+            .filter_map(|(message_id, message)| Some((message_id, message.ok()?)))
+            .filter(|(id, message)| is_admissible(registry, state, (*id, message), block_time));
+        let mut message_count = 0;
+        for (message_id, message) in admissible {
+            let is_tracked = self.escalations.contains_key(&message_id);
+            if !is_tracked && !self.has_quota(registry, state, now, &message) {
+                continue;
+            }
+            let is_large = is_large(&message);
+            if self.queues[usize::from(is_large)].is_empty() && self.has_client_capacity(is_large) {
+                self.track_client_message(registry, state, now, (sender, message_id, message));
+            } else if !is_tracked && self.has_sender_capacity(sender) {
+                self.queues[usize::from(is_large)].push(now, sender, message_id, message);
+            }
+            message_count += 1;
+            if message_count == MAX_ESCALATIONS_PER_PEER {
+                break;
             }
         }
-    }
-
-    pub fn has_client_messages(&self) -> bool {
-        self.escalations.values().any(|escalation| escalation.message.source().is_none())
     }
 
     pub fn add_deliveries(
@@ -141,10 +153,10 @@ impl Escalations {
         let mut negligent = BTreeSet::new();
         self.escalations.retain(|message_id, escalation| {
             if now >= escalation.created_at + RETENTION
-                || !escalation.is_admissible(
+                || !is_admissible(
                     &context.registry,
                     &ledger.state,
-                    *message_id,
+                    (*message_id, &escalation.message),
                     block_time,
                 )
             {
@@ -160,16 +172,66 @@ impl Escalations {
         self.escalations.retain(|_, escalation| {
             escalation.holder.is_none_or(|holder| !negligent.contains(&holder))
         });
+        self.track_queued_messages(&context.registry, &ledger.state, (now, block_time));
         negligent
     }
 
-    fn has_client_capacity(&self, message: &Message) -> bool {
-        let is_large = |message: &&Message| message.estimate_size() > LARGE_MESSAGE_BYTES;
+    fn track_queued_messages(
+        &mut self,
+        registry: &Registry,
+        state: &LaneState,
+        (now, block_time): (Uptime, Timestamp),
+    ) {
+        for is_large in [false, true] {
+            self.queues[usize::from(is_large)].remove_expired(now);
+            while self.has_client_capacity(is_large)
+                && let Some((sender, message_id, message)) = self.queues[usize::from(is_large)].pop()
+            {
+                if is_admissible(registry, state, (message_id, &message), block_time)
+                    && self.has_quota(registry, state, now, &message)
+                {
+                    self.track_client_message(registry, state, now, (sender, message_id, message));
+                }
+            }
+        }
+    }
+
+    fn has_client_capacity(&self, is_for_large: bool) -> bool {
+        let limit = match (is_for_large, self.is_overloaded) {
+            (true, _) => MAX_LARGE_CLIENT_ESCALATIONS,
+            (false, true) => MAX_OVERLOAD_CLIENT_ESCALATIONS,
+            (false, false) => MAX_CLIENT_ESCALATIONS,
+        };
         let messages = self.escalations.values().map(|escalation| &escalation.message);
         let tracked = messages.filter(|message| message.source().is_none());
-        tracked.clone().count() < MAX_CLIENT_ESCALATIONS
-            && (!is_large(&message)
-                || tracked.filter(is_large).count() < MAX_LARGE_CLIENT_ESCALATIONS)
+        tracked.filter(|message| is_large(message) == is_for_large).count() < limit
+    }
+
+    fn has_sender_capacity(&self, sender: Peer) -> bool {
+        let tracked = self.escalations.values().filter(|escalation| escalation.sender == sender);
+        tracked.count() < MAX_ESCALATIONS_PER_PEER
+    }
+
+    /// Whether the policy's rates admit `message`.
+    fn has_quota(&mut self, registry: &Registry, state: &LaneState, now: Uptime, message: &Message) -> bool {
+        let shard = state.get_shard(message.target().shard());
+        shard.and_then(|shard| self.limiter.check_message(registry.policy(), now, shard, message)).is_ok()
+    }
+
+    fn track_client_message(
+        &mut self,
+        registry: &Registry,
+        state: &LaneState,
+        now: Uptime,
+        (sender, message_id, message): (Peer, MessageId, Message),
+    ) {
+        if !self.escalations.contains_key(&message_id)
+            && let Ok(shard) = state.get_shard(message.target().shard())
+            && self.track_message(now, sender, message_id, &message).is_some()
+        {
+            let head = shard.get_head(message.target());
+            self.limiter.record_message(registry.policy(), now, &head, &message);
+        }
     }
 
     fn track_message(
@@ -179,9 +241,7 @@ impl Escalations {
         message_id: MessageId,
         message: &Message,
     ) -> Option<&mut Escalation> {
-        let count_own =
-            || self.escalations.values().filter(|escalation| escalation.sender == sender).count();
-        if !self.escalations.contains_key(&message_id) && count_own() >= MAX_ESCALATIONS_PER_PEER {
+        if !self.escalations.contains_key(&message_id) && !self.has_sender_capacity(sender) {
             return None;
         }
         Some(self.escalations.entry(message_id).or_insert_with(|| Escalation {
@@ -199,27 +259,30 @@ impl Escalations {
     }
 }
 
-impl Escalation {
-    /// Whether an honest scheduler would accept the message now, even with a skewed estimate of the time.
-    fn is_admissible(
-        &self,
-        registry: &Registry,
-        state: &LaneState,
-        message_id: MessageId,
-        block_time: Timestamp,
-    ) -> bool {
-        let margin = EXPIRY_MARGIN + MAX_TIMESTAMP_SKEW;
-        let shard = state.get_shard(self.message.target().shard());
-        shard
-            .and_then(|shard| {
-                shard.check_message(&self.message, message_id, block_time, margin)?;
-                ClientLimiter::check_rules(registry.policy(), shard, &self.message)
-            })
-            .is_ok()
-            && self.message.minimum_timestamp() <= block_time
-            && check_module(registry, registry.version(), &self.message).is_ok()
-    }
+fn is_large(message: &Message) -> bool {
+    message.estimate_size() > LARGE_MESSAGE_BYTES
+}
 
+/// Whether an honest scheduler would accept `message` now, even with a skewed estimate of the time.
+fn is_admissible(
+    registry: &Registry,
+    state: &LaneState,
+    (message_id, message): (MessageId, &Message),
+    block_time: Timestamp,
+) -> bool {
+    let margin = EXPIRY_MARGIN + MAX_TIMESTAMP_SKEW;
+    let shard = state.get_shard(message.target().shard());
+    shard
+        .and_then(|shard| {
+            shard.check_message(message, message_id, block_time, margin)?;
+            ClientLimiter::check_rules(registry.policy(), shard, message)
+        })
+        .is_ok()
+        && message.minimum_timestamp() <= block_time
+        && check_module(registry, registry.version(), message).is_ok()
+}
+
+impl Escalation {
     fn is_authorized(&self, registry: &Registry) -> bool {
         self.message.source().is_none_or(|source| {
             let committee = registry.get_committee(source.shard()).iter();

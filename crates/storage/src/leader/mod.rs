@@ -4,6 +4,7 @@ mod block_builder;
 mod checkpoints;
 mod control;
 mod credits;
+mod escalation_queue;
 mod escalations;
 mod grants;
 mod handover;
@@ -64,6 +65,8 @@ pub struct Leader {
     usage: UsageCollector,
     handovers: Handovers,
     clock: Clock,
+    /// The time that a block would have got in the last round.
+    block_time: Timestamp,
     /// Whether the holders or the registry version changed since the last pushed status.
     has_new_status: bool,
     /// Whether the lane's schedulers and units have been told of this leader.
@@ -90,6 +93,7 @@ impl Leader {
             usage: UsageCollector::default(),
             handovers: Handovers::default(),
             clock: Clock::new(now),
+            block_time: 0,
             has_new_status: false,
             is_announced: false,
             announced_version: 0,
@@ -238,16 +242,12 @@ impl Leader {
                     self.grants.end_grant(grant);
                 }
             }
-            // Escalations pass an exhausted credit, and one is enough to expose a scheduler.
-            LeaderInput::EscalateMessages(_)
-                if self.builder.credits.is_overloaded()
-                    && self.escalations.has_client_messages() => {}
             LeaderInput::EscalateMessages(messages) => {
                 let (registry, now) = (&context.registry, self.clock.uptime());
                 self.escalations.add_client_messages(
                     registry,
                     &ledger.state,
-                    now,
+                    (now, self.block_time),
                     from.peer,
                     messages,
                 )
@@ -418,6 +418,8 @@ impl Leader {
         penalties: &mut Penalties,
         block_time: Timestamp,
     ) {
+        self.block_time = block_time;
+        self.escalations.is_overloaded = self.builder.credits.is_overloaded();
         self.handovers.send_parts(context, ledger);
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);

@@ -82,6 +82,37 @@ fn large_escalations_fit_in_a_scheduler_queue_and_displace_no_small_one() {
     assert_eq!(forwarded_sizes, [1, MAX_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES]);
 }
 
+/// The scheduler orders its accomplices' escalations just in time, and they replace them at once.
+#[test]
+fn colluding_clients_cannot_keep_another_escalation_out() {
+    for (payload_bytes, client_count) in [(1, 32), (20_000, 4)] {
+        let (mut network, process) = build_network();
+        let (mut harness, key) = (Harness::new(&mut network, LANE), derive_key("client"));
+        let payload = vec![0; payload_bytes];
+        let censored = network.sign_message(&key, process, &payload);
+        let is_forwarded = (0..5).any(|_| {
+            for client in 1..=client_count {
+                let messages = (0..4).map(|_| network.sign_message(&key, process, &payload));
+                let escalation = Packet::Submit { messages: messages.collect(), watch: false };
+                harness.send_packet(Peer::Client(client), escalation).unwrap();
+            }
+            let escalation = Packet::Submit { messages: vec![censored.clone()], watch: false };
+            harness.send_packet(CLIENT, escalation).unwrap();
+            harness.run_for(50 * MILLISECOND);
+            let get_messages = |packet| match packet {
+                Packet::Submit { messages, .. } => messages,
+                _ => Vec::new(),
+            };
+            let forwarded = Vec::from_iter(harness.sent_packets.drain(..).flat_map(get_messages));
+            let proposal = build_proposal(&mut network, forwarded.clone());
+            harness.send_packet(SCHEDULER, proposal).unwrap();
+            harness.run_for(50 * MILLISECOND);
+            forwarded.contains(&censored)
+        });
+        assert!(is_forwarded, "payloads of {payload_bytes} bytes");
+    }
+}
+
 #[test]
 #[cfg(target_os = "linux")]
 fn request_for_many_large_objects_reads_only_those_in_its_response() {
