@@ -9,7 +9,10 @@ use veract_protocol::{
     Registry, RegistryVersion, Result, ShardId, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
-    limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_ESCALATION_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_PROPOSAL_BYTES, check_limit},
+    limits::{
+        MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_ESCALATION_BATCH_ITEMS, MAX_MODULE_BYTES,
+        MAX_PROPOSAL_BYTES, check_limit,
+    },
     policy::MeterReading,
     wire::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response},
 };

@@ -52,6 +52,13 @@ impl Lane {
         self.leader.as_ref()
     }
 
+    /// Returns 0 unless this node leads.
+    pub fn count_unserved_shards(&self, context: &Context, ledger: &Ledger) -> u32 {
+        let count_shards =
+            |leader: &Leader| leader.count_unserved_shards(context, ledger, &self.penalties);
+        self.leader.as_ref().map_or(0, count_shards)
+    }
+
     pub fn get_deadline(&self) -> Option<Instant> {
         self.leader.as_ref()?.get_deadline()
     }

@@ -2,6 +2,7 @@
 //!
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
 
+mod backoff;
 mod clock;
 mod commits;
 mod completion;
@@ -19,6 +20,7 @@ mod leader;
 mod ledger;
 mod machine;
 mod node_roles;
+mod outage_timer;
 mod penalties;
 mod process_ranking;
 mod reader;

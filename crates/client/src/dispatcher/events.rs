@@ -226,7 +226,8 @@ impl Dispatcher {
         submission.resolution = ResolutionState::Running;
         self.resolution_count += 1;
         let (requester, message) = (self.requester.clone(), submission.message.clone());
-        let claim = (submission.predict_expiry(requester.get_network_time())).or_else(|| submission.rejection.clone());
+        let claim = (submission.predict_expiry(requester.get_network_time()))
+            .or_else(|| submission.rejection.clone());
         self.requests.spawn(async move {
             Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim).await))
         });

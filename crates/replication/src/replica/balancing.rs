@@ -43,6 +43,8 @@ pub(super) struct Balancer {
     demoted_until: Uptime,
     excluded_until: Uptime,
     transfer_retry_at: Uptime,
+    /// The term that this replica has resigned from, and until when it tries to transfer it.
+    resignation: Option<(u64, Uptime)>,
 }
 
 fn compute_limit(reference: u64) -> u64 {
@@ -72,6 +74,14 @@ impl Replica {
             true => self.set_exclusion(duration),
             false => self.send_raft_message(context, vec![node], RaftBody::Exclusion { duration }),
         }
+    }
+
+    /// Transfers leadership to the next replica of the ranking. For `duration`, it returns only
+    /// from a leader that cannot stay.
+    pub fn resign_leadership(&mut self, duration: u64) {
+        let deadline = self.clock.uptime + TRANSFER_RETRY_INTERVAL;
+        self.balancer.resignation = self.get_leading_term().map(|term| (term, deadline));
+        self.set_exclusion(duration);
     }
 
     pub(super) fn set_exclusion(&mut self, duration: u64) {
@@ -138,8 +148,13 @@ impl Replica {
             self.membership.get_voters().contains(&node)
                 && self.membership.next_set.as_ref().is_none_or(|set| set.contains(&node))
         };
-        let can_stay =
-            self.can_lead() && is_retained(node_id) && self.membership.ranking.contains(&node_id);
+        let is_resigning = self.balancer.resignation.is_some_and(|(term, deadline)| {
+            Some(term) == self.get_leading_term() && self.clock.uptime < deadline
+        });
+        let can_stay = !is_resigning
+            && self.can_lead()
+            && is_retained(node_id)
+            && self.membership.ranking.contains(&node_id);
         let has_preferred_leader = !self.membership.is_shared_log;
         let period = if can_stay { STABILITY_PERIOD } else { 0 };
         let is_eligible = |node: &NodeId| {
@@ -160,9 +175,17 @@ impl Replica {
         let compute_cost = |node: &NodeId| {
             let header = &self.peers[node].header;
             let roles = header.other_roles;
-            (roles.is_excluded, !roles.is_empty(), header.get_latency() > median_latency)
+            (
+                roles.is_excluded,
+                !roles.is_empty(),
+                !is_resigning && header.get_latency() > median_latency,
+            )
         };
-        let candidates = self.membership.ranking.iter().copied().take(candidate_count);
+        // Resignations pass round the ranking, so that each replica gets a turn.
+        let ranking = &self.membership.ranking;
+        let own_index = ranking.iter().position(|node| is_resigning && *node == node_id);
+        let (earlier, later) = ranking.split_at(own_index.unwrap_or(0));
+        let candidates = later.iter().chain(earlier).copied().take(candidate_count);
         candidates.filter(is_eligible).min_by_key(compute_cost)
     }
 

@@ -4,9 +4,8 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_machine::Peer;
 use veract_protocol::{MILLISECOND, NodeRole, SECOND};
-use veract_sim::{Conditions, CutKind, Fault, Layout};
+use veract_sim::{Conditions, Fault, Layout};
 
 use crate::support::Simulation;
 
@@ -36,25 +35,6 @@ fn shard_with_many_unexpired_messages_takes_messages_after_a_failover() {
     assert!(simulation.is_assigned_within(5 * SECOND));
     simulation.world.start_fault(Fault::Kill(vec![simulation.get_holder()]));
     expect_failure!(assert!(simulation.is_assigned_within(30 * SECOND)));
-}
-
-#[test]
-fn lane_moves_from_a_leader_that_no_compute_unit_reaches() {
-    let mut layout = Layout::default();
-    layout.parameters.replication_factor = Some(3);
-    let mut simulation = Simulation::with_layout(1, layout);
-    let node = simulation.get_leader();
-    let Simulation { world, process, .. } = &mut simulation;
-    let (process, initial_slot) = (*process, world.oracle.get_last_slot(*process));
-    world.start_fault(Fault::Partition {
-        sources: [Peer::Node(node)].into(),
-        targets: world.list_nodes(NodeRole::Compute).into_iter().map(Peer::Node).collect(),
-        is_symmetric: true,
-        kind: CutKind::Drop,
-    });
-    simulation.assign_command("relay 2", 10 * SECOND);
-    simulation.world.run_for(60 * SECOND);
-    expect_failure!(assert_eq!(simulation.world.oracle.get_last_slot(process), initial_slot + 3));
 }
 
 #[test]

@@ -1,7 +1,9 @@
 //! A world with the standard workload, and steady load on one process.
 
 use veract_protocol::testing::derive_key;
-use veract_protocol::{Body, ClientMessage, Timestamp, LaneId, MILLISECOND, MessageId, NodeId, ProcessId, SECOND};
+use veract_protocol::{
+    Body, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, ProcessId, SECOND, Timestamp,
+};
 use veract_sim::{Layout, Workload, World};
 
 pub struct Simulation {

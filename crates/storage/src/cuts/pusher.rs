@@ -218,7 +218,7 @@ impl Pusher {
             built_height: ledger.last_height(),
             echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
             push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
-            unserved_shard_count: leader.count_unserved_shards(context, ledger),
+            unserved_shard_count: lane.count_unserved_shards(context, ledger),
             distrusted_units: leader.list_distrusted_units(),
         };
         send_packet(context, cut_leader, CutPacket::Report(report));

@@ -65,7 +65,12 @@ pub struct Escalations {
 
 impl Default for Escalations {
     fn default() -> Self {
-        Self { escalations: BTreeMap::new(), limiter: ClientLimiter::for_escalations(), queues: Default::default(), is_overloaded: false }
+        Self {
+            escalations: BTreeMap::new(),
+            limiter: ClientLimiter::for_escalations(),
+            queues: Default::default(),
+            is_overloaded: false,
+        }
     }
 }
 
@@ -185,7 +190,8 @@ impl Escalations {
         for is_large in [false, true] {
             self.queues[usize::from(is_large)].remove_expired(now);
             while self.has_client_capacity(is_large)
-                && let Some((sender, message_id, message)) = self.queues[usize::from(is_large)].pop()
+                && let Some((sender, message_id, message)) =
+                    self.queues[usize::from(is_large)].pop()
             {
                 if is_admissible(registry, state, (message_id, &message), block_time)
                     && self.has_quota(registry, state, now, &message)
@@ -213,9 +219,17 @@ impl Escalations {
     }
 
     /// Whether the policy's rates admit `message`.
-    fn has_quota(&mut self, registry: &Registry, state: &LaneState, now: Uptime, message: &Message) -> bool {
+    fn has_quota(
+        &mut self,
+        registry: &Registry,
+        state: &LaneState,
+        now: Uptime,
+        message: &Message,
+    ) -> bool {
         let shard = state.get_shard(message.target().shard());
-        shard.and_then(|shard| self.limiter.check_message(registry.policy(), now, shard, message)).is_ok()
+        shard
+            .and_then(|shard| self.limiter.check_message(registry.policy(), now, shard, message))
+            .is_ok()
     }
 
     fn track_client_message(

@@ -24,6 +24,8 @@ const INBOUND_DELAY_FACTOR: u64 = 4;
 const OFFER_TIMEOUT: u64 = 400 * MILLISECOND;
 /// A scheduler's backoff starts again from its minimum after this long without a fault.
 const FAULT_MEMORY: u64 = 60 * SECOND;
+/// A holder that keeps ignoring escalations has its next fault within this time.
+const RECENT_FAULT_PERIOD: u64 = 5 * SECOND;
 const MIN_BACKOFF: u64 = SECOND;
 const MAX_DOUBLING_COUNT: u32 = 3;
 /// Time of uninterrupted heartbeats after which a home takes its shards back from a working holder.
@@ -45,6 +47,8 @@ struct SchedulerHealth {
     last_fault_at: Uptime,
     /// Until then, other substitutes are preferred.
     suspected_until: Uptime,
+    /// When it last accepted an offer.
+    requested_at: Option<Uptime>,
 }
 
 struct Offer {
@@ -129,8 +133,10 @@ impl GrantManager {
         let current = self.offers.extract_if(.., is_match).next();
         let find_expired = || self.expired_offers.extract_if(.., is_match).next();
         let Some(offer) = current.or_else(find_expired) else { return false };
+        let health = self.schedulers.entry(scheduler).or_default();
+        health.requested_at = Some(now);
         if now >= offer.expires_at {
-            self.schedulers.entry(scheduler).or_default().excluded_until = now;
+            health.excluded_until = now;
         }
         self.offers.retain(|other| !other.has_any_shard(shards));
         self.expired_offers.retain(|other| !other.has_any_shard(shards));
@@ -158,6 +164,17 @@ impl GrantManager {
 
     pub fn is_grant_working(&self, grant: &Hash) -> bool {
         self.deadlines.get(grant).is_some_and(Option::is_some)
+    }
+
+    /// Whether `scheduler` has just accepted an offer. It then reaches this leader, even if it ends each grant at once.
+    pub fn has_recent_request(&self, now: Uptime, scheduler: NodeId) -> bool {
+        let requested_at = self.schedulers.get(&scheduler).and_then(|health| health.requested_at);
+        requested_at.is_some_and(|time| now < time + GRACE_PERIOD)
+    }
+
+    pub fn has_recent_fault(&self, now: Uptime, scheduler: NodeId) -> bool {
+        let fault_time = self.schedulers.get(&scheduler).map_or(0, |health| health.last_fault_at);
+        fault_time > 0 && now < fault_time + RECENT_FAULT_PERIOD
     }
 
     pub fn confirm_grant(&mut self, now: Uptime, grant: Hash) {

@@ -31,8 +31,8 @@ use subscriptions::Subscriptions;
 use usage::UsageCollector;
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    Block, BlockId, Error, Evidence, HashedBlock, Height, LaneId, NodeId, NodeRole, Proposal,
-    ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
+    Block, BlockId, Error, Evidence, Grant, HashedBlock, Height, LaneId, NodeId, NodeRole,
+    Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
     admission::check_premises,
     ensure, get_encoded_size,
     wire::{LaneBase, Packet, Response},
@@ -166,11 +166,30 @@ impl Leader {
         self.distrusted_units.iter().copied().collect()
     }
 
-    /// Counts the shards without a working scheduler, or without a threshold of subscribed units.
-    pub fn count_unserved_shards(&self, context: &Context, ledger: &Ledger) -> u32 {
+    /// Counts the shards without a reachable scheduler, or without a threshold of subscribed units.
+    pub fn count_unserved_shards(
+        &self,
+        context: &Context,
+        ledger: &Ledger,
+        penalties: &Penalties,
+    ) -> u32 {
         let registry = &context.registry;
-        let grants = ledger.state.grants().iter();
-        let working = grants.filter(|(hash, _)| self.grants.is_grant_working(hash));
+        let is_penalized =
+            |node: &NodeId| penalties.get_remaining_exclusion(context.now, *node) > 0;
+        // A scheduler that has just ignored messages gets shards only if this leader reaches no other.
+        let is_last_resort = |grant: &Grant| {
+            is_penalized(&grant.scheduler)
+                && self.grants.has_recent_fault(self.clock.uptime(), grant.scheduler)
+                && grant
+                    .shards
+                    .first()
+                    .is_some_and(|shard| !registry.rank_schedulers(*shard).iter().all(is_penalized))
+        };
+        let working = ledger.state.grants().iter().filter(|(hash, active)| {
+            (self.grants.is_grant_working(hash)
+                || self.grants.has_recent_request(self.clock.uptime(), active.grant.scheduler))
+                && !is_last_resort(&active.grant)
+        });
         let served = working.flat_map(|(_, active)| &active.grant.shards).filter(|shard| {
             let members = registry.get_committee(**shard).iter();
             members.filter(|unit| self.subscriptions.is_subscribed(context.now, **unit)).count()

@@ -5,14 +5,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result, ensure};
-use veract_replication::{Admission, Application, Prepared, Replica};
+use veract_replication::{Admission, Application, OtherRoles, Prepared, Replica};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
     Completion, Context, Input,
+    clock::TICK_INTERVAL,
     commits::notify_waiting_machines,
     conviction_checker::ConvictionChecker,
     lane::Lane,
+    outage_timer::OutageTimer,
     registry_fetcher::RegistryFetcher,
     shared_lane::{ReplicaState, SharedNode},
 };
@@ -35,6 +37,8 @@ pub struct RaftLaneMachine {
     registry_fetcher: RegistryFetcher,
     conviction_checker: ConvictionChecker,
     maintenance: Maintenance,
+    outage: OutageTimer,
+    next_service_check: Instant,
 }
 
 impl RaftLaneMachine {
@@ -56,6 +60,8 @@ impl RaftLaneMachine {
             registry_fetcher: RegistryFetcher::new(node.identity.node_id),
             conviction_checker: ConvictionChecker::default(),
             maintenance: Maintenance::new(node.store.clone(), id == LaneId::CONTROL),
+            outage: OutageTimer::default(),
+            next_service_check: 0,
             lane: Lane::new(node.clone(), shared, false),
             node,
         })
@@ -111,6 +117,22 @@ impl RaftLaneMachine {
         let mut ledger = shared.ledger.upgradable_read();
         self.lane.follow_election(context, &ledger, replica.get_leading_term());
         self.lane.announce_commits(context, &mut ledger);
+    }
+
+    /// Hands the lane to the next replica if its workers may be unable to reach this one.
+    fn check_service(&mut self, context: &mut Context) {
+        if context.now < self.next_service_check {
+            return;
+        }
+        self.next_service_check = context.now + TICK_INTERVAL;
+        let is_served =
+            self.lane.count_unserved_shards(context, &self.lane.shared.ledger.read()) == 0;
+        if let Some(duration) = self.outage.check_service(context.now, is_served) {
+            context.count("storage_unserved_lane_moves", 1);
+            self.replica.resign_leadership(duration);
+        }
+        let is_excluded = self.replica.is_excluded(self.lane.node_id());
+        self.replica.set_other_roles(OtherRoles { is_excluded, ..OtherRoles::default() });
     }
 
     fn run_leader(&mut self, context: &mut Context) {
@@ -176,6 +198,7 @@ impl StorageJob for RaftLaneMachine {
             self.node.roles.exchange_control_epochs(context, &mut self.replica);
         } else {
             self.node.roles.exchange_data_epochs(&mut self.replica);
+            self.check_service(context);
         }
         self.run_leader(context);
         self.replica.flush(context, &mut self.lane);

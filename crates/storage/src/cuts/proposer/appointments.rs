@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use veract_protocol::{Appointment, LaneId, NodeId};
 
-/// Returns a leader from the non-empty `candidates` for each lane, in the lane's site if possible. A
+/// Returns a leader from the non-empty `candidates` for each lane, with the lowest `rank_node`. A
 /// lane keeps its `current` leader if that is a candidate, unless another has at least two lanes
 /// fewer. `cut_leader` is chosen last, and counts as leading one lane.
-pub fn appoint_leaders(
+pub fn appoint_leaders<Rank: Ord>(
     current: &[Option<NodeId>],
     candidates: &[Appointment],
     cut_leader: NodeId,
-    is_in_site: impl Fn(LaneId, NodeId) -> bool,
+    rank_node: impl Fn(LaneId, NodeId) -> Rank,
 ) -> Vec<Appointment> {
     let mut loads: BTreeMap<NodeId, usize> = candidates
         .iter()
@@ -26,7 +26,7 @@ pub fn appoint_leaders(
         }
         let compute_cost = |candidate: &&Appointment| {
             let node = candidate.node;
-            (!is_in_site(lane, node), loads[&node], Some(node) != current, node == cut_leader)
+            (rank_node(lane, node), loads[&node], Some(node) != current, node == cut_leader)
         };
         let leader = *candidates.iter().min_by_key(compute_cost).expect("there is a candidate");
         loads.entry(leader.node).and_modify(|load| *load += 1);
@@ -44,9 +44,13 @@ mod tests {
         let candidates =
             candidates.iter().map(|node| Appointment { node: NodeId(*node), incarnation: 0 });
         // Lane 3 and the nodes from 10 on are in a second site.
-        let is_in_site = |lane: LaneId, node: NodeId| (lane.0 == 3) == (node.0 >= 10);
-        let leaders =
-            appoint_leaders(&current, &Vec::from_iter(candidates), NodeId(cut_leader), is_in_site);
+        let is_outside_site = |lane: LaneId, node: NodeId| (lane.0 == 3) != (node.0 >= 10);
+        let leaders = appoint_leaders(
+            &current,
+            &Vec::from_iter(candidates),
+            NodeId(cut_leader),
+            is_outside_site,
+        );
         leaders.iter().map(|leader| leader.node.0).collect()
     }
 

@@ -2,7 +2,6 @@
 //! for one term, and a new term continues the generation in its log.
 
 mod appointments;
-mod backoff;
 mod false_premises;
 mod leader_monitor;
 mod placement;

@@ -13,10 +13,9 @@ use veract_replication::{
 
 use super::{
     appointments::appoint_leaders,
-    backoff::Backoff,
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
 };
-use crate::{Context, clock::Uptime};
+use crate::{Context, backoff::Backoff, clock::Uptime, outage_timer::OutageTimer};
 
 /// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
 /// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
@@ -59,6 +58,9 @@ struct LaneHistory {
     futile_moves: Backoff,
     /// The consecutive leaders that have failed during their trial.
     quick_failure_count: u32,
+    outage: OutageTimer,
+    /// The leaders that the lane has left because it had unserved shards, and when.
+    avoided_leaders: BTreeMap<NodeId, Uptime>,
 }
 
 #[derive(Default)]
@@ -168,6 +170,7 @@ impl Placement {
     /// Starts the trial of the new leader of the lane with `index`.
     pub fn record_appointment(&mut self, now: Uptime, index: usize) {
         (self.histories[index].appointed_at, self.histories[index].poor_time) = (now, 0);
+        self.histories[index].outage.restart_timeout();
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {
@@ -235,6 +238,43 @@ impl Placement {
                 context.count("storage_poor_lane_leaders", 1);
             }
         }
+        self.rotate_unserved_lanes(context, now, replica, monitors);
+    }
+
+    /// Moves the lanes whose outage lasts, also if the other leaders serve theirs no better.
+    fn rotate_unserved_lanes(
+        &mut self,
+        context: &mut Context,
+        now: Uptime,
+        replica: &mut Replica,
+        monitors: &[LeaderMonitor],
+    ) {
+        for (index, monitor) in
+            monitors.iter().enumerate().filter(|(_, monitor)| monitor.reported_head.is_some())
+        {
+            let (history, leader) = (&mut self.histories[index], monitor.leader.node);
+            let is_served = monitor.unserved_shard_count == 0;
+            if is_served {
+                let is_active = history.outage.is_avoidance_active(now);
+                history.avoided_leaders.retain(|node, _| is_active && *node != leader);
+            }
+            if history.outage.check_service(now, is_served).is_none() {
+                continue;
+            }
+            tracing::info!(lane = index, %leader, "a lane with unserved shards tries another leader");
+            context.count("storage_unserved_lane_moves", 1);
+            history.avoided_leaders.insert(leader, now);
+            let nodes = self.candidates.iter().map(|candidate| candidate.node);
+            let (excluded, others): (Vec<_>, Vec<_>) =
+                nodes.partition(|node| self.is_excluded(now, *node));
+            // An excluded node may be the only one that the workers reach.
+            if others.iter().all(|node| self.histories[index].avoided_leaders.contains_key(node)) {
+                for node in excluded {
+                    self.exclusions.remove(&node);
+                    replica.exclude_node(context, node, 0);
+                }
+            }
+        }
     }
 
     /// Returns why the lanes should move from `current` to the proposed `leaders`, if they should.
@@ -248,7 +288,9 @@ impl Placement {
         let moved = (0..current.len()).filter(|index| current[*index] != leaders[*index].node);
         let members = registry.get_replicas(LaneId::CUTS);
         let is_displaced = |node| self.is_excluded(now, node) || !members.contains(&node);
-        if moved.clone().any(|index| is_displaced(current[index])) {
+        let is_avoided =
+            |index: usize| self.histories[index].avoided_leaders.contains_key(&current[index]);
+        if moved.clone().any(|index| is_displaced(current[index]) || is_avoided(index)) {
             return Some(MoveReason::Required);
         }
         let count_lanes = |node| leaders.iter().filter(|leader| leader.node == node).count();
@@ -305,9 +347,17 @@ impl Placement {
             sites[index].is_none_or(|selected| site == Some(selected))
                 || current.get(index) == Some(&node) && site == registry.get_lane_site(lane)
         };
+        let avoided = BTreeSet::from_iter(
+            self.histories.iter().flat_map(|history| history.avoided_leaders.keys()),
+        );
+        let rank_node = |lane: LaneId, node| {
+            let index = usize::from(lane.0);
+            let is_suspect = avoided.contains(&node) && current.get(index) != Some(&node);
+            (self.histories[index].avoided_leaders.get(&node), !is_in_site(lane, node), is_suspect)
+        };
         let current =
             Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));
-        Some(appoint_leaders(&current, &candidates, replica.get_appointment().node, is_in_site))
+        Some(appoint_leaders(&current, &candidates, replica.get_appointment().node, rank_node))
     }
 
     fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {
