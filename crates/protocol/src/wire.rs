@@ -199,6 +199,18 @@ pub enum Packet {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")]
         Vec<Attested<ExecutionResult>>,
     ),
+    /// Scheduler to lane leader: it has loaded `part_count` of the `Snapshot` parts of `grant`.
+    SnapshotProgress {
+        grant: Hash,
+        part_count: u32,
+    },
+    /// Lane leader to scheduler, ahead of an escalated message: it has no slot in a log that holds
+    /// `grant`, so it need not wait for a `Page`.
+    AbsentMessage {
+        grant: Hash,
+        shard: ShardId,
+        message_id: MessageId,
+    },
 }
 
 /// The record of a scheduler that has ignored escalated messages.
@@ -234,6 +246,8 @@ pub struct EntryRange {
 /// A node sends or loads `Snapshot` parts in one round only until they hold this many items. A shard
 /// with millions of processes would otherwise silence it, and so lose the grant again.
 pub const SNAPSHOT_ITEMS_PER_ROUND: usize = 5_000;
+/// Both sides abandon the transfer of a grant's state once no part has been loaded for this long.
+pub const SNAPSHOT_TIMEOUT: u64 = 4 * crate::SECOND;
 
 /// Time between the heartbeats of a scheduler to a lane leader.
 pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;

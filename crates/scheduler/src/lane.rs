@@ -8,7 +8,10 @@ use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp,
     limits::MAX_BATCH_ITEMS,
-    wire::{Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL},
+    wire::{
+        Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL,
+        SNAPSHOT_TIMEOUT,
+    },
 };
 
 use crate::{
@@ -21,8 +24,6 @@ use crate::{
     window::{CascadeWindow, Report, Urgency},
 };
 
-/// A sequencer that is not active this long after its request or its last part is abandoned.
-const ACTIVATION_TIMEOUT: u64 = 4 * SECOND;
 /// A scheduler that hears nothing for this long stops confirming its grants, so that a one-way
 /// partition also causes a failover.
 const STATUS_TIMEOUT: u64 = SECOND;
@@ -39,6 +40,8 @@ pub struct LaneScheduler {
     tracker: LeaderTracker,
     /// The leader's last status and when it arrived.
     status: Option<(LaneStatus, Instant)>,
+    /// When a part or page of a grant's state last arrived. Statuses queue behind those.
+    state_received_at: Instant,
     /// That of each grant. It outlasts a leader.
     credit: Credit,
     /// No two share a shard.
@@ -69,6 +72,7 @@ impl LaneScheduler {
             random: StdRng::seed_from_u64(seed),
             tracker: LeaderTracker::new(lane, seed),
             status: None,
+            state_received_at: 0,
             credit: Credit::FULL,
             sequencers: Vec::new(),
             window: CascadeWindow::default(),
@@ -125,10 +129,13 @@ impl LaneScheduler {
     }
 
     pub fn flush(&mut self, context: &mut Context) {
-        self.sequencers.iter_mut().for_each(|sequencer| sequencer.load_snapshots(context.now));
+        for sequencer in self.sequencers.iter_mut().filter(|item| item.has_queued_snapshots()) {
+            sequencer.load_snapshots(context.now);
+            sequencer.report_progress(context);
+        }
         if let Some(view) = self.get_lane_view(context) {
             for sequencer in &mut self.sequencers {
-                sequencer.request_pages(context, view.leader);
+                sequencer.request_pages(context, view);
                 sequencer.propose_entries(
                     context,
                     &self.identity,
@@ -382,21 +389,32 @@ impl LaneScheduler {
                 context.send(leader, Packet::GrantRequest { nonce, shards });
                 self.send_heartbeat(context, leader);
             }
-            Packet::Granted { grant, term, part_count, paged_shards } => {
-                self.handle_grant(context, &grant, term, part_count, paged_shards)
-            }
+            Packet::Granted { grant, term, part_count, paged_shards } => self.handle_grant(
+                context,
+                &grant,
+                (Address::for_node(replica, self.lane), term),
+                part_count,
+                paged_shards,
+            ),
             Packet::Renewed { grant, bases } => {
                 self.handle_successor(context, replica, *grant, bases)
             }
             Packet::Snapshot { grant, term, part_index, shard, part } => {
                 if let Some(sequencer) = self.find_sequencer(grant) {
                     sequencer.queue_snapshot(term, part_index, shard, part);
+                    self.state_received_at = context.now;
                 }
             }
             Packet::Page { grant, shard, page } => {
                 if let Some(sequencer) = self.find_sequencer(grant) {
                     context.count("scheduler_message_pages", 1);
-                    sequencer.load_page(shard, page);
+                    sequencer.load_page(context.now, shard, page);
+                    self.state_received_at = context.now;
+                }
+            }
+            Packet::AbsentMessage { grant, shard, message_id } => {
+                if let Some(sequencer) = self.find_sequencer(grant) {
+                    sequencer.record_absence(shard, message_id);
                 }
             }
             Packet::Receipt { grant, sequence, proof } => {
@@ -433,7 +451,7 @@ impl LaneScheduler {
         &mut self,
         context: &mut Context,
         certified: &CertifiedGrant,
-        term: u64,
+        source: (Address, u64),
         part_count: u32,
         paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
@@ -445,7 +463,7 @@ impl LaneScheduler {
         match certified.verify(&context.registry) {
             Ok(_) if grant.scheduler == self.identity.node_id => {
                 let generation = certified.proof.header.metadata.term;
-                sequencer.adopt_grant((grant.clone(), generation), term, part_count, paged_shards)
+                sequencer.adopt_grant((grant.clone(), generation), source, part_count, paged_shards)
             }
             result => {
                 tracing::warn!(lane = %self.lane, ?result, "ignoring an invalid or foreign grant")
@@ -533,11 +551,14 @@ impl LaneScheduler {
         self.is_lane_elsewhere =
             context.registry.get_lane_site(self.lane).is_some_and(|other| Some(other) != site);
         self.abandon_sequencers(|sequencer| {
-            !sequencer.is_active() && now >= sequencer.progressed_at + ACTIVATION_TIMEOUT
+            !sequencer.is_active() && now >= sequencer.progressed_at + SNAPSHOT_TIMEOUT
         });
         for sequencer in self.sequencers.iter_mut() {
             sequencer.drains.release_holds(now);
             sequencer.retry_early_timers();
+            if !sequencer.is_active() {
+                sequencer.report_progress(context);
+            }
         }
         let oldest =
             self.sequencers.iter().filter_map(|sequencer| sequencer.pipeline.pending().front());
@@ -557,10 +578,9 @@ impl LaneScheduler {
     }
 
     fn send_heartbeat(&self, context: &mut Context, target: Address) {
-        let is_leader_heard = self
-            .status
-            .as_ref()
-            .is_some_and(|(_, received_at)| context.now < received_at + STATUS_TIMEOUT);
+        let is_leader_heard = self.status.as_ref().is_some_and(|(_, received_at)| {
+            context.now < self.state_received_at.max(*received_at) + STATUS_TIMEOUT
+        });
         let epochs = self
             .sequencers
             .iter()

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
-    admission::{ShardSnapshot, ShardState, verify_proposal},
+    admission::{MessagePage, ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
     wire::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL},
     *,
@@ -178,6 +178,59 @@ fn snapshot_parts_of_two_leaders_do_not_activate_a_grant() {
     let get_proposed_slot = |packets: Vec<Packet>| Some(find_proposal(&packets)?.entries[0].slot);
     assert_eq!(get_proposed_slot(harness.run_round(inputs)), None);
     assert_eq!(get_proposed_slot(harness.send_grant(&grant, 1, &[(0, 0)])), Some(2));
+}
+
+#[test]
+fn message_waits_only_for_its_own_page_and_an_escalated_one_for_none() {
+    let (mut harness, certified) = Harness::request_grant();
+    let (grant, leader) = (certified.grant.compute_hash(), harness.leader);
+    let first_end = (harness.network.time / SECOND + 500) * SECOND;
+    let paged_shards = vec![(SHARD, first_end)];
+    harness.run_round([(
+        leader,
+        Packet::Granted { grant: certified.clone().into(), term: 1, part_count: 2, paged_shards },
+    )]);
+    harness.send_grant(&certified, 1, &[(0, 0), (1, 1)]);
+    let [escalated, stored, new] =
+        [(); 3].map(|()| harness.network.sign_message(&derive_key("client"), harness.process, b""));
+    let submission = (
+        Peer::Client(0),
+        Packet::Submit {
+            messages: vec![escalated.clone(), stored.clone(), new.clone()],
+            watch: false,
+        },
+    );
+    let list_proposed_ids = |packets: Vec<Packet>| {
+        Vec::from_iter(find_proposal(&packets).unwrap().entries.iter().map(HashedEntry::message_id))
+    };
+    let build_absence = |grant, message: &ClientMessage| {
+        (leader, Packet::AbsentMessage { grant, shard: SHARD, message_id: message.compute_id() })
+    };
+    let inputs = [
+        build_absence(grant, &escalated),
+        build_absence(hash_object(b"earlier grant"), &stored),
+        submission.clone(),
+    ];
+    assert_eq!(list_proposed_ids(harness.run_round(inputs)), [escalated.compute_id()]);
+
+    let build_page = |end, messages| {
+        (
+            leader,
+            Packet::Page {
+                grant,
+                shard: SHARD,
+                page: MessagePage { start: end - SECOND, end, messages },
+            },
+        )
+    };
+    let expected_end = (new.expires_at / SECOND + 1) * SECOND;
+    let packets = harness.run_round([build_page(first_end, Vec::new())]);
+    assert!(
+        matches!(packets[..], [Packet::RequestPage { end, .. }] if end == expected_end),
+        "{packets:?}"
+    );
+    let page = build_page(expected_end, vec![(stored.compute_id(), (1, stored.expires_at))]);
+    assert_eq!(list_proposed_ids(harness.run_round([page, submission])), [new.compute_id()]);
 }
 
 #[test]

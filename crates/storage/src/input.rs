@@ -48,6 +48,7 @@ pub enum LeaderInput {
     Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
     RequestPage { grant: Hash, shard: ShardId, end: Timestamp },
+    SnapshotProgress { grant: Hash, part_count: u32 },
     Propose(Proposal),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
     ReleaseGrant { scheduler: NodeId, grant: Hash },
@@ -128,6 +129,9 @@ impl LeaderInput {
             },
             (Packet::RequestPage { grant, shard, end }, Peer::Node(_)) => {
                 Self::RequestPage { grant, shard, end }
+            }
+            (Packet::SnapshotProgress { grant, part_count }, Peer::Node(_)) => {
+                Self::SnapshotProgress { grant, part_count }
             }
             (Packet::Propose(proposal), _) => {
                 require_sender(peer, proposal.header.scheduler)?;

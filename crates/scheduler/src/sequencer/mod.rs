@@ -17,7 +17,7 @@ use veract_protocol::{
     admission::{ShardSnapshot, ShardState},
     ensure,
     policy::ClientLimiter,
-    wire::SNAPSHOT_ITEMS_PER_ROUND,
+    wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND},
 };
 
 use crate::{
@@ -63,6 +63,8 @@ pub struct AdoptedGrant {
     /// The term of the leader whose snapshot parts are loaded. A mixture of two leaders' parts may
     /// lack heads, and to sign such a head's next slot would be fraud.
     term: u64,
+    /// That leader.
+    source: Address,
     part_count: usize,
     received_parts: BTreeSet<u32>,
     /// Those of `received_parts` that are not loaded yet.
@@ -139,7 +141,7 @@ impl Sequencer {
     pub fn adopt_grant(
         &mut self,
         (record, generation): (Grant, u64),
-        term: u64,
+        (source, term): (Address, u64),
         part_count: u32,
         paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
@@ -152,6 +154,7 @@ impl Sequencer {
             hash: record.compute_hash(),
             record,
             term,
+            source,
             part_count,
             received_parts: BTreeSet::new(),
             queued_parts: VecDeque::new(),
@@ -181,6 +184,14 @@ impl Sequencer {
 
     pub fn has_queued_snapshots(&self) -> bool {
         self.grant().is_some_and(|grant| !grant.queued_parts.is_empty())
+    }
+
+    /// Tells the leader that sends the parts how many are loaded, so that it sends further ones.
+    pub fn report_progress(&self, context: &mut Context) {
+        if let Some(grant) = self.grant() {
+            let part_count = (grant.received_parts.len() - grant.queued_parts.len()) as u32;
+            context.send(grant.source, Packet::SnapshotProgress { grant: grant.hash, part_count });
+        }
     }
 
     /// Loads the queued parts of one round.

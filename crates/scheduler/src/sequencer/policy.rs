@@ -21,11 +21,12 @@ impl Sequencer {
         let Some(state) = state.filter(|_| !matches!(client.peer, Peer::Node(_))) else {
             return Ok(());
         };
-        self.limiter.check_message(registry.policy(), now, state, message).or_else(|refusal| {
-            // Any other cause is the better answer, above all that the message has a slot.
-            self.check_pages(message)?;
-            state.check_message(message, message_id, view.time, EXPIRY_MARGIN)?;
-            Err(refusal)
-        })
+        let Err(refusal) = self.limiter.check_message(registry.policy(), now, state, message)
+        else {
+            return Ok(());
+        };
+        // Any other cause is the better answer, above all that the message has a slot.
+        let admission = state.check_message(message, message_id, view.time, EXPIRY_MARGIN);
+        self.check_pages(message).and(admission).and(Err(refusal))
     }
 }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_machine::{Address, Peer};
 use veract_protocol::{
-    Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, Timestamp,
+    Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, ShardId,
+    Timestamp,
     admission::{EXPIRY_MARGIN, LaneState, check_module},
     limits::MAX_TIMESTAMP_SKEW,
     policy::ClientLimiter,
@@ -17,6 +18,8 @@ use crate::{Context, clock::Uptime, ledger::Ledger};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;
+/// The lowest rate at which loading the state of a grant stops that time.
+const MIN_LOADING_BYTES_PER_SECOND: u64 = 1 << 20;
 const FORWARD_INTERVAL: u64 = 500 * MILLISECOND;
 /// A delivery is forwarded only once the scheduler has shown that it hears the escalating units.
 /// If it shows nothing for this long, it is cut off from them, and forwarding would only hide that.
@@ -61,6 +64,8 @@ pub struct Escalations {
     /// Those of small messages, and of large ones.
     queues: [EscalationQueue; 2],
     pub is_overloaded: bool,
+    /// For each shard, its holder and the grant whose loading has delayed an escalation.
+    excused_grants: BTreeMap<ShardId, (NodeId, Hash)>,
 }
 
 impl Default for Escalations {
@@ -70,6 +75,7 @@ impl Default for Escalations {
             limiter: ClientLimiter::for_escalations(),
             queues: Default::default(),
             is_overloaded: false,
+            excused_grants: BTreeMap::new(),
         }
     }
 }
@@ -146,6 +152,28 @@ impl Escalations {
         }
     }
 
+    /// Moves the deadlines in the shards of the grant with `hash`, whose scheduler has loaded
+    /// `byte_count` further bytes of their state. Of a holder's consecutive grants only one is
+    /// excused, because it can end each to get another.
+    pub fn excuse_loading(&mut self, state: &LaneState, hash: Hash, byte_count: usize) {
+        let Some(active) = state.grants().get(&hash).filter(|_| byte_count > 0) else { return };
+        let (scheduler, shards) = (active.grant.scheduler, &active.grant.shards);
+        self.excused_grants
+            .retain(|shard, (holder, _)| *holder == scheduler || !shards.contains(shard));
+        for escalation in self.escalations.values_mut() {
+            let shard = escalation.message.target().shard();
+            if shards.contains(&shard)
+                && self.excused_grants.entry(shard).or_insert((scheduler, hash)).1 == hash
+            {
+                let duration = (byte_count as u64 * SECOND / MIN_LOADING_BYTES_PER_SECOND)
+                    .min(escalation.elapsed);
+                escalation.elapsed -= duration;
+                escalation.next_forward = escalation.next_forward.saturating_sub(duration);
+                escalation.created_at += duration;
+            }
+        }
+    }
+
     /// Advances each escalation by `elapsed`, and returns the schedulers that have missed a deadline.
     pub fn find_negligent_schedulers(
         &mut self,
@@ -171,12 +199,18 @@ impl Escalations {
                 escalation.request_attestations(context);
                 return now < escalation.created_at + ATTESTATION_TIMEOUT;
             }
-            negligent.extend(escalation.advance_deadline(context, &ledger.state, elapsed));
+            negligent.extend(escalation.advance_deadline(
+                context,
+                &ledger.state,
+                *message_id,
+                elapsed,
+            ));
             true
         });
         self.escalations.retain(|_, escalation| {
             escalation.holder.is_none_or(|holder| !negligent.contains(&holder))
         });
+        self.excused_grants.retain(|_, (holder, _)| !negligent.contains(holder));
         self.track_queued_messages(&context.registry, &ledger.state, (now, block_time));
         negligent
     }
@@ -326,15 +360,13 @@ impl Escalation {
         &mut self,
         context: &mut Context,
         state: &LaneState,
+        message_id: MessageId,
         elapsed: u64,
     ) -> Option<NodeId> {
         let shard = self.message.target().shard();
-        let holder = state
-            .grants()
-            .values()
-            .find(|active| active.grant.shards.contains(&shard))?
-            .grant
-            .scheduler;
+        let (&grant, active) =
+            state.grants().iter().find(|(_, active)| active.grant.shards.contains(&shard))?;
+        let holder = active.grant.scheduler;
         if self.holder.replace(holder) != Some(holder) {
             self.heard_units.clear();
             (self.elapsed, self.next_forward, self.is_holder_connected) =
@@ -349,6 +381,7 @@ impl Escalation {
             context.count("storage_escalations_forwarded", 1);
             let scheduler = Address::for_node(holder, state.metadata().lane);
             if let Message::Client(message) = &self.message {
+                context.send(scheduler, Packet::AbsentMessage { grant, shard, message_id });
                 context.send(
                     scheduler,
                     Packet::Submit { messages: vec![(**message).clone()], watch: false },

@@ -77,6 +77,8 @@ pub struct GrantManager {
     unconfirmed: BTreeSet<Hash>,
     /// The scheduler whose grant a refusal ended last, and how many of its grants in a row.
     pub last_refusals: Option<(NodeId, u64)>,
+    /// The shards whose holder is still receiving their state. A move would discard that work.
+    pub loading_shards: BTreeSet<ShardId>,
     pub service: ServiceMonitor,
 }
 
@@ -245,6 +247,9 @@ impl GrantManager {
         for shard in registry.parameters().get_shards(lane).filter(|shard| !offered.contains(shard))
         {
             let (home, holder) = (registry.get_home(shard), holders.get(&shard).copied());
+            if holder.is_some() && self.loading_shards.contains(&shard) {
+                continue;
+            }
             let delay = if holder.is_some() { FAILBACK_DELAY } else { 0 };
             let available_home =
                 home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);

@@ -1,15 +1,21 @@
 //! Sends the state of granted shards to their scheduler.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use veract_machine::{Address, Peer};
+use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    CertifiedGrant, Grant, Hash, HashedBlock, Result, ShardId, Timestamp,
+    CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId, Timestamp,
     admission::ShardSnapshot,
-    wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND},
+    get_encoded_size,
+    wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT},
 };
 
 use crate::{Context, ledger::Ledger, reader::Reader};
+
+/// Statuses and receipts queue behind the parts, and a scheduler that misses those loses its grants.
+/// So a grant's unconfirmed bytes are limited to this many, or to those confirmed in the last period.
+const MIN_WINDOW_BYTES: usize = 1 << 20;
+const WINDOW_PERIOD: u64 = SECOND / 2;
 
 enum Part {
     /// Copied at the grant, because client messages expire.
@@ -18,13 +24,31 @@ enum Part {
     Log(usize),
 }
 
-/// The unsent state of one grant.
+/// The state of one grant that its scheduler has not confirmed.
 struct Handover {
     grant: Hash,
     term: u64,
     scheduler: Address,
     /// Each part with its index and shard.
     parts: VecDeque<(u32, (ShardId, Part))>,
+    /// The encoded size of each sent part.
+    sent_sizes: Vec<usize>,
+    confirmed_count: usize,
+    /// The time and byte count of each recent confirmation.
+    confirmations: VecDeque<(Instant, usize)>,
+    progressed_at: Instant,
+}
+
+impl Handover {
+    fn has_due_part(&self) -> bool {
+        let window: usize = self.confirmations.iter().map(|(_, byte_count)| byte_count).sum();
+        let unconfirmed: usize = self.sent_sizes[self.confirmed_count..].iter().sum();
+        !self.parts.is_empty() && unconfirmed < window.max(MIN_WINDOW_BYTES)
+    }
+
+    fn is_complete(&self) -> bool {
+        self.parts.is_empty() && self.confirmed_count == self.sent_sizes.len()
+    }
 }
 
 /// The grants whose state is being sent. They take turns, and must be dropped before any rollback.
@@ -37,8 +61,35 @@ fn is_unused(ledger: &Ledger, grant: &Hash) -> bool {
 }
 
 impl Handovers {
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    pub fn has_due_parts(&self) -> bool {
+        self.0.iter().any(Handover::has_due_part)
+    }
+
+    pub fn list_shards(&self, ledger: &Ledger) -> BTreeSet<ShardId> {
+        let grants =
+            self.0.iter().filter_map(|handover| ledger.state.grants().get(&handover.grant));
+        grants.flat_map(|active| active.grant.shards.iter().copied()).collect()
+    }
+
+    /// Records that `scheduler` has loaded `part_count` parts of `grant`, and returns the newly confirmed bytes.
+    pub fn record_progress(
+        &mut self,
+        now: Instant,
+        scheduler: Address,
+        grant: Hash,
+        part_count: u32,
+    ) -> usize {
+        let is_match =
+            |handover: &&mut Handover| (handover.grant, handover.scheduler) == (grant, scheduler);
+        let Some(handover) = self.0.iter_mut().find(is_match) else { return 0 };
+        let confirmed = handover.sent_sizes.get(handover.confirmed_count..part_count as usize);
+        let byte_count = confirmed.map_or(0, |sizes| sizes.iter().sum());
+        if byte_count > 0 {
+            (handover.confirmed_count, handover.progressed_at) = (part_count as usize, now);
+            handover.confirmations.retain(|(time, _)| now < time + WINDOW_PERIOD);
+            handover.confirmations.push_back((now, byte_count));
+        }
+        byte_count
     }
 
     /// Sends the certified grant in `block`, and queues the state of its shards.
@@ -82,6 +133,10 @@ impl Handovers {
             term,
             scheduler,
             parts: (0..).zip(parts).collect(),
+            sent_sizes: Vec::new(),
+            confirmed_count: 0,
+            confirmations: VecDeque::new(),
+            progressed_at: context.now,
         });
         self.send_parts(context, ledger);
         Ok(())
@@ -89,13 +144,18 @@ impl Handovers {
 
     /// Sends the parts of one round.
     pub fn send_parts(&mut self, context: &mut Context, ledger: &Ledger) {
+        self.0.retain(|handover| {
+            !handover.is_complete()
+                && is_unused(ledger, &handover.grant)
+                && context.now < handover.progressed_at + SNAPSHOT_TIMEOUT
+        });
         let mut item_count = 0;
         while item_count < SNAPSHOT_ITEMS_PER_ROUND
-            && let Some(mut handover) = self.0.pop_front()
+            && let Some(index) = self.0.iter().position(Handover::has_due_part)
+            && let Some(mut handover) = self.0.remove(index)
         {
             let Handover { grant, term, scheduler, .. } = handover;
-            if is_unused(ledger, &grant)
-                && let Some((part_index, (shard, part))) = handover.parts.pop_front()
+            if let Some((part_index, (shard, part))) = handover.parts.pop_front()
                 && let Ok(state) = ledger.state.get_shard(shard)
             {
                 let part = match part {
@@ -103,6 +163,7 @@ impl Handovers {
                     Part::Log(index) => state.export_log_part(index),
                 };
                 item_count += part.item_count();
+                handover.sent_sizes.push(get_encoded_size(&part));
                 context.send(scheduler, Packet::Snapshot { grant, term, part_index, shard, part });
                 self.0.push_back(handover);
             }

@@ -107,7 +107,7 @@ impl Leader {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let tick = (!self.is_suspended).then_some(self.clock.get_next_tick());
-        let handover = (!self.handovers.is_empty()).then_some(0);
+        let handover = self.handovers.has_due_parts().then_some(0);
         self.subscriptions.get_deadline().into_iter().chain(tick).chain(handover).min()
     }
 
@@ -243,6 +243,11 @@ impl Leader {
             }
             LeaderInput::RequestPage { grant, shard, end } => {
                 send_page(context, ledger, from, grant, shard, end)
+            }
+            LeaderInput::SnapshotProgress { grant, part_count } => {
+                let byte_count =
+                    self.handovers.record_progress(context.now, from, grant, part_count);
+                self.escalations.excuse_loading(&ledger.state, grant, byte_count);
             }
             LeaderInput::Propose(proposal) => {
                 self.handle_proposal(context, ledger, reader, has_block, proposal)
@@ -489,6 +494,7 @@ impl Leader {
         }
         penalties.announce_penalties(context, self.lane);
         let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
+        self.grants.loading_shards = self.handovers.list_shards(ledger);
         self.grants.send_offers(context, times, &ledger.state, penalties);
     }
 
