@@ -5,12 +5,20 @@ use std::ops::RangeInclusive;
 use veract_machine::Instant;
 use veract_protocol::{SECOND, Timestamp};
 
+use crate::timing::HEARTBEAT_INTERVAL;
+
 /// A larger step forward is followed only once it has lasted for [`JUMP_CONFIRMATION_TIME`],
 /// because no block can take it back.
 const MAX_IMMEDIATE_JUMP: u64 = 60 * SECOND;
 const JUMP_CONFIRMATION_TIME: u64 = 30 * SECOND;
 /// While block time is ahead of the clocks it advances this many times slower, until they meet.
 const SLOWDOWN_FACTOR: u64 = 2;
+/// A follower whose own clock runs fast is set back once per this period of messages from the leader,
+/// to at most [`MAX_FOLLOWER_LEAD`] beyond the latest time in them.
+const CORRECTION_PERIOD: u64 = SECOND / 2;
+const MAX_FOLLOWER_LEAD: u64 = SECOND / 4;
+/// A gap of this length starts that period again, because the next messages may be as old as the gap.
+const MIN_PAUSE: u64 = 8 * HEARTBEAT_INTERVAL;
 
 #[derive(Default)]
 pub(crate) struct BlockClock {
@@ -21,7 +29,9 @@ pub(crate) struct BlockClock {
     /// Whether a majority of the voters showed `lead`. A follower has only an upper estimate.
     is_lead_confirmed: bool,
     jump_started_at: Option<Instant>,
-    /// The time of the last block in the node's other log. No reading is lower.
+    /// The elapsed part of the correction period, and the latest time that a leader has sent in it.
+    correction: (u64, Timestamp),
+    /// The time of the last block in any other log. No reading is lower.
     pub minimum_time: Timestamp,
 }
 
@@ -54,7 +64,15 @@ impl BlockClock {
     /// Adopts the `time` in a leader's message, which may have been delayed. `wall_time` is the
     /// lower of the two nodes' wall clocks.
     pub fn follow_leader(&mut self, now: Instant, time: Timestamp, wall_time: Timestamp) {
-        let time = time.max(self.extrapolate(now, self.lead).unwrap_or(0));
+        let interval = self.anchor.map_or(0, |(_, instant)| now.saturating_sub(instant));
+        let (elapsed, latest_time) = self.correction;
+        let elapsed = if interval < MIN_PAUSE { elapsed + interval } else { 0 };
+        self.correction = (elapsed, latest_time.max(time));
+        let mut time = time.max(self.extrapolate(now, self.lead).unwrap_or(0));
+        if self.correction.0 >= CORRECTION_PERIOD {
+            let (_, latest_time) = std::mem::take(&mut self.correction);
+            time = time.min(latest_time.saturating_add(MAX_FOLLOWER_LEAD));
+        }
         (self.anchor, self.jump_started_at) = (Some((time, now)), None);
         (self.lead, self.is_lead_confirmed) = (time.saturating_sub(wall_time), false);
     }
@@ -90,6 +108,19 @@ mod tests {
         assert_eq!(run_clock(&mut clock, 10..39, HOUR), 0);
         assert_eq!(run_clock(&mut clock, 39..50, 0), 0);
         assert_eq!(run_clock(&mut clock, 50..81, HOUR), HOUR);
+    }
+
+    #[test]
+    fn follower_with_a_fast_clock_stays_near_the_time_of_its_leader() {
+        for rate_percent in [110, 220] {
+            let mut clock = BlockClock::default();
+            for time in (0..60 * SECOND).step_by(HEARTBEAT_INTERVAL as usize) {
+                let now = time * rate_percent / 100;
+                let lead = clock.read_time(now).unwrap_or(0).saturating_sub(time);
+                assert!(lead < SECOND, "the lead is {lead} us at a rate of {rate_percent}%");
+                clock.follow_leader(now, time, now + HOUR);
+            }
+        }
     }
 
     #[test]
