@@ -52,7 +52,7 @@ take the copy for an upgrade by the paused process's owner.
 
 A flag only delays, but an unchecked one would let a scheduler defer a message for ever while it appears in the log. The leader therefore checks flags against its own
 registry, if the proposal has that version, and a scheduler that is ahead of its leader waits. A proposal with an older version passes,
-which the lane allows for 2 s after each change of the registry. An omitted flag cannot be told from an earlier arrival.
+which the lane allows for 2 s after each change of the registry. [An omitted flag](scheduler-omits-pause.md) is refused too.
 
 ## Checks
 

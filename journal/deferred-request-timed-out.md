@@ -10,6 +10,11 @@ A fix in the SDK would not have reached existing modules. Postponing every timer
 
 **Cost.** Such a timeout takes two of the 262,144 timers.
 
-**Open.** The host cannot distinguish a timeout that a guest builds from a plain timer, as the auction does for its 10 minutes of closing, from a deadline. It still counts from the guest's time.
+**At the timer limit** there was no room for the alias, and the timeout was not postponed, as a model tester saw by reading. With `version_5`, the last alias may exceed the limit by one.
 
-**Tests.** `timeout_of_a_deferred_request_counts_from_the_slot_that_sends_it`, and the expected failure `own_timeout_of_a_deferred_message_waits_for_its_answer`.
+**Plain timers.** The auction built its 10 minutes of closing from its timestamp. A timeout and a deadline make the same host calls, and postponing a deadline would admit late bids, so only the guest can say which it means.
+`Context::compute_wake_time` adds the slot's delay, from the new host function `read_delay`, and the auction uses it. A module that adds to `timestamp_us` keeps getting a deadline until it is rebuilt.
+
+**A timely reply with `is_late`** was seen once by a model tester, on the release before `arrival_order`. `timely_reply_that_is_deferred_twice_precedes_its_timeout` has the steps that the tester suspected, and needed no further change.
+
+**Tests.** `timeout_of_a_deferred_request_counts_from_the_slot_that_sends_it`, and `crates/vm/tests/vm/version_2/arrival_order/timeouts.rs`.

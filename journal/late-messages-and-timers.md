@@ -13,5 +13,6 @@ Dry runs on a state without that queue keep the older rules, so an answer that w
 
 **Tests.** `crates/vm/tests/vm/version_2/arrival_order.rs`.
 
-**Open.** The queues of the previous release have no order among senders, so a timer can overtake a message that it deferred if that copy is deferred again. Holding timers back until those queues are empty
-would let late messages pass instead. The expected failure is `timer_does_not_overtake_an_older_log_copy_that_is_deferred_again`.
+**Copies of the previous release.** Its queues have no order among senders, so a timer still overtook a copy that was deferred again. Holding timers back until those queues are empty
+would let late messages pass instead, and a bound for each queue would fire one timer per rotation. With `version_5`, each rotation of those copies records where their arrival times descend, and a timer fires only once no earlier copy is left.
+That costs a rotation if a timer is due among them, and one more for each earlier pause that reordered them. The tests are in `arrival_order/older_copies.rs`.

@@ -27,15 +27,9 @@ the last message in flight. No rule of the VM changes, so logs replay as before.
 
 The first version [serialized spawns](spawn-backlog.md), so the waits are bounded.
 
-## Still open
+## What it left
 
-Each has an expected failure in `crates/compute/tests/compute/known_issues.rs`. A sender that requests a failure reply learns of both.
-
-- A client can read the id from a result or a query before the spawn is stored. Its own message is then refused, but one that it has another
-  process send fails as `not_spawned`. Holding results back would not close that: anyone can replay the parent's log, also while a pause holds its outbox.
-- An id is passed on without a wait if its spawn is behind more than 64 stages, or behind fewer if the id is neither bytes nor hexadecimal.
-
-Only the target could close both, by keeping early messages in the state of a process that may never exist. That is a new state format, and was not tried.
+A client can read the id before the spawn is stored, and an id is passed on without a wait behind more than 64 stages. So [the target keeps early messages](early-messages.md) too.
 
 ## Tests
 

@@ -10,6 +10,9 @@ Moving the time by only 1 µs would have taken a million calls for each second t
 
 **Cost.** A loop without delay can fire four times in a slot.
 
-**Open.** The host cannot tell whether a chain ends, so a finite one is still reordered from its second generation on.
+**Second fix.** A finite chain was still reordered from its second generation on, and so was any chain behind 16 slots of other timers. More loops than a slot fires were not noticed without a message, and starved later timers.
+With `version_5`, the state records progress: an older timer fires, or the wake time rises. Times are moved only after 16 slots without any. The state remembers that loop, so that only one message waits for its detection.
 
-**Tests.** `timers_that_a_timer_sets_for_past_times_fire_by_those_times`, `timer_loop_whose_every_call_ends_a_slot_lets_messages_run`, and the expected failure `second_generation_of_timers_for_past_times_fires_by_those_times`.
+**Its cost.** A new loop fires about 17,000 times before it is detected. No host can tell whether a chain ends, so one that stalls for longer counts as a loop, and beside a running loop the first rule applies.
+
+**Tests.** `timers_that_a_timer_sets_for_past_times_fire_by_those_times`, `timer_loop_whose_every_call_ends_a_slot_lets_messages_run`, and `crates/vm/tests/vm/version_2/arrival_order/past_timers.rs`.

@@ -18,14 +18,15 @@ Suspected by a model that read [the state's encoding](state-encoding.md), and re
 2. An export has a version mark. Without it, the decoder refuses a nil for an option whose `Some` can be nil too, until the module calls `accept_ambiguous_none`.
    A header byte would have ended every upgrade back to a module of an earlier SDK. So the mark is a 32-bit length of a short collection, which they read and the first never writes.
 
-**A skipped field is still reset without an error if the guest uses `serialize` and `deserialize`.** Serde's calls are the same as for a type without that field.
-Only a bound on those two methods could refuse it, and then no guest of the first SDK with upgrades would compile. `write_value` and `read_value` have that bound.
+3. `serialize` and `deserialize` need `Lossless`. Serde's calls for a type with a skipped field are the same as for one without it, so no codec can see it.
+   Comparing the sizes of a struct and its fields would miss a field that fits the padding.
 
 ## Tests
 
 `type_that_is_not_lossless_cannot_read_a_value_that_serde_may_change` and `none_that_an_earlier_sdk_may_have_made_of_some_is_refused` in
-`sdk/rust-guest/src/state/tests.rs`. `skipped_field_is_kept_or_refused_without_lossless` there is an expected failure.
+`sdk/rust-guest/src/state/tests.rs`. Both methods have a `compile_fail` test with a skipped field.
 
 ## Cost
 
 Both checks also refuse states that would have migrated correctly, and the new module then has to say so. An export has up to four more bytes per value.
+A project that updates its copy of the SDK must derive `Lossless`. A module that is already built still resets a skipped field, since its export lacks the value.

@@ -91,7 +91,7 @@ export function findBidOutcome(steps: Step[]): BidOutcome | undefined {
   const index = outcomes.findIndex(hasFailed);
   if (index < 0 || index > RESERVE_INDEX) return undefined;
   if (index === 0) return REJECTED;
-  const lacksEscrow = index === RESERVE_INDEX && outcomes[index]?.status === "not_spawned";
+  const lacksEscrow = index === RESERVE_INDEX && outcomes[index]?.status.startsWith("not_spawned");
   return lacksEscrow ? NO_ESCROW : UNRESERVED;
 }
 

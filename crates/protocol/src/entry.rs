@@ -30,12 +30,15 @@ impl EntryFlags {
     pub const CHECKED_INTERFACE: Self = Self(8);
     /// Messages and timers run in the order of their arrival and wake times. Every entry has it, except in older logs.
     pub const ARRIVAL_ORDER: Self = Self(16);
+    /// The slot follows version 5 of the VM's rules. Every entry has it, except in older logs.
+    pub const VERSION_5: Self = Self(32);
 
     pub fn new(message: &Message, is_module_missing: bool, is_paused: bool) -> Self {
         let select = |flag: Self, is_set| flag.0 * u8::from(is_set);
         let is_upgrade = message.body().is_some_and(Body::is_upgrade);
         Self(
             Self::ARRIVAL_ORDER.0
+                | Self::VERSION_5.0
                 | select(Self::MODULE_MISSING, is_module_missing)
                 | select(Self::PAUSED, is_paused)
                 | select(Self::SCALED_LIMITS, is_upgrade)
@@ -55,7 +58,7 @@ impl EntryFlags {
 impl BorshDeserialize for EntryFlags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         match u8::deserialize_reader(reader)? {
-            bits @ 0..32 => Ok(Self(bits)),
+            bits @ 0..64 => Ok(Self(bits)),
             _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has an unknown flag")),
         }
     }

@@ -36,9 +36,15 @@ pub enum Status {
     Retired,
     /// The process was paused. The slot's last message is a copy, which has the real outcome.
     Deferred,
+    /// No process has the target's id. The message is kept, and runs if a process spawns the target.
+    NotSpawnedYet,
 }
 
 impl Status {
+    pub fn is_not_spawned(self) -> bool {
+        matches!(self, Self::NotSpawned | Self::NotSpawnedYet)
+    }
+
     pub fn is_failure(self) -> bool {
         !matches!(self, Self::Success | Self::Deferred)
     }

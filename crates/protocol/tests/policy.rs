@@ -381,7 +381,7 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
         let proposal = network.build_proposal(vec![entry]);
         admission::check_flags(&network.registry, &proposal, |_| Some(get_key("owner"))).is_ok()
     };
-    let [paused, scaled, ordered] = [2, 4, 16];
+    let [paused, scaled, ordered] = [2, 4, 16 | 32];
     assert!(check_entry(&mut network, Action::Message, ordered));
     assert!(!check_entry(&mut network, Action::Message, 0));
     assert!(check_entry(&mut network, Action::Upgrade(module), ordered | scaled));
@@ -389,6 +389,41 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
     assert!(!check_entry(&mut network, Action::Message, ordered | paused));
     network.change_policy("owner", Pause(Scope::Process(process))).unwrap();
     assert!(check_entry(&mut network, Action::Message, ordered | paused));
+}
+
+#[test]
+fn scheduler_cannot_omit_a_pause_that_its_registry_version_has() {
+    for (signer, is_owner_scope) in
+        ["owner", ADMINISTRATOR].into_iter().flat_map(|signer| [(signer, false), (signer, true)])
+    {
+        let Fixture { mut network, process, .. } = Fixture::new();
+        let owner = get_key("owner");
+        let scope = if is_owner_scope { Scope::Owner(owner) } else { Scope::Process(process) };
+        let build_unflagged_proposal = |network: &mut TestNetwork| {
+            let message = network.sign_message(&derive_key("owner"), process, b"");
+            let entry = network.build_entry(message.into());
+            network.build_proposal(vec![entry])
+        };
+        let is_admissible = |network: &TestNetwork, proposal| {
+            admission::check_flags(&network.registry, proposal, |_| Some(owner)).is_ok()
+        };
+        let earlier = build_unflagged_proposal(&mut network);
+        network.change_policy(signer, Pause(scope)).unwrap();
+        let later = build_unflagged_proposal(&mut network);
+        assert!(is_admissible(&network, &earlier) && !is_admissible(&network, &later));
+        // No later record makes its version an excuse.
+        for (signer, action) in
+            [("stranger", Pause(Scope::Process(process))), (signer, Pause(scope))]
+        {
+            network.change_policy(signer, action).unwrap();
+            assert!(is_admissible(&network, &earlier) && !is_admissible(&network, &later));
+        }
+        network.change_policy(ADMINISTRATOR, Resume(scope)).unwrap();
+        assert!(is_admissible(&network, &later));
+        let (policy, version) = (network.registry.policy(), network.registry.version());
+        assert!(policy.has_pause_from(process, Some(owner), version - 1));
+        assert!(!policy.has_pause_from(process, Some(owner), version));
+    }
 }
 
 #[test]
@@ -403,8 +438,8 @@ fn scheduler_cannot_withhold_the_interface_check_of_a_delivered_upgrade() {
         cascade: CascadeId([0; 16]),
         body: Body::new(Action::Upgrade(module), ""),
     }));
-    // `SCALED_LIMITS` and `ARRIVAL_ORDER`.
-    let unchecked_flags = borsh::from_slice(&[4 | 16]).unwrap();
+    // `SCALED_LIMITS`, `ARRIVAL_ORDER` and `VERSION_5`.
+    let unchecked_flags = borsh::from_slice(&[4 | 16 | 32]).unwrap();
     for (flags, is_admissible) in [(entry.flags, true), (unchecked_flags, false)] {
         let entry = HashedEntry::new(Entry { flags, ..entry.clone().into_entry() });
         let proposal = network.build_proposal(vec![entry]);

@@ -48,6 +48,8 @@ pub struct SlotContext {
     pub timestamp: Timestamp,
     /// The microseconds by which the entry's timestamp exceeds `timestamp`.
     pub delay: u64,
+    /// Whether the entry has the flags `ARRIVAL_ORDER` and `VERSION_5`.
+    pub is_version_5: bool,
 }
 
 /// One call of the guest's entry point.

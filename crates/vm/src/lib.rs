@@ -6,7 +6,9 @@
 
 mod arrival_queue;
 mod checkpoint_rule;
+mod copy_scan;
 mod deferred;
+mod early_messages;
 mod engine;
 mod error;
 mod host;

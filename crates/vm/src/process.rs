@@ -11,7 +11,9 @@ use veract_protocol::{
 
 use crate::HostError;
 use crate::arrival_queue::ArrivalQueue;
+use crate::copy_scan::CopyScan;
 use crate::deferred::DeferredQueues;
+use crate::early_messages::{EarlyMessages, MessagePage};
 use crate::engine::{CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence};
 use crate::limits::PAGE_BYTES;
 use crate::memory::CHUNK_BYTES;
@@ -62,6 +64,8 @@ pub(crate) struct GuestState {
     pub arrival_queue: Option<Box<ArrivalQueue>>,
     /// The same for the entries of older logs. These messages precede those of `arrival_queue`.
     pub deferred: Option<Box<DeferredQueues>>,
+    /// `None` unless `deferred` is present.
+    pub copy_scan: Option<Box<CopyScan>>,
     /// A retired process has no memory, globals, timers, deferred messages or controller.
     pub is_retired: bool,
     /// Holds no chunk beyond `page_count`.
@@ -82,6 +86,7 @@ impl GuestState {
             upgrades,
             arrival_queue: None,
             deferred,
+            copy_scan: None,
             is_retired,
             memory,
             residence,
@@ -136,6 +141,9 @@ pub struct Process {
     pub(crate) guest: Option<GuestState>,
     /// A process that is not spawned also has channels, for its failure replies.
     pub(crate) channels: Channels,
+    /// `None` unless messages wait for a spawn.
+    pub(crate) early_messages: Option<Arc<EarlyMessages>>,
+    pub(crate) has_failed_spawn: bool,
 }
 
 impl Process {
@@ -150,7 +158,13 @@ impl Process {
             checkpoint_slot: 0,
             fuel_since_checkpoint: 0,
         };
-        Self { record, guest: None, channels: Channels::default() }
+        Self {
+            record,
+            guest: None,
+            channels: Channels::default(),
+            early_messages: None,
+            has_failed_spawn: false,
+        }
     }
 
     /// Returns an independent copy-on-write snapshot, at the cost of one reference count per MiB of
@@ -228,6 +242,10 @@ impl Process {
         self.guest.as_ref()?.timers.queue.as_deref()
     }
 
+    pub(crate) fn early_pages(&self) -> &[Arc<MessagePage>] {
+        self.early_messages.as_deref().map_or(&[], EarlyMessages::pages)
+    }
+
     /// The owner key; `None` until a spawn has succeeded.
     pub fn owner(&self) -> Option<PublicKey> {
         self.spawn().map(|spawn| spawn.owner)
@@ -269,7 +287,8 @@ impl Process {
                 + size_of_val(self.upgrades())
                 + size_of_val(guest.globals.as_slice())
         });
-        size_of::<Self>() + size_of_val(self.channels.0.as_slice()) + guest_bytes
+        let early_bytes = self.early_messages.as_deref().map_or(0, EarlyMessages::estimate_bytes);
+        size_of::<Self>() + size_of_val(self.channels.0.as_slice()) + guest_bytes + early_bytes
     }
 }
 

@@ -1,6 +1,7 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
 mod arrival_order;
+mod before_spawn;
 mod control;
 mod deferral;
 mod timers;
@@ -60,15 +61,23 @@ pub(crate) fn apply_entry(
     check_continuity(&process.record, entry)?;
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
     (executor.flags, executor.max_growth_bytes) = (entry.flags, max_growth_bytes);
+    let is_ordered = entry.flags.contains(EntryFlags::ARRIVAL_ORDER);
+    executor.context.is_version_5 = is_ordered && entry.flags.contains(EntryFlags::VERSION_5);
     let input = match &entry.message {
         Message::Client(message) => Some((Controller::Key(message.sender), &message.body)),
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
-    let outcome = match entry.flags.contains(EntryFlags::ARRIVAL_ORDER) {
-        true => executor.run_ordered_slot(&mut process.guest, input)?,
-        false => executor.run_slot(&mut process.guest, input)?,
+    let outcome = match input {
+        Some((sender, body)) if process.guest.is_none() && executor.context.is_version_5 => {
+            executor.run_unspawned_slot(process, sender, body)?
+        }
+        _ if is_ordered => executor.run_ordered_slot(&mut process.guest, input)?,
+        _ => executor.run_slot(&mut process.guest, input)?,
     };
+    if process.guest.is_some() {
+        (process.early_messages, process.has_failed_spawn) = (None, false);
+    }
     let total_fuel = executor.total_fuel;
     let cost =
         total_fuel + executor.comparison_cost + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
@@ -213,6 +222,8 @@ struct Executor<'a> {
     written_chunk_count: u64,
     /// The host's cost of comparing interface descriptions, in fuel.
     comparison_cost: u64,
+    /// Whether a timer in a loop has got a later wake time than it asked for.
+    has_moved_timer: bool,
 }
 
 impl<'a> Executor<'a> {
@@ -229,6 +240,7 @@ impl<'a> Executor<'a> {
             slot,
             timestamp,
             delay: 0,
+            is_version_5: false,
         };
         Self {
             vm,
@@ -243,6 +255,7 @@ impl<'a> Executor<'a> {
             total_fuel: 0,
             written_chunk_count: 0,
             comparison_cost: 0,
+            has_moved_timer: false,
         }
     }
 
@@ -374,6 +387,7 @@ impl<'a> Executor<'a> {
         instance.commit_writes(guest);
         self.vm.instances.release_instance(guest, instance);
         self.sent_bytes += transaction.count_sent_bytes();
+        self.has_moved_timer |= transaction.timers.has_moved_timer;
         guest.timers.commit_changes(transaction.timers, &self.context);
         self.events.append(&mut transaction.events);
         if self.outbox.is_empty() {

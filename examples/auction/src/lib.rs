@@ -73,7 +73,7 @@ impl Process for Auction {
     fn handle_timer(&mut self, context: &Context) -> Result {
         if self.status.phase == Phase::Open && !self.pending_bids.is_empty() {
             self.status.phase = Phase::Closing;
-            context.set_timer(context.timestamp_us + CLOSE_TIMEOUT_US);
+            context.set_timer(context.compute_wake_time(CLOSE_TIMEOUT_US));
         } else {
             self.pay_seller(context);
         }

@@ -1,4 +1,4 @@
-//! The raw guest ABI, version 4.
+//! The raw guest ABI, version 5.
 
 pub const KIND_INIT: u32 = 0;
 pub const KIND_MESSAGE: u32 = 1;
@@ -34,6 +34,7 @@ const _: () = assert!(size_of::<RawContext>() == 80);
 #[link(wasm_import_module = "veract")]
 unsafe extern "C" {
     pub fn read_context(context: *mut RawContext);
+    pub fn read_delay(delay_us: *mut u64);
     pub fn read_payload_prefix(pointer: *mut u8, length: usize);
     // `send` and `abort` are also libc symbols, which a native build must not bind to.
     #[cfg_attr(target_arch = "wasm32", link_name = "send")]

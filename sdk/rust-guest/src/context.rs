@@ -47,7 +47,7 @@ impl Context {
 
     /// Spawns a child in this process's shard, with this process's limits and owner.
     ///
-    /// The id is usable at once. If `module` has not been uploaded, the child's slot 1 fails.
+    /// The id is usable at once. If `module` has not been uploaded, the child's spawn fails.
     pub fn spawn_process(&self, module: ModuleHash, payload: impl AsRef<[u8]>) -> ProcessId {
         call_spawn(module, abi::INHERIT_SHARD, payload.as_ref())
     }

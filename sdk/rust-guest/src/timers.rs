@@ -13,6 +13,16 @@ impl Context {
         start_tagged_timer(wake_time_us, MESSAGE_TAG, payload.as_ref())
     }
 
+    /// Returns the wake time for a timeout of `timeout_us` on the messages that this handler sends.
+    ///
+    /// After a pause, those leave long after [`Self::timestamp_us`], so a timeout must not count from that.
+    pub fn compute_wake_time(&self, timeout_us: u64) -> u64 {
+        let mut delay_us = 0;
+        // SAFETY: the host writes the eight bytes of `delay_us`.
+        unsafe { abi::read_delay(&mut delay_us) };
+        self.timestamp_us.saturating_add(delay_us).saturating_add(timeout_us)
+    }
+
     /// Cancels the timer `id`. Returns false if it has fired or was cancelled before.
     pub fn cancel_timer(&self, id: TimerId) -> bool {
         let mut was_pending = 0;

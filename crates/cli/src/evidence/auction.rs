@@ -76,7 +76,7 @@ pub fn explain_bid(report: &CascadeReport, evidence: &Evidence) -> Option<String
             (Status::Success, Some("closed")) => "the auction had closed",
             (Status::Success, _) => return None,
             _ if index == 0 => "the auction rejected it",
-            (Status::NotSpawned, _) if index == RESERVE_INDEX => {
+            (status, _) if status.is_not_spawned() && index == RESERVE_INDEX => {
                 "its escrow account does not exist"
             }
             _ if index <= RESERVE_INDEX => "its funds were never reserved",

@@ -12,7 +12,7 @@ use crate::harness::Harness;
 use crate::spawns;
 
 #[test]
-fn child_id_that_a_client_has_read_is_usable_at_once() {
+fn request_to_a_child_id_that_a_client_has_read_runs() {
     let mut harness = Harness::new();
     let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
     let child = spawns::derive_child_id(&harness, parent, 0, "");
@@ -20,22 +20,11 @@ fn child_id_that_a_client_has_read_is_usable_at_once() {
     harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), spawns::CHILD_SHARD.0));
     // The result of that slot has the id in its outbox.
     harness.run_for(SECOND);
-    harness.send_command(sender, &format!("send {child}"));
+    harness.send_command(sender, &format!("send {child}; request-reply"));
     harness.run_for(SECOND);
     harness.drop_deliveries(false);
     harness.run_for(3 * SECOND);
-    expect_failure!(assert_eq!(spawns::list_statuses(&harness, child), [Status::Success; 2]));
-}
-
-#[test]
-fn child_id_at_the_end_of_a_long_chain_waits_for_its_spawn() {
-    let mut harness = Harness::new();
-    let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
-    let child = spawns::spawn_chain(&mut harness, parent, 101)[100];
-    spawns::drop_spawn_of(&mut harness, child);
-    harness.send_command(parent, &format!("send {directory} echo {child}"));
-    harness.run_for(3 * SECOND);
-    expect_failure!(assert_eq!(harness.get_head_slot(directory), 1));
+    expect_failure!(assert!(!spawns::list_statuses(&harness, child).contains(&Status::NotSpawned)));
 }
 
 /// A call with a permit may write all its memory, and its state then holds a copy. These guests

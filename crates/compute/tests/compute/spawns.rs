@@ -124,6 +124,45 @@ fn message_to_a_child_id_that_was_passed_on_follows_the_spawn() {
     }
 }
 
+/// The statuses of a child whose first message overtakes its spawn. The last is that of the copy.
+const OVERTAKEN_STATUSES: [Status; 3] = [Status::NotSpawnedYet, Status::Success, Status::Success];
+
+#[test]
+fn child_id_that_a_client_has_read_is_usable_at_once() {
+    for has_restart in [false, true] {
+        let mut harness = Harness::new();
+        let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
+        let child = derive_child_id(&harness, parent, 0, "");
+        drop_spawns(&mut harness);
+        harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+        // The result of that slot has the id in its outbox.
+        harness.run_for(SECOND);
+        harness.send_command(sender, &format!("send {child}"));
+        harness.run_for(SECOND);
+        if has_restart {
+            harness.restart_all_units();
+        }
+        harness.drop_deliveries(false);
+        harness.run_for(3 * SECOND);
+        assert_eq!(list_statuses(&harness, child), OVERTAKEN_STATUSES);
+        harness.check_exactly_once();
+    }
+}
+
+#[test]
+fn child_id_at_the_end_of_a_long_chain_is_usable_at_once() {
+    let mut harness = Harness::new();
+    let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
+    let child = spawn_chain(&mut harness, parent, 101)[100];
+    drop_spawn_of(&mut harness, child);
+    harness.send_command(parent, &format!("send {directory} send {child}"));
+    harness.run_for(3 * SECOND);
+    harness.drop_deliveries(false);
+    harness.run_until(10 * SECOND, |harness| harness.get_head_slot(child) == 3);
+    assert_eq!(list_statuses(&harness, child), OVERTAKEN_STATUSES);
+    harness.check_exactly_once();
+}
+
 #[test]
 fn spawns_that_cannot_carry_an_id_do_not_wait_for_each_other() {
     let payloads: [fn(usize) -> String; 2] =
@@ -225,7 +264,7 @@ fn policy_of_the_owner_applies_to_a_spawn_that_is_not_the_first_entry() {
         let outbox = harness.replay_log(parent, 2).1.remove(1).deliveries;
         let messages = outbox.into_iter().map(|(_, item)| Message::Delivery(item)).collect();
         schedule_block(&mut harness, source, messages);
-        assert_eq!(list_statuses(&harness, child), [Status::NotSpawned, Status::Success]);
+        assert_eq!(list_statuses(&harness, child), [Status::NotSpawnedYet, Status::Success]);
         assert_eq!(harness.backend.logs.len(), 2, "{restriction:?} {source:?}");
 
         harness.change_policy("administrator", release);

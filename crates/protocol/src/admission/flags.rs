@@ -1,22 +1,27 @@
 //! The rules for an entry's flags that only a lane's leader can check.
 
+use std::collections::BTreeMap;
+
 use crate::{Body, EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure};
 
-/// Refuses a proposal that withholds the arrival order or an upgrade's limits or check, or defers the messages
-/// of a process that is not paused. `find_owner` returns the owner of a process.
+/// Refuses a proposal that withholds the VM's current rules or an upgrade's limits or check, or whose flag
+/// `paused` contradicts the registry. `find_owner` returns the owner of a process.
 ///
-/// A registry has no history of its pauses, so those of a proposal with another version pass. The
-/// lane accepts an older version only for a short time.
+/// A proposal with an older version may have that flag without a pause, and may lack it for a pause that
+/// began after its version. The lane accepts such a version only for a short time.
 pub fn check_flags(
     registry: &Registry,
     proposal: &Proposal,
     find_owner: impl Fn(ProcessId) -> Option<PublicKey>,
 ) -> Result<()> {
+    let (policy, version) = (registry.policy(), proposal.header.registry_version);
+    let mut new_owners = BTreeMap::new();
     for entry in &proposal.entries {
         ensure!(
-            entry.flags.contains(EntryFlags::ARRIVAL_ORDER),
+            entry.flags.contains(EntryFlags::ARRIVAL_ORDER)
+                && entry.flags.contains(EntryFlags::VERSION_5),
             Inadmissible,
-            "the entry of message {} lacks the flag arrival_order",
+            "the entry of message {} lacks the flag arrival_order or version_5",
             entry.message_id()
         );
         let is_upgrade = entry.message.body().is_some_and(Body::is_upgrade);
@@ -33,14 +38,26 @@ pub fn check_flags(
             "exactly the entry of a delivered upgrade has a checked interface, unlike that of message {}",
             entry.message_id()
         );
-        if entry.flags.contains(EntryFlags::PAUSED)
-            && proposal.header.registry_version == registry.version()
-        {
-            let process = entry.process();
+        let (process, is_paused) = (entry.process(), entry.flags.contains(EntryFlags::PAUSED));
+        if policy.has_restrictions() {
+            if let Some(spawn) = entry.message.spawn() {
+                new_owners.insert(process, spawn.owner);
+            } else if !is_paused {
+                let owner = find_owner(process).or_else(|| new_owners.get(&process).copied());
+                ensure!(
+                    !policy.is_paused_since(process, owner, version),
+                    Inadmissible,
+                    "process {process} is paused at registry version {version}, but the entry of \
+                     message {} lacks the flag paused",
+                    entry.message_id()
+                );
+            }
+        }
+        if is_paused && version == registry.version() {
             // Its spawn may be in this proposal, or in one that still waits for its block.
             let owner = find_owner(process);
             ensure!(
-                owner.is_none() || registry.policy().is_paused(process, owner),
+                owner.is_none() || policy.is_paused(process, owner),
                 Inadmissible,
                 "process {process} is not paused at registry version {}",
                 registry.version()

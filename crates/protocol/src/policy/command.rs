@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The processes to which a pause or a bound applies.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
     Process(ProcessId),
     /// Every present and future process of this owner.

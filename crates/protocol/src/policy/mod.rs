@@ -7,6 +7,7 @@ mod bucket;
 mod client_limiter;
 mod command;
 mod contention;
+mod pause_periods;
 mod permissions;
 mod record_limiter;
 mod rotation;
@@ -127,6 +128,7 @@ pub struct Policy {
     owners: OrdMap<PublicKey, OwnerPolicy>,
     /// By process and signer.
     processes: OrdMap<(ProcessId, PublicKey), ProcessPolicy>,
+    pause_periods: pause_periods::PausePeriods,
     owner_command_count: u64,
     /// The owners that have a pause, a limit, a bound or a runaway.
     restricted_owners: OrdSet<PublicKey>,
@@ -148,6 +150,7 @@ impl Policy {
             has_revocations: false,
             owners: admitted_keys.map(|key| (*key, admitted.clone())).collect(),
             processes: OrdMap::new(),
+            pause_periods: OrdMap::new(),
             owner_command_count: 0,
             restricted_owners: OrdSet::new(),
             permission_version: 0,

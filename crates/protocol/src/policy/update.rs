@@ -58,6 +58,7 @@ impl Policy {
             policy.last_command_version = version;
         });
         self.version = version;
+        self.record_pause_period(signer, action);
         self.apply_action(signer, action)
     }
 

@@ -227,9 +227,11 @@ impl Sequencer {
         }
         let is_module_missing = check_module(registry, view.registry_version, &message)?;
         let is_paused = registry.policy().is_paused(message.target(), head.owner);
-        if is_paused && view.registry_version < registry.version() {
+        if view.registry_version < registry.version()
+            && registry.policy().has_pause_from(message.target(), head.owner, view.registry_version)
+        {
             return Err(Error::StaleRegistry(
-                "the lane's leader may not have the pause yet".into(),
+                "the lane's leader may not have the pause or its end yet".into(),
             ));
         }
         let flags = veract_protocol::EntryFlags::new(&message, is_module_missing, is_paused);

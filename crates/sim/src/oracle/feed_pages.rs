@@ -1,7 +1,7 @@
 //! Compares the pages of unfiltered feeds with the certified blocks.
 
 use veract_protocol::{
-    HashedEntry, ProcessId, Slot, Status, decode,
+    HashedEntry, ProcessId, Slot, decode,
     wire::{FeedPage, FeedRow, LanePosition, PageOutcome, PageQuery, PageStatement},
 };
 
@@ -53,6 +53,6 @@ impl Oracle {
 
     fn is_spawned(&self, entry: &HashedEntry) -> bool {
         let record = self.processes[&entry.process()].get_slot(entry.slot);
-        record.is_some_and(|record| record.result.outcome.status != Status::NotSpawned)
+        record.is_some_and(|record| !record.result.outcome.status.is_not_spawned())
     }
 }

@@ -39,6 +39,7 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
     bind_methods! {
         linker,
         "read_context" => read_context(pointer),
+        "read_delay" => read_delay(pointer),
         "read_payload" => read_payload(pointer),
         "read_payload_prefix" => read_payload_prefix(pointer, length),
         "send" => send_message(target, pointer, length),

@@ -92,7 +92,7 @@ impl Transaction {
         body.set_reply_request(ReplyRequest { is_failure_only: is_failure_only != 0, attachment });
         // The request leaves only now, however long ago the guest's time is.
         if is_failure_only == 0 && self.timers.message_count == self.outbox.len() {
-            self.timers.postpone_timeout(self.context.delay);
+            self.timers.postpone_timeout(&self.context);
         }
         self.outbox_bytes += length;
         self.charge_fuel(length);

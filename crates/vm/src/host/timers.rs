@@ -12,13 +12,20 @@ use crate::timers::TimerId;
 
 impl Transaction {
     /// A message waits for every due timer, so the wake times in a chain of timers must pass its arrival.
-    fn adjust_wake_time(&self, wake_time: Timestamp) -> Timestamp {
+    fn adjust_wake_time(&mut self, wake_time: Timestamp) -> Timestamp {
         match self.call.wake_time {
             Some(fired) if (1..=fired).contains(&wake_time) => {
+                self.timers.has_moved_timer = true;
                 self.context.timestamp.max(fired.saturating_add(1))
             }
             _ => wake_time,
         }
+    }
+
+    pub fn read_delay(&mut self, memory: &mut [u8], pointer: u32) -> HostCallResult {
+        let written = write_bytes(memory, pointer, &self.context.delay.to_le_bytes())?;
+        self.charge_fuel(0);
+        Ok(written)
     }
 
     pub fn set_timer(&mut self, wake_time: Timestamp) -> HostCallResult {
@@ -38,7 +45,8 @@ impl Transaction {
         check_limit(length as usize <= MAX_ATTACHMENT_BYTES, "timer payload too large")?;
         check_limit(self.timers.has_capacity(), "too many timers")?;
         let payload = Bytes::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
-        let id = self.timers.start_timer(self.adjust_wake_time(wake_time.max(1)), payload);
+        let wake_time = self.adjust_wake_time(wake_time.max(1));
+        let id = self.timers.start_timer(wake_time, payload);
         self.timers.message_count = self.outbox.len();
         let id_bytes = [id.wake_time, id.sequence].map(u64::to_le_bytes);
         let written = write_bytes(memory, id_pointer, id_bytes.as_flattened())?;

@@ -8,6 +8,7 @@ use veract_protocol::{Body, Controller, Deferral, EntryFlags, Outcome, Status, T
 use super::{Executor, build_outcome, check_payload, deferral::finish_deferral};
 use crate::HostError;
 use crate::arrival_queue::{ArrivalQueue, decode_filler};
+use crate::copy_scan::CopyScan;
 use crate::process::GuestState;
 
 impl Executor<'_> {
@@ -16,6 +17,28 @@ impl Executor<'_> {
         &mut self,
         state: &mut Option<GuestState>,
         input: Option<(Controller, &Body)>,
+    ) -> Result<Outcome, HostError> {
+        let older_copy = (input.and_then(|(_, body)| body.deferral()))
+            .filter(|deferral| self.context.is_version_5 && !ArrivalQueue::is_origin_of(*deferral));
+        let scanned = older_copy.and_then(|copy| Some((copy, get_copy_scan(state.as_ref()?)?)));
+        let Some((Deferral { timestamp, .. }, scan)) = scanned else {
+            return self.run_timers_and_input(state, input, Timestamp::MAX);
+        };
+        let outcome =
+            self.run_timers_and_input(state, input, scan.find_earliest_arrival(timestamp))?;
+        if let Some(guest) = state.as_mut().filter(|guest| guest.deferred.is_some()) {
+            let is_deferred = outcome.status == Status::Deferred;
+            guest.copy_scan = scan.record_copy(timestamp, is_deferred).map(Box::new);
+        }
+        Ok(outcome)
+    }
+
+    /// Fires no timer whose wake time exceeds `max_wake_time`. `input` still waits for such a timer.
+    fn run_timers_and_input(
+        &mut self,
+        state: &mut Option<GuestState>,
+        input: Option<(Controller, &Body)>,
+        max_wake_time: Timestamp,
     ) -> Result<Outcome, HostError> {
         let Some(guest) = state.as_mut() else { return self.handle_input(state, input) };
         let (arrival_time, is_paused) =
@@ -34,16 +57,18 @@ impl Executor<'_> {
         let cutoff = next_copy.map_or(self.context.timestamp, |deferral| deferral.timestamp);
         // The queues of older logs do not record when their messages arrived.
         let may_fire = !is_paused && (guest.deferred.is_none() || next_copy.is_some());
-        if !(may_fire && guest.timers.has_due_timer(cutoff)) {
+        let max_wake_time = max_wake_time.min(cutoff);
+        if !(may_fire && guest.timers.has_due_timer(max_wake_time)) {
             // The log admits each wake-up once, so one that fired nothing needs a successor.
             if input.is_none() && (is_paused || guest.has_deferred_messages()) {
                 guest.timers.update_wakeup(&self.context);
             }
-            return self.handle_ordered_input(state, input, arrival_time, false);
+            let is_timer_due = may_fire && guest.timers.has_due_timer(cutoff);
+            return self.handle_ordered_input(state, input, arrival_time, is_timer_due);
         }
         // The transactions run on a fork, so that a host error in one undoes the earlier ones.
         let mut guest = guest.clone();
-        self.fire_timers(&mut guest, cutoff)?;
+        self.fire_timers(&mut guest, max_wake_time)?;
         let is_timer_due = guest.timers.has_due_timer(cutoff);
         if is_timer_due && let Some(queue) = &mut guest.arrival_queue {
             queue.record_batch();
@@ -134,6 +159,12 @@ impl Executor<'_> {
     }
 }
 
+/// Returns `None` unless the entries of an older log have deferred messages.
+fn get_copy_scan(guest: &GuestState) -> Option<CopyScan> {
+    let copy_count = guest.deferred.as_ref()?.count_messages();
+    Some(guest.copy_scan.as_deref().cloned().unwrap_or_else(|| CopyScan::new(copy_count)))
+}
+
 /// Whether no deferred message precedes the copy with `deferral`.
 fn is_next_copy(guest: &GuestState, deferral: Deferral) -> bool {
     match &guest.deferred {
@@ -143,7 +174,7 @@ fn is_next_copy(guest: &GuestState, deferral: Deferral) -> bool {
 }
 
 /// Returns the copy of `body`. An original joins the queue of `guest`.
-fn build_copy(
+pub(super) fn build_copy(
     guest: &mut GuestState,
     sender: Controller,
     body: &Body,

@@ -132,6 +132,7 @@ impl Executor<'_> {
             Ok(upgraded) => GuestState {
                 timers: guest.timers.clone(),
                 deferred: guest.deferred.clone(),
+                copy_scan: guest.copy_scan.clone(),
                 arrival_queue: guest.arrival_queue.clone(),
                 ..upgraded
             },

@@ -74,4 +74,5 @@ pub(super) fn finish_deferral(guest: &mut GuestState, sender: Controller) {
         queues.pop_message(sender);
         queues.is_empty()
     });
+    guest.copy_scan.take_if(|_| guest.deferred.is_none());
 }

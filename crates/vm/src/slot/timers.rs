@@ -8,7 +8,7 @@ use crate::HostError;
 use crate::host::{Call, CallKind, Sender};
 use crate::limits::MAX_TIMER_BATCH_BYTES;
 use crate::process::GuestState;
-use crate::timers::DEFAULT_SEQUENCE;
+use crate::timers::{DEFAULT_SEQUENCE, TimerProgress};
 
 /// What a further transaction counts against a node-local budget, besides its fuel.
 const TRANSACTION_COST: u64 = 5_000;
@@ -25,7 +25,10 @@ impl Executor<'_> {
         // In an older log, a timer that a timer sets waits for a later slot.
         let mut listed_ids =
             (!is_ordered).then(|| guest.timers.list_due_timers(cutoff).into_iter());
-        let last_sequence = guest.timers.queue.as_ref().map_or(0, |queue| queue.last_sequence());
+        let last_sequence = guest.timers.get_last_sequence();
+        let initial_progress = TimerProgress::new(last_sequence, false);
+        let mut progress = guest.timers.progress.as_deref().copied().unwrap_or(initial_progress);
+        let mut has_progress = false;
         let (mut latest_wake_time, mut has_default_fired) = (0, false);
         while self.timers.len() < MAX_TIMERS_PER_SLOT {
             let next_id = match &mut listed_ids {
@@ -40,9 +43,14 @@ impl Executor<'_> {
             let (first_message, first_event) = (self.outbox.len(), self.events.len());
             let is_default = id.sequence == DEFAULT_SEQUENCE;
             let is_new = id.sequence > last_sequence || (is_default && has_default_fired);
+            let is_repeated = is_new && id.wake_time <= latest_wake_time;
             // A loop whose every call ends a slot shows only in the length of the wait.
-            let is_loop = (is_new && id.wake_time <= latest_wake_time)
-                || guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_stalled());
+            let is_loop = if self.context.is_version_5 {
+                (is_repeated && progress.has_loop) || progress.is_stalled()
+            } else {
+                is_repeated || guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_stalled())
+            };
+            has_progress |= progress.record_timer(id);
             latest_wake_time = latest_wake_time.max(id.wake_time);
             has_default_fired |= is_default;
             let call = Call {
@@ -65,6 +73,15 @@ impl Executor<'_> {
             {
                 break;
             }
+        }
+        if self.context.is_version_5 {
+            guest.timers.progress = if guest.timers.has_due_timer(cutoff) {
+                progress.record_slot(has_progress, self.has_moved_timer);
+                Some(progress.into())
+            } else {
+                let last_sequence = guest.timers.get_last_sequence();
+                self.has_moved_timer.then(|| TimerProgress::new(last_sequence, true).into())
+            };
         }
         Ok(())
     }

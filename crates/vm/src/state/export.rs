@@ -19,7 +19,8 @@ use crate::timers::TimerPage;
 pub struct StateManifest {
     /// In ascending order of group index.
     groups: Vec<(usize, Arc<GroupHashes>)>,
-    timer_pages: BTreeSet<Hash>,
+    /// Those of timers and of early messages.
+    pages: BTreeSet<Hash>,
 }
 
 impl StateManifest {
@@ -41,8 +42,9 @@ impl Process {
         let tree = self.to_tree();
         let groups =
             tree.iterate_groups().map(|(index, group)| (index, get_group_hashes(group).clone()));
-        let timer_pages = self.timer_pages().map(|page| page.get_hash()).collect();
-        StateManifest { groups: groups.collect(), timer_pages }
+        let timer_pages = self.timer_pages().map(|page| page.get_hash());
+        let pages = timer_pages.chain(self.early_pages().iter().map(|page| page.get_hash()));
+        StateManifest { groups: groups.collect(), pages: pages.collect() }
     }
 
     /// Lazily encodes the objects of this state that `stored` lacks at the same position, or all of
@@ -57,12 +59,14 @@ impl Process {
         let descendants = groups.flat_map(move |(index, group)| {
             export_group(group, stored.and_then(|manifest| manifest.get_group(index)))
         });
-        let timer_pages = (self.timer_pages())
-            .filter(move |page| {
-                stored.is_none_or(|stored| !stored.timer_pages.contains(&page.get_hash()))
-            })
+        let is_new = move |hash| stored.is_none_or(|stored| !stored.pages.contains(&hash));
+        let early_pages = (self.early_pages().iter())
+            .filter(move |page| is_new(page.get_hash()))
             .map(|page| (page.get_hash(), page.to_bytes().into()));
-        descendants.chain(timer_pages).chain(std::iter::once_with(|| {
+        let timer_pages = (self.timer_pages())
+            .filter(move |page| is_new(page.get_hash()))
+            .map(|page| (page.get_hash(), page.to_bytes().into()));
+        descendants.chain(timer_pages).chain(early_pages).chain(std::iter::once_with(|| {
             let bytes = RootObject::from_process(self).to_bytes();
             (hash_object(&bytes), bytes.into())
         }))

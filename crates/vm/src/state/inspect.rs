@@ -117,13 +117,13 @@ impl Vm {
     }
 }
 
-fn format_fields(process: &Process) -> [(&'static str, String); 15] {
+fn format_fields(process: &Process) -> [(&'static str, String); 17] {
     let (record, guest) = (&process.record, process.guest.as_ref());
     let timers = process.timer_queue().map(|queue| {
         let page_hashes: Vec<_> = queue.pages().iter().map(|page| page.get_hash()).collect();
         (queue.timer_count(), queue.last_sequence(), hash_object(&encode(&page_hashes)))
     });
-    let fields: [(_, &dyn std::fmt::Debug); 15] = [
+    let fields: [(_, &dyn std::fmt::Debug); 17] = [
         ("process", &record.process),
         ("shard_count", &record.shard_count),
         ("slot", &record.slot),
@@ -137,6 +137,8 @@ fn format_fields(process: &Process) -> [(&'static str, String); 15] {
         ("timer", &process.timer()),
         ("channels", &process.channels.0),
         ("started_timers", &timers),
+        ("early_pages", &Vec::from_iter(process.early_pages().iter().map(|page| page.get_hash()))),
+        ("has_failed_spawn", &process.has_failed_spawn),
         ("upgrades", &process.upgrades()),
         ("is_retired", &process.is_retired()),
     ];

@@ -1,5 +1,5 @@
 //! A process state as a Merkle DAG of content-addressed objects: one root, a group for each MiB of
-//! changed memory, and a leaf for each 16 KiB. Pages of timers are children of the root.
+//! changed memory, and a leaf for each 16 KiB. Pages of timers and of early messages are children of the root.
 
 mod export;
 mod inspect;

@@ -8,6 +8,7 @@ use veract_protocol::{Hash, hash_object};
 use super::objects::{decode_group, decode_leaf};
 use super::root::RootObject;
 use crate::Process;
+use crate::early_messages::MessagePage;
 use crate::memory::{ChunkPath, GroupHashes, Leaf, SparseMemory, iterate_bits};
 use crate::timers::TimerPage;
 
@@ -28,7 +29,7 @@ pub enum RestoreError {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Level {
     Root,
-    /// The groups and the pages of timers.
+    /// The groups and the pages.
     Groups,
     Leaves,
 }
@@ -47,11 +48,12 @@ pub struct StateRestore {
     groups: BTreeMap<Hash, GroupHashes>,
     leaves: BTreeMap<Hash, Arc<Leaf>>,
     timer_pages: BTreeMap<Hash, Arc<TimerPage>>,
+    early_pages: BTreeMap<Hash, Arc<MessagePage>>,
 }
 
 impl StateRestore {
     pub fn new(state_root: Hash) -> Self {
-        let (groups, leaves, timer_pages) = Default::default();
+        let (groups, leaves, timer_pages, early_pages) = Default::default();
         Self {
             state_root,
             level: Level::Root,
@@ -60,6 +62,7 @@ impl StateRestore {
             groups,
             leaves,
             timer_pages,
+            early_pages,
         }
     }
 
@@ -107,6 +110,12 @@ impl StateRestore {
                 .ok_or_else(|| build_error(*hash, "expected a page of timers"))
         };
         let timer_pages = root.get_timer_pages().iter().map(get_page).collect::<Result<_, _>>()?;
+        let get_early_page = |hash: &Hash| {
+            let page = self.early_pages.get(hash).cloned();
+            page.ok_or_else(|| build_error(*hash, "expected a page of messages"))
+        };
+        let early_pages =
+            root.get_early_pages().iter().map(get_early_page).collect::<Result<_, _>>()?;
         let mut leaves = Vec::new();
         for &(group_index, hash) in root.get_groups() {
             let group = usize::from(group_index);
@@ -122,13 +131,20 @@ impl StateRestore {
                 leaves.push(((group, leaf), self.leaves[leaf_hash].clone()));
             }
         }
-        root.into_process(SparseMemory::from_leaves(leaves), timer_pages)
-            .ok_or_else(|| build_error(self.state_root, "root object has invalid timers"))
+        root.into_process(SparseMemory::from_leaves(leaves), timer_pages, early_pages).ok_or_else(
+            || build_error(self.state_root, "root object has invalid timers or messages"),
+        )
     }
 
     fn decode_object(&mut self, hash: Hash, bytes: &[u8]) -> Result<(), String> {
         match self.level {
             Level::Root => self.root = Some(RootObject::from_bytes(bytes)?),
+            // A root that lists such pages has no other children.
+            Level::Groups if self.root.iter().any(|root| !root.get_early_pages().is_empty()) => {
+                let page =
+                    MessagePage::from_bytes(hash, bytes).ok_or("expected a page of messages")?;
+                self.early_pages.insert(hash, page.into());
+            }
             Level::Groups => match decode_group(hash, bytes) {
                 Some(group) => _ = self.groups.insert(hash, group),
                 None => {
@@ -148,9 +164,11 @@ impl StateRestore {
     fn advance_level(&mut self) {
         if self.level == Level::Root {
             let groups = self.root.iter().flat_map(RootObject::get_groups);
-            let timer_pages = self.root.iter().flat_map(RootObject::get_timer_pages).copied();
+            let pages = (self.root.iter())
+                .flat_map(|root| root.get_timer_pages().iter().chain(root.get_early_pages()))
+                .copied();
             (self.level, self.missing_hashes) =
-                (Level::Groups, groups.map(|group| group.1).chain(timer_pages).collect());
+                (Level::Groups, groups.map(|group| group.1).chain(pages).collect());
         } else if self.level == Level::Groups {
             let leaves = self.groups.values().flat_map(|group| &group.leaf_hashes);
             (self.level, self.missing_hashes) = (Level::Leaves, leaves.copied().collect());

@@ -9,11 +9,13 @@ use veract_protocol::{Hash, Spawn, Timer, Timestamp, Upgrade, decode, encode};
 use super::objects::{ROOT_TAG, get_group_hashes};
 use crate::Process;
 use crate::arrival_queue::ArrivalQueue;
+use crate::copy_scan::CopyScan;
 use crate::deferred::DeferredQueues;
+use crate::early_messages::{EarlyMessages, MessagePage};
 use crate::limits::{MAX_GLOBAL_COUNT, MAX_LISTED_UPGRADE_COUNT, MAX_PAGE_COUNT};
 use crate::memory::{CHUNKS_PER_GROUP, CHUNKS_PER_PAGE, SparseMemory};
 use crate::process::{Channels, GuestState, HostRecord};
-use crate::timers::{TimerPage, TimerQueue, Timers};
+use crate::timers::{TimerPage, TimerProgress, TimerQueue, Timers};
 
 pub struct RootObject {
     record: HostRecord,
@@ -21,8 +23,18 @@ pub struct RootObject {
     extension: Extension,
     /// What version 3 adds. In a root of that version it is not empty.
     deferred: DeferredQueues,
-    /// What version 4 adds. A root has that version exactly if this is present.
+    /// What version 4 adds. In a root of that version it is present.
     arrival_queue: Option<ArrivalQueue>,
+    backlog: Backlog,
+}
+
+/// What version 5 adds. A root has that version unless this has the default value.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct Backlog {
+    early_pages: Vec<Hash>,
+    has_failed_spawn: bool,
+    timer_progress: Option<TimerProgress>,
+    copy_scan: Option<CopyScan>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -64,6 +76,11 @@ impl RootObject {
                 extension,
                 deferred: DeferredQueues::default(),
                 arrival_queue: None,
+                backlog: Backlog {
+                    early_pages: process.early_pages().iter().map(|page| page.get_hash()).collect(),
+                    has_failed_spawn: process.has_failed_spawn,
+                    ..Backlog::default()
+                },
             };
         };
         let extension = Extension {
@@ -78,6 +95,11 @@ impl RootObject {
         };
         let deferred = guest.deferred.as_deref().cloned().unwrap_or_default();
         let arrival_queue = guest.arrival_queue.as_deref().cloned();
+        let backlog = Backlog {
+            timer_progress: guest.timers.progress.as_deref().copied(),
+            copy_scan: guest.copy_scan.as_deref().cloned(),
+            ..Backlog::default()
+        };
         let tree = guest.memory.to_tree();
         let groups = tree.iterate_groups();
         let guest = GuestRecord {
@@ -90,26 +112,38 @@ impl RootObject {
                 .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
                 .collect(),
         };
-        Self { record, guest: Some(guest), extension, deferred, arrival_queue }
+        Self { record, guest: Some(guest), extension, deferred, arrival_queue, backlog }
     }
 
-    /// Returns the process, given the children of this root; `None` if its timers are invalid.
+    /// Returns the process, given the children of this root; `None` if its timers or messages are invalid.
     pub fn into_process(
         self,
         memory: SparseMemory,
         timer_pages: Vec<Arc<TimerPage>>,
+        early_pages: Vec<Arc<MessagePage>>,
     ) -> Option<Process> {
-        let Self { record, guest, extension, deferred, arrival_queue } = self;
+        let Self { record, guest, extension, deferred, arrival_queue, backlog } = self;
         let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
         else {
-            return Some(Process { record, guest: None, channels: extension.unspawned_channels });
+            let early_messages = match early_pages.is_empty() {
+                true => None,
+                false => Some(EarlyMessages::from_pages(early_pages)?.into()),
+            };
+            return Some(Process {
+                record,
+                guest: None,
+                channels: extension.unspawned_channels,
+                early_messages,
+                has_failed_spawn: backlog.has_failed_spawn,
+            });
         };
         let wake_time = wakeup.map(|wakeup| wakeup.wake_time);
+        let progress = backlog.timer_progress.map(Box::new);
         let timers = match extension.timers {
-            None => Timers { wakeup, default_wake_time: wake_time, queue: None },
+            None => Timers { wakeup, default_wake_time: wake_time, queue: None, progress },
             Some(TimersRecord { default_wake_time, last_sequence, .. }) => {
                 let queue = TimerQueue::from_pages(timer_pages, last_sequence)?;
-                Timers { wakeup, default_wake_time, queue: Some(queue.into()) }
+                Timers { wakeup, default_wake_time, queue: Some(queue.into()), progress }
             }
         };
         let mut guest = GuestState {
@@ -117,6 +151,7 @@ impl RootObject {
             upgrades: (!extension.upgrades.is_empty()).then(|| extension.upgrades.into()),
             deferred: (!deferred.is_empty()).then(|| deferred.into()),
             arrival_queue: arrival_queue.map(Box::new),
+            copy_scan: backlog.copy_scan.map(Box::new),
             is_retired: extension.is_retired,
             memory: memory.into(),
             ..GuestState::new(spawn, page_count, globals.into())
@@ -126,7 +161,13 @@ impl RootObject {
             record,
             guest: Some(guest),
             channels,
+            early_messages: None,
+            has_failed_spawn: false,
         })
+    }
+
+    pub fn get_early_pages(&self) -> &[Hash] {
+        &self.backlog.early_pages
     }
 
     pub fn get_timer_pages(&self) -> &[Hash] {
@@ -143,8 +184,10 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { record, guest, extension, deferred, arrival_queue } = self;
-        if let Some(queue) = arrival_queue {
+        let Self { record, guest, extension, deferred, arrival_queue, backlog } = self;
+        if *backlog != Backlog::default() {
+            encode(&(ROOT_TAG, 5_u8, record, guest, extension, deferred, arrival_queue, backlog))
+        } else if let Some(queue) = arrival_queue {
             encode(&(ROOT_TAG, 4_u8, record, guest, extension, deferred, queue))
         } else if !deferred.is_empty() {
             encode(&(ROOT_TAG, 3_u8, record, guest, extension, deferred))
@@ -157,7 +200,7 @@ impl RootObject {
 
     /// Decodes an untrusted object. The error describes the first violated rule.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, String> {
-        let mut arrival_queue = None;
+        let (mut arrival_queue, mut backlog) = (None, Backlog::default());
         let fields = match bytes {
             [ROOT_TAG, 1, body @ ..] => decode(body).map(|common| (common, Default::default())),
             [ROOT_TAG, 2, body @ ..] => {
@@ -168,12 +211,17 @@ impl RootObject {
                 arrival_queue = Some(queue);
                 fields
             }),
-            _ => return Err("expected a root object of VM version 1 to 4".to_owned()),
+            [ROOT_TAG, 5, body @ ..] => decode(body).map(|(fields, additions)| {
+                (arrival_queue, backlog) = additions;
+                fields
+            }),
+            _ => return Err("expected a root object of VM version 1 to 5".to_owned()),
         };
         let ((record, guest), (extension, deferred)) = fields.map_err(|error| error.to_string())?;
-        let root = Self { record, guest, extension, deferred, arrival_queue };
+        let root = Self { record, guest, extension, deferred, arrival_queue, backlog };
         if (bytes[1] == 2 && root.extension == Extension::default())
             || (bytes[1] == 3 && root.deferred.is_empty())
+            || (bytes[1] == 5 && root.backlog == Backlog::default())
         {
             return Err(format!("root object of version {} has an empty extension", bytes[1]));
         }
@@ -194,6 +242,7 @@ impl RootObject {
                 record.shard_count.into(),
             )
         };
+        let Backlog { early_pages, has_failed_spawn, timer_progress, copy_scan } = &self.backlog;
         let Extension { unspawned_channels, is_retired, upgrades, timers } = &self.extension;
         let Some(GuestRecord { spawn, page_count, globals, timer, channels, groups }) = &self.guest
         else {
@@ -202,7 +251,10 @@ impl RootObject {
                 && upgrades.is_empty()
                 && timers.is_none()
                 && self.arrival_queue.is_none()
-                && self.deferred.is_empty();
+                && self.deferred.is_empty()
+                && (early_pages.is_empty() || !has_failed_spawn)
+                && timer_progress.is_none()
+                && copy_scan.is_none();
             return (!is_valid).then_some("extension");
         };
         let is_empty = *page_count == 0
@@ -211,6 +263,7 @@ impl RootObject {
             && timers.is_none()
             && self.arrival_queue.is_none()
             && self.deferred.is_empty()
+            && timer_progress.is_none()
             && spawn.controller.is_none();
         let group_bound = self.get_chunk_bound().div_ceil(CHUNKS_PER_GROUP);
         let checks = [
@@ -219,6 +272,12 @@ impl RootObject {
             ("upgrades", upgrades.len() <= MAX_LISTED_UPGRADE_COUNT),
             ("deferred", self.deferred.is_valid()),
             ("arrival_queue", self.arrival_queue.as_ref().is_none_or(ArrivalQueue::is_valid)),
+            ("early_pages", early_pages.is_empty()),
+            ("has_failed_spawn", !has_failed_spawn),
+            (
+                "copy_scan",
+                copy_scan.iter().all(|scan| scan.is_valid() && !self.deferred.is_empty()),
+            ),
             ("fuel_per_message", spawn.limits.fuel_per_message <= MAX_FUEL_PER_MESSAGE),
             ("memory_pages", spawn.limits.memory_pages <= MAX_PAGE_COUNT),
             ("page_count", *page_count <= spawn.limits.memory_pages),

@@ -6,12 +6,14 @@
 //! A postponed timeout keeps the id that the guest knows, through an alias: an entry with the same
 //! sequence number, the last possible wake time, and both other wake times as its payload.
 
+mod progress;
 mod queue;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use progress::TimerProgress;
 pub use queue::{TimerId, TimerPage, TimerQueue};
 use veract_protocol::limits::MAX_TIMERS_PER_SLOT;
 use veract_protocol::{Timer, Timestamp, decode, encode};
@@ -33,9 +35,15 @@ pub struct Timers {
     pub default_wake_time: Option<Timestamp>,
     /// `None` until the first `start_timer`.
     pub queue: Option<Arc<TimerQueue>>,
+    /// `None` unless the last slot that fired timers left one due, or moved one.
+    pub progress: Option<Box<TimerProgress>>,
 }
 
 impl Timers {
+    pub fn get_last_sequence(&self) -> u64 {
+        self.queue.as_ref().map_or(0, |queue| queue.last_sequence())
+    }
+
     pub fn has_due_timer(&self, time: Timestamp) -> bool {
         self.wakeup.is_some_and(|wakeup| wakeup.wake_time <= time)
     }
@@ -123,6 +131,8 @@ pub struct TimerChanges {
     started_count: usize,
     /// The messages that the transaction had sent at its last `start_timer`.
     pub message_count: usize,
+    /// Whether a timer has got a later wake time than the guest asked for, to end a loop.
+    pub has_moved_timer: bool,
     /// The new id of each timeout that the transaction has postponed.
     postponed_ids: BTreeMap<TimerId, TimerId>,
 }
@@ -143,8 +153,8 @@ impl TimerChanges {
     }
 
     /// Adds `delay` to the wake time of the last operation, if that starts a timer.
-    pub fn postpone_timeout(&mut self, delay: u64) {
-        if delay == 0 || !self.has_capacity() {
+    pub fn postpone_timeout(&mut self, &SlotContext { delay, is_version_5, .. }: &SlotContext) {
+        if delay == 0 || !(is_version_5 || self.has_capacity()) {
             return;
         }
         let Some((id, Some(_))) = self.operations.last_mut() else { return };

@@ -72,7 +72,8 @@ impl TimerQueue {
     pub fn from_pages(pages: Vec<Arc<TimerPage>>, last_sequence: u64) -> Option<Self> {
         let mut queue = Self { pages, last_sequence, ..Self::default() };
         queue.timer_count = queue.pages.iter().map(|page| page.timers.len()).sum();
-        let is_valid = queue.timer_count <= MAX_TIMER_COUNT
+        // The last timer may have an alias.
+        let is_valid = queue.timer_count <= MAX_TIMER_COUNT + 1
             && (1..SEQUENCE_BOUND).contains(&last_sequence)
             && queue.ids().is_sorted_by(|left, right| left < right)
             && queue.ids().all(|id| (1..=last_sequence).contains(&id.sequence));

@@ -35,8 +35,18 @@ impl StateWriter {
         self.serialize(value)
     }
 
-    /// Like [`Self::write_value`], for any type. Its own Serde code may drop values without an error.
-    pub fn serialize(&mut self, value: &impl Serialize) -> crate::Result {
+    /// Like [`Self::write_value`], also for a recursive type. Serde never tells an encoder of a skipped
+    /// field, so only [`Lossless`] can refuse one:
+    ///
+    /// ```compile_fail,E0277
+    /// #[derive(serde::Serialize)]
+    /// struct Loan {
+    ///     #[serde(skip)]
+    ///     debt: u8,
+    /// }
+    /// let _ = |writer: &mut veract_guest::StateWriter| writer.serialize(&Loan { debt: 7 });
+    /// ```
+    pub fn serialize(&mut self, value: &(impl Serialize + Lossless)) -> crate::Result {
         Ok(encode::encode_value(self, value)?)
     }
 }
@@ -49,9 +59,18 @@ impl StateReader {
         Ok(decode::decode_value(self, Some(T::find_builder))?)
     }
 
-    /// Like [`Self::read_value`], for any type. It fails on a value under `untagged`, `tag` or `flatten`,
-    /// and on a `RangeInclusive`. A skipped field and custom Serde code are not checked.
-    pub fn deserialize<T: DeserializeOwned>(&mut self) -> crate::Result<T> {
+    /// Like [`Self::read_value`], also for a recursive type. Even in an unchecked field, it fails on a value
+    /// under `untagged`, `tag` or `flatten`, and on a `RangeInclusive`. A skipped field does not compile:
+    ///
+    /// ```compile_fail,E0277
+    /// #[derive(serde::Deserialize)]
+    /// struct Loan {
+    ///     #[serde(skip)]
+    ///     debt: u8,
+    /// }
+    /// let _ = |reader: &mut veract_guest::StateReader| reader.deserialize::<Loan>();
+    /// ```
+    pub fn deserialize<T: DeserializeOwned + Lossless>(&mut self) -> crate::Result<T> {
         Ok(decode::decode_value(self, None)?)
     }
 

@@ -39,6 +39,7 @@ export const statusCodec = defineEnum([
   "not_upgradable",
   "retired",
   "deferred",
+  "not_spawned_yet",
 ]);
 
 /** A deferred message has its outcome in a later slot. */

@@ -69,11 +69,12 @@ export const EntryFlag = {
   scaledLimits: 4,
   checkedInterface: 8,
   arrivalOrder: 16,
+  version5: 32,
 } as const;
 export const entryFlagsCodec: Codec<number> = {
   read(reader) {
     const flags = u8.read(reader);
-    ensureAtMost("flags of an entry", flags, 31);
+    ensureAtMost("flags of an entry", flags, 63);
     return flags;
   },
   write: (writer, flags) => u8.write(writer, flags),

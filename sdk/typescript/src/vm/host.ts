@@ -77,6 +77,8 @@ export interface Transaction {
   wakeTime?: bigint;
   /** The microseconds by which the entry's timestamp exceeds `timestamp`. */
   delay?: bigint;
+  /** Whether the entry has the flags `arrivalOrder` and `version5`. */
+  isVersion5?: boolean;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
 }
@@ -116,6 +118,8 @@ export class HostCall {
   readonly timerOperations: TimerOperation[] = [];
   /** Null if the default timer was cleared, and undefined if it is unchanged. */
   defaultWakeTime: bigint | null | undefined;
+  /** Whether a timer has got a later wake time than the guest asked for, to end a loop. */
+  hasMovedTimer = false;
   /** Whether each timer of `timerOperations` is pending. */
   #isPending: Map<string, boolean> | undefined;
   #isTransferUsed = false;
@@ -213,10 +217,10 @@ export class HostCall {
 
   /** The request leaves only now, however long ago the guest's time is. */
   #postponeTimeout(): void {
-    const { delay = 0n, timers } = this.transaction;
+    const { delay = 0n, timers, isVersion5 } = this.transaction;
     const timer = this.timerOperations.at(-1);
     if (delay === 0n || !timer?.payload || timer.wakeTime + delay >= MAX_TIMESTAMP) return;
-    if (timers.startedCount + this.#startedCount >= MAX_TIMER_COUNT) return;
+    if (!isVersion5 && timers.startedCount + this.#startedCount >= MAX_TIMER_COUNT) return;
     const id = { wakeTime: timer.wakeTime + delay, sequence: timer.sequence };
     this.timerOperations.pop();
     this.#isPending?.set(formatTimerId(timer), false);
@@ -249,7 +253,13 @@ export class HostCall {
   #adjustWakeTime(wakeTime: bigint): bigint {
     const { wakeTime: fired = 0n, timestamp } = this.transaction;
     if (wakeTime > fired) return wakeTime;
+    this.hasMovedTimer = true;
     return timestamp > fired || timestamp === MAX_TIMESTAMP ? timestamp : fired + 1n;
+  }
+
+  readDelay(pointer: number): void {
+    this.#getView(pointer, 8).setBigUint64(0, this.transaction.delay ?? 0n, true);
+    this.#chargeFuel(0);
   }
 
   setTimer(wakeTime: bigint): void {
@@ -393,6 +403,7 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
   return {
     veract: {
       read_context: (pointer: number) => getCall().readContext(pointer),
+      read_delay: (pointer: number) => getCall().readDelay(pointer),
       read_payload: (pointer: number) => getCall().readPayload(pointer),
       read_payload_prefix: (pointer: number, length: number) =>
         getCall().readPayload(pointer, length >>> 0),

@@ -13,6 +13,7 @@ import {
 } from "../protocol/message.js";
 import type { ExecutionResult, Outcome, ProcessCode } from "../protocol/statements.js";
 import { isEarlyCheckpoint } from "./checkpoint-rule.js";
+import { EarlyMessages } from "./early-messages.js";
 import { Guest } from "./guest.js";
 import { PAGE_BYTES } from "./host.js";
 import type { CompiledModule } from "./instance.js";
@@ -72,6 +73,7 @@ export class Process {
   #fuelSinceCheckpoint = 0n;
   #executedFuel = 0n;
   #spawned: SpawnedState | undefined;
+  #earlyMessages = new EarlyMessages();
   /** The last sequence number for each target shard. */
   #channels = new Map<number, bigint>();
 
@@ -106,6 +108,7 @@ export class Process {
     process.#fuelSinceCheckpoint = root.fuelSinceCheckpoint;
     const channels = root.spawned?.channels ?? root.unspawnedChannels;
     process.#channels = new Map(channels.map(({ shard, sequence }) => [shard, sequence]));
+    process.#earlyMessages = EarlyMessages.fromRecord(root, getObject);
     if (!root.spawned) return process;
 
     const { spawn, timer } = root.spawned;
@@ -115,8 +118,9 @@ export class Process {
       : Object.assign(new Timers(), { defaultWakeTime: wakeTime });
     ensure(timers.findEarliestWakeTime() === wakeTime, "the state's timer is not its earliest one");
     const guest = root.isRetired ? null : await restoreGuest(environment, root.spawned, getObject);
-    const { upgrades, deferred, arrivalQueue } = root;
-    process.#spawned = { spawn, guest, timers, upgrades, deferred, arrivalQueue };
+    timers.progress = root.timerProgress;
+    const { upgrades, deferred, arrivalQueue, copyScan } = root;
+    process.#spawned = { spawn, guest, timers, upgrades, deferred, arrivalQueue, copyScan };
     process.timer = timer;
     return process;
   }
@@ -161,6 +165,9 @@ export class Process {
       timers: spawned?.timers.toRecord() ?? null,
       deferred: spawned?.deferred ?? [],
       arrivalQueue: spawned?.arrivalQueue ?? null,
+      copyScan: spawned?.copyScan ?? null,
+      timerProgress: spawned?.timers.progress ?? null,
+      ...this.#earlyMessages.toRecord(),
       ...this.getCodeHistory(),
     });
   }
@@ -173,7 +180,7 @@ export class Process {
     const previousTimestamp = this.position.timestamp;
     this.position = { slot, logHash, timestamp };
     const executor = this.#createExecutor();
-    const outcome = await executor.runSlot(entry);
+    const outcome = await executor.runSlot(entry, this.#earlyMessages);
     this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
     const outbox = executor.outbox.map(({ target, body }, outboxIndex) => {
@@ -235,8 +242,12 @@ export class Process {
   }
 
   #commitSlot({ state, totalFuel, haveTimersChanged }: Executor): void {
-    if (state !== this.#spawned) this.#executedFuel = this.spentFuel;
+    if (state !== this.#spawned) {
+      this.#executedFuel = this.spentFuel;
+      this.#earlyMessages = new EarlyMessages();
+    }
     this.#spawned = state;
+    if (state?.deferred.length === 0) state.copyScan = null;
     this.#fuelSinceCheckpoint += totalFuel;
     this.#executedFuel += totalFuel;
     if (!haveTimersChanged) return;

@@ -32,7 +32,9 @@ import {
   type QueueState,
   recordBatch,
 } from "./arrival-order.js";
+import { type CopyScan, findEarliestArrival, recordCopy, startCopyScan } from "./copy-scan.js";
 import { deferMessage, findTimerCutoff, finishDeferral, markControllerQueue } from "./deferred.js";
+import type { EarlyMessages } from "./early-messages.js";
 import { Guest } from "./guest.js";
 import {
   MAX_OUTBOX_MESSAGES,
@@ -43,6 +45,7 @@ import {
 } from "./host.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import { MAX_LISTED_UPGRADE_COUNT, type Upgrade } from "./state.js";
+import { createProgress, isProgressStalled, recordSlot, recordTimer } from "./timer-progress.js";
 import { DEFAULT_SEQUENCE, Timers, TimerView } from "./timers.js";
 
 /** A slot fires no further timer once its outputs, events and payloads have this many bytes. */
@@ -63,6 +66,8 @@ export interface SpawnedState extends QueueState {
   guest: Guest | null;
   timers: Timers;
   upgrades: Upgrade[];
+  /** Null unless `deferred` has a queue. */
+  copyScan: CopyScan | null;
 }
 
 type RunningState = SpawnedState & { guest: Guest };
@@ -110,6 +115,9 @@ export class Executor {
   #sentBytes = 0;
   /** The microseconds by which the entry's timestamp exceeds the one that the guest sees. */
   #delay = 0n;
+  #isVersion5 = false;
+  /** Whether a timer in a loop has got a later wake time than it asked for. */
+  #hasMovedTimer = false;
 
   constructor(
     private readonly context: SlotContext,
@@ -117,10 +125,37 @@ export class Executor {
   ) {}
 
   /** Fires the due timers, then handles the message of `entry`. */
-  async runSlot(entry: HashedEntry): Promise<Outcome> {
-    const { message, flags } = entry;
-    if (this.state && flags & EntryFlag.arrivalOrder)
-      return this.#runOrderedSlot(this.state, entry);
+  async runSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
+    const isOrdered = (entry.flags & EntryFlag.arrivalOrder) !== 0;
+    this.#isVersion5 = isOrdered && (entry.flags & EntryFlag.version5) !== 0;
+    if (this.state && isOrdered) return this.#runOrderedSlot(this.state, entry);
+    return this.#isVersion5
+      ? this.#runUnspawnedSlot(entry, earlyMessages)
+      : this.#runUnorderedSlot(entry);
+  }
+
+  /** Keeps a process's message until the spawn. One that requests a reply is answered at once instead. */
+  async #runUnspawnedSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
+    const { message, timestamp } = entry;
+    const outcome = await this.#runUnorderedSlot(entry);
+    if (message.kind === "timer") return outcome;
+    if (!message.body.spawn) {
+      const isKept =
+        message.kind === "delivery" && earlyMessages.keepMessage(message.source, message.body);
+      return isKept ? createOutcome("not_spawned_yet") : outcome;
+    }
+    const messages = earlyMessages.takeMessages();
+    earlyMessages.hasFailedSpawn = !this.state;
+    // Anyone can derive the id of a key's process long before it exists.
+    if (!this.state || message.kind !== "delivery") return outcome;
+    for (const { sender, payload } of messages) {
+      const body = buildCopy(this.state, sender, { spawn: null, payload }, timestamp);
+      this.outbox.push({ target: this.context.process, body });
+    }
+    return outcome;
+  }
+
+  async #runUnorderedSlot({ message, flags }: HashedEntry): Promise<Outcome> {
     const { timestamp } = this.context;
     const wakeTime = this.state?.timers.findEarliestWakeTime() ?? null;
     const deferralContext = {
@@ -151,10 +186,29 @@ export class Executor {
     return outcome;
   }
 
-  /** It changes the timestamp of the context to the one that the guest sees. */
-  async #runOrderedSlot(
+  async #runOrderedSlot(state: SpawnedState, entry: HashedEntry): Promise<Outcome> {
+    const copy = entry.message.kind === "timer" ? undefined : entry.message.body.deferral;
+    if (!this.#isVersion5 || !copy || isFromArrivalQueue(copy) || state.deferred.length === 0)
+      return this.#runTimersAndInput(state, entry);
+    const scan = state.copyScan ?? startCopyScan(state.deferred);
+    const outcome = await this.#runTimersAndInput(
+      state,
+      entry,
+      findEarliestArrival(scan, copy.timestamp),
+    );
+    if (this.state)
+      this.state.copyScan = recordCopy(scan, copy.timestamp, outcome.status === "deferred");
+    return outcome;
+  }
+
+  /**
+   * It changes the timestamp of the context to the one that the guest sees. It fires no timer whose
+   * wake time exceeds `maxWakeTime`. The message still waits for such a timer.
+   */
+  async #runTimersAndInput(
     state: SpawnedState,
     { message, flags, timestamp: arrivalTime }: HashedEntry,
+    maxWakeTime?: bigint,
   ): Promise<Outcome> {
     const isPaused = (flags & EntryFlag.paused) !== 0;
     const filler = message.kind === "timer" ? undefined : decodeFiller(message.body);
@@ -170,9 +224,11 @@ export class Executor {
     const cutoff = nextCopy?.timestamp ?? time;
     // The queues of older logs do not record when their messages arrived.
     const mayFire = !isPaused && (state.deferred.length === 0 || nextCopy !== undefined);
-    if (mayFire && state.timers.findDueTimer(cutoff)) await this.#fireTimers(cutoff, true);
+    maxWakeTime ??= cutoff;
+    if (mayFire && state.timers.findDueTimer(maxWakeTime))
+      await this.#fireTimers(maxWakeTime, true);
     const isTimerDue = mayFire && state.timers.findDueTimer(cutoff) !== undefined;
-    if (isTimerDue && state.arrivalQueue) recordBatch(state.arrivalQueue);
+    if (isTimerDue && this.timers.length > 0 && state.arrivalQueue) recordBatch(state.arrivalQueue);
     if (message.kind === "timer") {
       // The log admits each wake-up once, so one that fired nothing needs a successor.
       this.haveTimersChanged ||= isPaused || hasDeferredMessages(state);
@@ -237,7 +293,8 @@ export class Executor {
       ? state.timers.iterateDueTimers(cutoff)
       : state.timers.listDueTimers(cutoff);
     const { lastSequence } = state.timers;
-    let [latestWakeTime, hasDefaultFired] = [0n, false];
+    const progress = { ...(state.timers.progress ?? createProgress(lastSequence, false)) };
+    let [latestWakeTime, hasDefaultFired, hasProgress] = [0n, false, false];
     for (const id of ids) {
       const payload = state.timers.takeTimer(id);
       if (!payload) continue;
@@ -245,8 +302,12 @@ export class Executor {
       const [firstMessage, firstEvent] = [this.outbox.length, this.events.length];
       const isDefault = id.sequence === DEFAULT_SEQUENCE;
       const isNew = id.sequence > lastSequence || (isDefault && hasDefaultFired);
+      const isRepeated = isNew && id.wakeTime <= latestWakeTime;
       // A loop whose every call ends a slot shows only in the length of the wait.
-      const isLoop = (isNew && id.wakeTime <= latestWakeTime) || isStalled(state);
+      const isLoop = this.#isVersion5
+        ? (isRepeated && progress.hasLoop) || isProgressStalled(progress)
+        : isRepeated || isStalled(state);
+      if (recordTimer(progress, id)) hasProgress = true;
       if (id.wakeTime > latestWakeTime) latestWakeTime = id.wakeTime;
       hasDefaultFired ||= isDefault;
       const outcome = await this.#runAndCommit(state, TransactionKind.timer, {
@@ -270,6 +331,11 @@ export class Executor {
       )
         break;
     }
+    if (!this.#isVersion5) return;
+    const { timers } = state;
+    if (timers.findDueTimer(cutoff))
+      timers.progress = recordSlot(progress, hasProgress, this.#hasMovedTimer);
+    else timers.progress = this.#hasMovedTimer ? createProgress(timers.lastSequence, true) : null;
   }
 
   async #handleMessage({ spawn, action }: Body, input: Input, flags: number): Promise<Outcome> {
@@ -278,7 +344,14 @@ export class Executor {
       if (!spawn) return createOutcome("not_spawned");
       if (flags & EntryFlag.moduleMissing) return createOutcome("module_missing");
       return this.#startGuest(
-        { spawn, timers: new Timers(), upgrades: [], deferred: [], arrivalQueue: null },
+        {
+          spawn,
+          timers: new Timers(),
+          upgrades: [],
+          deferred: [],
+          arrivalQueue: null,
+          copyScan: null,
+        },
         (next) => this.#runAndCommit(next, TransactionKind.init, input),
       );
     }
@@ -327,6 +400,7 @@ export class Executor {
         upgrades,
         deferred: [],
         arrivalQueue: null,
+        copyScan: null,
       };
       this.haveTimersChanged = true;
     }
@@ -383,6 +457,7 @@ export class Executor {
     this.outbox.push(...effects.outbox);
     this.events.push(...effects.events);
     this.#sentBytes += effects.sentBytes;
+    this.#hasMovedTimer ||= effects.hasMovedTimer;
     if (defaultWakeTime !== undefined) state.timers.defaultWakeTime = defaultWakeTime;
     for (const operation of timerOperations) state.timers.applyOperation(operation);
     this.haveTimersChanged ||= defaultWakeTime !== undefined || timerOperations.length > 0;
@@ -411,6 +486,7 @@ export class Executor {
       timers: new TimerView(timers),
       wakeTime,
       delay: this.#delay,
+      isVersion5: this.#isVersion5,
       exportedState,
     });
     this.totalFuel += result.outcome.fuelUsed;

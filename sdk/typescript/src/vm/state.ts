@@ -23,8 +23,10 @@ import {
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js";
-import { type ArrivalQueue, arrivalQueueCodec, isArrivalQueueValid } from "./arrival-order.js";
+import { arrivalQueueCodec, isArrivalQueueValid } from "./arrival-order.js";
+import { copyScanCodec, isCopyScanValid } from "./copy-scan.js";
 import { areQueuesValid, type DeferredQueues, deferredQueuesCodec } from "./deferred.js";
+import { timerProgressCodec } from "./timer-progress.js";
 import { timersRecordCodec } from "./timers.js";
 
 export const CHUNK_BYTES = 1024;
@@ -66,6 +68,14 @@ const extensionCodec = defineStruct({
   upgrades: defineList(upgradeCodec, MAX_LISTED_UPGRADE_COUNT),
   timers: defineOption(timersRecordCodec),
 });
+/** What version 5 has instead of the arrival queue of version 4. */
+const backlogCodec = defineStruct({
+  arrivalQueue: defineOption(arrivalQueueCodec),
+  earlyPages: defineList(hashCodec),
+  hasFailedSpawn: bool,
+  timerProgress: defineOption(timerProgressCodec),
+  copyScan: defineOption(copyScanCodec),
+});
 const rootCodec = defineStruct({
   process: processIdCodec,
   shardCount: u16,
@@ -86,7 +96,8 @@ const rootCodec = defineStruct({
 
 type Extension = Decoded<typeof extensionCodec>;
 export type RootObject = Decoded<typeof rootCodec> &
-  Extension & { deferred: DeferredQueues; arrivalQueue: ArrivalQueue | null };
+  Extension &
+  Decoded<typeof backlogCodec> & { deferred: DeferredQueues };
 /** A successful replacement of a process's code. */
 export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
@@ -98,6 +109,8 @@ function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
 }
 
 function getVersion(root: RootObject): number {
+  if (root.earlyPages.length > 0 || root.hasFailedSpawn || root.timerProgress || root.copyScan)
+    return 5;
   if (root.arrivalQueue) return 4;
   if (root.deferred.length > 0) return 3;
   return describesGuest(root) || root.unspawnedChannels.length > 0 ? 2 : 1;
@@ -108,16 +121,17 @@ export function hashRootObject(root: RootObject): Hex {
   const extension = version >= 2 ? encode(extensionCodec, root) : [];
   const deferred = version >= 3 ? encode(deferredQueuesCodec, root.deferred) : [];
   const queue = root.arrivalQueue ? encode(arrivalQueueCodec, root.arrivalQueue) : [];
+  const backlog = version === 5 ? encode(backlogCodec, root) : queue;
   return hashObject(
-    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred, queue]),
+    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred, backlog]),
   );
 }
 
 export function decodeRootObject(object: Uint8Array): RootObject {
   const [tag, version = 0] = object;
   ensure(
-    tag === ROOT_TAG && version >= 1 && version <= 4,
-    "the state root is not a root object of version 1 to 4",
+    tag === ROOT_TAG && version >= 1 && version <= 5,
+    "the state root is not a root object of version 1 to 5",
   );
   const reader = new Reader(object.subarray(2));
   const root = {
@@ -127,6 +141,9 @@ export function decodeRootObject(object: Uint8Array): RootObject {
       : { unspawnedChannels: [], isRetired: false, upgrades: [], timers: null }),
     deferred: version >= 3 ? deferredQueuesCodec.read(reader) : [],
     arrivalQueue: version === 4 ? arrivalQueueCodec.read(reader) : null,
+    ...(version === 5
+      ? backlogCodec.read(reader)
+      : { earlyPages: [], hasFailedSpawn: false, timerProgress: null, copyScan: null }),
   };
   ensureEqual("trailing byte count", reader.remainingLength, 0);
   ensureEqual("version of the root object", version, getVersion(root));
@@ -156,6 +173,18 @@ function checkRootObject(root: RootObject) {
   ensure(
     !root.arrivalQueue || (spawned && !root.isRetired && isArrivalQueueValid(root.arrivalQueue)),
     "the state has an invalid arrival queue",
+  );
+  ensure(
+    [spawned, root.hasFailedSpawn, root.earlyPages.length].filter(Boolean).length <= 1,
+    "the state has more than one of a spawn, a failed spawn and early messages",
+  );
+  ensure(
+    !root.timerProgress || (spawned && !root.isRetired),
+    "the state has timer progress without a guest",
+  );
+  ensure(
+    !root.copyScan || (root.deferred.length > 0 && isCopyScanValid(root.copyScan)),
+    "the state has an invalid scan of deferred messages",
   );
   if (!spawned) return;
   const { spawn, pageCount, globals, timer, groups } = spawned;

@@ -16,6 +16,7 @@ import {
 } from "../protocol/codec.js";
 import { hashCodec, hashObject } from "../protocol/hash.js";
 import { MAX_TIMERS_PER_SLOT } from "../protocol/statements.js";
+import type { TimerProgress } from "./timer-progress.js";
 
 export const MAX_TIMER_COUNT = 1 << 18;
 const MAX_TIMERS_PER_PAGE = 128;
@@ -77,6 +78,8 @@ export class Timers {
   /** The sequence number of the last timer that was started. */
   lastSequence = 0n;
   startedCount = 0;
+  /** Null unless the last slot that fired timers left one due, or moved one. */
+  progress: TimerProgress | null = null;
   /** In ascending order. No page is empty. */
   #pages: StartedTimer[][] = [];
 
@@ -98,7 +101,8 @@ export class Timers {
       }
       restored.#pages.push(timers);
       restored.startedCount += timers.length;
-      ensureAtMost("timer count", restored.startedCount, MAX_TIMER_COUNT);
+      // The last timer may have an alias.
+      ensureAtMost("timer count", restored.startedCount, MAX_TIMER_COUNT + 1);
     }
     return restored;
   }

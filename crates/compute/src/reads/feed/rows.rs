@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use veract_protocol::{
-    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, Status, get_encoded_size,
+    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, get_encoded_size,
     limits::TARGET_BATCH_BYTES,
     wire::{FeedRow, LanePosition, PageQuery},
 };
@@ -109,7 +109,7 @@ impl RowWriter {
             let (process, status) = (entry.process(), result.outcome.status);
             if entry.message.spawn().is_some() && status.is_failure() {
                 self.failed_spawns.insert(process, code);
-            } else if status == Status::NotSpawned {
+            } else if status.is_not_spawned() {
                 let Some(spawn_code) = self.failed_spawns.get(&process) else {
                     let stop = Stop::NeedsSpawn(process, entry.slot);
                     self.steps

@@ -21,7 +21,7 @@ impl SlotCode {
         if let Some(spawn) = entry.message.spawn().filter(|_| status != Status::AlreadySpawned) {
             return Some(Self::from_spawn(spawn));
         }
-        let spawn = state.spawn().filter(|_| status != Status::NotSpawned)?;
+        let spawn = state.spawn().filter(|_| !status.is_not_spawned())?;
         let (module, previous_module) =
             match state.upgrades().iter().find(|upgrade| upgrade.slot >= entry.slot) {
                 None => (spawn.module, None),

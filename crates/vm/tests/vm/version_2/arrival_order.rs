@@ -1,8 +1,9 @@
 //! The order of messages and timers, and the time that a guest sees.
 
-#[macro_use]
-#[path = "../../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
+mod early_messages;
+mod older_copies;
+mod past_timers;
+mod timeouts;
 
 use std::collections::VecDeque;
 
@@ -13,18 +14,22 @@ use veract_protocol::{
 };
 
 use super::script::{Operation::*, SCRATCH, Script};
-use super::{PEER, create_process, spawn_controlled};
+use super::{PEER, create_process, remove_version_5, spawn_controlled};
 use crate::harness::{OWNER, SHARED_VM, TestProcess};
 
 /// Schedules a process's entries with the flags of a scheduler, and collects its events.
 struct Scheduler {
     process: TestProcess,
     is_paused: bool,
+    /// Whether its entries lack the flag `VERSION_5`.
+    is_version_4: bool,
     /// The messages that the process has sent itself.
     outbox: VecDeque<Message>,
     /// The bodies of its messages to others.
     sent_bodies: Vec<Body>,
     events: Vec<u32>,
+    fired_count: usize,
+    statuses: Vec<Status>,
 }
 
 impl Scheduler {
@@ -32,10 +37,31 @@ impl Scheduler {
         Self {
             process,
             is_paused: false,
+            is_version_4: false,
             outbox: VecDeque::new(),
             sent_bodies: Vec::new(),
             events: Vec::new(),
+            fired_count: 0,
+            statuses: Vec::new(),
         }
+    }
+
+    fn with_version_4(process: TestProcess) -> Self {
+        Self { is_version_4: true, ..Self::new(process) }
+    }
+
+    /// Checks the golden log `name`, whose entries are those of this log without the flag `VERSION_5`.
+    fn check_version_4_log(&self, name: &str, restored_slot: u64) {
+        let mut process = create_process(0, self.process.spawn.controller);
+        for entry in &self.process.entries {
+            let (previous, flags) = (process.process.log_hash(), remove_version_5(entry.flags));
+            process.apply_entry(HashedEntry::new(Entry {
+                previous,
+                flags,
+                ..entry.clone().into_entry()
+            }));
+        }
+        process.check_golden_log_v2(name, restored_slot);
     }
 
     /// Spawns a guest that emits and outputs the timestamp of each later call.
@@ -66,7 +92,10 @@ impl Scheduler {
     fn schedule_message(&mut self, message: Message) {
         let entry = self.process.build_entry(message).into_entry();
         let flags = EntryFlags::new(&entry.message, false, self.is_paused);
+        let flags = if self.is_version_4 { remove_version_5(flags) } else { flags };
         let applied = self.process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
+        self.fired_count += applied.result.timers.len();
+        self.statuses.push(applied.result.outcome.status);
         let events = applied.result.events.iter();
         self.events
             .extend(events.map(|event| u32::from_le_bytes(event.data[..].try_into().unwrap())));
@@ -116,6 +145,15 @@ impl Scheduler {
         self.schedule_message(copy);
     }
 
+    /// Returns the number of copies and fillers that it took.
+    fn deliver_until_event(&mut self, event: u32) -> usize {
+        let has_event = |_: &usize| {
+            self.deliver_copy();
+            self.events.contains(&event)
+        };
+        (1..1_000).find(has_event).unwrap()
+    }
+
     fn find_due_wakeup(&self) -> Option<Message> {
         let wakeup = self.process.process.timer()?;
         (wakeup.wake_time <= self.process.timestamp).then_some(Message::Timer(wakeup))
@@ -157,7 +195,7 @@ fn messages_of_a_key_keep_their_order_after_a_pause() {
     scheduler.deliver_copy();
     scheduler.send_from_key(build_event(4));
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]);
-    scheduler.process.check_golden_log_v2("arrival-order", 5);
+    scheduler.check_version_4_log("arrival-order", 5);
 }
 
 #[test]
@@ -165,7 +203,7 @@ fn timer_does_not_overtake_a_copy_that_is_deferred_again() {
     let mut scheduler = pause_across_timer();
     scheduler.deliver_copy();
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
-    scheduler.process.check_golden_log_v2("second-pause", 5);
+    scheduler.check_version_4_log("second-pause", 5);
 }
 
 #[test]
@@ -179,7 +217,7 @@ fn message_waits_for_more_timers_than_a_slot_fires() {
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
     assert_eq!(scheduler.run_until_idle(), [100, 1]);
-    scheduler.process.check_golden_log_v2("timer-backlog", 6);
+    scheduler.check_version_4_log("timer-backlog", 6);
 }
 
 #[test]
@@ -191,7 +229,7 @@ fn timer_that_a_timer_sets_fires_by_its_wake_time() {
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
     assert_eq!(scheduler.run_until_idle(), [100, 101, 1]);
-    scheduler.process.check_golden_log_v2("timer-chain", 3);
+    scheduler.check_version_4_log("timer-chain", 3);
 }
 
 #[test]
@@ -217,17 +255,18 @@ fn time_does_not_decrease_after_a_migration_or_query_in_a_pause() {
 
 #[test]
 fn timer_that_sets_a_past_time_for_ever_lets_messages_run() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
+    let mut scheduler = Scheduler::with_version_4(spawn_controlled());
     // It starts a timer for time 1 with its own 36 bytes.
     let endless = Script::default().add_call(StartTimer, &[0, 1_024, 36, SCRATCH, 1]);
     scheduler.send_from_key(endless.defer_until(2_000, SCRATCH).repeat_call(1_100, 0));
     scheduler.process.timestamp = 3_000;
     scheduler.send_from_key(build_event(1));
-    // Each loop fires four times, which takes five slots.
-    (0..6).for_each(|_| scheduler.deliver_copy());
+    // Each loop fires four times, which takes five slots. The fifth is a filler, as is the sixth.
+    assert_eq!(scheduler.deliver_until_event(1), 6);
+    assert_eq!(scheduler.fired_count, 4 * 1_100);
     assert_eq!(scheduler.events, [1]);
     assert_eq!(scheduler.process.process.timer().unwrap().wake_time, 3_001);
-    scheduler.process.check_golden_log_v2("timer-loop", 1);
+    scheduler.check_version_4_log("timer-loop", 1);
 }
 
 #[test]
@@ -245,7 +284,7 @@ fn operations_of_a_key_keep_their_order_in_a_pause() {
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3, 4]);
     let state = &scheduler.process.process;
     assert_eq!((state.is_retired(), state.upgrades().len()), (true, 2));
-    scheduler.process.check_golden_log_v2("ordered-control", 8);
+    scheduler.check_version_4_log("ordered-control", 8);
 }
 
 #[test]
@@ -263,7 +302,7 @@ fn messages_that_an_older_log_deferred_run_first() {
     scheduler.send_from_key(build_event(2));
     scheduler.deliver_copy();
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
-    scheduler.process.check_golden_log_v2("mixed-queues", 4);
+    scheduler.check_version_4_log("mixed-queues", 4);
 }
 
 #[test]
@@ -324,7 +363,7 @@ fn slots_grow_linearly_with_messages_that_each_start_several_batches_of_timers()
         let slot_count = scheduler.process.process.slot();
         assert!(slot_count <= (4 * message_count * batch_count).into(), "{slot_count} slots");
         if message_count == 3 {
-            scheduler.process.check_golden_log_v2("fillers", 1);
+            scheduler.check_version_4_log("fillers", 1);
         }
     }
 }
@@ -378,7 +417,7 @@ fn timeout_of_a_deferred_request_counts_from_the_slot_that_sends_it() {
     scheduler.send_from_key(build_cancellation(SCRATCH));
     assert_eq!(scheduler.run_until_idle(), [100, 1, 0, 100, 0]);
     assert_eq!(scheduler.process.process.timer(), None);
-    scheduler.process.check_golden_log_v2("postponed-timeout", 8);
+    scheduler.check_version_4_log("postponed-timeout", 8);
 }
 
 /// Returns a script that starts a timer for 2,001 which emits 2, and then one for 2,000 which emits 1.
@@ -397,12 +436,12 @@ fn timers_that_a_timer_sets_for_past_times_fire_by_those_times() {
     scheduler.send_from_key(parent.defer_until(2_000, SCRATCH).repeat_call(2, 0));
     scheduler.process.timestamp = 3_000;
     assert_eq!(scheduler.run_until_idle(), [1, 1, 2, 2]);
-    scheduler.process.check_golden_log_v2("past-wake-times", 2);
+    scheduler.check_version_4_log("past-wake-times", 2);
 }
 
 #[test]
 fn timer_loop_whose_every_call_ends_a_slot_lets_messages_run() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
+    let mut scheduler = Scheduler::with_version_4(spawn_controlled());
     let script = build_event(100).repeat_call(1_024, 0);
     let length = script.encode().len() as u32;
     let endless = script.add_call(StartTimer, &[0, 1_024, length, SCRATCH, 1]);
@@ -413,7 +452,7 @@ fn timer_loop_whose_every_call_ends_a_slot_lets_messages_run() {
         scheduler.deliver_copy();
         assert!(scheduler.process.process.slot() < 40);
     }
-    scheduler.process.check_golden_log_v2("stalled-queue", 10);
+    scheduler.check_version_4_log("stalled-queue", 10);
 }
 
 #[test]
@@ -484,7 +523,7 @@ fn control_action_in_a_pause_waits_only_behind_the_messages_of_its_sender() {
     assert_eq!(scheduler.count_upgrades(), 1);
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2, 3]);
     assert_eq!((scheduler.process.process.is_retired(), scheduler.count_upgrades()), (true, 2));
-    scheduler.process.check_golden_log_v2("new-controller", 4);
+    scheduler.check_version_4_log("new-controller", 4);
 }
 
 #[test]
@@ -499,50 +538,4 @@ fn new_controller_keeps_its_order_behind_more_senders_than_the_queue_lists() {
     scheduler.deliver_body(PEER, Body::new(Action::Retire, ""));
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
     assert!(scheduler.process.process.is_retired());
-}
-
-#[test]
-fn own_timeout_of_a_deferred_message_waits_for_its_answer() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
-    let timeout = build_event(100).encode();
-    // Without a reply request, the host cannot distinguish this timer from a deadline.
-    let script = Script::with_data([&PEER.0[..], &timeout].concat())
-        .add_call(Send, &[Script::DATA, 0, 0])
-        .add_call(StartTimer, &[0, Script::DATA + 24, timeout.len() as u32, SCRATCH, 2_500]);
-    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
-    scheduler.send_from_key(script);
-    (scheduler.is_paused, scheduler.process.timestamp) = (false, 9_000);
-    scheduler.deliver_copy();
-    assert_eq!(scheduler.sent_bodies.len(), 1);
-    scheduler.send_from_process(PEER, build_event(1));
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1]));
-}
-
-#[test]
-fn second_generation_of_timers_for_past_times_fires_by_those_times() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
-    let parent = build_past_timers().defer_until(2_000, SCRATCH);
-    scheduler.send_from_key(parent.defer_until(2_000, SCRATCH));
-    scheduler.process.timestamp = 3_000;
-    assert_eq!(scheduler.run_until_idle().len(), 2);
-    expect_failure!(assert_eq!(scheduler.events, [1, 2]));
-}
-
-#[test]
-fn timer_does_not_overtake_an_older_log_copy_that_is_deferred_again() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
-    scheduler.process.run_calls(&build_event(100).defer_until(2_000, SCRATCH));
-    for (number, source) in [(1, PEER), (2, ProcessId([0; 24]))] {
-        let body = Body::from_payload(build_event(number).encode());
-        let message = scheduler.process.build_delivery(source, body);
-        let entry = scheduler.process.build_entry(message).into_entry();
-        let entry = HashedEntry::new(Entry { flags: EntryFlags::PAUSED, ..entry });
-        let (_, copy) = scheduler.process.apply_entry(entry).deliveries.remove(0);
-        scheduler.outbox.push_back(Message::Delivery(copy));
-        scheduler.process.timestamp = 3_000;
-    }
-    scheduler.is_paused = true;
-    scheduler.deliver_copy();
-    assert_eq!(scheduler.run_until_idle().len(), 3);
-    expect_failure!(assert_eq!(scheduler.events, [1, 100, 2]));
 }

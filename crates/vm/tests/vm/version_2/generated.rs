@@ -31,6 +31,10 @@ const FLAG_PROBABILITIES: [(u8, f64); 3] = [(1, 0.05), (2, 0.1), (4, 0.5)];
 /// The same with `ARRIVAL_ORDER`, for the seeds from [`FIRST_ORDERED_SEED`] on.
 const ORDERED_FLAG_PROBABILITIES: [(u8, f64); 4] = [(1, 0.05), (2, 0.25), (4, 0.5), (16, 0.85)];
 const FIRST_ORDERED_SEED: u64 = 100;
+/// With `VERSION_5` too, for the seeds from [`FIRST_VERSION_5_SEED`] on.
+const VERSION_5_FLAG_PROBABILITIES: [(u8, f64); 5] =
+    [(1, 0.05), (2, 0.25), (4, 0.5), (16, 0.7), (32, 0.9)];
+const FIRST_VERSION_5_SEED: u64 = 200;
 
 /// The calls module with a mutable global of each type: with 1, 2 and 5 pages of memory.
 static MODULES: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
@@ -269,10 +273,10 @@ fn generate_log(seed: u64) -> Value {
         Generator { random, process, outbox: VecDeque::new(), listed_hashes: BTreeSet::new() };
     let generate_step = |index| match index > 3 && index % 3 == 0 {
         true => generator.restore_forged_state(),
-        false => generator.apply_generated_entry(if seed < FIRST_ORDERED_SEED {
-            &FLAG_PROBABILITIES
-        } else {
-            &ORDERED_FLAG_PROBABILITIES
+        false => generator.apply_generated_entry(match seed {
+            ..FIRST_ORDERED_SEED => &FLAG_PROBABILITIES,
+            FIRST_ORDERED_SEED..FIRST_VERSION_5_SEED => &ORDERED_FLAG_PROBABILITIES,
+            _ => &VERSION_5_FLAG_PROBABILITIES,
         }),
     };
     Value::from_iter((0..STEP_COUNT).map(generate_step))
@@ -290,7 +294,7 @@ fn generated_logs_and_forged_states_keep_their_recorded_results() {
             "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
             "process": create_process(0, None).process.id(),
             "modules": Value::from_iter(MODULES.iter().map(hex::encode)),
-            "logs": Value::from_iter((0..get_seed_count(200)).map(generate_log)),
+            "logs": Value::from_iter((0..get_seed_count(300)).map(generate_log)),
         });
         let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
         encoder.write_all(file.to_string().as_bytes()).unwrap();

@@ -5,7 +5,7 @@ use veract_protocol::{
     Action, Body, Controller, Entry, EntryFlags, HashedEntry, ReplyRequest, Status,
 };
 
-use super::{PEER, create_process, load_module};
+use super::{PEER, create_process, load_module, remove_version_5};
 use crate::harness::OWNER;
 
 /// The variants of `message` in the modules [`ORIGINAL`], [`SWAPPED`] and [`EXTENDED`].
@@ -51,7 +51,7 @@ fn incompatible_upgrade_by_a_process_fails_except_in_an_older_log() {
         let entry = process.build_entry(process.build_delivery(PEER, body)).into_entry();
         let flags = match is_older_log {
             true => EntryFlags::SCALED_LIMITS,
-            false => EntryFlags::new(&entry.message, false, false),
+            false => remove_version_5(EntryFlags::new(&entry.message, false, false)),
         };
         let applied = process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
         let reply = applied.deliveries[0].1.body.action();
@@ -61,7 +61,7 @@ fn incompatible_upgrade_by_a_process_fails_except_in_an_older_log() {
 
     process.deliver_body(Body::new(Action::SetController(Some(Controller::Key(OWNER))), ""));
     let upgrade = process.build_message(Body::new(Action::Upgrade(load_module(ORIGINAL)), ""));
-    let flags = EntryFlags::new(&upgrade, false, false);
+    let flags = remove_version_5(EntryFlags::new(&upgrade, false, false));
     let entry = Entry { flags, ..process.build_entry(upgrade).into_entry() };
     process.apply_entry(HashedEntry::new(entry));
     assert_eq!(process.process.module(), Some(load_module(ORIGINAL)));

@@ -16,8 +16,9 @@ use std::sync::LazyLock;
 
 use serde_json::{Value, json};
 use veract_protocol::{
-    Action, Attestable, Body, CascadeId, Controller, Creator, Delivery, ExecutionResult, Hash,
-    Message, Outcome, ProcessId, ProcessLimits, ShardId, Spawn, Status, encode, hash_object,
+    Action, Attestable, Body, CascadeId, Controller, Creator, Delivery, EntryFlags,
+    ExecutionResult, Hash, Message, Outcome, ProcessId, ProcessLimits, ShardId, Spawn, Status,
+    decode, encode, hash_object,
 };
 use veract_vm::{Applied, Process, restore_process};
 
@@ -26,13 +27,22 @@ use crate::harness::{NETWORK_ID, OWNER, PARAMETERS, SHARED_VM, TestProcess};
 use crate::script::SCRIPT_MODULE;
 
 const CALLS_TEXT: &str = include_str!("../../guests/calls.wat");
+/// A module that emits the result of `read_delay`.
+const DELAY_TEXT: &str = r#"(module
+  (import "veract" "read_delay" (func $read_delay (param i32)))
+  (import "veract" "emit_event" (func $emit_event (param i32 i32 i32 i32)))
+  (memory (export "memory") 1)
+  (data (i32.const 100) "t")
+  (func (export "veract_handle") (param i32 i32)
+    (call $read_delay (i32.const 0))
+    (call $emit_event (i32.const 100) (i32.const 1) (i32.const 0) (i32.const 4))))"#;
 const PEER: ProcessId =
     ProcessId([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3]);
 const LIMITS: ProcessLimits = ProcessLimits { memory_pages: 4, fuel_per_message: 10_000_000 };
 
 /// The calls module with 1, 2 and 5 pages of memory, a module of version 1, one that
-/// reads a prefix of its payload, and three with interface descriptions.
-static MODULES: LazyLock<[Vec<u8>; 8]> = LazyLock::new(|| {
+/// reads a prefix of its payload, three with interface descriptions, and [`DELAY_TEXT`].
+static MODULES: LazyLock<[Vec<u8>; 9]> = LazyLock::new(|| {
     let build_module = |page_count| {
         wat::parse_str(CALLS_TEXT.replace("\"memory\") 1", &format!("\"memory\") {page_count}")))
             .unwrap()
@@ -48,6 +58,7 @@ static MODULES: LazyLock<[Vec<u8>; 8]> = LazyLock::new(|| {
         original,
         swapped,
         extended,
+        wat::parse_str(DELAY_TEXT).unwrap(),
     ]
 });
 
@@ -68,6 +79,10 @@ fn spawn_controlled() -> TestProcess {
     let mut process = create_process(0, Some(Controller::Key(OWNER)));
     assert_eq!(process.send_spawn(&[]).result.outcome.status, Status::Success);
     process
+}
+
+fn remove_version_5(flags: EntryFlags) -> EntryFlags {
+    decode(&[encode(&flags)[0] & !encode(&EntryFlags::VERSION_5)[0]]).unwrap()
 }
 
 #[track_caller]

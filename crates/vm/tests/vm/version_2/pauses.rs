@@ -12,11 +12,11 @@ use super::{PEER, assert_outcome, load_module, spawn_controlled};
 use crate::harness::TestProcess;
 
 impl TestProcess {
-    /// Applies `message` with the flags that a scheduler sets, except `CHECKED_INTERFACE` and
+    /// Applies `message` with the flags that a scheduler sets, except `VERSION_5`, `CHECKED_INTERFACE` and
     /// `ARRIVAL_ORDER`, which are newer than the golden logs.
     fn schedule_message(&mut self, message: impl Into<Message>, is_paused: bool) -> Applied {
         let entry = self.build_entry(message.into()).into_entry();
-        let flags = EntryFlags::new(&entry.message, false, is_paused);
+        let flags = super::remove_version_5(EntryFlags::new(&entry.message, false, is_paused));
         let newer_bits = encode(&[EntryFlags::CHECKED_INTERFACE, EntryFlags::ARRIVAL_ORDER]);
         let flags = decode(&[encode(&flags)[0] & !(newer_bits[0] | newer_bits[1])]).unwrap();
         self.apply_entry(HashedEntry::new(Entry { flags, ..entry }))

@@ -1,0 +1,75 @@
+//! Chains and loops of timers for past times, in entries with the flag `VERSION_5`.
+
+use super::*;
+
+/// Returns a script that starts a timer for `wake_time` with its own 36 bytes.
+fn build_loop(wake_time: u32) -> Script {
+    Script::default().add_call(StartTimer, &[0, 1_024, 36, SCRATCH, wake_time])
+}
+
+#[test]
+fn second_generation_of_timers_for_past_times_fires_by_those_times() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let parent = build_past_timers().defer_until(2_000, SCRATCH);
+    scheduler.send_from_key(parent.defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    assert_eq!(scheduler.run_until_idle(), [1, 2]);
+    scheduler.process.check_golden_log_v2("past-generations", 2);
+}
+
+#[test]
+fn long_backlog_of_short_chains_is_no_loop() {
+    const CHAIN_COUNT: usize = 20_000;
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let parent = build_event(100).defer_until(1_500, SCRATCH);
+    for _ in 0..CHAIN_COUNT / 1_000 {
+        scheduler.send_from_key(parent.defer_until(2_000, SCRATCH).repeat_call(1_000, 0));
+    }
+    scheduler.send_from_key(build_event(101).defer_until(2_500, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(102));
+    let events = scheduler.run_until_idle();
+    assert!(events.len() == CHAIN_COUNT + 2 && events.is_sorted());
+}
+
+#[test]
+fn endless_loops_delay_only_the_first_message_by_their_detection() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler.send_from_key(build_loop(1).defer_until(2_000, SCRATCH).repeat_call(100, 0));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    // One slot has progress, 16 have none, and one moves all loops. Two fillers follow it.
+    assert_eq!(scheduler.deliver_until_event(1), 20);
+    assert_eq!(scheduler.process.process.timer().unwrap().wake_time, 3_001);
+    scheduler.fired_count = 0;
+    scheduler.send_from_key(build_event(2));
+    // Each fires at 3,001, at 1 and at the current time. The first needs one call more.
+    assert_eq!((&scheduler.events[..], scheduler.fired_count), (&[1, 2][..], 3 * 100 + 1));
+    scheduler.process.check_golden_log_v2("timer-progress", 10);
+}
+
+#[test]
+fn more_loops_than_a_slot_fires_let_a_later_timer_fire() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    scheduler.send_from_key(build_loop(2_000).defer_until(2_000, SCRATCH).repeat_call(1_100, 0));
+    scheduler.send_from_key(build_event(100).defer_until(2_500, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    // Two slots have progress, 16 have none, and two move the loops.
+    for _ in 0..20 {
+        assert!(scheduler.events.is_empty());
+        scheduler.schedule_message(scheduler.find_due_wakeup().unwrap());
+    }
+    assert_eq!(scheduler.events, [100]);
+}
+
+#[test]
+fn loop_whose_every_call_ends_a_slot_is_detected() {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let script = build_event(100).repeat_call(1_024, 0);
+    let length = script.encode().len() as u32;
+    let endless = script.add_call(StartTimer, &[0, 1_024, length, SCRATCH, 1]);
+    scheduler.send_from_key(endless.defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(1));
+    assert_eq!((scheduler.deliver_until_event(1), scheduler.fired_count), (20, 19));
+}
