@@ -88,7 +88,13 @@ groups:
           summary: "{{ $labels.node }} has under 1 GiB or 6 hours of disk space left"
           remedy: Enlarge the disk, add a volume, or pause the busiest owners.
       - alert: VeractDiskDamaged
-        expr: max by (job, instance) (veract_replication_damaged_ranges) > 0
+        # `increase` misses damage that a node detects at its start, before the first scrape.
+        expr: >-
+          max by (job, instance) (
+            veract_replication_damaged_ranges > 0
+            or increase(veract_disk_damage_detections_total[15m]) > 0
+            or (veract_disk_damage_detections_total > 0 and veract_uptime_seconds < 900)
+          )
         labels: { severity: warning }
         annotations:
           summary: "The disk of {{ $labels.instance }} returned damaged data"

@@ -132,6 +132,35 @@ tests:
             exp_annotations:
               summary: "storage-0 has under 1 GiB or 6 hours of disk space left"
               remedy: Enlarge the disk, add a volume, or pause the busiest owners.
+  - name: repaired damage, found while running (a), at a start (b) or never (c)
+    interval: 5s
+    input_series:
+      - series: 'veract_disk_damage_detections_total{job="veract", instance="a"}'
+        values: 0 1x240
+      - series: 'veract_uptime_seconds{job="veract", instance="a"}'
+        values: 3600+5x240
+      - series: 'veract_disk_damage_detections_total{job="veract", instance="b"}'
+        values: 1x240
+      - series: 'veract_uptime_seconds{job="veract", instance="b"}'
+        values: 0+5x240
+      - series: 'veract_disk_damage_detections_total{job="veract", instance="c"}'
+        values: "0x240"
+      - series: 'veract_uptime_seconds{job="veract", instance="c"}'
+        values: 0+5x240
+    alert_rule_test:
+      - alertname: VeractDiskDamaged
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, instance: a }
+            exp_annotations:
+              summary: "The disk of a returned damaged data"
+              remedy: The node fetches it from its peers. If it happens again, replace the disk, and keep the old one until the node is ready.
+          - exp_labels: { job: veract, severity: warning, instance: b }
+            exp_annotations:
+              summary: "The disk of b returned damaged data"
+              remedy: The node fetches it from its peers. If it happens again, replace the disk, and keep the old one until the node is ready.
+      - alertname: VeractDiskDamaged
+        eval_time: 16m
   - name: latency and traps
     interval: 5s
     input_series:

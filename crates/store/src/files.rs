@@ -2,6 +2,7 @@
 
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,6 +21,20 @@ pub(crate) struct Format {
     pub version: u32,
 }
 
+/// Counts detections of damaged data. Clones share the count.
+#[derive(Clone, Default)]
+pub(crate) struct DamageCounter(Arc<AtomicU64>);
+
+impl DamageCounter {
+    pub fn record_damage(&self) {
+        self.0.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
 /// A disk, and the network whose files it holds.
 #[derive(Clone)]
 pub(crate) struct Files {
@@ -27,11 +42,18 @@ pub(crate) struct Files {
     pub network_id: [u8; 32],
     pub pacer: Arc<Pacer>,
     pub removed: Arc<RemovedFiles>,
+    pub damage_counter: DamageCounter,
 }
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>, network_id: [u8; 32]) -> Self {
-        Self { disk, network_id, pacer: Arc::default(), removed: Arc::default() }
+        Self {
+            disk,
+            network_id,
+            pacer: Arc::default(),
+            removed: Arc::default(),
+            damage_counter: DamageCounter::default(),
+        }
     }
 
     /// Leaves the disk to the message path between two steps of background work.

@@ -43,6 +43,7 @@ pub(crate) fn recover_lanes(files: &Files, options: &StoreOptions) -> Result<(La
         tracing::warn!(?incomplete_lanes, "a manifest or write-ahead log file is lost");
     }
     if log.is_damaged || !incomplete_lanes.is_empty() {
+        files.damage_counter.record_damage();
         files.create_writer(DAMAGE_MARKER_NAME, Placement::Primary)?.commit()?;
     }
     // An interrupted seal leaves one older copy, which must not outlast the records of its blocks.

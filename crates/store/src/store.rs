@@ -267,6 +267,11 @@ impl Store {
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 
+    /// Returns how often the store has detected damaged data, in or since [`Self::open`]. Does no I/O.
+    pub fn get_damage_count(&self) -> u64 {
+        self.shared.files.damage_counter.get_count()
+    }
+
     /// Returns current sizes and counters. Does no I/O.
     pub fn get_statistics(&self) -> StoreStatistics {
         let counters = self.shared.wal.get_counters();

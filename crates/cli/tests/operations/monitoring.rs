@@ -1,12 +1,15 @@
 //! The HTTP endpoints and logs that operators watch.
 
 use std::collections::BTreeSet;
+use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
 
 use veract_cluster::LocalNode;
 
 use crate::support::*;
+use crate::user::User;
 
 fn connect_http(node: &LocalNode) -> TcpStream {
     TcpStream::connect(node.http_url.trim_start_matches("http://")).unwrap()
@@ -80,4 +83,24 @@ fn unfinished_requests_cannot_lock_out_the_http_server() {
     slow_streams[99].write_all(b"GET /hea").unwrap();
     assert_eq!(fetch_path(&node, "/health").0, 200);
     assert_eq!(slow_streams[0].read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn metrics_count_damage_to_the_write_ahead_log() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    User::new(&cluster).spawn_process("example:counter");
+    let node = cluster.find_node("storage-0").unwrap();
+    let fetch_damage_count = || -> u64 {
+        let metrics = fetch_path(&node, "/metrics").1;
+        let prefix = "veract_disk_damage_detections_total ";
+        metrics.lines().find_map(|line| line.strip_prefix(prefix)).unwrap().parse().unwrap()
+    };
+    assert_eq!(fetch_damage_count(), 0);
+    for entry in std::fs::read_dir(node.data_directory.join("wal")).unwrap() {
+        // The node may rename a spare file meanwhile.
+        if let Ok(file) = File::options().write(true).open(entry.unwrap().path()) {
+            file.write_all_at(b"damage", 20).unwrap();
+        }
+    }
+    wait_until("the metrics count the damage", || fetch_damage_count() > 0);
 }

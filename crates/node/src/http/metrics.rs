@@ -143,6 +143,9 @@ pub(super) fn format_metrics(
         families.add_gauge("commit_usual_seconds", &labels, commit.usual_ms as f64 / 1e3);
     }
     families.add_disks(&state.observation.disks);
+    if let Some(damage_count) = state.damage_count {
+        families.add_counter("disk_damage_detections", "", damage_count);
+    }
     families.add_rates("process", "slots", &busiest.processes);
     families.add_rates("owner", "slots", &busiest.owners);
     families.add_rates("owner", "fuel", &busiest.owner_fuel);

@@ -65,6 +65,8 @@ pub(crate) struct LocalState {
     pub snapshot: Snapshot,
     pub observation: Observation,
     pub problems: Vec<Problem>,
+    /// [`Store::get_damage_count`], on a storage node.
+    pub damage_count: Option<u64>,
     start_time: Instant,
 }
 
@@ -207,6 +209,7 @@ impl Monitor {
             snapshot,
             observation: Observation { report, ..observation },
             problems,
+            damage_count: self.storage.as_ref().map(|(store, _)| store.get_damage_count()),
             start_time,
         }
     }

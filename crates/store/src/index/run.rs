@@ -12,7 +12,7 @@ use crate::cache::Cache;
 use crate::checksum::{RECORD_HEADER_BYTES, parse_record};
 use crate::disk::DiskFile;
 use crate::error::{create_damage_error, is_unreadable};
-use crate::files::{Files, Format};
+use crate::files::{DamageCounter, Files, Format};
 
 pub(super) const RUN_FORMAT: Format = Format { magic: *b"VRCT-IDX", version: 2 };
 const MAX_PAGE_BYTES: usize = 4096;
@@ -74,6 +74,7 @@ pub(crate) struct Run {
     pub(super) file: Arc<dyn DiskFile>,
     cache: Arc<PageCache>,
     is_damaged: AtomicBool,
+    damage_counter: DamageCounter,
 }
 
 impl Run {
@@ -89,6 +90,7 @@ impl Run {
             file,
             cache: cache.clone(),
             is_damaged: AtomicBool::new(false),
+            damage_counter: files.damage_counter.clone(),
         })
     }
 
@@ -127,7 +129,9 @@ impl Run {
     }
 
     pub(super) fn mark_damaged(&self) {
-        self.is_damaged.store(true, Ordering::Relaxed);
+        if !self.is_damaged.swap(true, Ordering::Relaxed) {
+            self.damage_counter.record_damage();
+        }
     }
 
     /// Reads a page's rows from the disk. Damage marks the run for rebuilding.

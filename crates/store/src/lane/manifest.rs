@@ -130,6 +130,14 @@ impl Manifest {
     }
 
     fn read_copies(files: &Files, lane: LaneId) -> Result<Vec<Option<Self>>> {
-        get_copy_names(lane).iter().map(|name| files.read_value(name, MANIFEST_FORMAT)).collect()
+        let read_copy = |name: &String| {
+            let copy = files.read_value(name, MANIFEST_FORMAT)?;
+            // An interrupted first seal leaves a copy missing, but never partly written.
+            if copy.is_none() && files.disk.open_file(name).is_ok() {
+                files.damage_counter.record_damage();
+            }
+            Ok(copy)
+        };
+        get_copy_names(lane).iter().map(read_copy).collect()
     }
 }

@@ -100,6 +100,7 @@ impl LaneLog {
         };
         let damage = segments.entry(segment_number).or_insert_with(|| {
             tracing::warn!(%lane, segment_number, %cause, "segment is damaged");
+            self.0.shared.files.damage_counter.record_damage();
             SegmentDamage::default()
         });
         damage.is_file_lost = is_file_lost;

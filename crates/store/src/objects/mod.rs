@@ -266,7 +266,9 @@ impl ObjectStore {
             _ => open_pack.insert((number, self.files.disk.open_file(&get_pack_name(number))?)),
         };
         let record = file.read_range(offset.into(), length as usize)?;
-        let data = parse_record(&record, 0)?.strip_prefix(&hash.0);
+        let data = parse_record(&record, 0)
+            .inspect_err(|_| self.files.damage_counter.record_damage())?
+            .strip_prefix(&hash.0);
         let create_error = || create_damage_error("record holds another object");
         let mut object = Vec::new();
         decompress_into(data.ok_or_else(create_error)?, &mut object)?;

@@ -38,6 +38,7 @@ impl Wal {
                     Err(error) if is_unreadable(&error) => {
                         let (file, offset) = (get_file_name(end.sequence), cursor.offset);
                         tracing::warn!(file, offset, %error, "write-ahead log is damaged; repairing it");
+                        files.damage_counter.record_damage();
                         self.pool.mark_damaged(end.sequence);
                         break;
                     }

@@ -200,3 +200,36 @@ fn damaged_objects_read_as_missing_until_they_are_put_again() {
     }
     assert!(missing_count > 0);
 }
+
+#[test]
+fn damage_count_includes_repaired_files_of_every_kind() {
+    let (objects, hashes) = build_objects(10);
+    for (directory, reopens) in [
+        ("lane-0/segments", false),
+        ("lane-0/index", false),
+        ("objects/packs", false),
+        ("manifests", false),
+        ("manifests", true),
+        ("wal", false),
+        ("wal", true),
+    ] {
+        let (_, disk, mut model) = build_disks().next().unwrap();
+        let store = open_store_with_idle_lane(&disk);
+        store.put_objects(&objects).unwrap();
+        scrub_and_repair(&store, &model);
+        for _ in 0..3 {
+            store.open_lane(LANE).append(model.build_block(8));
+            store.sync().unwrap();
+        }
+        assert_eq!(store.get_damage_count(), 0);
+        for name in disk.list_files(directory).unwrap() {
+            let file = disk.open_file(&format!("{directory}/{name}")).unwrap();
+            file.write_at(150, b"damage").unwrap();
+        }
+        let store = if reopens { open_store(&disk) } else { store };
+        scrub_and_repair(&store, &model);
+        store.get_objects(&hashes).unwrap();
+        assert_eq!(store.open_lane(LANE).get_damaged_ranges(), []);
+        assert!(store.get_damage_count() > 0, "directory {directory}, reopens {reopens}");
+    }
+}
