@@ -58,7 +58,12 @@ pub fn write_registry_updates(network_file: &Path, updates: &[RegistryUpdate]) -
 
 /// Like [`write_registry_updates`], for a registry file at any `path`.
 pub fn write_registry_file(path: &Path, updates: &[RegistryUpdate]) -> Result<()> {
-    write_file(path, &encode(&(REGISTRY_FILE_VERSION, updates)), WriteMode::Replace)
+    write_file(path, &encode_registry_file(updates), WriteMode::Replace)
+}
+
+/// Returns the contents of a registry file with `updates`.
+pub fn encode_registry_file(updates: &[RegistryUpdate]) -> Vec<u8> {
+    encode(&(REGISTRY_FILE_VERSION, updates))
 }
 
 pub(crate) fn create_genesis_file(path: &Path, genesis: &Genesis) -> Result<()> {

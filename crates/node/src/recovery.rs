@@ -2,41 +2,74 @@
 //!
 //! All that it holds may follow from lost blocks, and none of it is on its disk.
 
+use std::io;
+use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
-use veract_config::write_registry_file;
-use veract_protocol::{RESTORE_REMEDY, Registry};
+use rustix::fs::{MemfdFlags, memfd_create};
+use signal_hook::consts::{SIGINT, SIGTERM};
+use veract_config::{encode_registry_file, write_registry_file};
+use veract_protocol::{RESTORE_REMEDY, Registry, RegistryUpdate};
 
 use crate::NodeError;
 use crate::logging::Logger;
+use crate::registry_cache::INHERITED_REGISTRY_VARIABLE;
 
 /// Opens the running program, also if an upgrade has replaced or deleted its file.
 const RUNNING_PROGRAM_PATH: &str = "/proc/self/exe";
 const PROCESS_NAME_PATH: &str = "/proc/self/comm";
 const PROCESS_NAME_VARIABLE: &str = "VERACT_PROCESS_NAME";
 
-/// Writes `registry` to `cache_file`, and runs the program again in this process. Returns why not.
+/// Tries to write `registry` to `cache_file`, and runs the program again in this process, with that
+/// registry. Returns why not.
 pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Logger) -> NodeError {
+    if let Err(error) = exit_on_stop_signals() {
+        return NodeError::Restart(error);
+    }
     let Some(update) = registry.to_update() else {
         return NodeError::Halted(format!(
             "the network's registry has another node in this node's position; {RESTORE_REMEDY}"
         ));
     };
-    if let Err(error) = write_registry_file(cache_file, &[update]) {
-        return error.into();
+    let updates = [update];
+    if let Err(error) = write_registry_file(cache_file, &updates) {
+        tracing::warn!(%error, "cannot cache the registry");
     }
+    let (_registry_file, registry_path) = match create_memory_file(&updates) {
+        Ok(file) => file,
+        Err(error) => return NodeError::Restart(error),
+    };
     tracing::warn!(epoch = registry.recovery_epoch(), "restarting after the network's recovery");
     park_panicking_threads();
     drop(logger);
     let mut arguments = std::env::args_os();
     let mut command = Command::new(RUNNING_PROGRAM_PATH);
     command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+    command.env(INHERITED_REGISTRY_VARIABLE, registry_path);
     if let Ok(name) = std::fs::read_to_string(PROCESS_NAME_PATH) {
         command.env(PROCESS_NAME_VARIABLE, name.trim_end());
     }
     NodeError::Restart(command.exec())
+}
+
+/// Makes the handlers of SIGTERM and SIGINT exit the process. Nothing awaits Tokio's notification
+/// during a restart, and `execve` would discard it.
+fn exit_on_stop_signals() -> io::Result<()> {
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(true.into()))?;
+    }
+    Ok(())
+}
+
+/// Returns a registry file that needs no disk space and stays open across `execve`, and its path.
+fn create_memory_file(updates: &[RegistryUpdate]) -> io::Result<(OwnedFd, PathBuf)> {
+    let file = memfd_create("registry", MemfdFlags::empty())?;
+    let path = PathBuf::from(format!("/proc/self/fd/{}", file.as_raw_fd()));
+    std::fs::write(&path, encode_registry_file(updates))?;
+    Ok((file, path))
 }
 
 /// While a process is in `execve`, Linux refuses it new threads. The panic of another thread that

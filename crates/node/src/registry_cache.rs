@@ -22,6 +22,8 @@ use veract_config::{
 use veract_protocol::{PublicKey, RecoveryEpoch, Registry, RegistryVersion};
 
 pub(crate) const FILE_NAME: &str = "network.registry";
+/// After the restart that follows a recovery, the path of a memory file that replaces the cache.
+pub(crate) const INHERITED_REGISTRY_VARIABLE: &str = "VERACT_INHERITED_REGISTRY";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A change of the policy alone waits for this multiple of the last write's duration. Any owner can
 /// cause such a change, and each write takes time in proportion to the whole registry.
@@ -39,7 +41,9 @@ pub(crate) fn apply_cached_registry(
     data_directory: &Path,
     key: &PublicKey,
 ) -> Registry {
-    let cached = apply_registry_file(registry.clone(), &data_directory.join(FILE_NAME));
+    let path = std::env::var_os(INHERITED_REGISTRY_VARIABLE)
+        .map_or_else(|| data_directory.join(FILE_NAME), PathBuf::from);
+    let cached = apply_registry_file(registry.clone(), &path);
     let cached = cached.inspect_err(|error| tracing::warn!(%error, "ignoring the cached registry"));
     // A cache never prevents a start. Peers enforce the exclusion of this node's own `key`.
     let admits_key =

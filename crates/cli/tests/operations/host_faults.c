@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <netdb.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -56,7 +57,9 @@ int fdatasync(int descriptor) {
 ssize_t write(int descriptor, const void *bytes, size_t length) {
   struct stat status;
   int lacks_block = has_fault("no_free_block") && fstat(descriptor, &status) == 0 && !status.st_size;
-  if ((has_fault("full_disk") || lacks_block) && has_path_part(descriptor, ".pid")) {
+  if (((has_fault("full_disk") || lacks_block) && has_path_part(descriptor, ".pid")) ||
+      (has_fault("full_data_directory") && has_path_part(descriptor, "/data/compute-0/") &&
+       !has_path_part(descriptor, ".pid"))) {
     errno = ENOSPC;
     return -1;
   }
@@ -70,4 +73,10 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     time->tv_sec += 3600;
   }
   return result;
+}
+
+// SIGTERM arrives just before the process replaces its program.
+int execvp(const char *program, char *const arguments[]) {
+  if (has_fault("sigterm_before_exec")) raise(SIGTERM);
+  return execv(program, arguments);
 }

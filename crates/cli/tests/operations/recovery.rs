@@ -1,13 +1,15 @@
 //! Restarts of one node, of every node, and of a tier that has lost a member.
 
+use std::process::{Child, Stdio};
 use std::time::Duration;
 
 use veract_client::Client;
-use veract_cluster::Layout;
+use veract_cluster::{Cluster, Layout};
 use veract_protocol::SecretKey;
 
 use crate::load::{Load, spawn_processes};
 use crate::support::*;
+use crate::user::User;
 
 #[test]
 fn killing_every_node_under_load_keeps_assignments_and_finishes_cascades() {
@@ -102,4 +104,60 @@ fn restarted_node_waits_for_its_predecessor_to_release_the_data_directory() {
     std::thread::sleep(Duration::from_millis(300));
     drop(lock_file);
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+}
+
+/// Causes a recovery while compute-0 runs with `fault`. Returns that node, which exits when it is
+/// dropped, once it has exited or started again.
+fn recover_with_worker_fault(cluster: &Cluster, fault: &str) -> Child {
+    let directory = &cluster.directory().0;
+    cluster.kill_node("compute-0").unwrap();
+    let arguments = "node --config nodes/compute-0/node.toml --exit-on-stdin-close";
+    let mut command = build_command(directory, arguments);
+    inject_fault(&mut command, directory, fault);
+    let log_path = directory.join("worker.log");
+    let log_file = std::fs::File::create(&log_path).unwrap();
+    let mut worker = command.stdin(Stdio::piped()).stderr(log_file).spawn().unwrap();
+    wait_for_healthy_status(directory);
+    User::new(cluster).spawn_process("example:counter");
+
+    let names = ["storage-0", "storage-1", "storage-2"];
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for name in &names[..2] {
+        cluster.start_node(name).unwrap();
+        wait_for_report(cluster, name);
+    }
+    for name in &names[..2] {
+        run_json(
+            directory,
+            &format!("network accept-data-loss --config nodes/{name}/node.toml --yes"),
+        );
+    }
+    wait_until("compute-0 exits or starts again", || {
+        worker.try_wait().unwrap().is_some()
+            || std::fs::read_to_string(&log_path).unwrap().matches("node started").count() > 1
+    });
+    worker
+}
+
+#[test]
+fn worker_on_a_full_disk_serves_after_a_recovery() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let mut worker = recover_with_worker_fault(&cluster, "full_data_directory");
+    assert_eq!(worker.try_wait().unwrap(), None);
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    // The committee now needs the attestation of compute-0.
+    cluster.kill_node("compute-1").unwrap();
+    run_json(&cluster.directory().0, "spawn example:counter --key user.key --wait");
+    let data_directory = cluster.find_node("compute-0").unwrap().data_directory;
+    assert!(!data_directory.join("network.registry").exists());
+    worker.wait().unwrap();
+}
+
+#[test]
+fn worker_exits_on_a_sigterm_during_its_restart() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let mut worker = recover_with_worker_fault(&cluster, "sigterm_before_exec");
+    let exit_status = worker.try_wait().unwrap();
+    worker.wait().unwrap();
+    assert_eq!(exit_status.and_then(|status| status.code()), Some(0));
 }

@@ -1,0 +1,11 @@
+# A worker dropped a SIGTERM during its restart
+
+An independent model tester of the operator's tools sent SIGTERM to a scheduler while it saved the registry for its restart after a recovery. The scheduler kept running.
+
+**Cause.** Tokio's handler still consumed the signal after the node had stopped waiting for it, and `execve` discarded that notification.
+
+**Fix.** The first step of a restart makes the handlers of SIGTERM and SIGINT exit the process. That does not cover a signal that arrives between the halt and that step, with no I/O between them.
+
+**Cost.** One more dependency, `signal-hook`. No format changed.
+
+**Test.** `worker_exits_on_a_sigterm_during_its_restart` raises the signal inside the call of `execvp`.
