@@ -8,6 +8,7 @@
 
 **Fix.** Such a transaction is rolled back and runs in an interpreter with its frames on the heap. The interpreter implements only control flow,
 calls and variables. Each numeric or memory instruction runs as a one-instruction module on the engine, so no arithmetic is written twice.
+A second tester found that a rollback could exhaust the stack where the first run had just fitted, so it has the same fallback.
 A worker with a larger stack was rejected, since browsers have none. Spilling operands in the rewrite would change the specified bytes, and need a type analysis.
 
 **Tests.** The profile case "recursion with a full operand stack", and "a module with deep operand stacks is verified". `interpreter.test.ts` repeats the

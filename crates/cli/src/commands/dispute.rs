@@ -5,12 +5,16 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use serde_json::json;
 use veract_client::Client;
-use veract_protocol::{Hash, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object};
+use veract_protocol::{
+    Hash, MembershipChange, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object,
+};
 use veract_verifier::{
-    Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier, abridge_proof,
+    DEFAULT_MAX_FUEL, Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier,
+    Vm, abridge_proof, verify_unpublished_proof,
 };
 
 use super::block_on;
+use super::network::administrator::{Administrator, AdministratorArguments};
 use crate::connection::connect_client;
 use crate::evidence::{Account, WithEvidence};
 use crate::failure::{Classify, CommandResult, Failure};
@@ -50,7 +54,14 @@ enum Command {
         out: PathBuf,
     },
     /// Publish a fraud proof; the network replaces its culprits
-    Submit { file: PathBuf },
+    Submit {
+        file: PathBuf,
+        /// Verify it here, and record only its verdict: for a proof that is too large to publish
+        #[arg(long)]
+        as_administrator: bool,
+        #[command(flatten)]
+        administrator: AdministratorArguments,
+    },
     /// List the published fraud proofs
     List,
     /// Download a published fraud proof
@@ -116,7 +127,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             Command::ExportState(arguments) => export_state(client, arguments, output).await,
             Command::Check(arguments) => check_state(client, arguments, output).await,
             Command::Refute { message, out } => refute_message(client, message, &out, output).await,
-            Command::Submit { file } => submit_proof(client, &file, output).await,
+            Command::Submit { file, as_administrator: true, administrator } => {
+                let administrator = Administrator::connect(&administrator, options).await?;
+                record_conviction(&administrator, &file, output).await
+            }
+            Command::Submit { file, .. } => submit_proof(client, &file, output).await,
             Command::List => list_proofs(client, output).await,
             Command::Fetch { proof, out } => fetch_proof(client, proof, &out, output).await,
         }
@@ -299,8 +314,38 @@ async fn refute_message(
 
 async fn submit_proof(client: &Client, path: &Path, output: Output) -> CommandResult {
     let blob = abridge_proof(read_proof_file(path)?.into(), client.registry().network_id());
+    let blob = blob.map_err(|error| match error {
+        veract_protocol::Error::LimitExceeded { .. } => {
+            anyhow!("{error}; the administrator can submit it with --as-administrator")
+        }
+        _ => error.into(),
+    });
     let blob = blob.or_invalid_input()?;
     let (proof, version) = (hash_object(&blob), client.submit_fraud_proof(blob).await?);
+    print_acceptance(proof, version, output)
+}
+
+async fn record_conviction(
+    administrator: &Administrator,
+    path: &Path,
+    output: Output,
+) -> CommandResult {
+    let (registry, file) = (administrator.client.registry(), read_proof_file(path)?);
+    let vm = Vm::new(registry.parameters()).or_unavailable()?;
+    let conviction =
+        verify_unpublished_proof(&registry, &vm, &file, DEFAULT_MAX_FUEL).or_invalid_input()?;
+    let proof = conviction.proof;
+    let version = match registry.convictions().iter().find(|(_, earlier)| earlier.proof == proof) {
+        Some((version, _)) => *version,
+        None => {
+            let command = administrator.sign_change(MembershipChange::Convict(conviction))?;
+            administrator.apply_command(command).await?
+        }
+    };
+    print_acceptance(proof, version, output)
+}
+
+fn print_acceptance(proof: Hash, version: u64, output: Output) -> CommandResult {
     let result = json!({ "proof": proof, "registry_version": version });
     output.print_result(&result, || {
         format!("fraud proof {proof} is accepted as of registry version {version}")

@@ -172,10 +172,16 @@ const FIXED_CHECKPOINT_SLOTS: u64 = 500;
 
 /// Returns a log of five checkpoint intervals and a quarter, and the interval. The last three
 /// checkpoints are false.
-async fn build_colluded_log(fixture: &Fixture) -> (ProcessId, u64) {
+async fn build_colluded_log(
+    fixture: &Fixture,
+    first_payloads: &[&'static str],
+) -> (ProcessId, u64) {
     let interval = fixture.client.registry().parameters().checkpoint_slots;
     let process = fixture.spawn_example(&STRESS, 0).await;
-    send_messages(fixture, process, 2 * interval).await;
+    for payload in first_payloads {
+        fixture.client.send(&fixture.key, process, *payload).await.unwrap();
+    }
+    send_messages(fixture, process, 2 * interval - first_payloads.len() as u64).await;
     wait_for_checkpoint(fixture, process, 2 * interval).await;
     for node in fixture.cluster.nodes().iter().filter(|node| node.role == NodeRole::Compute) {
         fixture.cluster.kill_node(&node.name).unwrap();
@@ -215,7 +221,7 @@ async fn assert_rebuilt(fixture: &Fixture, process: ProcessId, interval: u64, st
 #[tokio::test(flavor = "multi_thread")]
 async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints() {
     let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
-    let (process, interval) = build_colluded_log(&fixture).await;
+    let (process, interval) = build_colluded_log(&fixture, &[]).await;
     let process_text = &process.to_string();
     let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
     let false_checkpoint = &report["false_checkpoints"][0];
@@ -261,9 +267,25 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn administrator_revokes_checkpoints_with_a_proof_that_is_too_large_to_publish() {
+    let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
+    let (process, interval) = build_colluded_log(&fixture, &["grow 3072"; 10]).await;
+    let process_text = &process.to_string();
+    let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
+    run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
+    fixture.assert_failure(&["dispute", "submit", "fraud.proof"], 2, "--as-administrator");
+    fixture.run_text(&["dispute", "export", process_text, "--slot", "1", "--out", "honest.bundle"]);
+    let submit_bundle = ["dispute", "submit", "honest.bundle", "--as-administrator"];
+    fixture.assert_failure(&submit_bundle, 2, "not a fraud proof");
+    let submit_proof = ["dispute", "submit", "fraud.proof", "--as-administrator"];
+    assert_eq!(fixture.run_json(&submit_proof), fixture.run_json(&submit_proof));
+    assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn watcher_convicts_colluders_by_itself() {
     let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
-    let (process, interval) = build_colluded_log(&fixture).await;
+    let (process, interval) = build_colluded_log(&fixture, &[]).await;
     let mut command = tokio::process::Command::from(fixture.build_command(&[
         "audit",
         "--json",

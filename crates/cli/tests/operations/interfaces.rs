@@ -57,7 +57,7 @@ fn follower_decodes_payloads_again_after_an_outage_of_the_units() {
     user.run_lines(&send);
     let units = ["compute-0", "compute-1", "compute-2"];
     units.iter().for_each(|unit| cluster.kill_node(unit).unwrap());
-    let mut command = user.build_command(&format!("log {process} --follow --json --timeout 3"));
+    let mut command = user.build_command(&format!("log {process} --follow --timeout 3"));
     let mut follower = command.stdout(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines();
     let mut payloads = lines.map(|line| {

@@ -33,6 +33,8 @@ pub enum MembershipChange {
     /// Like `SetSites`, and from this command on replicas are placed by version 2 of the rule: a
     /// site with a minority of the storage nodes is the last to get more than a minority of a lane.
     SetSitesV2(Vec<SiteAssignment>),
+    /// Applies a fraud proof that the administrator has verified, and that the network does not store.
+    Convict(Conviction),
 }
 
 /// A membership change signed by the administrator key.
@@ -64,7 +66,7 @@ impl AdministratorCommand {
 /// The effect of a verified fraud proof.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Conviction {
-    /// The object hash of the proof, which is a blob in the control lane.
+    /// The object hash of the proof, which is a blob in the control lane unless a command applied it.
     pub proof: Hash,
     pub culprits: Vec<NodeId>,
     /// The process and slot of a refuted checkpoint.

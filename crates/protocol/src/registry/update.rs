@@ -83,10 +83,7 @@ impl Registry {
                 next.set_status(suspended, NodeStatus::Suspended)?;
                 next.set_status(resumed, NodeStatus::Active)?;
             }
-            RegistryChange::Conviction(conviction) => {
-                next.set_status(&conviction.culprits, NodeStatus::Convicted)?;
-                Arc::make_mut(&mut next.convictions).push((next.version, conviction.clone()));
-            }
+            RegistryChange::Conviction(conviction) => next.apply_conviction(conviction)?,
         }
         next.update_placement();
         // `apply_update` checks a certificate under the replica sets that the records produce.
@@ -188,11 +185,26 @@ impl Registry {
             MembershipChange::SetAddress { node, address, http_url } => {
                 return self.set_address(*node, address, http_url);
             }
+            MembershipChange::Convict(conviction) => {
+                let storage_nodes = Placement::list_members(&self.nodes, NodeRole::Storage);
+                ensure!(
+                    !conviction.culprits.iter().any(|culprit| storage_nodes.contains(culprit)),
+                    Malformed,
+                    "a conviction cannot remove a storage node"
+                );
+                return self.apply_conviction(conviction);
+            }
             MembershipChange::Drain(id) => (*id, NodeStatus::Draining),
             MembershipChange::Remove(id) => (*id, NodeStatus::Removed),
         };
         self.set_status(&[id], status)?;
         self.check_member_count(self.get_node(id)?.role)
+    }
+
+    fn apply_conviction(&mut self, conviction: &super::Conviction) -> Result<()> {
+        self.set_status(&conviction.culprits, NodeStatus::Convicted)?;
+        Arc::make_mut(&mut self.convictions).push((self.version, conviction.clone()));
+        Ok(())
     }
 
     fn add_nodes(&mut self, descriptors: &[NodeDescriptor]) -> Result<()> {

@@ -23,7 +23,10 @@ pub use self::{
     cascade::{CascadeBundle, CascadeVerdict, MAX_CASCADE_BUNDLES},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
-    publication::{abridge_proof, restore_proof, verify_fraud_proof, verify_published_proof},
+    publication::{
+        abridge_proof, restore_proof, verify_fraud_proof, verify_published_proof,
+        verify_unpublished_proof,
+    },
     segment::Segment,
     start::{BundleStart, TrustedState},
     statement::{ComputeStatement, Cosigned},

@@ -11,30 +11,30 @@ use veract_protocol::{
 };
 use veract_vm::Vm;
 
-use super::{Context, Proof, ProofFile};
+use super::{Context, MAX_EXPANDED_BYTES, Proof, ProofFile};
 
 /// The last records stay in an abridged file, for a replica that has not committed them yet.
 const KEPT_RECORD_COUNT: usize = MAX_BATCH_ITEMS;
 const MAX_SUBMITTED_EXPANDED_BYTES: u64 = 512 << 20;
 
 impl ProofFile {
-    /// Verifies this fraud proof, whose object hash is `hash`, within the limits for publication.
+    /// Verifies this fraud proof, whose object hash is `hash`.
     fn derive_conviction(
         &self,
         registry: &Registry,
         vm: &Vm,
         hash: Hash,
+        (max_fuel, max_expanded_bytes): (u64, u64),
     ) -> protocol::Result<Conviction> {
         let Proof::Fraud(proof) = &self.proof else {
             return Err(protocol::Error::Malformed("the file is not a fraud proof".into()));
         };
-        let max_fuel = registry.parameters().checkpoint_fuel.saturating_mul(2);
         let verdict = proof.verify(Context {
             registry,
             known_registry: registry,
             vm,
             max_fuel,
-            max_expanded_bytes: MAX_SUBMITTED_EXPANDED_BYTES,
+            max_expanded_bytes,
         })?;
         let revoked_checkpoint =
             verdict.revokes_checkpoint.then_some((verdict.process, verdict.slot));
@@ -44,6 +44,25 @@ impl ProofFile {
             revoked_checkpoint,
             requires_records: verdict.revokes_checkpoint,
         })
+    }
+
+    fn check_revocation(
+        &self,
+        registry: &Registry,
+        conviction: &Conviction,
+        max_expanded_bytes: u64,
+    ) -> protocol::Result<()> {
+        // A repeated submission succeeds without a second record.
+        let is_repeated = registry
+            .convictions()
+            .iter()
+            .any(|(_, earlier)| earlier.revoked_checkpoint == conviction.revoked_checkpoint);
+        if let (Proof::Fraud(proof), Some(_), false) =
+            (&self.proof, conviction.revoked_checkpoint, is_repeated)
+        {
+            proof.check_revocation(registry, max_expanded_bytes)?;
+        }
+        Ok(())
     }
 
     /// Adds the records that an abridged file omits, if `records` has them. Those that do not continue
@@ -64,6 +83,25 @@ impl ProofFile {
             update.base_version = 0;
         }
     }
+}
+
+/// Returns the fuel and the expanded bytes that a published proof may need.
+fn get_publication_limits(registry: &Registry) -> (u64, u64) {
+    (registry.parameters().checkpoint_fuel.saturating_mul(2), MAX_SUBMITTED_EXPANDED_BYTES)
+}
+
+/// Verifies a fraud proof file that may exceed the limits for publication, under the current `registry`.
+pub fn verify_unpublished_proof(
+    registry: &Registry,
+    vm: &Vm,
+    bytes: &[u8],
+    max_fuel: u64,
+) -> protocol::Result<Conviction> {
+    let file = ProofFile::decode(bytes, registry.network_id())?;
+    let limits = (max_fuel, MAX_EXPANDED_BYTES);
+    let conviction = file.derive_conviction(registry, vm, hash_object(bytes), limits)?;
+    file.check_revocation(registry, &conviction, MAX_EXPANDED_BYTES)?;
+    Ok(conviction)
 }
 
 /// Returns the blob that publishes the fraud proof file `bytes`. It is the file itself if that fits.
@@ -109,23 +147,21 @@ pub fn verify_fraud_proof<'a>(
     let get_version =
         |update: &RegistryUpdate| update.base_version.saturating_add(update.records.len() as u64);
     registry.check_version(file.registry_update.as_ref().map_or(0, get_version))?;
-    let conviction = file.derive_conviction(registry, vm, hash_object(bytes))?;
-    // A repeated submission succeeds without a second record.
-    let is_repeated = registry
-        .convictions()
-        .iter()
-        .any(|(_, earlier)| earlier.revoked_checkpoint == conviction.revoked_checkpoint);
-    if let (Proof::Fraud(proof), Some(_), false) =
-        (&file.proof, conviction.revoked_checkpoint, is_repeated)
-    {
-        proof.check_revocation(registry, MAX_SUBMITTED_EXPANDED_BYTES)?;
-    }
+    let conviction =
+        file.derive_conviction(registry, vm, hash_object(bytes), get_publication_limits(registry))?;
+    file.check_revocation(registry, &conviction, MAX_SUBMITTED_EXPANDED_BYTES)?;
     // Rebuilding a registry is costly, so only a valid proof gets this far.
     file.restore_registry(records);
     let file_registry = &file.build_registry(registry.genesis())?;
     if file_registry.version() < registry.version() {
-        let offline =
-            file.derive_conviction(file_registry, vm, conviction.proof).map_err(|error| {
+        let offline = file
+            .derive_conviction(
+                file_registry,
+                vm,
+                conviction.proof,
+                get_publication_limits(registry),
+            )
+            .map_err(|error| {
                 protocol::Error::InvalidProof(format!(
                     "the file's registry update does not support it: {error}"
                 ))
@@ -149,5 +185,6 @@ pub fn verify_published_proof<'a>(
 ) -> protocol::Result<Conviction> {
     let mut file = ProofFile::decode(bytes, genesis.compute_network_id())?;
     file.restore_registry(records);
-    file.derive_conviction(&file.build_registry(genesis)?, vm, hash_object(bytes))
+    let registry = &file.build_registry(genesis)?;
+    file.derive_conviction(registry, vm, hash_object(bytes), get_publication_limits(registry))
 }

@@ -258,7 +258,7 @@ fn build_minority_site_vector() -> Value {
     describe_steps(registry.clone(), changes.collect())
 }
 
-/// The administrator's key is replaced, and the new key moves and drains a node.
+/// The administrator's key is replaced, and the new key moves, drains and convicts a node.
 fn build_rotation_vector() -> Value {
     let parameters = Parameters { lane_count: 1, shard_count: 2, ..Parameters::default() };
     let (registry, node) = (Registry::new(build_genesis(parameters, 1, 4, 3)).unwrap(), NodeId(1));
@@ -267,6 +267,15 @@ fn build_rotation_vector() -> Value {
         ("administrator", MembershipChange::SetAdministrator(derive_key("new").public_key())),
         ("new", MembershipChange::SetAddress { node, address, http_url }),
         ("new", MembershipChange::Drain(node)),
+        (
+            "new",
+            MembershipChange::Convict(veract_protocol::Conviction {
+                proof: Hash::ZERO,
+                culprits: vec![node],
+                revoked_checkpoint: None,
+                requires_records: false,
+            }),
+        ),
     ];
     let changes = (0..).zip(commands).map(|(sequence, (signer, change))| {
         let (network_id, key) = (registry.network_id(), derive_key(signer));

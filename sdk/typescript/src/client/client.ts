@@ -87,8 +87,8 @@ function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex
 
 interface TrackedCursor extends Cursor {
   recoveryEpoch: bigint;
-  /** The highest slot from before a recovery, until the log is known to contain it. */
-  unchecked: Cursor | undefined;
+  /** The highest slots of earlier epochs, until the log is known to contain them. */
+  unchecked: Cursor[];
 }
 
 export class Client {
@@ -564,14 +564,7 @@ export class Client {
     const cursor = this.#cursors.get(process);
     try {
       const value = await read(cursor?.slot ?? 0n);
-      // A log that has grown again after a recovery passes the comparison of slots.
-      const unchecked = this.#findUncheckedCursor(process);
-      if (unchecked) {
-        const { recoveryEpoch } = this.registry;
-        await this.checkCursor(process, unchecked);
-        const highest = this.#cursors.get(process);
-        if (highest) Object.assign(highest, { recoveryEpoch, unchecked: undefined });
-      }
+      await this.#checkEarlierEpochs(process);
       return value;
     } catch (error) {
       if (cursor && error instanceof UnavailableError && error.cause instanceof StaleAnswerError) {
@@ -583,12 +576,20 @@ export class Client {
     }
   }
 
-  #findUncheckedCursor(process: Hex): Cursor | undefined {
+  /** A log that has grown again after a recovery passes every comparison of slots. */
+  async #checkEarlierEpochs(process: Hex): Promise<void> {
+    const [{ recoveryEpoch }, unchecked] = [this.registry, this.#listUncheckedCursors(process)];
+    if (unchecked.length === 0) return;
+    for (const cursor of unchecked) await this.checkCursor(process, cursor);
+    const highest = this.#cursors.get(process);
+    if (highest) Object.assign(highest, { recoveryEpoch, unchecked: [] });
+  }
+
+  #listUncheckedCursors(process: Hex): Cursor[] {
     const cursor = this.#cursors.get(process);
-    return (
-      cursor?.unchecked ??
-      (cursor?.recoveryEpoch === this.registry.recoveryEpoch ? undefined : cursor)
-    );
+    if (!cursor) return [];
+    const isCurrent = cursor.recoveryEpoch === this.registry.recoveryEpoch;
+    return isCurrent ? cursor.unchecked : [...cursor.unchecked, cursor];
   }
 
   #recordSlot<T extends Cursor & { process: Hex }>(position: T): T {
@@ -596,7 +597,7 @@ export class Client {
     const cursors = this.#cursors;
     const highest = cursors.get(process);
     const { recoveryEpoch } = this.registry;
-    const cursor = { slot, logHash, recoveryEpoch, unchecked: this.#findUncheckedCursor(process) };
+    const cursor = { slot, logHash, recoveryEpoch, unchecked: this.#listUncheckedCursors(process) };
     cursors.delete(process);
     cursors.set(process, highest && highest.slot > slot ? highest : cursor);
     if (cursors.size > MAX_TRACKED_PROCESS_COUNT)
@@ -607,6 +608,9 @@ export class Client {
   async *#recordSlots<T extends Cursor & { process: Hex }>(
     positions: AsyncIterable<T>,
   ): AsyncGenerator<T, void> {
-    for await (const position of positions) yield this.#recordSlot(position);
+    for await (const position of positions) {
+      await this.#checkEarlierEpochs(position.process);
+      yield this.#recordSlot(position);
+    }
   }
 }

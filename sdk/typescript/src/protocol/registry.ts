@@ -63,20 +63,6 @@ export const RESTORE_REMEDY =
 const siteAssignmentsCodec = defineStruct({
   assignments: defineList(defineStruct({ site: defineOption(text), nodes: defineList(u16) })),
 });
-const commandFields = {
-  sequence: u64,
-  change: defineUnion({
-    add: defineStruct({ descriptor: nodeDescriptorCodec }),
-    drain: defineStruct({ node: u16 }),
-    remove: defineStruct({ node: u16 }),
-    setSites: siteAssignmentsCodec,
-    addToSite: defineStruct({ descriptor: nodeDescriptorCodec, site: text }),
-    setAdministrator: defineStruct({ key: publicKeyCodec }),
-    setAddress: defineStruct({ node: u16, address: text, httpUrl: text }),
-    setSitesV2: siteAssignmentsCodec,
-  }),
-};
-const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
 const revocationVersionCodec = defineEnum([0, 1, 2]);
 const revokedSlotCodec = defineStruct({ process: processIdCodec, slot: u64 });
 /** With `requiresRecords`, only its certified record shows that a checkpoint follows the revocation. */
@@ -99,6 +85,21 @@ const convictionCodec = defineStruct({
   culprits: defineList(u16),
   revokedCheckpoint: revocationCodec,
 });
+const commandFields = {
+  sequence: u64,
+  change: defineUnion({
+    add: defineStruct({ descriptor: nodeDescriptorCodec }),
+    drain: defineStruct({ node: u16 }),
+    remove: defineStruct({ node: u16 }),
+    setSites: siteAssignmentsCodec,
+    addToSite: defineStruct({ descriptor: nodeDescriptorCodec, site: text }),
+    setAdministrator: defineStruct({ key: publicKeyCodec }),
+    setAddress: defineStruct({ node: u16, address: text, httpUrl: text }),
+    setSitesV2: siteAssignmentsCodec,
+    convict: convictionCodec,
+  }),
+};
+const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
 export const registryRecordCodec = defineStruct({
   previous: hashCodec,
   change: defineUnion({
@@ -298,17 +299,22 @@ export class Registry {
         for (const node of change.resumed) this.#setStatus(node, "active");
         break;
       case "conviction":
-        for (const node of change.culprits) {
-          // Otherwise a minority could convict the other replicas and certify that record alone.
-          ensure(
-            !listMembers(this.nodes, "storage").includes(node),
-            `a conviction cannot remove storage node ${node}`,
-          );
-          this.#setStatus(node, "convicted");
-        }
-        state.convictions.push({ ...change, version: state.version });
+        this.#applyConviction(change);
     }
     this.#updatePlacement();
+  }
+
+  #applyConviction(change: Decoded<typeof convictionCodec>): void {
+    const state = this.#state;
+    for (const node of change.culprits) {
+      // Otherwise a minority could convict the other replicas and certify that record alone.
+      ensure(
+        !listMembers(this.nodes, "storage").includes(node),
+        `a conviction cannot remove storage node ${node}`,
+      );
+      this.#setStatus(node, "convicted");
+    }
+    state.convictions.push({ ...change, version: state.version });
   }
 
   #toggleModule(module: Hex): void {
@@ -334,6 +340,8 @@ export class Registry {
     } else if (change.kind === "setAdministrator") {
       ensure(isPublicKeyValid(change.key), "the new administrator key is invalid");
       replaceAdministrator(this.#state.policy, change.key);
+    } else if (change.kind === "convict") {
+      this.#applyConviction(change);
     } else if (change.kind === "setAddress") {
       const { node, address, httpUrl } = change;
       checkNodeStrings(node, [address, httpUrl]);

@@ -24,6 +24,10 @@ const BYTES_PER_FUEL = 8;
 /** Interpreted fuel counts this many times against the budget of a replay. */
 const INTERPRETER_FUEL_FACTOR = 500n;
 
+function rethrowOtherError(error: unknown): undefined {
+  if (!(error instanceof StackExhaustionError)) throw error;
+}
+
 export class Guest {
   /** The memory right after instantiation. */
   readonly image: Uint8Array;
@@ -66,9 +70,7 @@ export class Guest {
     if (this.#needsRollback) await this.#rollBack();
     const compiledResult = await this.#instance
       .runTransaction(transaction)
-      .catch((error: unknown) => {
-        if (!(error instanceof StackExhaustionError)) throw error;
-      });
+      .catch(rethrowOtherError);
     const result = compiledResult ?? (await this.#interpretTransaction(transaction));
     const { kind, payload, exportedState } = transaction;
     if (!result.effects || kind === TransactionKind.query || kind === TransactionKind.export) {
@@ -108,12 +110,24 @@ export class Guest {
     this.#redoLogBytes = 0;
   }
 
+  async #repeatRedoLog(isInterpreted: boolean): Promise<void> {
+    // A WebAssembly memory cannot shrink.
+    if (this.#instance.memory.length > this.#snapshot.memory.length)
+      this.#instance = new Instance(this.module);
+    this.#instance.writeState(this.#snapshot);
+    for (const transaction of this.#redoLog) {
+      const { outcome } = await this.#instance.runTransaction(transaction, isInterpreted);
+      if (isInterpreted) this.rollbackFuel += outcome.fuelUsed * INTERPRETER_FUEL_FACTOR;
+    }
+  }
+
   async #rollBack(): Promise<void> {
     const snapshotBytes = this.#snapshot.memory.length;
-    // A WebAssembly memory cannot shrink.
-    if (this.#instance.memory.length > snapshotBytes) this.#instance = new Instance(this.module);
-    this.#instance.writeState(this.#snapshot);
-    for (const transaction of this.#redoLog) await this.#instance.runTransaction(transaction);
+    // A transaction that just fitted the stack may not fit again.
+    await this.#repeatRedoLog(false).catch((error: unknown) => {
+      rethrowOtherError(error);
+      return this.#repeatRedoLog(true);
+    });
     // With a new snapshot, no transaction runs more than twice.
     if (this.#redoLog.length > 0) this.#takeSnapshot();
     this.rollbackFuel += BigInt(snapshotBytes / BYTES_PER_FUEL);

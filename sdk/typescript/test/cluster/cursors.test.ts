@@ -159,3 +159,15 @@ test("a client whose registry has lost records reports no upload", async () => {
   for (const [uploader, lostModule] of uploaders)
     await assert.rejects(uploader.uploadModule(lostModule), /restored from a backup/);
 });
+
+test("a slot that a second restore loses is noticed without a read between the two", async () => {
+  const sender = await cluster.connectClient();
+  const { process } = await sender.spawnProcess(key, module);
+  const restoreAgain = await cluster.backUp();
+  await restoreAgain();
+  const restoreLast = await cluster.backUp();
+  await sendMessages(sender, process, 1);
+  await restoreLast();
+  await sendMessages(await cluster.connectClient(), process, 3);
+  await assert.rejects(sender.readState(process), isHistoryChange);
+});

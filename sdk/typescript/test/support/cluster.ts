@@ -116,7 +116,7 @@ export class TestCluster {
 
   /** Backs up one storage node, and returns the function that restores the whole network from it. */
   async backUp(): Promise<() => Promise<void>> {
-    const backup = join(this.directory, "backup");
+    const backup = join(this.directory, `backup-${crypto.randomUUID()}`);
     // A node that lags would lack the last slots, so the backup follows a restart.
     for (const command of ["down", "up"]) await runClusterCommand(this.directory, command);
     const source = this.getNode("storage-0").config;

@@ -6,7 +6,8 @@ import { decodeHex, encodeHex, type Hex, type Outcome } from "@veract/sdk";
 import { decode, encode } from "../../src/protocol/codec.js";
 import { entryCodec, hashEntry } from "../../src/protocol/message.js";
 import { executionResultV1Codec } from "../../src/protocol/statements.js";
-import { compileModule } from "../../src/vm/instance.js";
+import type { Transaction } from "../../src/vm/host.js";
+import { compileModule, Instance, StackExhaustionError } from "../../src/vm/instance.js";
 import { Process } from "../../src/vm/process.js";
 import { rewriteModule } from "../../src/vm/rewrite.js";
 import { readJson, REPOSITORY_DIRECTORY } from "../support/fixtures.js";
@@ -95,4 +96,25 @@ test("a slot reports the timer that fired before its message", async () => {
     statuses.push([...timers.map((timer) => timer.outcome.status), outcome.status].join());
   }
   assert.deepEqual(statuses.slice(2), ["success", "success,aborted", "success"]);
+});
+
+test("a rollback interprets a transaction that exhausts the stack only in its second run", async (context) => {
+  const transactions = new Set<Transaction>();
+  let failureCount = 0;
+  // eslint-disable-next-line @typescript-eslint/unbound-method -- it is called with a receiver
+  const { runTransaction } = Instance.prototype;
+  context.mock.method(
+    Instance.prototype,
+    "runTransaction",
+    function (this: Instance, transaction: Transaction, isInterpreted?: boolean) {
+      if (transactions.has(transaction) && !isInterpreted)
+        return Promise.reject(new StackExhaustionError(`failure ${++failureCount}`));
+      transactions.add(transaction);
+      return runTransaction.call(this, transaction, isInterpreted);
+    },
+  );
+  const log = readJson(join(GOLDEN_DIRECTORY, "rollback.json")) as GoldenLog;
+  const process = createProcess(log);
+  for (const slot of log.slots) assert.equal(await applyEntry(process, slot.entry), slot.result);
+  assert(failureCount > 0);
 });
