@@ -111,6 +111,11 @@ impl World {
         self.get_node_mut(node).lie = Some(lie);
     }
 
+    /// Makes every dishonest node honest, without a restart.
+    pub(crate) fn end_all_lies(&mut self) {
+        self.nodes.values_mut().for_each(|node| node.has_lied |= node.lie.take().is_some());
+    }
+
     pub(crate) fn find_liar(&self, role: NodeRole) -> Option<NodeId> {
         let mut nodes = self.nodes.iter();
         nodes.find(|(_, node)| node.role == role && node.lie.is_some()).map(|(id, _)| *id)

@@ -1,11 +1,12 @@
 //! The run of one seed: load under random faults, then healing.
 
 use rand::RngExt;
-use veract_protocol::{MILLISECOND, NodeStatus, Registry, SECOND};
+use veract_examples::{CHAIN, chain::encode_route};
+use veract_protocol::{MILLISECOND, NodeRole, NodeStatus, Registry, SECOND};
 
 use crate::{
-    CascadeLoad, Counters, Layout, Workload, World, fault::FaultGenerator, layout::choose_value,
-    ledgers::Ledgers,
+    CascadeLoad, Counters, Fault, Layout, Workload, World, fault::FaultGenerator,
+    layout::choose_value, ledgers::Ledgers, virtual_machines::get_virtual_machines,
 };
 
 const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
@@ -24,6 +25,11 @@ const PROBE_RATE: u64 = 50;
 const MIN_PROBE_MEMORY_BYTES: usize = 128 << 10;
 const CHECKPOINT_TIME: u64 = 15 * SECOND;
 const LATENCY_TIMEOUT: u64 = 60 * SECOND;
+/// One seed in this many ends with a module that the units cannot compile.
+const COMPILATION_FAILURE_PERIOD: u64 = 200;
+const COMPILATION_FAILURE_OFFSET: u64 = 3;
+/// The time after which a unit compiles such a module again (docs/vm.md).
+const RECOMPILATION_DELAY: u64 = 300 * SECOND;
 
 /// The outcome of a run that kept every promise.
 #[derive(Debug, PartialEq, Eq)]
@@ -93,16 +99,20 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     workload.check_market(world);
     ledgers.check_funds(world);
     check_latency(seed, world);
+    if seed % COMPILATION_FAILURE_PERIOD == COMPILATION_FAILURE_OFFSET {
+        check_compilation_failure(world, &mut workload);
+    }
     Report::from_world(world)
 }
 
-/// Requires that the healed `world` becomes about as fast as a new one, unless a node still lies.
+/// Requires that the healed `world` becomes about as fast as a new one, once no node lies.
 fn check_latency(seed: u64, world: &mut World) {
-    let registry = world.oracle.registry().clone();
-    if registry.nodes().iter().any(|node| node.can_connect() && world.nodes[&node.id].lie.is_some())
-    {
-        return;
+    let mut nodes = world.oracle.registry().nodes().iter();
+    if nodes.any(|node| node.can_connect() && world.nodes[&node.id].lie.is_some()) {
+        world.end_all_lies();
+        world.heal_and_verify();
     }
+    let registry = world.oracle.registry().clone();
     let mut load = CascadeLoad::spawn_processes(world);
     let normal_p99 = measure_normal_p99(seed, world.layout.clone(), &registry);
     let delay =
@@ -122,8 +132,10 @@ fn measure_normal_p99(seed: u64, mut layout: Layout, registry: &Registry) -> u64
     }
     let evicts_probes = layout.compute_memory_bytes < MIN_PROBE_MEMORY_BYTES;
     let reference = &mut World::new(seed, layout);
-    Workload::spawn_processes(reference);
-    Ledgers::spawn_processes(reference);
+    if evicts_probes {
+        Workload::spawn_processes(reference);
+        Ledgers::spawn_processes(reference);
+    }
     let mut load = CascadeLoad::spawn_processes(reference);
     if evicts_probes {
         load.run_load(reference, PROBE_RATE, CHECKPOINT_TIME);
@@ -133,15 +145,27 @@ fn measure_normal_p99(seed: u64, mut layout: Layout, registry: &Registry) -> u64
     p99
 }
 
-/// A module that an engine refuses stops its processes for minutes, so no run could end settled. The
-/// tests of the compute unit reach this counter.
-const UNREACHABLE_COUNTER: &str = "compute_uncompilable_modules";
+/// Requires that a cascade settles after the units' engine has refused its module once.
+fn check_compilation_failure(world: &mut World, workload: &mut Workload) {
+    // This unloads the module.
+    let vm = get_virtual_machines(&world.layout.parameters).units;
+    vm.inject_compilation_failure(Some(CHAIN.hash()));
+    world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Compute)), MILLISECOND);
+    let route = encode_route(&workload.chain[1..]);
+    let message = workload.sign_message(world, workload.chain[0].process, route);
+    world.submit_messages([message]);
+    world.run_for(30 * SECOND);
+    vm.inject_compilation_failure(None);
+    assert!(world.get_count("compute_uncompilable_modules") > 0, "no compilation has failed");
+    world.run_for(RECOMPILATION_DELAY);
+    world.heal_and_verify();
+}
 
 /// Returns the counters in the source of the roles that are absent from `totals` or zero.
 pub fn list_unreached_counters(
     totals: &std::collections::BTreeMap<&str, u64>,
 ) -> Vec<&'static str> {
-    let names = env!("ROLE_COUNTERS").split(' ').filter(|name| *name != UNREACHABLE_COUNTER);
+    let names = env!("ROLE_COUNTERS").split(' ');
     names.filter(|name| totals.get(name).is_none_or(|total| *total == 0)).collect()
 }
 

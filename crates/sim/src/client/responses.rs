@@ -45,7 +45,7 @@ impl World {
             self.oracle.verify_in_any_history(|registry| assignment.verify(registry))
         {
             assert!(
-                self.nodes[&sender].lie.is_some(),
+                self.nodes[&sender].is_dishonest(),
                 "P1: honest node {sender} sent an invalid assignment: {error}"
             );
             if self.should_accuse(sender) {
@@ -58,6 +58,10 @@ impl World {
         self.oracle
             .check_assignment(assignment)
             .unwrap_or_else(|violation| panic!("{violation}; a client accepted it"));
+        // A real client refuses an assignment of an earlier history, and asks again.
+        if self.precedes_recovery(|registry| assignment.verify(registry).is_ok()) {
+            return;
+        }
         for entry in assignment.entries() {
             if self.client.submissions.remove(&entry.message_id()).is_some() {
                 self.client.assignments.insert(entry.message_id(), entry.slot);

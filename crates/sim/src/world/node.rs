@@ -27,6 +27,8 @@ pub(crate) struct Node {
     pub generation: u64,
     pub process: Option<Process>,
     pub lie: Option<Lie>,
+    /// Whether an earlier `lie` has ended.
+    pub has_lied: bool,
     /// The number of active faults that keep the node down, and that keep it paused.
     pub stop_count: usize,
     pub pause_count: usize,
@@ -65,6 +67,11 @@ pub(crate) struct Lane {
 }
 
 impl Node {
+    /// Whether a false statement of this node may exist.
+    pub fn is_dishonest(&self) -> bool {
+        self.lie.is_some() || self.has_lied
+    }
+
     pub fn find_unready_reason(&self) -> Option<String> {
         let Some(process) = &self.process else { return Some("down".to_owned()) };
         let mut statuses = process.list_statuses();
@@ -113,6 +120,7 @@ impl World {
                 generation: 0,
                 process: None,
                 lie: None,
+                has_lied: false,
                 stop_count: 0,
                 pause_count: 0,
                 clock_offset: 0,

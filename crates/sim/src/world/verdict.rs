@@ -25,6 +25,7 @@ impl World {
                 .or_else(|| world.oracle.describe_missing_checkpoint())
                 .or_else(|| world.find_unready_node())
                 .or_else(|| world.find_incomplete_replica())
+                .or_else(|| world.find_earlier_history())
         });
         self.run_audit();
     }
@@ -59,6 +60,19 @@ impl World {
             };
             Some(format!("node {} is not ready: {}", registered.id, reason?))
         })
+    }
+
+    /// The oracle tolerates an earlier history's signatures, so every lane and node must leave it.
+    fn find_earlier_history(&self) -> Option<String> {
+        if self.oracle.is_recovering() {
+            return Some("a lane has no certificate since the recovery".to_owned());
+        }
+        let registry = self.oracle.registry();
+        let node = registry.nodes().iter().find(|node| {
+            node.status == NodeStatus::Active
+                && self.get_registry_version(node.id) < Some(registry.recovery_version())
+        })?;
+        Some(format!("the registry of node {} lacks the recovery", node.id))
     }
 
     /// Every replica must hold an undamaged copy of every block.
@@ -103,7 +117,7 @@ impl World {
         for (_, conviction) in self.oracle.registry().clone().convictions() {
             for culprit in &conviction.culprits {
                 assert!(
-                    self.nodes[culprit].lie.is_some(),
+                    self.nodes[culprit].is_dishonest(),
                     "fraud: honest node {culprit} is convicted"
                 );
                 self.add_count("sim_convictions", 1);

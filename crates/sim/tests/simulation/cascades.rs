@@ -4,21 +4,23 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_examples::chain::encode_route;
 use veract_machine::Peer;
-use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, SECOND, wire::Packet};
+use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CutKind, Fault, Layout, Lie, World};
 
 use crate::support::Simulation;
 
 const HOP_COUNT: usize = 10;
 /// A task takes between a quarter of its limit and its limit of 32 ms, so an fsync averages 20 ms.
-const EXTRA_SYNC_DELAY: u64 = 31 * MILLISECOND;
+const EXTRA_TASK_DELAY: u64 = 31 * MILLISECOND;
 
 /// Returns an idle network with slow disks, whose routes one cascade has resolved.
 fn start_simulation(seed: u64, storage_count: usize) -> Simulation {
     let layout = Layout { storage_count, ..Layout::default() };
     let mut simulation = Simulation::with_layout(seed, layout);
     simulation.world.wait_until_settled();
-    simulation.world.extra_sync_delay = EXTRA_SYNC_DELAY;
+    for node in simulation.world.list_nodes(NodeRole::Storage) {
+        simulation.world.start_fault(Fault::SlowTasks(node, EXTRA_TASK_DELAY));
+    }
     measure_cascade(&mut simulation);
     simulation
 }

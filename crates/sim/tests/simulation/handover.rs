@@ -180,6 +180,19 @@ fn returning_unit_prepares_one_shard_of_a_lane_at_a_time() {
 
 #[test]
 fn units_of_many_lanes_return_a_few_at_a_time() {
+    let counters = ["compute_recovered_shards", "compute_recovery_scanned_blocks"];
+    restart_suspended_units(100 * MILLISECOND, &counters);
+}
+
+/// The oracle sees a certificate before the replicas do. A unit that asks one of those still has its
+/// seats, and so starts to scan its lanes.
+#[test]
+fn units_that_restart_before_the_replicas_know_of_their_suspension_recover_no_shard() {
+    restart_suspended_units(0, &["compute_recovered_shards"]);
+}
+
+/// Restarts six units `delay` after their suspension, and requires that they return two at a time.
+fn restart_suspended_units(delay: u64, unchanged_counters: &[&'static str]) {
     let mut layout = Layout { compute_count: 60, ..Layout::default() };
     (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 24);
     let mut world = World::new(11, layout);
@@ -192,12 +205,9 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
     let find_member = |shard| world.oracle.registry().get_committee(ShardId(shard))[0];
     let fault = world.start_fault(Fault::Kill((0..6).map(find_member).collect()));
     world.wait_until("suspensions", 10 * SECOND, |world| list_suspended(world).len() == 6);
-    // The oracle sees a certificate before the replicas do.
-    world.run_for(100 * MILLISECOND);
-    let list_counts = |world: &World| {
-        ["compute_recovered_shards", "compute_recovery_scanned_blocks"]
-            .map(|name| world.get_count(name))
-    };
+    world.run_for(delay);
+    let list_counts =
+        |world: &World| Vec::from_iter(unchanged_counters.iter().map(|name| world.get_count(name)));
     let initial_counts = list_counts(&world);
     world.end_fault(fault);
     // The units restart with an old registry, in which they have their seats.
@@ -356,7 +366,7 @@ fn sites_shorten_a_cascade_across_regions() {
         Traffic::start(8, Layout { has_registered_sites, ..layout.clone() })
     });
     assert!(
-        with_sites < 450 * MILLISECOND && with_sites + 100 * MILLISECOND < without_sites,
+        with_sites < 450 * MILLISECOND && 4 * with_sites < 3 * without_sites,
         "{with_sites} us, without sites {without_sites} us"
     );
 }

@@ -111,9 +111,7 @@ fn slow_scheduler_gives_up_its_shards_without_a_rollback_or_a_stall() {
         assert!(during <= before + 100 + 3 * duty_cycle.1 / MILLISECOND, "p99 was {during} ms");
         assert_eq!(network.world.get_count("storage_generations"), generation_count);
         assert_eq!(network.count_grants(), grant_count + 1, "the shard moves exactly once");
-        // A pause of 250 ms after the last heartbeat's 50 ms can also count as silence.
-        let slow_move_count = network.world.get_count("storage_slow_scheduler_moves");
-        assert!(slow_move_count == 1 || (duty_cycle, slow_move_count) == (THROTTLED, 0));
+        assert_eq!(network.world.get_count("storage_slow_scheduler_moves"), 1);
         network.world.heal_and_verify();
     }
 }
