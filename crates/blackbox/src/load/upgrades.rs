@@ -92,11 +92,13 @@ impl Upgrader {
                 upgrades.len(),
                 Body::new(Action::Upgrade(STRESS.hash()), ""),
             );
-            let (assigned, cascade) =
+            let (_, cascade) =
                 self.client.settle_control(message).await.context("cannot upgrade")?;
-            let status = cascade.find_final_result().map(|result| result.outcome.status);
-            ensure!(status == Some(Status::Success), "the upgrade has the status {status:?}");
-            upgrades.push(Upgrade { paused_at, slot: assigned.slot() });
+            // A deferred upgrade runs in a later slot than that of its assignment.
+            let result = cascade.find_final_result().context("the upgrade has no result")?;
+            let status = result.outcome.status;
+            ensure!(status == Status::Success, "the upgrade has the status {status:?}");
+            upgrades.push(Upgrade { paused_at, slot: result.slot });
             self.client.resume(&self.key, scope).await.context("cannot resume")?;
             tokio::time::sleep(PHASE_DURATION).await;
         }

@@ -180,3 +180,28 @@ fn gateway_reports_the_time_of_the_network_right_after_a_step_of_its_clock() {
     assert!(error < 60 * veract_protocol::SECOND, "the time is wrong by {error} µs");
     node.kill().and_then(|()| node.wait()).unwrap();
 }
+
+/// The test runs itself in a child process, which is the client and has the fault.
+#[tokio::test]
+async fn message_is_assigned_right_after_a_step_of_the_clock() {
+    if std::env::var_os("HOST_FAULT").is_none() {
+        let cluster = start_cluster(MINIMAL_LAYOUT);
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.arg("message_is_assigned_right_after_a_step_of_the_clock");
+        let directory = &cluster.directory().0;
+        inject_fault(child.current_dir(directory), directory, "clock_step");
+        let output = child.output().unwrap();
+        assert!(output.status.success() && directory.join("clock.stepped").exists(), "{output:?}");
+        return;
+    }
+    let registry = veract_config::read_registry("network.toml".as_ref()).unwrap();
+    let (client, key) =
+        (veract_client::Client::new(registry), veract_protocol::SecretKey::generate());
+    let module = client.upload_module(veract_examples::COUNTER.bytes).await.unwrap();
+    let process = client.spawn(&key, module, None, "").await.unwrap();
+    client.synchronize().await.unwrap();
+    let initial_time = veract_client::get_wall_time();
+    fs::write("clock.stepped", "").unwrap();
+    assert!(veract_client::get_wall_time() > initial_time + 3_000 * veract_protocol::SECOND);
+    assert_eq!(client.send(&key, process, "").await.unwrap().slot(), 2);
+}

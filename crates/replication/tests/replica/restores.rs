@@ -94,7 +94,7 @@ fn restore_tier(cluster: &mut Cluster, backup: &DiskSnapshot, indexes: &[usize])
 }
 
 /// Raises the term and the incarnations, and commits a block in each term.
-fn restart_leaders(cluster: &mut Cluster, restart_count: usize) {
+fn restart_leaders(cluster: &mut Cluster, restart_count: usize, delay: u64) {
     for _ in 0..restart_count {
         let leader = cluster.find_leader().unwrap();
         cluster.kill_node(leader);
@@ -102,41 +102,53 @@ fn restart_leaders(cluster: &mut Cluster, restart_count: usize) {
         cluster.start_node(leader);
         cluster.wait_until_converged(2 * SECOND);
         cluster.commit_blocks(1);
-        // A restored incarnation is the time in seconds, so it allows for one restart per second.
-        cluster.run_for(SECOND);
+        cluster.run_for(delay);
     }
 }
 
 #[test]
 fn host_of_an_abandoned_history_neither_leads_nor_closes_a_gate() {
-    for (lane, earlier_restore_count) in
-        [(LaneId::CONTROL, 0), (LaneId(0), 0), (LaneId::CONTROL, 1)]
+    for (lane, earlier_restore_count, restart_delay) in
+        [(LaneId::CONTROL, 0, 0), (LaneId(0), 0, 0), (LaneId::CONTROL, 1, SECOND)]
     {
-        let mut cluster = start_log(5, lane);
-        let backup = cluster.nodes[0].disk.take_snapshot();
-        for _ in 0..earlier_restore_count {
-            restore_tier(&mut cluster, &backup, &[0, 1, 2, 3, 4]);
-            cluster.wait_until_converged(2 * SECOND);
-        }
-        restart_leaders(&mut cluster, 6);
-        restore_tier(&mut cluster, &backup, &[0, 1, 2, 3]);
-        cluster.run_for(10 * SECOND);
-        assert_eq!(cluster.find_leader(), None);
-        let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
-        processes.for_each(|process| process.replica.accept_data_loss());
-        cluster.wait_until_converged(3 * SECOND);
-        cluster.commit_blocks(2);
-
-        let poll_count = cluster.get_count("replication_polls");
-        cluster.nodes[4].disk_origin = DiskOrigin::Live;
-        cluster.start_node(4);
-        cluster.run_for(5 * SECOND);
-        cluster.commit_blocks(2);
-        assert!((0..4).all(|index| cluster.get_replica(index).is_ready()));
-        assert_eq!(cluster.get_count("replication_polls"), poll_count + 1);
-        let gate = cluster.get_replica(4).get_status().gate;
-        assert!(matches!(gate, GateStatus::Abandoned { .. }), "{gate}");
+        assert_eq!(start_abandoned_host(lane, earlier_restore_count, restart_delay), 1);
     }
+}
+
+/// A restored incarnation is the time in seconds. A member that started more than once per second
+/// between two restores is thus superseded by what the host knows, and must poll again.
+#[test]
+fn host_of_an_abandoned_history_that_knows_higher_incarnations_costs_one_poll_per_member() {
+    let poll_count = start_abandoned_host(LaneId::CONTROL, 1, 0);
+    assert!((2..=5).contains(&poll_count), "{poll_count} polls");
+}
+
+/// Starts a host that has missed a restore, and returns the number of polls from then on.
+fn start_abandoned_host(lane: LaneId, earlier_restore_count: usize, restart_delay: u64) -> u64 {
+    let mut cluster = start_log(5, lane);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    for _ in 0..earlier_restore_count {
+        restore_tier(&mut cluster, &backup, &[0, 1, 2, 3, 4]);
+        cluster.wait_until_converged(2 * SECOND);
+    }
+    restart_leaders(&mut cluster, 6, restart_delay);
+    restore_tier(&mut cluster, &backup, &[0, 1, 2, 3]);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.find_leader(), None);
+    let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+    processes.for_each(|process| process.replica.accept_data_loss());
+    cluster.wait_until_converged(3 * SECOND);
+    cluster.commit_blocks(2);
+
+    let poll_count = cluster.get_count("replication_polls");
+    cluster.nodes[4].disk_origin = DiskOrigin::Live;
+    cluster.start_node(4);
+    cluster.run_for(5 * SECOND);
+    cluster.commit_blocks(2);
+    assert!((0..4).all(|index| cluster.get_replica(index).is_ready()));
+    let gate = cluster.get_replica(4).get_status().gate;
+    assert!(matches!(gate, GateStatus::Abandoned { .. }), "{gate}");
+    cluster.get_count("replication_polls") - poll_count
 }
 
 #[test]
