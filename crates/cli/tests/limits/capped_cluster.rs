@@ -14,6 +14,8 @@ use veract_protocol::{Bytes, Node, ProcessId, SecretKey, ShardId, Spawn, Status}
 
 /// The `compute_memory_mib` of every unit.
 pub const COMPUTE_MEMORY_MIB: u64 = 512;
+/// The 2.5 GiB that `docs/limits.md` allows for anonymous clients, and 64 MiB of normal use.
+pub const ANONYMOUS_LOAD_CAP_MIB: u64 = 2_560 + 64;
 const TIME_CAP: Duration = Duration::from_secs(180);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
 

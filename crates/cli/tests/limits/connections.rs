@@ -8,7 +8,7 @@ use veract_protocol::wire::{Envelope, Packet, Request};
 use veract_protocol::{Bytes, CascadeId, Error, LaneId, MessageId, decode, encode};
 use veract_transport::{Connector, FrameReceiver, FrameSender};
 
-use crate::capped_cluster::CappedCluster;
+use crate::capped_cluster::{ANONYMOUS_LOAD_CAP_MIB, CappedCluster};
 use crate::guests::pad_module;
 
 const LANE: LaneId = LaneId(0);
@@ -105,7 +105,7 @@ async fn floods_of_the_largest_frames_use_bounded_memory() {
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "requests several GiB"]
 async fn unread_responses_use_bounded_memory() {
-    let cluster = CappedCluster::start(3_000).await;
+    let cluster = CappedCluster::start(ANONYMOUS_LOAD_CAP_MIB).await;
     let module = cluster.client.upload_module(pad_module(MAX_MODULE_BYTES)).await.unwrap();
     let download = encode_request(LaneId::CONTROL, Request::GetBlob(module));
     flood_node(&cluster, "storage-0", 400, &download).await;
