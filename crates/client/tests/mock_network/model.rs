@@ -33,8 +33,8 @@ pub enum SchedulerBehavior {
 
 pub struct Model {
     pub ledger: TestNetwork,
-    /// Whether a committed block of each lane requires the latest registry version.
-    pub is_registry_enforced: bool,
+    /// The lanes in which a committed block requires the latest registry version.
+    pub enforcing_lanes: Vec<LaneId>,
     pub outbox: Vec<(Route, Packet)>,
     pub leader: NodeId,
     pub holder: Holder,
@@ -79,7 +79,7 @@ impl Model {
     pub fn new(ledger: TestNetwork) -> Self {
         Self {
             ledger,
-            is_registry_enforced: false,
+            enforcing_lanes: Vec::new(),
             outbox: Vec::new(),
             leader: INITIAL_LEADER,
             holder: Holder { scheduler: NodeId(0), epoch: 1 },
@@ -369,7 +369,13 @@ impl Model {
             Request::SubmitFraudProof(_) | Request::ChangeConfirmedPolicy(..) => {
                 Response::Registered(0)
             }
-            Request::EnforceRegistryVersion(_) if self.is_registry_enforced => Response::Done,
+            // Every scheduler has the latest registry, which must not confirm a pause.
+            Request::GetObservation => {
+                Response::Json(r#"{"report":{"registry_version":0}}"#.into())
+            }
+            Request::EnforceRegistryVersion(_) if self.enforcing_lanes.contains(&lane) => {
+                Response::Done
+            }
             Request::EnforceRegistryVersion(_) => {
                 return Err(Error::Unavailable("no block requires the version".to_owned()));
             }

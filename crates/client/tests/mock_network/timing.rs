@@ -172,9 +172,13 @@ async fn pause_returns_only_once_its_lanes_enforce_it() {
     let (network, client) = MockNetwork::start();
     let key = derive_key("owner");
     let scope = veract_protocol::policy::Scope::Owner(key.public_key());
-    let error = client.with_timeout(SHORT_TIMEOUT).pause(&key, scope).await.unwrap_err();
-    assert!(error.to_string().contains("has not confirmed it"), "{error}");
-    network.update(|model| model.is_registry_enforced = true);
+    let lanes = Vec::from_iter(client.registry().parameters().lanes());
+    for enforcing_lanes in [&[], &lanes[1..], &lanes[..lanes.len() - 1]] {
+        network.update(|model| model.enforcing_lanes = enforcing_lanes.to_vec());
+        let error = client.with_timeout(SHORT_TIMEOUT).pause(&key, scope).await.unwrap_err();
+        assert!(error.to_string().contains("has not confirmed it"), "{error}");
+    }
+    network.update(|model| model.enforcing_lanes = lanes);
     client.pause(&key, scope).await.unwrap();
 }
 
