@@ -313,7 +313,12 @@ impl Tasks {
         {
             return Some(0);
         }
-        mailbox.deadlines.first().map(|(deadline, _)| *deadline)
+        // A lane without a seat has no other deadline that would advance `mailbox.now`.
+        let failure_expiry = (mailbox.last_engine_failure.as_ref())
+            .map(|(time, _)| time + ENGINE_FAILURE_RETENTION)
+            .filter(|expiry| *expiry > mailbox.now);
+        let next_wake = mailbox.deadlines.first().map(|(deadline, _)| *deadline);
+        next_wake.into_iter().chain(failure_expiry).min()
     }
 
     fn advance_time(&mut self, context: &Context) {

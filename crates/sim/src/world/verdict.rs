@@ -1,6 +1,6 @@
 //! What must hold once the faults have ended: progress, convergence and a clean audit.
 
-use veract_protocol::{MILLISECOND, NodeStatus, SECOND};
+use veract_protocol::{MILLISECOND, NodeId, NodeStatus, SECOND};
 use veract_verifier::AuditOptions;
 
 use super::World;
@@ -47,6 +47,10 @@ impl World {
         (self.client.describe_pending_work())
             .or_else(|| self.oracle.describe_unscheduled_message())
             .or_else(|| Some(format!("{:?} is not revoked", self.oracle.find_unrevoked_forgery()?)))
+    }
+
+    pub fn is_node_ready(&self, node: NodeId) -> bool {
+        self.nodes[&node].find_unready_reason().is_none()
     }
 
     fn find_unready_node(&self) -> Option<String> {

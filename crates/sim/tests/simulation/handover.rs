@@ -8,6 +8,7 @@ use veract_machine::Peer;
 use veract_protocol::{
     CascadeId, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId,
     testing::derive_key,
+    wire::{Packet, Request},
 };
 use veract_sim::{CutKind, Fault, Layout, World};
 
@@ -369,4 +370,33 @@ fn sites_shorten_a_cascade_across_regions() {
         with_sites < 450 * MILLISECOND && 4 * with_sites < 3 * without_sites,
         "{with_sites} us, without sites {without_sites} us"
     );
+}
+
+/// No feed or poll runs a lane in which the unit has no seat.
+#[test]
+fn unit_without_a_seat_is_ready_again_after_an_engine_failure() {
+    let mut simulation =
+        Simulation::with_layout(1, Layout { compute_count: 12, ..Layout::default() });
+    simulation.assign_command("relay 100", SECOND);
+    simulation.world.wait_until_settled();
+    let Simulation { world, process, lane, .. } = &mut simulation;
+    let registry = world.oracle.registry().clone();
+    let has_seat = |unit: &NodeId| {
+        registry
+            .parameters()
+            .get_shards(*lane)
+            .any(|shard| registry.get_committee(shard).contains(unit))
+    };
+    let unit =
+        world.list_nodes(NodeRole::Compute).into_iter().find(|unit| !has_seat(unit)).unwrap();
+    let fault = world.start_fault(Fault::HostFailures(vec![unit]));
+    let has_failed = (1..=100).any(|id| {
+        let request = Request::ReadState { process: *process, slot: id, query: None };
+        world.send_from_client(unit, *lane, Packet::Request { id, request: request.into() });
+        world.run_for(100 * MILLISECOND);
+        !world.is_node_ready(unit)
+    });
+    assert!(has_failed, "no replay has met an engine failure");
+    world.end_fault(fault);
+    world.wait_until("readiness", 4 * SECOND, |world| world.is_node_ready(unit));
 }
