@@ -16,5 +16,4 @@ that runs a guest passes that limit, and repeats the call under a permit.
 
 **Cost.** Slow messages of guests with that much unwritten memory run two at a time in each lane, and so do such reads. No result changes.
 
-**Limit.** Permits count calls and not bytes. Each lane has [three for messages](permit-blocks-other-owner.md) and two for each other kind of work, and a call can take twice its memory of up to 1 GiB.
-`permits_of_a_lane_admit_no_more_memory_than_its_allowance` is its expected failure. It counts concurrent calls, and measures no memory.
+**Limit.** These permits [counted calls and not bytes](permits-count-calls.md).

@@ -22,7 +22,8 @@ use crate::{
     execution::{SliceEnd, SliceLimits, run_slice},
     modules::load_module,
     reads::ResultRun,
-    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, OwnerGate, ReplayPermit},
+    replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, OwnerGate},
+    replay_permit::ReplayPermit,
     storage,
     tasks::Io,
 };
@@ -36,14 +37,13 @@ const REPLAY_SLICE: SliceLimits = SliceLimits {
     entry_fuel: u64::MAX,
     total_fuel: 100_000_000,
     output_bytes: usize::MAX,
-    growth_bytes: usize::MAX,
+    growth_bytes: MAX_SMALL_REPLAY_BYTES,
 };
 /// The slice of a replay that has no [`ReplayPermit`].
 const SMALL_REPLAY_SLICE: SliceLimits = SliceLimits {
     first_entry_fuel: MAX_SMALL_ENTRY_FUEL,
     entry_fuel: MAX_SMALL_ENTRY_FUEL,
     total_fuel: MAX_SMALL_ENTRY_FUEL,
-    growth_bytes: MAX_SMALL_REPLAY_BYTES,
     ..REPLAY_SLICE
 };
 
@@ -194,15 +194,27 @@ impl Replay {
 
     /// Advances `snapshot` to `slot`. Later entries up to `prefetch_slot` may remain in `entries`.
     pub async fn advance_to(&mut self, io: &Io, slot: Slot, prefetch_slot: Slot) -> Result<()> {
+        let mut permit = ReplayPermit::new(self.owner_gate.clone());
+        self.advance_with_permit(io, slot, prefetch_slot, &mut permit).await
+    }
+
+    /// Like [`Self::advance_to`], for a caller that keeps `permit` while it uses the state.
+    pub async fn advance_with_permit(
+        &mut self,
+        io: &Io,
+        slot: Slot,
+        prefetch_slot: Slot,
+        permit: &mut ReplayPermit,
+    ) -> Result<()> {
         let process = self.snapshot.state.id();
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
         let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
-        let (mut permit, initial_bytes) =
-            (ReplayPermit::new(self.owner_gate.clone()), self.snapshot.state.resident_bytes());
+        let initial_bytes = self.snapshot.state.resident_bytes();
         while self.snapshot.slot() < slot && !self.collector.is_full() {
-            if self.snapshot.state.resident_bytes() > initial_bytes + MAX_SMALL_REPLAY_BYTES {
-                permit.acquire(&io.replay_gate, self.kind).await;
-            }
+            // The instance and the state each hold the guest's memory.
+            let grown_bytes =
+                self.snapshot.state.resident_bytes().saturating_sub(initial_bytes) / 2;
+            permit.reserve_memory(io, self.kind, grown_bytes).await?;
             let next_slot = self.snapshot.slot() + 1;
             ensure!(
                 io.now() < self.deadline,
@@ -216,7 +228,7 @@ impl Replay {
                 && self.next_search <= io.now()
             {
                 let started_at = io.now();
-                self.restore_checkpoint(io, restore_limit, prefetch_slot, &mut permit).await?;
+                self.restore_checkpoint(io, restore_limit, prefetch_slot, permit).await?;
                 // Searches that wait for unreachable holders take at most half of the time.
                 self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL.max(io.now() - started_at);
             } else if self.entries.is_empty() {
@@ -230,7 +242,7 @@ impl Replay {
                 .await?
                 .into();
             } else {
-                should_search = self.apply_entries(io, slot, &mut permit).await?;
+                should_search = self.apply_entries(io, slot, permit).await?;
             }
         }
         Ok(())
@@ -246,7 +258,8 @@ impl Replay {
         let (first_slot, mut state) = (self.snapshot.slot(), self.snapshot.state.fork());
         let (mut entries, mut collector) =
             (mem::take(&mut self.entries), mem::take(&mut self.collector));
-        let limits = if permit.is_acquired() { &REPLAY_SLICE } else { &SMALL_REPLAY_SLICE };
+        let limits = if permit.is_acquired() { REPLAY_SLICE } else { SMALL_REPLAY_SLICE };
+        let limits = SliceLimits { growth_bytes: permit.get_growth_limit(), ..limits };
         let origin = self.snapshot.parent;
         let work = move |io: &Io| {
             let slice = run_slice(
@@ -254,7 +267,7 @@ impl Replay {
                 &mut state,
                 &mut entries,
                 last_slot,
-                limits,
+                &limits,
                 |entry, applied, _| {
                     collector.passed.add_result(&applied.result, origin);
                     if collector.slots.contains(&entry.slot) {
@@ -292,7 +305,10 @@ impl Replay {
             SliceEnd::Error(HostError::ModuleNotLoaded(module)) => {
                 load_module(io, module).await.map(|()| false)
             }
-            SliceEnd::Error(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
+            SliceEnd::Error(HostError::GrowthExceeded) => {
+                permit.raise_limit(io, self.kind).await.map(|()| false)
+            }
+            SliceEnd::Error(HostError::BudgetExceeded) => {
                 permit.acquire(&io.replay_gate, self.kind).await;
                 Ok(false)
             }

@@ -4,76 +4,97 @@
 //! [`MAX_SMALL_ENTRY_FUEL`]. It then waits for a permit, which it keeps until it ends. So does a
 //! message, query or dry run that may add that much memory.
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicUsize};
 
 use async_lock::{Semaphore, SemaphoreGuardArc};
 use veract_machine::TaskKind;
+
+use crate::memory_pool::{MemoryPool, PoolShare};
 
 pub const MAX_SMALL_REPLAY_BYTES: usize = 16 << 20;
 /// Enough to fill 32 MB.
 pub const MAX_SMALL_ENTRY_FUEL: u64 = 4_000_000;
 const MAX_LARGE_REPLAYS: usize = 2;
-const EXECUTION_INDEX: usize = 0;
+const MESSAGE_INDEX: usize = 0;
+const LOAD_INDEX: usize = 1;
+
+/// The memory for the permits of all lanes of a unit.
+#[derive(Default)]
+pub struct UnitMemory {
+    execution: MemoryPool,
+    /// It does not grow with the lanes, because any client can read.
+    reads: MemoryPool,
+}
 
 /// The permits of one lane. Each kind of work has its own, so that readers cannot delay a load.
-pub struct ReplayGate([Arc<Semaphore>; 4]);
+pub struct ReplayGate {
+    semaphores: [Arc<Semaphore>; 5],
+    pub execution_memory: PoolShare,
+    pub read_memory: MemoryPool,
+    /// The size of the lane's states beyond their budget.
+    pub excess_bytes: AtomicUsize,
+    /// The `excess_bytes` that states in use can sustain.
+    pub tolerated_bytes: AtomicUsize,
+    /// The size of the states whose messages have or await a permit. They cannot be evicted.
+    pub pinned_bytes: AtomicUsize,
+}
 
-impl Default for ReplayGate {
-    fn default() -> Self {
-        let semaphores = std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_LARGE_REPLAYS)));
-        // A cheap message may need a permit too, so one owner's slow ones must not hold all.
-        semaphores[EXECUTION_INDEX].add_permits(1);
-        Self(semaphores)
+/// The lane's guard and the owner's. They are released in this order, so that the owner's next
+/// replay finds those of other owners ahead of it.
+pub type GateGuards = (SemaphoreGuardArc, Option<SemaphoreGuardArc>);
+
+fn create_semaphores<const N: usize>() -> [Arc<Semaphore>; N] {
+    std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_LARGE_REPLAYS)))
+}
+
+impl ReplayGate {
+    pub fn new(memory: &UnitMemory) -> Self {
+        let semaphores = create_semaphores();
+        // A cheap message or load may need a permit too, so one owner's slow ones must not hold all.
+        semaphores[MESSAGE_INDEX].add_permits(1);
+        semaphores[LOAD_INDEX].add_permits(1);
+        let (execution_memory, read_memory) = (memory.execution.add_share(), memory.reads.clone());
+        let (excess_bytes, tolerated_bytes, pinned_bytes) = Default::default();
+        Self {
+            semaphores,
+            execution_memory,
+            read_memory,
+            excess_bytes,
+            tolerated_bytes,
+            pinned_bytes,
+        }
+    }
+
+    pub async fn acquire_guards(
+        &self,
+        kind: TaskKind,
+        is_message: bool,
+        owner_gate: Option<&OwnerGate>,
+    ) -> GateGuards {
+        let owner_index = if is_message { MESSAGE_INDEX } else { LOAD_INDEX };
+        let index = match kind {
+            TaskKind::Execution(_) => owner_index,
+            TaskKind::Read => 2,
+            TaskKind::ExpensiveRead => 3,
+            _ => 4,
+        };
+        let owner_guard = match owner_gate {
+            Some(OwnerGate(semaphores)) => Some(semaphores[owner_index].acquire_arc().await),
+            None => None,
+        };
+        (self.semaphores[index].acquire_arc().await, owner_guard)
     }
 }
 
 /// Admits to the [`ReplayGate`] only as many replays of one owner as can run, so that another owner's
-/// waits for one of them and not for all.
+/// waits for one of them and not for all. Messages have a queue of their own: behind the loads, they
+/// would keep every loaded state in memory.
 #[derive(Clone)]
-pub struct OwnerGate(Arc<Semaphore>);
+pub struct OwnerGate([Arc<Semaphore>; 2]);
 
 impl Default for OwnerGate {
     fn default() -> Self {
-        Self(Arc::new(Semaphore::new(MAX_LARGE_REPLAYS)))
-    }
-}
-
-/// One replay's permit, once it has needed it.
-pub struct ReplayPermit {
-    owner_gate: Option<OwnerGate>,
-    /// The lane's guard and the owner's. They are released in this order, so that the owner's next
-    /// replay finds those of other owners ahead of it.
-    guards: Option<(SemaphoreGuardArc, Option<SemaphoreGuardArc>)>,
-}
-
-impl ReplayPermit {
-    pub fn new(owner_gate: Option<OwnerGate>) -> Self {
-        Self { owner_gate, guards: None }
-    }
-
-    pub fn is_acquired(&self) -> bool {
-        self.guards.is_some()
-    }
-
-    /// Returns the memory in bytes that a guest may add.
-    pub fn get_growth_limit(&self) -> usize {
-        if self.is_acquired() { usize::MAX } else { MAX_SMALL_REPLAY_BYTES }
-    }
-
-    pub async fn acquire(&mut self, ReplayGate(semaphores): &ReplayGate, kind: TaskKind) {
-        let index = match kind {
-            TaskKind::Execution(_) => EXECUTION_INDEX,
-            TaskKind::Read => 1,
-            TaskKind::ExpensiveRead => 2,
-            _ => 3,
-        };
-        if !self.is_acquired() {
-            let owner_guard = match &self.owner_gate {
-                Some(OwnerGate(semaphore)) => Some(semaphore.acquire_arc().await),
-                None => None,
-            };
-            self.guards = Some((semaphores[index].acquire_arc().await, owner_guard));
-        }
+        Self(create_semaphores())
     }
 }
 
@@ -85,10 +106,9 @@ mod tests {
 
     #[test]
     fn messages_of_one_owner_leave_a_permit_for_another() {
-        let (gate, busy_owner) = (ReplayGate::default(), OwnerGate::default());
+        let (gate, busy_owner) = (ReplayGate::new(&UnitMemory::default()), OwnerGate::default());
         let try_acquire = |owner: &OwnerGate| {
-            let mut permit = ReplayPermit::new(Some(owner.clone()));
-            permit.acquire(&gate, TaskKind::Execution(0)).now_or_never().map(|()| permit)
+            gate.acquire_guards(TaskKind::Execution(0), true, Some(owner)).now_or_never()
         };
         let permits = [(); 3].map(|()| try_acquire(&busy_owner));
         assert_eq!(permits.iter().flatten().count(), MAX_LARGE_REPLAYS);

@@ -9,14 +9,19 @@ use veract_protocol::{
 use veract_vm::Vm;
 
 use crate::{
-    Completion, ComputeOptions, Context, lane::LaneUnit, modules::ModuleCache,
-    seats::list_served_lanes, tasks::Io,
+    Completion, ComputeOptions, Context,
+    lane::LaneUnit,
+    modules::ModuleCache,
+    replay_gate::{ReplayGate, UnitMemory},
+    seats::list_served_lanes,
+    tasks::Io,
 };
 
 pub struct ComputeRole {
     identity: Identity,
     options: ComputeOptions,
     modules: OnceLock<Result<Arc<ModuleCache>>>,
+    memory: UnitMemory,
     startup_registry_version: OnceLock<RegistryVersion>,
     has_asked_other_site: Arc<AtomicBool>,
 }
@@ -27,6 +32,7 @@ impl ComputeRole {
             identity,
             options,
             modules: OnceLock::new(),
+            memory: UnitMemory::default(),
             startup_registry_version: OnceLock::new(),
             has_asked_other_site: Arc::default(),
         }
@@ -59,7 +65,14 @@ impl Role for ComputeRole {
             Ok(vm) => Ok(Arc::new(ModuleCache::new(Arc::new(vm)))),
             Err(error) => Err(Error::Unavailable(error.to_string())),
         });
-        let io = Io::new(self.identity.clone(), lane, modules.clone()?, registry, seed);
+        let io = Io::new(
+            self.identity.clone(),
+            lane,
+            modules.clone()?,
+            ReplayGate::new(&self.memory),
+            registry,
+            seed,
+        );
         let is_registry_cached = registry.version() == startup_version;
         let unit = LaneUnit::new(
             io,

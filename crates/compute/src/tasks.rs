@@ -123,6 +123,7 @@ impl Io {
         identity: Identity,
         lane: LaneId,
         modules: Arc<ModuleCache>,
+        replay_gate: ReplayGate,
         registry: &Registry,
         seed: u64,
     ) -> Self {
@@ -145,7 +146,7 @@ impl Io {
             lane,
             modules,
             module_locks,
-            replay_gate: ReplayGate::default(),
+            replay_gate,
             replicas,
             standby_shards: Mutex::default(),
             mailbox: mailbox.into(),

@@ -436,11 +436,14 @@ impl<'a> Executor<'a> {
             instance.run_transaction(guest, transaction, available_fuel, growth_bytes)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;
         self.total_fuel = self.total_fuel.saturating_add(fuel_used.min(fuel_limit));
+        let transfer = transaction.call.transfer.as_ref();
+        let is_export_too_large = transfer.is_some_and(|transfer| transfer.exceeds_growth_limit());
         let result = match transaction
             .failure
             .take()
             .or_else(|| control::check_transfer(&transaction.call))
         {
+            _ if is_export_too_large => Err(HostError::GrowthExceeded),
             _ if fuel_used > fuel_limit => Ok(build_outcome(Status::OutOfFuel.into(), fuel_limit)),
             _ if fuel_used > growth_fuel => Err(HostError::GrowthExceeded),
             _ if fuel_used > available_fuel => Err(HostError::BudgetExceeded),

@@ -130,8 +130,8 @@ impl Vm {
     }
 
     /// Like [`Vm::apply_with_budget`], but also fails, with [`HostError::GrowthExceeded`], if the
-    /// slot may add more than `max_growth_bytes` of memory: by growing it, by writing to unused pages, or
-    /// by loading its state into another instance. That never changes a result either.
+    /// slot may add more than `max_growth_bytes` of memory: by growing it, by writing to unused pages, by
+    /// exporting its state, or by loading that into another instance. That never changes a result either.
     pub fn apply_with_limits(
         &self,
         process: &mut Process,

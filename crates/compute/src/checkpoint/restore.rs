@@ -13,7 +13,7 @@ use veract_vm::{Process, RestoreError, StateRestore};
 
 use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT};
 use crate::{
-    replay_gate::{MAX_SMALL_REPLAY_BYTES, ReplayPermit},
+    replay_permit::ReplayPermit,
     storage::{self, unpack_response},
     tasks::Io,
 };
@@ -84,6 +84,7 @@ pub async fn restore_latest(
                 (search.restored, search.entries) = (Some((state, link)), entries);
                 break;
             }
+            Err(error) if permit.is_refused => return Err(error),
             Err(error) => {
                 tracing::warn!(%process, checkpoint_slot, %error, "checkpoint is unusable");
                 io.count("compute_checkpoint_fallbacks", 1);
@@ -124,9 +125,7 @@ async fn restore_state(
     while !restore.is_complete()
         && let Some(holder) = candidates.pop_front()
     {
-        if restore.list_missing_hashes().len() > MAX_SMALL_REPLAY_BYTES / LEAF_BYTES {
-            permit.acquire(&io.replay_gate, kind).await;
-        }
+        permit.reserve_memory(io, kind, restore.list_missing_hashes().len() * LEAF_BYTES).await?;
         let level;
         (restore, level) = fetch_level(io, kind, holder, restore).await?;
         if level.has_progressed {

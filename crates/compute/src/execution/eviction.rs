@@ -1,5 +1,7 @@
 //! Keeps process states within the memory budget, with a weighted CLOCK policy.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use veract_machine::Instant;
 use veract_protocol::SECOND;
 
@@ -34,13 +36,23 @@ impl Executor {
 
     /// Drops unused states while the lane is over its budget.
     pub fn evict_states(&mut self, now: Instant) {
-        if self.get_eviction_deadline().is_none_or(|deadline| now < deadline) {
-            return;
+        if self.get_eviction_deadline().is_some_and(|deadline| deadline <= now) {
+            self.scan_states(now);
         }
+        let gate = &self.io.replay_gate;
+        gate.excess_bytes
+            .store(self.owners.state_bytes.saturating_sub(self.budget.states), Relaxed);
+        gate.tolerated_bytes.store(self.get_tolerated_bytes(), Relaxed);
+    }
+
+    /// Returns the size beyond the budget above which eviction is urgent.
+    fn get_tolerated_bytes(&self) -> usize {
+        self.largest_state_bytes.max(self.budget.states / 2)
+    }
+
+    fn scan_states(&mut self, now: Instant) {
         let scanned_count = self.residents.len().min(MAX_SCANNED_PER_FLUSH);
-        let urgent_bytes =
-            self.budget.states + self.largest_state_bytes.max(self.budget.states / 2);
-        let is_urgent = self.owners.state_bytes > urgent_bytes;
+        let is_urgent = self.owners.state_bytes > self.budget.states + self.get_tolerated_bytes();
         let period = if is_urgent { URGENT_SCAN_PERIOD } else { MIN_SCAN_PERIOD };
         self.next_eviction = now + period * scanned_count as u64 / self.residents.len() as u64;
         let mut evicted_count = 0;

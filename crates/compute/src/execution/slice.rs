@@ -12,7 +12,7 @@ pub(super) const INLINE_ENTRY_FUEL: u64 = 500_000;
 /// The host's cost of one entry or outbox message, in fuel.
 pub(super) const MESSAGE_OVERHEAD_FUEL: u64 = 5_000;
 
-/// A slice ends after the entry with which it reaches `total_fuel` or `output_bytes`.
+/// A slice ends after the entry with which it reaches `total_fuel`, `output_bytes` or `growth_bytes`.
 pub struct SliceLimits {
     /// The node-local budget of the first entry, and that of each later one.
     pub first_entry_fuel: u64,
@@ -60,9 +60,11 @@ pub fn run_slice(
     mut sink: impl FnMut(HashedEntry, Applied, u64),
 ) -> Slice {
     let (mut cost, mut peak_cost, mut output_bytes) = (0, 0, 0);
+    let max_state_bytes = state.resident_bytes().saturating_add(limits.growth_bytes);
     let end = loop {
         if cost >= limits.total_fuel
             || output_bytes >= limits.output_bytes
+            || state.resident_bytes() > max_state_bytes
             || state.slot() >= last_slot
         {
             break SliceEnd::Limit;

@@ -1,6 +1,6 @@
 //! Runs a slice of slow entries on a worker thread.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
 use veract_machine::TaskKind;
 use veract_protocol::{HashedEntry, Slot};
@@ -8,7 +8,8 @@ use veract_vm::{Applied, HostError, Process};
 
 use super::slice::{Slice, SliceEnd, SliceLimits, run_slice};
 use crate::{
-    replay_gate::{MAX_SMALL_REPLAY_BYTES, OwnerGate, ReplayPermit},
+    replay_gate::{MAX_SMALL_REPLAY_BYTES, OwnerGate},
+    replay_permit::ReplayPermit,
     tasks::Io,
 };
 
@@ -21,8 +22,6 @@ const WORKER_SLICE: SliceLimits = SliceLimits {
     output_bytes: 1 << 20,
     growth_bytes: MAX_SMALL_REPLAY_BYTES,
 };
-/// The slice of a worker that has a [`ReplayPermit`].
-const GROWING_SLICE: SliceLimits = SliceLimits { growth_bytes: usize::MAX, ..WORKER_SLICE };
 
 pub struct WorkerSlice {
     /// The state after `executed`.
@@ -33,6 +32,13 @@ pub struct WorkerSlice {
     pub slice: Slice,
 }
 
+impl WorkerSlice {
+    fn needs_memory(&self) -> bool {
+        matches!(self.slice.end, SliceEnd::Error(HostError::GrowthExceeded))
+            && self.executed.is_empty()
+    }
+}
+
 /// Applies a prefix of `entries` to `state` in the pool for `kind`. No budget covers the memory that a
 /// running guest adds, so an entry that adds much runs again once it has a permit.
 pub async fn run_worker_slice(
@@ -41,14 +47,19 @@ pub async fn run_worker_slice(
     state: Process,
     entries: VecDeque<HashedEntry>,
 ) -> WorkerSlice {
-    let output = apply_entries(io, kind, state, entries, &WORKER_SLICE).await;
-    let needs_permit = matches!(output.slice.end, SliceEnd::Error(HostError::GrowthExceeded));
-    if !(needs_permit && output.executed.is_empty()) {
+    let mut output = apply_entries(io, kind, state, entries, WORKER_SLICE).await;
+    if !output.needs_memory() {
         return output;
     }
-    let mut permit = ReplayPermit::new(Some(owner_gate));
-    permit.acquire(&io.replay_gate, kind).await;
-    apply_entries(io, kind, output.state, output.unexecuted, &GROWING_SLICE).await
+    let (mut permit, state_bytes) =
+        (ReplayPermit::for_message(owner_gate), output.state.resident_bytes());
+    io.replay_gate.pinned_bytes.fetch_add(state_bytes, Relaxed);
+    while output.needs_memory() && permit.raise_limit(io, kind).await.is_ok() {
+        let limits = SliceLimits { growth_bytes: permit.get_growth_limit(), ..WORKER_SLICE };
+        output = apply_entries(io, kind, output.state, output.unexecuted, limits).await;
+    }
+    io.replay_gate.pinned_bytes.fetch_sub(state_bytes, Relaxed);
+    output
 }
 
 async fn apply_entries(
@@ -56,12 +67,12 @@ async fn apply_entries(
     kind: TaskKind,
     mut state: Process,
     mut unexecuted: VecDeque<HashedEntry>,
-    limits: &'static SliceLimits,
+    limits: SliceLimits,
 ) -> WorkerSlice {
     let work = move |io: &Io| {
         let mut executed = Vec::new();
         let sink = |entry, applied, cost| executed.push((entry, applied, cost));
-        let slice = run_slice(io.vm(), &mut state, &mut unexecuted, Slot::MAX, limits, sink);
+        let slice = run_slice(io.vm(), &mut state, &mut unexecuted, Slot::MAX, &limits, sink);
         WorkerSlice { state, executed, unexecuted, slice }
     };
     io.run_on_worker(kind, work).await

@@ -17,7 +17,7 @@ use super::{
 use crate::{
     modules::load_module,
     replay::{Replay, ReplayProgress, ResultCollector, Snapshot},
-    replay_gate::ReplayPermit,
+    replay_permit::ReplayPermit,
     tasks::Io,
 };
 
@@ -104,7 +104,8 @@ async fn answer_question(
     question: Question,
     query_fuel: u64,
 ) -> Result<Option<Response>> {
-    replay.advance_to(io, slot, slot).await?;
+    let mut permit = ReplayPermit::new(None);
+    replay.advance_with_permit(io, slot, slot, &mut permit).await?;
     let snapshot = replay.snapshot.clone();
     if let Some(module) = snapshot
         .state
@@ -113,7 +114,6 @@ async fn answer_question(
     {
         load_module(io, module).await?;
     }
-    let mut permit = ReplayPermit::new(None);
     loop {
         let (snapshot, question) = (snapshot.clone(), question.clone());
         let max_growth_bytes = permit.get_growth_limit();
@@ -124,10 +124,8 @@ async fn answer_question(
                 check_limit("answer size in bytes", get_encoded_size(&response), MAX_ANSWER_BYTES)?;
                 return Ok(Some(response));
             }
-            Err(HostError::GrowthExceeded) if !permit.is_acquired() => {
-                permit.acquire(&io.replay_gate, replay.kind).await
-            }
-            Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => return Ok(None),
+            Err(HostError::GrowthExceeded) => permit.raise_limit(io, replay.kind).await?,
+            Err(HostError::BudgetExceeded) => return Ok(None),
             Err(error) => return Err(Error::Unavailable(error.to_string())),
         }
     }
@@ -186,7 +184,9 @@ async fn answer_results(
             break;
         };
         io.count("compute_result_replays", 1);
-        if let Err(error) = replay.advance_to(io, last_slot, last_slot).await {
+        let mut permit = ReplayPermit::new(None);
+        if let Err(error) = replay.advance_with_permit(io, last_slot, last_slot, &mut permit).await
+        {
             failure = error;
         }
         replay
@@ -194,6 +194,10 @@ async fn answer_results(
             .results
             .drain(..)
             .for_each(|(result, origin)| collector.add_result(result, origin));
+        // The read holds each state until it ends.
+        if permit.has_memory() {
+            break;
+        }
     }
     if collector.results.is_empty() {
         return Err(failure);

@@ -1,7 +1,7 @@
 //! Guests that add much memory at once.
 
 use veract_compute::ComputeOptions;
-use veract_protocol::{testing::derive_key, wire::Request, *};
+use veract_protocol::{testing::derive_key, wire::*, *};
 
 use crate::harness::Harness;
 
@@ -28,6 +28,15 @@ fn only_two_messages_of_a_lane_grow_at_a_time_and_states_stay_near_the_budget() 
 /// Spawns a guest that fills 24 MiB of its `page_count` pages, and sends to the process in the payload.
 /// With a payload of one byte, it only counts to 10,000.
 fn spawn_filler(harness: &mut Harness, page_count: u64) -> ProcessId {
+    spawn_owned_filler(harness, "owner", 0, page_count)
+}
+
+fn spawn_owned_filler(
+    harness: &mut Harness,
+    owner: &str,
+    shard: u16,
+    page_count: u64,
+) -> ProcessId {
     let text = format!(
         r#"(module
         (import "veract" "read_payload" (func $read_payload (param i32)))
@@ -49,11 +58,16 @@ fn spawn_filler(harness: &mut Harness, page_count: u64) -> ProcessId {
     if harness.backend.objects.insert(hash_object(&module), module.clone().into()).is_none() {
         network.upload_module(&module);
     }
-    let spawn = network.sign_spawn(&derive_key("owner"), ShardId(0), hash_object(&module), b"");
+    let spawn = network.sign_spawn(&derive_key(owner), ShardId(shard), hash_object(&module), b"");
     let process = spawn.target;
     harness.backend.schedule_messages(vec![spawn.into()]);
     harness.run_for(100 * MILLISECOND);
     process
+}
+
+fn start_fill(harness: &mut Harness, filler: ProcessId, receiver: ProcessId) {
+    let message = harness.backend.network.sign_message(&derive_key("client"), filler, &receiver.0);
+    harness.backend.schedule_messages(vec![message.into()]);
 }
 
 /// Sends `request` eight times, and returns how many of those run at once.
@@ -68,13 +82,11 @@ fn count_concurrent_reads(harness: &mut Harness, process: ProcessId, request: Re
 }
 
 /// Sends a message to each of six fillers of `page_count` pages, and returns how many run at once.
-pub fn count_concurrent_fills(page_count: u64) -> u64 {
+fn count_concurrent_fills(page_count: u64) -> u64 {
     let mut harness = Harness::with_settings(20_000, ComputeOptions::default());
     let receiver = harness.spawn_process("owner", 0);
     for process in [(); 6].map(|()| spawn_filler(&mut harness, page_count)) {
-        let message =
-            harness.backend.network.sign_message(&derive_key("client"), process, &receiver.0);
-        harness.backend.schedule_messages(vec![message.into()]);
+        start_fill(&mut harness, process, receiver);
     }
     harness.run_until(SECOND, |harness| harness.get_head_slot(receiver) > 1);
     let concurrent_count = harness.get_head_slot(receiver) - 1;
@@ -116,4 +128,69 @@ fn cheap_query_does_not_wait_for_the_permits_of_dry_runs() {
     harness.run_until(10 * SECOND, |harness| harness.client_responses.contains_key(&12));
     assert!(harness.client_responses.values().all(Result::is_ok));
     assert!(harness.client_responses.len() <= 1 + 2, "{}", harness.client_responses.len());
+}
+
+/// A call may write all these 750 MiB, and its state then holds a copy. So two exceed 2.5 GiB.
+const LARGE_PAGE_COUNT: u64 = 12_000;
+
+#[test]
+fn permits_of_a_lane_admit_no_more_memory_than_its_allowance() {
+    assert_eq!(count_concurrent_fills(LARGE_PAGE_COUNT), 1);
+}
+
+#[test]
+fn large_messages_of_one_owner_in_all_lanes_leave_memory_for_another_owner() {
+    let mut harness = Harness::new();
+    let receivers = [0, 0].map(|shard| harness.spawn_process("receiver", shard));
+    let fillers = [0, 1, 0, 1, 0, 1]
+        .map(|shard| spawn_owned_filler(&mut harness, "owner", shard, LARGE_PAGE_COUNT));
+    let other = spawn_owned_filler(&mut harness, "other", 0, LARGE_PAGE_COUNT);
+    fillers.iter().for_each(|filler| start_fill(&mut harness, *filler, receivers[0]));
+    start_fill(&mut harness, other, receivers[1]);
+    harness.run_until(SECOND, |harness| harness.get_head_slot(receivers[1]) == 2);
+    // Each lane has its own committee, which may have finished one.
+    assert!(harness.get_head_slot(receivers[0]) <= 1 + 2);
+    harness.run_until(SECOND, |harness| harness.get_head_slot(receivers[0]) == 1 + 6);
+}
+
+#[test]
+fn large_dry_runs_of_all_lanes_run_one_at_a_time() {
+    let mut harness = Harness::new();
+    let (unit, sender) = (harness.list_units()[0], derive_key("owner").public_key());
+    let processes =
+        [0, 1].map(|shard| spawn_owned_filler(&mut harness, "owner", shard, LARGE_PAGE_COUNT));
+    processes.iter().for_each(|process| _ = harness.check_state_root(unit, *process, 1));
+    for (lane, process) in (0..).zip(processes) {
+        let request = Request::DryRun { process, slot: 1, sender, payload: "fill".into() };
+        harness.start_requests(unit, LaneId(lane), vec![request]);
+    }
+    // Both responses have the same id, so two that end in the same step would appear as one.
+    for _ in processes {
+        harness.run_until(SECOND, |harness| !harness.client_responses.is_empty());
+        harness.client_responses.remove(&0).unwrap().unwrap();
+    }
+}
+
+#[test]
+fn feed_pages_fill_memory_only_under_a_permit() {
+    for (page_count, expected_count) in [(400, 2), (LARGE_PAGE_COUNT, 1)] {
+        let mut harness = Harness::new();
+        let (receiver, process) =
+            (harness.spawn_process("receiver", 1), spawn_filler(&mut harness, page_count));
+        start_fill(&mut harness, process, receiver);
+        harness.run_for(5 * SECOND);
+        // That empties the caches of results.
+        harness.restart_all_units();
+        harness.run_for(SECOND);
+        let request = Request::ReadFeedPage(PageQuery {
+            shard: ShardId(0),
+            after: LanePosition::START,
+            last_height: harness.backend.get_status(LaneId(0)).height,
+            processes: ProcessFilter::default(),
+            results: ResultFilter::default(),
+            max_bytes: 1 << 20,
+            nonce: 0,
+        });
+        assert_eq!(count_concurrent_reads(&mut harness, process, request), expected_count);
+    }
 }

@@ -7,7 +7,6 @@ mod expect_failure;
 use veract_examples::STRESS;
 use veract_protocol::*;
 
-use crate::growth::count_concurrent_fills;
 use crate::harness::Harness;
 use crate::spawns;
 
@@ -25,16 +24,4 @@ fn request_to_a_child_id_that_a_client_has_read_runs() {
     harness.drop_deliveries(false);
     harness.run_for(3 * SECOND);
     expect_failure!(assert!(!spawns::list_statuses(&harness, child).contains(&Status::NotSpawned)));
-}
-
-/// A call with a permit may write all its memory, and its state then holds a copy. These guests
-/// write only 24 MiB, so the test compares what the permits admit, and not the unit's actual use.
-#[test]
-fn permits_of_a_lane_admit_no_more_memory_than_its_allowance() {
-    const PAGE_COUNT: u64 = 12_000;
-    const LANE_ALLOWANCE_BYTES: u64 = 2_560 << 20;
-    let concurrent_count = count_concurrent_fills(PAGE_COUNT);
-    assert!(concurrent_count <= 2, "{concurrent_count} calls ran at once");
-    let admitted_bytes = concurrent_count * 2 * (PAGE_COUNT << 16);
-    expect_failure!(assert!(admitted_bytes <= LANE_ALLOWANCE_BYTES, "{admitted_bytes} bytes"));
 }

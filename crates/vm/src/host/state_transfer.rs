@@ -19,13 +19,19 @@ pub struct StateTransfer {
     size: usize,
     /// The size up to which this host keeps the bytes.
     host_limit: usize,
+    /// The size beyond which the call ends without a result.
+    max_growth_bytes: usize,
     /// Whether the current call has used the transfer.
     pub is_used: bool,
 }
 
 impl StateTransfer {
-    pub fn new(limits: TransferLimits, host_limit: usize) -> Self {
-        Self { limits, bytes: Vec::new(), size: 0, host_limit, is_used: false }
+    pub fn new(limits: TransferLimits, host_limit: usize, max_growth_bytes: usize) -> Self {
+        Self { limits, bytes: Vec::new(), size: 0, host_limit, max_growth_bytes, is_used: false }
+    }
+
+    pub fn exceeds_growth_limit(&self) -> bool {
+        self.size > self.max_growth_bytes
     }
 
     pub fn is_complete(&self) -> bool {
@@ -43,6 +49,7 @@ impl Transaction {
         )?;
         let bytes = read_bytes(memory, pointer, length)?;
         transfer.size += length;
+        check_limit(!transfer.exceeds_growth_limit(), "exported state exceeds max_growth_bytes")?;
         if transfer.size <= transfer.host_limit {
             transfer.bytes.extend_from_slice(bytes);
         }

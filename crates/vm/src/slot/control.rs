@@ -148,7 +148,10 @@ impl Executor<'_> {
         let limits = compute_transfer_limits(guest, self.flags);
         let (export, transfer) = self.run_and_discard(
             guest,
-            build_call(CallKind::Export, StateTransfer::new(limits, host_limit).into()),
+            build_call(
+                CallKind::Export,
+                StateTransfer::new(limits, host_limit, self.max_growth_bytes).into(),
+            ),
         )?;
         let Some(mut transfer) = transfer else { return Ok(add_prefix("export: ", export)) };
         if !transfer.is_complete() {

@@ -31,7 +31,8 @@ use super::{
 use crate::{
     modules::load_module,
     replay::{Replay, Snapshot},
-    replay_gate::{MAX_SMALL_REPLAY_BYTES, ReplayPermit},
+    replay_gate::MAX_SMALL_REPLAY_BYTES,
+    replay_permit::ReplayPermit,
     storage::{self, unpack_response},
     tasks::Io,
 };
@@ -193,15 +194,25 @@ impl PageTask {
             };
             let stop;
             (writer, stop) = io.run_on_worker(kind, run_steps).await;
-            // The replay of a base acquires a permit of its own.
-            permit = ReplayPermit::new(None);
+            // A large state keeps its permit until the chunk releases it.
+            if !permit.has_memory() {
+                permit = ReplayPermit::new(None);
+            }
             io.count("compute_replayed_slots", std::mem::take(&mut writer.replayed_slot_count));
             self.keep_slots(std::mem::take(&mut writer.later_slots));
             outcome = match stop {
                 Stop::Fuel => self.check_caller(io),
                 Stop::NeedsBase(process) => match writer.bases.get_mut(&process) {
                     Some(Base::Behind { replay, slot, log_hash, .. }) => {
-                        self.advance_replay(io, replay, *slot, *log_hash, MAX_PAGE_TIME).await
+                        self.advance_replay(
+                            io,
+                            replay,
+                            *slot,
+                            *log_hash,
+                            MAX_PAGE_TIME,
+                            &mut permit,
+                        )
+                        .await
                     }
                     _ => unreachable!("only a base that is behind is needed"),
                 },
@@ -212,8 +223,7 @@ impl PageTask {
                     load_module(io, module).await.map(drop)
                 }
                 Stop::Failed(HostError::GrowthExceeded) => {
-                    permit.acquire(&io.replay_gate, kind).await;
-                    self.check_caller(io)
+                    permit.raise_limit(io, kind).await.and_then(|()| self.check_caller(io))
                 }
                 Stop::Failed(error) => Err(Error::Unavailable(error.to_string())),
                 stop => return (writer, Ok(stop)),
@@ -253,10 +263,18 @@ impl PageTask {
             replays.push(
                 async move {
                     if state_bytes.load(Relaxed) < MAX_SMALL_REPLAY_BYTES {
-                        // A replay that fails here continues when its step comes.
+                        // A replay that fails or grows large here continues when its step comes.
+                        let permit = &mut ReplayPermit::for_small_replay();
                         let EntryRange { last_slot, log_hash, .. } = range;
                         _ = self
-                            .advance_replay(io, replay, last_slot, log_hash, MAX_PREPARATION_TIME)
+                            .advance_replay(
+                                io,
+                                replay,
+                                last_slot,
+                                log_hash,
+                                MAX_PREPARATION_TIME,
+                                permit,
+                            )
                             .await;
                         state_bytes.fetch_add(replay.snapshot.state.resident_bytes(), Relaxed);
                     }
@@ -276,11 +294,12 @@ impl PageTask {
         slot: Slot,
         log_hash: Hash,
         timeout: u64,
+        permit: &mut ReplayPermit,
     ) -> Result<()> {
         (replay.deadline, replay.kind) = (self.received_at + timeout, TaskKind::ExpensiveRead);
         (replay.is_cancelled, replay.prefetch_hash) =
             (Some(self.is_cancelled.clone()), Some(log_hash));
-        replay.advance_to(io, slot, slot).await
+        replay.advance_with_permit(io, slot, slot, permit).await
     }
 }
 

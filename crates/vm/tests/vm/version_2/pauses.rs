@@ -5,11 +5,11 @@ use veract_protocol::{
     Action, Body, CascadeId, Controller, Delivery, Entry, EntryFlags, HashedEntry, Message,
     ProcessId, ReplyRequest, Status, decode, encode,
 };
-use veract_vm::Applied;
+use veract_vm::{Applied, HostError};
 
 use super::script::{EXPORT_ONLY, MIGRATE_ONLY, Operation::*, SCRATCH, Script};
 use super::{PEER, assert_outcome, load_module, spawn_controlled};
-use crate::harness::TestProcess;
+use crate::harness::{SHARED_VM, TestProcess};
 
 impl TestProcess {
     /// Applies `message` with the flags that a scheduler sets, except `VERSION_5`, `CHECKED_INTERFACE` and
@@ -251,7 +251,7 @@ fn flagged_upgrade_has_fuel_in_proportion_to_the_memory() {
             (if (i32.eq (local.get 0) (i32.const 5)) (then (call $spend) (call $read (i32.const 0))))))"#
             .replace("LOCALS", &"i32 ".repeat(9_000)),
     );
-    let module = crate::harness::SHARED_VM.load_module(&module.unwrap()).unwrap();
+    let module = SHARED_VM.load_module(&module.unwrap()).unwrap();
     let mut process = super::create_process(0, Some(Controller::Key(crate::harness::OWNER)));
     (process.spawn.module, process.spawn.limits.memory_pages) = (module, 16);
     process.send_spawn(&[]);
@@ -263,4 +263,18 @@ fn flagged_upgrade_has_fuel_in_proportion_to_the_memory() {
     );
     let outcome = process.schedule_message(upgrade, false).result.outcome;
     assert_eq!((outcome.status, outcome.fuel_used > 40_000_000_000), (Status::Success, true));
+}
+
+#[test]
+fn exported_state_counts_against_the_node_local_growth_limit() {
+    let mut process = spawn_controlled();
+    let export = Script::default().add_call(WriteState, &[0, 65_536]).repeat_call(64, 0);
+    let entry = process.build_entry(process.build_upgrade(export)).into_entry();
+    let entry = HashedEntry::new(Entry { flags: EntryFlags::SCALED_LIMITS, ..entry });
+    let mut fork = process.process.fork();
+    let result = SHARED_VM.apply_with_limits(&mut fork, &entry, u64::MAX, (4 << 20) - 1);
+    assert_eq!(result.map(drop), Err(HostError::GrowthExceeded));
+    let (applied, _) = SHARED_VM.apply_with_limits(&mut fork, &entry, u64::MAX, 4 << 20).unwrap();
+    assert_outcome(&applied.result.outcome, Status::Success, "");
+    assert_eq!(applied, process.apply_entry(entry));
 }
