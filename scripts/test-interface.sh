@@ -57,6 +57,12 @@ expect_compile_error 's/^    Leaf/#[serde(untagged)] $&/' '#[serde(untagged)]` c
 expect_compile_error 's/^    tree/#[serde(flatten)] $&/' '#[serde(flatten)]` can lose a value'
 expect_compile_error 's/Deserialize, Lossless, Clone/Deserialize/' 'could lose a part of `Tree<'
 expect_compile_error 's/Deserialize, Lossless\)/Deserialize)/' 'could lose a part of `Tally`'
+for call in 'writer.serialize(\&Loan { debt: 7 })' 'reader.deserialize::<Loan>()'; do
+  expect_compile_error "s/^veract_guest::export_interface/
+    #[derive(Serialize, Deserialize)] struct Loan { #[serde(skip)] debt: u8 }
+    fn copy_loan(writer: \&mut StateWriter, reader: \&mut StateReader) { _ = $call; } \$&/" \
+    'could lose a part of `Loan`'
+done
 expect_compile_error 's/ops::Range/$&Inclusive/' 'could lose a part of `std::ops::RangeInclusive<u64>`'
 expect_compile_error 's/^    total: u64,/$& #[serde(default)] next: Option<Box<Tally>>,/; s/total: 0 /total: 0, next: None /' \
   'STATE_TYPE_MUST_NOT_BE_RECURSIVE'

@@ -536,3 +536,33 @@ fn module_is_missing_once_a_majority_reports_no_later_registry() {
     let packets = answer_probe(&mut harness, &packets, registry_version);
     assert!(find_proposal(&packets).unwrap().entries[0].flags.is_module_missing());
 }
+
+#[test]
+fn delivery_to_a_resumed_process_waits_until_the_leader_has_the_resumption() {
+    let mut harness = Harness::with_active_grant();
+    let scope = policy::Scope::Process(harness.process);
+    for action in [policy::PolicyAction::Pause(scope), policy::PolicyAction::Resume(scope)] {
+        harness.network.change_policy("client", action).unwrap();
+    }
+    let report_version = |harness: &mut Harness, registry_version| {
+        harness.now += SCHEDULER_HEARTBEAT_INTERVAL;
+        let epoch = harness.network.get_height(LANE);
+        let status = LaneStatus {
+            leader: Some(harness.network.registry.get_replicas(LANE)[0]),
+            height: epoch,
+            certified_time: harness.network.time,
+            time: harness.network.time,
+            registry_version,
+            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+        };
+        let mut packets = harness.run_round([(harness.leader, Packet::Status(status))]);
+        packets.extend(harness.run_round([]));
+        packets
+    };
+    let version = harness.network.registry.version();
+    report_version(&mut harness, version - 1);
+    let packets = harness.run_round(harness.attest_deliveries(0..1, harness.process));
+    assert!(find_proposal(&packets).is_none());
+    let packets = report_version(&mut harness, version);
+    assert!(!find_proposal(&packets).unwrap().entries[0].flags.contains(EntryFlags::PAUSED));
+}

@@ -9,6 +9,7 @@ use veract_examples::market::{
 };
 use veract_examples::messages::auction::{CLOSE_TIMEOUT_US, HISTORY_QUERY_TAG, Phase};
 use veract_examples::messages::encode_payload;
+use veract_protocol::{Entry, EntryFlags, HashedEntry, Message};
 
 use crate::support::*;
 
@@ -201,4 +202,27 @@ fn winner_is_refunded_if_the_seller_is_missing_or_refuses_the_credit() {
     let escrow = &snapshot.escrows[ALICE];
     assert_eq!((escrow.available, escrow.held, escrow.spent), (BALANCE.into(), 0, 0));
     assert!(snapshot.auctions.iter().all(|auction| auction.leader.is_none()));
+}
+
+#[test]
+fn close_timeout_counts_from_the_end_of_a_pause() {
+    let mut test = TestMarket::new();
+    test.submit_bid(ALICE, 0, 100);
+    let mut auction =
+        test.harness.get_process(test.market.auctions[0].spawn.process).unwrap().fork();
+    test.harness.deliver_next().unwrap();
+    let quote = test.harness.deliver_next().unwrap().unwrap().message;
+    let vm = veract_vm::Vm::new(&Default::default()).unwrap();
+    vm.load_module(veract_examples::AUCTION.bytes).unwrap();
+    let mut apply_message = |message, timestamp, is_paused| {
+        let (previous, slot) = (auction.log_hash(), auction.slot() + 1);
+        let flags = EntryFlags::new(&message, false, is_paused);
+        let entry = HashedEntry::new(Entry { previous, slot, timestamp, flags, message });
+        vm.apply(&mut auction, &entry).unwrap().deliveries
+    };
+    let deadline = test.harness.time() + AUCTION_DURATION_US;
+    let (_, copy) = apply_message(quote, deadline, true).remove(0);
+    let resumed_at = deadline + 2 * CLOSE_TIMEOUT_US;
+    apply_message(Message::Delivery(copy), resumed_at, false);
+    assert_eq!(auction.timer().unwrap().wake_time, resumed_at + CLOSE_TIMEOUT_US);
 }
