@@ -1,0 +1,59 @@
+# Weakened tests
+
+A model that wrote none of these tests checked them. All verdicts are model-labelled. "Other seeds" are 16 runs with a shifted seed,
+made only as evidence: no committed seed changed. The check also found [a bug](idle-lane-stays-unready.md).
+
+## Limit tests
+
+CI ran two of the ten ignored tests, and now runs all. Each passed six of six runs on a busy machine of 32 cores. The eight new ones took 77 to 126 s together.
+No cap is above the allowance of `docs/limits.md`: 2.5 GiB for anonymous clients, and 5,632 MiB for a unit of these tests, which has two lanes.
+Lower caps came from measured peaks, and were kept because they are stricter.
+
+| Test | Seconds | Highest peak, MiB | Cap |
+| --- | --- | --- | --- |
+| `floods_of_the_largest_frames_…` | 15 to 20 | 1,148 in the two runs since waiting frames are charged | 2,000 |
+| `unread_responses_…` | 3 to 4 | 1,194 | 2,624, from 3,000 |
+| `idle_connections_…` | 2 to 14 | 89 | 600 |
+| `watches_…` | 2 to 5 | 404 | 1,000 |
+| `bundle_export_…` | 1 to 5 | 889 | 2,000 |
+| `large_results_…` | 32 to 50 | 1,881 | 2,500 |
+| `client_stops_following_…` | 10 to 27 | 139 | 800 |
+| `endless_loop_…` | 4 to 7 | 59 | 300 |
+| `process_with_nearly_the_largest_memory_…` | 4 to 8 | 2,875 | 4,000 |
+| `states_far_above_the_budget_…` | 28 to 112 | 3,547 | 5,012 |
+
+The last loads only one lane. Four of its runs exceeded the budget plus one lane's 2.5 GiB, so the allowance held for the unit, but not for that lane.
+These runs precede permits that reserve bytes. `market_keeps_its_latency_beside_runaways` stays ignored: it measures speed, and a smaller run of it is in CI.
+
+## Tests that were weakened before `18840e1`
+
+| Test | Verdict and evidence | Now |
+| --- | --- | --- |
+| The latency check skipped seeds with an unconvicted liar | Weaker | Liars turn honest, and every seed is checked. Seeds 0 to 199 pass. |
+| Its reference with 64 KiB, and across regions | Weaker, and bounds only speed. With the first reference, seed 20063 and 2 of 80 seeds across regions (2010, 2068) still fail, after every other check has passed. The other seven earlier seeds pass, probably by a changed schedule. | **Not restored** for those networks. Others have exactly the first reference again. |
+| `sites_shorten_a_cascade_…` | Weaker, and bounds only speed. The ratio fails for 6 other seeds, whose control takes 430 to 560 ms; with sites they take 410 to 420. | The ratio is back, beside the 450 ms. |
+| `region_is_cut_off_and_returns`, `lanes_that_move_with_their_cuts_…` | The old failures did not recur in other seeds, and **their causes remain unknown**. One seed of the first had no suspension after 10 s: its single lost unit's substitutes had begun to prepare, and cascades kept ending. | Unchanged |
+| The relay test | Weaker | Exactly one copy for each recorded watcher |
+| The cascade tests | Weaker | Every storage task is slow again. |
+| The coverage rule | Weaker | No exemption. One seed in 200 ends with an uncompilable module, and must settle. |
+| The benchmark's audit | The old audit was wrong to require bids that were never confirmed. An assigned bid that is absent fails the audit, and any unsettled bid fails the run. With all nodes killed for 14 s, 759 of 2,500 bids were absent: exactly those without an assignment. The run across regions was not repeated. | Unchanged |
+| `slow_scheduler_gives_up_its_shards_…` | Weaker | Both assertions apply, and hold for all other seeds. |
+| `leader_slows_its_lane_…` | It bounds a pacing rate. 15 follows from the threshold of a third, the burst and 4 MiB/s, and the store must still not be full. | Unchanged |
+| Five windows in `leaders.rs` | No commit has their earlier values. They bound the time until latency is normal. | Unchanged |
+| `units_of_many_lanes_return_…` | Weaker, but the old test was wrong: a unit starts to scan while its replica still gives it seats. That count fails for 12 other seeds; none recovers a shard. | A second test restarts at once, with every other assertion. |
+
+## Later changes
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The simulated client drops fraud proofs at a recovery | Right: they convict nobody, and it accuses again. | Unchanged |
+| The oracle accepts earlier histories | Weaker: without an end, and the client kept such assignments. | The client asks again. After healing, every lane and active node must be in the last history. |
+| `host_of_an_abandoned_history_…` gained 1 s per restart | Weaker. Two cases need none. The third has three polls instead of one, because it restarts more than once per second; a poll is safe. | Two cases are restored. The third runs both ways. |
+| The backup under load | As strict: a second restore has the earlier assertions. | Unchanged |
+| Two `block_clock` tests | As strict: the same values, as ranges | Unchanged |
+| `module_name` in a feed test | Stricter: one more field of an equality | Unchanged |
+| The black box takes an upgrade's final result | Weaker: it kept the assignment's slot, so old code could run unnoticed before a deferred upgrade. | It takes the result's slot. |
+| `held_cascades_of_many_keys_…` | Stricter: half as many messages again | Unchanged |
+| The mock tests of `pause` | Weaker: one flag stood for all lanes. No scheduler reported a registry, so by reading, the deposed leader's test also passed without the fix. | One lagging lane fails the pause, and the schedulers report again. |
+| The expected failure of a clock step | It was wrong to step the nodes' clocks, but its replacement sent no message. | A real client sends right after a step of its own clock. |
+| TypeScript's test of a larger stack was removed | Stricter: that case must now give the other engines' results on the default stack. | Unchanged |
