@@ -34,6 +34,8 @@ pub struct MemorySource {
     process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
     /// Heights to report instead of the true ones, as if those lanes grew after the question.
     pub reported_heights: BTreeMap<LaneId, Height>,
+    /// Whether it refuses a slot beyond the head, as a majority of replicas does.
+    pub confirms_heads: bool,
     /// Whether only [`DataSource::find_registry_update`] returns records, as behind a deposed leader.
     pub has_stale_leader: bool,
     /// The storage nodes that sign denials.
@@ -165,6 +167,13 @@ impl DataSource for MemorySource {
             blocks: blocks.map(|block| block.bytes().clone()).collect(),
             proof: lane.prove_blocks(first_height..=last_height),
         })
+    }
+
+    fn confirm_slot(&self, _: ProcessId, slot: Slot, last_slot: Slot) -> Result<Slot> {
+        match self.confirms_heads {
+            true => Err(veract_protocol::Error::SlotBeyondHead { slot, last_slot }),
+            false => Ok(last_slot),
+        }
     }
 
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {

@@ -82,6 +82,8 @@ fn has_same_rules(first: &Body, second: &Body) -> bool {
 
 /// What a process sends after its last audited slot, up to `replayed_slot`.
 struct LaterOutboxes {
+    /// Whether a majority of the replicas has confirmed that the log ends at `replayed_slot`.
+    is_head_confirmed: bool,
     replayed_slot: Slot,
     message_ids: BTreeSet<MessageId>,
 }
@@ -111,8 +113,21 @@ impl Partition<'_> {
             |audited| audited.state.fork(),
         );
         let mut outbox = BTreeSet::new();
+        let mut is_head_confirmed = false;
         if source_slot > state.slot() {
-            let last_slot = source_slot.min(self.verifier.get_last_slot(source)?);
+            let mut last_slot = self.verifier.get_last_slot(source)?;
+            if last_slot < source_slot {
+                (last_slot, is_head_confirmed) =
+                    match self.verifier.source.confirm_slot(source, source_slot, last_slot) {
+                        Ok(last_slot) => (last_slot, false),
+                        Err(veract_protocol::Error::SlotBeyondHead { last_slot, .. }) => {
+                            (last_slot, true)
+                        }
+                        Err(veract_protocol::Error::UnknownProcess(_)) => (0, true),
+                        Err(error) => return Err(crate::Error::Source(error)),
+                    };
+            }
+            let last_slot = source_slot.min(last_slot);
             self.verifier.read_until(&mut state, last_slot, Entries, 1, |state, entries| {
                 for entry in entries {
                     outbox.extend(
@@ -127,7 +142,7 @@ impl Partition<'_> {
                 Ok(())
             })?;
         }
-        Ok(LaterOutboxes { replayed_slot: state.slot(), message_ids: outbox })
+        Ok(LaterOutboxes { replayed_slot: state.slot(), message_ids: outbox, is_head_confirmed })
     }
 
     /// Judges the unmatched `messages` of one source, which are in ascending slot order. Returns
@@ -137,7 +152,8 @@ impl Partition<'_> {
         messages: &[(Unmatched, MessageId)],
         deadlines: &Deadlines,
     ) -> Result<Vec<Body>> {
-        let LaterOutboxes { replayed_slot, message_ids } = self.replay_later_outboxes(messages)?;
+        let LaterOutboxes { replayed_slot, message_ids, is_head_confirmed } =
+            self.replay_later_outboxes(messages)?;
         let is_held = self.is_held(messages[0].0.source);
         // The first source slot with a missing delivery to each shard. Channels deliver in order, so
         // the backlog behind it needs no look-ups.
@@ -163,7 +179,9 @@ impl Partition<'_> {
                     self.report.delivery_count += 1
                 }
                 // The replica that answered may lag behind the one that served the target's lane.
-                Side::Scheduled { .. } if source_slot > replayed_slot && !is_overdue => {
+                Side::Scheduled { .. }
+                    if source_slot > replayed_slot && !is_overdue && !is_head_confirmed =>
+                {
                     self.report.in_flight_count += 1
                 }
                 Side::Scheduled { slot } => {

@@ -243,6 +243,19 @@ fn delivery_that_was_never_sent_is_caught() {
 }
 
 #[test]
+fn recent_delivery_from_a_lost_slot_is_caught() {
+    let (mut network, _, delivery) = build_network();
+    network.deliver_all();
+    let source_slot = delivery.source_slot + 5;
+    network.schedule_message(Message::Delivery(Delivery { sequence: 2, source_slot, ..delivery }));
+    let mut source = network.build_source();
+    source.confirms_heads = true;
+    let options = AuditOptions::new(network.chain.time);
+    let report = network.open_verifier(&source).audit(&options, &|_| Ok(())).unwrap();
+    assert_violation(&report, Promise::P4, "false delivery");
+}
+
+#[test]
 fn liars_of_two_committee_versions_do_not_form_a_threshold() {
     let (mut network, target, delivery) = build_network();
     let old_committee = network.get_committee(delivery.source);
