@@ -14,10 +14,7 @@
 
 **Rejected.** Comparing the peers' epoch with the time of the restore refuses the last hosts of a restore that proceeds host by host.
 
-**Open.** An operator can override the gates of a restored majority while the other nodes are down. If those return on their old disks, against the manual, and
-are a majority of a lane, that lane keeps its later blocks. A recovery's record does not say that lanes were shortened, so they cannot know. The expected
-failure is `old_disks_that_return_after_an_overridden_restore_supply_no_lane`. Likewise, a consent beside stopped nodes misses an earlier recovery if no restored host has a
-`network.registry` or `node.key.positions` from after it.
+Two further cases are in [old-disks-after-restore.md](old-disks-after-restore.md).
 
 **Tests.** `earlier_recovery_lets_no_restored_lane_continue_beside_running_ones`, `consent_beside_stopped_nodes_lets_no_restored_lane_continue_beside_their_disks`,
 `host_that_missed_a_restore_supplies_no_lane_to_its_waiting_replicas` and `last_host_of_a_whole_restore_gets_consent_after_other_lanes_have_continued`.

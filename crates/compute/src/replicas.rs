@@ -89,7 +89,13 @@ impl ReplicaSelector {
                 spares_leaders && self.lane_leaders.values().any(|leader| *leader == node),
             )
         };
-        let ranked = Vec::from_iter(replicas.iter().map(|node| (get_rank(*node), *node)));
+        // The lane stays in an earlier set while its next replicas are down.
+        let former = match replicas.iter().all(|node| self.get_penalty(lane, *node, now) > 0) {
+            true => registry.list_former_replicas(lane),
+            false => Vec::new(),
+        };
+        let ranked =
+            Vec::from_iter(replicas.iter().chain(&former).map(|node| (get_rank(*node), *node)));
         let best_rank = ranked.iter().map(|(rank, _)| *rank).min();
         let best = ranked.into_iter().filter(|(rank, _)| Some(*rank) == best_rank);
         let mut nodes = Vec::from_iter(best.map(|(_, node)| node));

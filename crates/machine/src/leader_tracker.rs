@@ -1,11 +1,13 @@
 //! Finds the leader of a lane from its replicas' hints.
 
-use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, SECOND};
 
 use crate::{Address, Instant, Peer};
 
 /// Time without an answer from the leader after which other replicas are asked as well.
 const SILENCE_TIMEOUT: u64 = 120 * MILLISECOND;
+/// Time without a leader after which the replicas of earlier sets are asked as well.
+const FORMER_REPLICA_DELAY: u64 = 2 * SECOND;
 /// Packets that hints may cause between two periodic ones. Stale hints can form a cycle.
 const MAX_REDIRECT_COUNT: u32 = 8;
 
@@ -19,6 +21,8 @@ pub struct LeaderTracker {
     leader: Option<NodeId>,
     /// When the first unanswered packet went to `leader`.
     unanswered_since: Option<Instant>,
+    /// When the search for a leader began.
+    searching_since: Option<Instant>,
     next_probe: usize,
     redirect_count: u32,
 }
@@ -29,6 +33,7 @@ impl LeaderTracker {
             lane,
             leader: None,
             unanswered_since: None,
+            searching_since: None,
             next_probe: seed as u16 as usize,
             redirect_count: 0,
         }
@@ -50,6 +55,10 @@ impl LeaderTracker {
             let others: Vec<_> = replicas.iter().filter(|id| Some(**id) != self.leader).collect();
             self.next_probe += 1;
             targets.extend(others.get(self.next_probe % others.len().max(1)).copied());
+            if now >= *self.searching_since.get_or_insert(now) + FORMER_REPLICA_DELAY {
+                let former = registry.list_former_replicas(self.lane);
+                targets.extend(former.get(self.next_probe % former.len().max(1)));
+            }
         }
         targets.into_iter().map(|node| Address::for_node(node, self.lane)).collect()
     }
@@ -58,7 +67,7 @@ impl LeaderTracker {
     /// to which the caller repeats its packet.
     pub fn handle_hint(&mut self, from: NodeId, leader: Option<NodeId>) -> Option<Address> {
         if leader == Some(from) {
-            (self.leader, self.unanswered_since) = (leader, None);
+            (self.leader, self.unanswered_since, self.searching_since) = (leader, None, None);
         } else if self.leader == Some(from) {
             self.leader = None;
         }

@@ -21,7 +21,7 @@ mod sites;
 
 pub use error::NodeError;
 pub use host::{Host, HostOptions};
-pub use log_positions::read_log_positions;
+pub use log_positions::{is_log_behind, read_log_positions};
 pub use node::Node;
 pub use operator::accept_data_loss;
 pub use roles::run_node;

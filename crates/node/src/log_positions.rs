@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veract_protocol::{
-    Hash, Height, LaneId, NetworkId, NodeId, Registry, decode, encode, hash_object,
+    Hash, Height, LaneId, NetworkId, NodeId, NodeStatus, Registry, decode, encode, hash_object,
 };
 use veract_store::{LaneLog, Store};
 
@@ -33,6 +33,11 @@ fn get_position(log: &LaneLog, height: Height) -> (u64, Height) {
     (log.get_term(height).unwrap_or_default(), height)
 }
 
+/// Returns whether `log` ends before the saved term and height of `position`.
+pub fn is_log_behind(log: &LaneLog, position: (u64, Height)) -> bool {
+    get_position(log, log.get_last_height()) < position
+}
+
 /// Returns whether a log that `node_id` replicates ends before the position in the file beside
 /// `key_file`, and keeps that file current from now on.
 pub(crate) fn track_log_positions(
@@ -45,11 +50,12 @@ pub(crate) fn track_log_positions(
     let saved = read_positions(registry.network_id(), &path)
         .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the saved log positions"))
         .unwrap_or_default();
+    // A draining node votes until its lanes have moved.
+    let is_draining =
+        registry.get_node(node_id).is_ok_and(|node| node.status == NodeStatus::Draining);
     let is_rolled_back = saved.iter().any(|(lane, position)| {
-        registry.get_replicas(*lane).contains(&node_id) && {
-            let log = store.open_lane(*lane);
-            get_position(&log, log.get_last_height()) < *position
-        }
+        (is_draining || registry.get_replicas(*lane).contains(&node_id))
+            && is_log_behind(&store.open_lane(*lane), *position)
     });
     if is_rolled_back {
         tracing::warn!(?path, "the data directory lacks blocks that this node has stored");

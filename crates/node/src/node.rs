@@ -157,7 +157,11 @@ impl Node {
                 error,
             ));
             let data_directory = self.config.data_directory.clone();
-            tokio::spawn(crate::registry_offers::offer_registry(host.clone(), data_directory));
+            tokio::spawn(crate::registry_offers::offer_registry(
+                host.clone(),
+                data_directory,
+                self.registry.clone(),
+            ));
         }
         if let Some(command) = self.site_command.clone() {
             tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));

@@ -23,8 +23,13 @@ type Result<T> = std::result::Result<T, Box<dyn Error + Send + Sync>>;
 const OFFER_INTERVAL: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Sends the registry that is cached in `data_directory` to each node that refuses `host`.
-pub(crate) async fn offer_registry<R: Role>(host: Arc<Host<R>>, data_directory: PathBuf) {
+/// Sends the registry that is cached in `data_directory` to each node that refuses `host`. Only a
+/// working network refills that file, so `initial_registry` replaces it if that has more records.
+pub(crate) async fn offer_registry<R: Role>(
+    host: Arc<Host<R>>,
+    data_directory: PathBuf,
+    initial_registry: Arc<Registry>,
+) {
     loop {
         tokio::time::sleep(OFFER_INTERVAL).await;
         let nodes = host.take_refusing_nodes();
@@ -33,7 +38,12 @@ pub(crate) async fn offer_registry<R: Role>(host: Arc<Host<R>>, data_directory: 
         }
         let path = data_directory.join(FILE_NAME);
         let update = tokio::task::spawn_blocking(move || read_merged_update(&path)).await;
-        let Ok(Some(update)) = update else { continue };
+        let updates = update.ok().flatten().into_iter().chain(
+            initial_registry
+                .to_update()
+                .filter(|_| initial_registry.is_compatible_with(&host.get_registry())),
+        );
+        let Some(update) = updates.max_by_key(|update| update.records.len()) else { continue };
         let (registry, update) = (&host.get_registry(), &update);
         join_all(nodes.into_iter().map(|node| async move {
             let result =

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
-use veract_protocol::{LaneId, NodeRole, PublicKey, Registry};
+use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry};
 use veract_scheduler::SchedulerRole;
 use veract_storage::{DiskOrigin, StorageRole, read_stored_registry};
 use veract_store::{DirectoryDisk, Store, StoreOptions};
@@ -53,6 +53,15 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
             )
             .map_err(|error| describe_disk_error(config, error))?;
             node.sources.store = Some(store.clone());
+            if node.disk_origin == DiskOrigin::Live
+                && let Some(stored) =
+                    find_contradicting_registry(&store, &node.registry, identity.node_id)
+            {
+                tracing::warn!(
+                    "ignoring the registry files, which contradict the node's own control lane"
+                );
+                node.registry = stored;
+            }
             let is_rolled_back =
                 track_log_positions(&store, &node.registry, identity.node_id, &config.key_file);
             let disk_origin = match node.disk_origin {
@@ -87,6 +96,21 @@ pub(crate) fn apply_stored_registry(
     let stored = read_stored_registry(&store, &registry)
         .map_err(|error| describe_disk_error(config, error))?;
     Ok(if stored.is_later_than(&registry) { Arc::unwrap_or_clone(stored) } else { registry })
+}
+
+/// Returns the registry of the control lane in `store`, if `registry` has other records in the same
+/// epoch. A restore by a release that records no recovery leaves such a file beside the key.
+fn find_contradicting_registry(
+    store: &Store,
+    registry: &Registry,
+    node_id: NodeId,
+) -> Option<Arc<Registry>> {
+    let get_key = |registry: &Registry| registry.get_key(node_id, NodeRole::Storage).ok();
+    let stored = (registry.version() > 0).then(|| read_stored_registry(store, registry))?.ok()?;
+    (stored.recovery_epoch() == registry.recovery_epoch()
+        && !stored.is_compatible_with(registry)
+        && get_key(&stored) == get_key(registry))
+    .then_some(stored)
 }
 
 fn open_disk(config: &NodeConfig) -> Result<DirectoryDisk, NodeError> {

@@ -91,6 +91,8 @@ pub(crate) struct Poll {
     pub forced_membership: Option<u32>,
     /// The latest replica sets that a member has sent because the poller's registry lacked them.
     pub later_sets: Option<Box<KnownSets>>,
+    /// The members that have sent `Body::Serving`.
+    pub serving: BTreeSet<NodeId>,
     /// Since when the answers have satisfied [`Self::allows_override`].
     pub overridable_since: Option<Uptime>,
 }
@@ -205,6 +207,14 @@ impl Poll {
                 && answer.last.height > 0
                 && get_term_epoch(answer.last.term) <= known_epoch
         })
+    }
+
+    /// Returns the lowest epoch of the logs that answered, if all that have blocks are from backups.
+    pub fn find_restored_epoch(&self) -> Option<RecoveryEpoch> {
+        let answers = self.answers.values().filter(|answer| answer.last.height > 0);
+        let epochs = answers
+            .map(|answer| answer.origin.is_restored().then(|| get_term_epoch(answer.last.term)));
+        epochs.min().flatten()
     }
 
     pub fn has_restored_disk(&self) -> bool {

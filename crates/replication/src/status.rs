@@ -38,6 +38,8 @@ pub enum GateStatus {
     CatchingUp,
     /// The log continues once the registry has recorded a recovery, and a block of its epoch is certified.
     AwaitingRecovery,
+    /// The log precedes a whole-network restore, is not from a backup, and follows no leader.
+    MissedRestore,
     /// Like `Diverged`, and the leader's log is of a later recovery epoch.
     Abandoned {
         height: Height,
@@ -112,6 +114,11 @@ impl fmt::Display for GateStatus {
             Self::AwaitingRecovery => {
                 write!(formatter, "waiting for the control lane and a leader to certify a recovery")
             }
+            Self::MissedRestore => write!(
+                formatter,
+                "this log has missed a restore of the whole network, and may hold messages from lost \
+                 slots; keep this data directory, and see \"After a recovery\" in docs/operations.md"
+            ),
             Self::Abandoned { height } => write!(
                 formatter,
                 "a recovery has abandoned this log from height {height}, and it may be the only copy \

@@ -157,6 +157,11 @@ pub(crate) enum Body {
     ProbeAnswer {
         sent_at: u64,
     },
+    /// Precedes the answer to poll `round` if the sender is past its gate, and follows a leader or
+    /// leads a quorum that is past its gates.
+    Serving {
+        round: u64,
+    },
 }
 
 /// A step on the path of an append through a relay.

@@ -9,8 +9,9 @@ use std::{
 };
 
 use veract_protocol::{
-    Block, Cut, Generation, Height, LaneId, Message, NodeId, ProcessId, PublicKey, Registry,
-    RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
+    Block, Cut, Generation, Height, LaneId, Message, NodeId, ProcessId, PublicKey, RecoveryEpoch,
+    Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure, get_first_term,
+    get_term_epoch,
 };
 use veract_store::{LaneLog, StoreImage};
 
@@ -86,12 +87,21 @@ impl<'a> Prefix<'a> {
             return Ok(());
         }
         let data_lanes = Vec::from_iter(self.registry.parameters().lanes());
+        // A copy that missed a recovery may hold abandoned blocks from where that left the other lanes.
+        let copies = data_lanes.iter().filter_map(|lane| self.lanes.get(lane));
+        let shared_epoch = copies.map(|selected| get_last_epoch(&selected.log)).min();
+        let first_unshared_term = match shared_epoch {
+            Some(epoch) if !self.registry.parameters().has_cuts() => get_first_term(epoch + 1),
+            _ => u64::MAX,
+        };
         let mut dependencies = BTreeMap::<(LaneId, Height), Dependencies>::new();
         loop {
             let mut end_time = Timestamp::MAX;
             for lane in &data_lanes {
                 let end = self.lanes.get(lane).map(|selected| {
-                    read_time(&selected.log, selected.height.min(selected.final_height))
+                    let height = selected.height.min(selected.final_height);
+                    let log = &selected.log;
+                    read_time(log, height.min(log.find_height_before_term(first_unshared_term)))
                 });
                 end_time = end_time.min(end.transpose()?.unwrap_or(0));
             }
@@ -153,13 +163,25 @@ impl<'a> Prefix<'a> {
             let height = match self.lanes.get(&lane) {
                 Some(source) => (source.image.find_slot_height(lane, process, slot))
                     .map_err(convert_store_error)?
-                    .filter(|height| *height <= source.final_height),
+                    .filter(|height| {
+                        *height <= source.final_height
+                            && self.is_in_history_of(block, &source.log, *height)
+                    }),
                 None => None,
             };
             let required = dependencies.entry(lane).or_default();
             *required = height.unwrap_or(Height::MAX).max(*required);
         }
         Ok(dependencies)
+    }
+
+    /// Whether block `height` of the lane `source` is known to be in the history of `block`, and is not
+    /// another one that binds the same slots. Under cuts, the cuts show that.
+    fn is_in_history_of(&self, block: &Block, source: &LaneLog, height: Height) -> bool {
+        let source_epochs =
+            get_term_epoch(source.get_term(height).unwrap_or(0))..=get_last_epoch(source);
+        self.registry.parameters().has_cuts()
+            || source_epochs.contains(&get_term_epoch(block.metadata.term))
     }
 
     /// Whether a cut has committed the lanes. Before that, the first cut finds their closed prefix.
@@ -283,6 +305,10 @@ fn find_registry_limit(log: &LaneLog, lane: LaneId, registry: &Registry) -> Resu
         }
     }
     Ok(limit)
+}
+
+fn get_last_epoch(log: &LaneLog) -> RecoveryEpoch {
+    get_term_epoch(log.get_term(log.get_last_height()).unwrap_or(0))
 }
 
 fn read_time(log: &LaneLog, height: Height) -> Result<Timestamp> {

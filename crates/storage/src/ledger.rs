@@ -74,6 +74,8 @@ struct TailBlock {
 }
 
 pub struct Ledger {
+    /// In the control lane, the result of `Replica::get_restored_epoch`.
+    pub restored_epoch: Option<veract_protocol::RecoveryEpoch>,
     pub log: LaneLog,
     /// Includes the tail.
     pub state: LaneState,
@@ -118,6 +120,7 @@ impl Ledger {
             _ => registry.clone(),
         };
         Ok(Self {
+            restored_epoch: None,
             registry_log: RegistryLog::new(initial_registry, registry_records)?,
             committed: *state.metadata(),
             log,

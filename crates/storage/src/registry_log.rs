@@ -58,7 +58,12 @@ impl RegistryLog {
 /// certificate, or that its own history has ended.
 pub fn select_update_prefix(records: &[LocatedRecord]) -> &[LocatedRecord] {
     let is_required = |located: &LocatedRecord| {
-        matches!(located.record.change, RegistryChange::Membership(_) | RegistryChange::Recovery(_))
+        matches!(
+            located.record.change,
+            RegistryChange::Membership(_)
+                | RegistryChange::Recovery(_)
+                | RegistryChange::Restore(_)
+        )
     };
     let required_count = records.iter().rposition(is_required).map_or(0, |index| index + 1);
     &records[..records.len().min(MAX_BATCH_ITEMS).max(required_count)]

@@ -59,7 +59,17 @@ impl Role for StorageRole {
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
         let (parameters, node_id) = (registry.parameters(), self.node.identity.node_id);
         let lanes = [LaneId::CONTROL].into_iter().chain(parameters.lanes());
-        let lanes = lanes.filter(|lane| registry.get_replicas(*lane).contains(&node_id));
+        // Only storage nodes send packets to the log of cuts, and all that run may be draining.
+        let is_active_in_cuts = || {
+            let certificate = self.node.store.open_lane(LaneId::CUTS).get_certificate();
+            let sets = registry.get_replica_sets(LaneId::CUTS);
+            let set = certificate.and_then(|last| sets.get(last.vote.membership as usize));
+            set.is_some_and(|set| set.contains(&node_id))
+        };
+        let lanes = lanes.filter(|lane| {
+            registry.get_replicas(*lane).contains(&node_id)
+                || parameters.has_cuts() && is_active_in_cuts()
+        });
         let mut logs = Vec::from_iter(lanes.map(|lane| parameters.get_committing_lane(lane)));
         logs.dedup();
         logs

@@ -1,5 +1,6 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
+mod absent_members;
 mod addresses;
 mod administration;
 mod authorization;
@@ -22,6 +23,7 @@ mod load;
 mod logging;
 mod membership;
 mod mistakes;
+mod mixed_lanes;
 mod monitoring;
 mod partial_replication;
 mod policy;

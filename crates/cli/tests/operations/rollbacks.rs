@@ -6,19 +6,19 @@ use std::process::Command;
 
 use serde_json::Value;
 use veract_cluster::{Cluster, Layout};
-use veract_protocol::{Certificate, Hash, NodeRole, decode};
+use veract_protocol::{Certificate, Hash, LaneId, NodeRole, decode};
 
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User};
 
 const LOSS_TEXT: &str = "which the replicas have lost";
 
-fn list_names(cluster: &Cluster, roles: &[NodeRole]) -> Vec<String> {
+pub fn list_names(cluster: &Cluster, roles: &[NodeRole]) -> Vec<String> {
     let nodes = cluster.nodes().into_iter().filter(|node| roles.contains(&node.role));
     nodes.map(|node| node.name.clone()).collect()
 }
 
-fn run_script(directory: &Path, script: &str) {
+pub fn run_script(directory: &Path, script: &str) {
     assert!(
         Command::new("sh").args(["-ec", script]).current_dir(directory).status().unwrap().success()
     );
@@ -45,7 +45,7 @@ fn roll_back_storage(cluster: &Cluster) {
 }
 
 /// Returns why each unready lane of the node `name` is unready, or `None` if it reports no lane.
-fn list_unready_reasons(cluster: &Cluster, name: &str) -> Option<Vec<String>> {
+pub fn list_unready_reasons(cluster: &Cluster, name: &str) -> Option<Vec<String>> {
     let url = cluster.find_node(name).unwrap().http_url.clone();
     let lanes = veract_cluster::fetch_report(&url, cluster.registry().network_id()).ok()?.lanes;
     (!lanes.is_empty()).then(|| lanes.into_iter().filter_map(|lane| lane.unready_reason).collect())
@@ -125,8 +125,7 @@ async fn scheduler_that_starts_after_the_rollback_stops_the_tier_only_until_its_
     let client = veract_client::Client::new(cluster.registry().clone());
     client.read_log(process.parse().unwrap(), 2..=2, false).await.unwrap();
     let latest = client.registry().list_latest_certificates();
-    let cut =
-        latest.iter().find(|held| held.vote.lane == veract_protocol::LaneId::CUTS).unwrap().vote;
+    let cut = latest.iter().find(|held| held.vote.lane == LaneId::CUTS).unwrap().vote;
     user.run_lines(&format!("send {process}"));
     let path = user.directory.join("data/scheduler-0/latest.certificates");
     let mut saved_bytes = Vec::new();
@@ -185,4 +184,90 @@ fn recovery_keeps_a_rotation_that_only_another_running_node_knows() {
         accept_data_loss(&cluster);
         run_json(path, "network drain-node scheduler-1 --administrator-key new.key");
     }
+}
+
+/// Runs `commands`, stops the network, and rolls back the data directories, but not those of the keys.
+fn shorten_logs(cluster: &Cluster, commands: &[&str]) {
+    let path = &cluster.directory().0;
+    cluster.kill_all_nodes().unwrap();
+    run_script(path, "tar -cSf snapshot.tar data");
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    commands.iter().for_each(|command| drop(run_json(path, command)));
+    let (network_id, node) =
+        (cluster.registry().network_id(), cluster.find_node("storage-0").unwrap());
+    let report = veract_cluster::fetch_report(&node.http_url, network_id).unwrap();
+    let control = report.lanes.iter().find(|lane| lane.lane == LaneId::CONTROL).unwrap();
+    wait_until("the node saves its log positions", || {
+        let saved =
+            veract_node::read_log_positions(network_id, &path.join("nodes/storage-0/node.key"));
+        saved
+            .get(&LaneId::CONTROL)
+            .is_some_and(|(_, height)| *height >= control.get_gauge("replication_certified_height"))
+    });
+    cluster.kill_all_nodes().unwrap();
+    run_script(path, "rm -r data; tar -xf snapshot.tar");
+}
+
+#[test]
+fn backup_of_a_stopped_network_refuses_a_shortened_log() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    shorten_logs(&cluster, &[]);
+    let command = "backup --config nodes/storage-0/node.toml --out saved";
+    assert_failure(&cluster.directory().0, command, 3, "which the node has stored");
+}
+
+#[test]
+fn draining_node_notices_a_rollback_of_its_data_directory() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    // The lanes wait for the added node, so the drained one stays a voter.
+    let addition = "network add-node --role storage --host 127.0.0.1";
+    shorten_logs(&cluster, &[addition, "network drain-node storage-0 --no-wait"]);
+    cluster.start_node("storage-0").unwrap();
+    wait_until("the node names its disk", || {
+        let reasons = list_unready_reasons(&cluster, "storage-0").unwrap_or_default();
+        reasons.iter().any(|reason| reason.contains("have lost records"))
+    });
+}
+
+/// A restore by an earlier release records no recovery, and does not know the file beside the key.
+#[test]
+fn registry_file_does_not_outrank_other_records_of_the_control_lane() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let path = user.directory;
+    let restart_after = |script: &str| {
+        cluster.kill_all_nodes().unwrap();
+        run_script(path, script);
+        cluster.start_all_nodes().unwrap();
+        cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    };
+    restart_after("tar -cSf snapshot.tar data nodes");
+    for site in 0..6 {
+        run_json(path, &format!("network set-site site-{site}=storage-0"));
+    }
+    restart_after("mv network.registry abandoned; rm -r data nodes; tar -xf snapshot.tar");
+    user.spawn_process("example:counter --wait");
+    user.spawn_process("example:stress --wait");
+    restart_after("cp abandoned nodes/storage-0/network.registry");
+    user.spawn_process("example:counter --wait");
+}
+
+#[test]
+fn emptied_added_node_offers_the_registry_beside_its_key() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    cluster.kill_node("storage-2").unwrap();
+    run_json(path, "network add-node --role storage --host 127.0.0.1 --name storage-3");
+    let grown = Cluster::open(Path::new(EXECUTABLE), path).unwrap();
+    cluster.kill_all_nodes().unwrap();
+    fs::remove_file(path.join("network.registry")).unwrap();
+    ["storage-2", "storage-3"].iter().for_each(|name| grown.start_node(name).unwrap());
+    let (url, registry) =
+        (grown.find_node("storage-2").unwrap().http_url.clone(), grown.registry());
+    wait_until("the stale node has the registry", || {
+        let report = veract_cluster::fetch_report(&url, registry.network_id());
+        report.is_ok_and(|report| report.registry_version >= registry.version())
+    });
+    grown.kill_all_nodes().unwrap();
 }

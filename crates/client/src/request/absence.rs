@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use veract_protocol::wire::Request;
 use veract_protocol::{
-    Error, LaneId, NodeId, ProcessId, RESTORE_REMEDY, Registry, ReportCollector, ReportQuery,
-    ReportQuorum, Slot,
+    Error, LaneId, ProcessId, RESTORE_REMEDY, Registry, ReportCollector, ReportQuery, ReportQuorum,
+    Slot,
 };
 
 use super::failover::Failover;
@@ -22,7 +22,7 @@ impl Requester {
         };
         let majority = self.registry().get_replicas(lane).len() / 2 + 1;
         let mut failover = Failover::new(self, lane, Request::GetReport(query), majority, || {
-            self.list_reporters(lane)
+            self.list_leader_first(lane)
         });
         let mut collector = ReportCollector::new(query);
         loop {
@@ -83,18 +83,5 @@ impl Requester {
             ))),
             Err(error) => Err(error),
         }
-    }
-
-    /// Returns the latest replica set, and then the nodes of earlier ones that the lane may still use.
-    fn list_reporters(&self, lane: LaneId) -> Vec<NodeId> {
-        let (registry, mut nodes) = (self.registry(), self.list_leader_first(lane));
-        for node in registry.get_replica_sets(lane).iter().rev().skip(1).flatten() {
-            if !nodes.contains(node)
-                && registry.get_node(*node).is_ok_and(|node| node.can_connect())
-            {
-                nodes.push(*node);
-            }
-        }
-        nodes
     }
 }

@@ -184,11 +184,14 @@ impl Requester {
         }
     }
 
+    /// Returns the latest replica set, and then the nodes of earlier ones that the lane may still use.
     pub(super) fn list_replicas(&self, lane: LaneId) -> Vec<NodeId> {
         // Neighbouring ids often fail together.
         let mut replicas = self.registry().get_replicas(lane).to_vec();
         replicas.shuffle(&mut rand::rng());
-        self.peers().order_nodes(&replicas, 0)
+        let mut replicas = self.peers().order_nodes(&replicas, 0);
+        replicas.extend(self.registry().list_former_replicas(lane));
+        replicas
     }
 
     pub(super) fn list_leader_first(&self, lane: LaneId) -> Vec<NodeId> {
@@ -198,7 +201,10 @@ impl Requester {
         } else {
             // One replica of each site comes first.
             let (registry, mut sites) = (self.registry(), foldhash::HashSet::default());
-            replicas.sort_by_cached_key(|replica| !sites.insert(registry.get_site(*replica)));
+            replicas.sort_by_cached_key(|replica| {
+                let is_former = !registry.get_replicas(lane).contains(replica);
+                (is_former, !sites.insert(registry.get_site(*replica)))
+            });
         }
         replicas
     }

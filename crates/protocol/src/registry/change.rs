@@ -121,6 +121,17 @@ pub enum RegistryChange {
     OwnedModule(Hash, PublicKey),
     Usage(PublicKey, Usage),
     Recovery(Recovery),
+    /// Like `Recovery`, after a whole-network restore that has shortened separate lanes to fit each other.
+    Restore(Recovery),
+}
+
+impl RegistryChange {
+    pub fn as_recovery(&self) -> Option<&Recovery> {
+        match self {
+            Self::Recovery(recovery) | Self::Restore(recovery) => Some(recovery),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

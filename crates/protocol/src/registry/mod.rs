@@ -86,6 +86,7 @@ pub struct Registry {
     proof: Option<Arc<RecordProof>>,
     /// Oldest first. There is at least one.
     histories: Arc<Vec<History>>,
+    restore_epoch: RecoveryEpoch,
     command_count: u64,
     nodes: Arc<Vec<Node>>,
     /// Indexed by [`SiteId`].
@@ -181,6 +182,21 @@ impl Registry {
     /// Returns the latest replica set of `lane`, in ascending order.
     pub fn get_replicas(&self, lane: LaneId) -> &[NodeId] {
         self.get_replica_sets(lane).last().map_or(&[], Vec::as_slice)
+    }
+
+    /// Returns the nodes that only earlier replica sets of `lane` have and that are not removed, the
+    /// latest first. They serve the lane until it has left their sets.
+    pub fn list_former_replicas(&self, lane: LaneId) -> Vec<NodeId> {
+        let (latest, mut former) = (self.get_replicas(lane), Vec::new());
+        for node in self.get_replica_sets(lane).iter().rev().skip(1).flatten() {
+            if latest.binary_search(node).is_err()
+                && self.get_node(*node).is_ok_and(Node::can_connect)
+                && !former.contains(node)
+            {
+                former.push(*node);
+            }
+        }
+        former
     }
 
     /// Returns the lanes to which a scheduler or compute unit belongs.

@@ -46,6 +46,11 @@ impl Registry {
         self.get_history_at(self.version).epoch
     }
 
+    /// The epoch of the last [`RegistryChange::Restore`]; 0 without one.
+    pub fn restore_epoch(&self) -> RecoveryEpoch {
+        self.restore_epoch
+    }
+
     /// The version that recorded the last recovery; 0 without one.
     pub fn recovery_version(&self) -> RegistryVersion {
         self.get_history_at(self.version).first_version
@@ -100,7 +105,12 @@ impl Registry {
     /// holds from genesis on. A replaced administrator key can forge such an update, so it must
     /// come from a storage node that this registry admits.
     pub fn apply_storage_update(&self, update: &RegistryUpdate) -> Result<Self> {
-        let is_later_recovery = |record: &RegistryRecord| matches!(&record.change, RegistryChange::Recovery(recovery) if recovery.epoch > self.recovery_epoch());
+        let is_later_recovery = |record: &RegistryRecord| {
+            record
+                .change
+                .as_recovery()
+                .is_some_and(|recovery| recovery.epoch > self.recovery_epoch())
+        };
         match update.base_version == 0 && update.records.iter().any(is_later_recovery) {
             true => Self::new(self.genesis().clone())?.apply_update(update),
             false => self.apply_update(update),

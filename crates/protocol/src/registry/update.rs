@@ -28,6 +28,7 @@ impl Registry {
             records: imbl::Vector::new(),
             proof: None,
             histories: Arc::new(vec![History { epoch: 0, first_version: 0, id: network_id }]),
+            restore_epoch: 0,
             command_count: 0,
             nodes: Arc::default(),
             site_names: Arc::default(),
@@ -66,6 +67,10 @@ impl Registry {
         next.proof = None;
         match &record.change {
             RegistryChange::Recovery(recovery) => return next.apply_recovery(recovery),
+            RegistryChange::Restore(recovery) => {
+                next.restore_epoch = recovery.epoch;
+                return next.apply_recovery(recovery);
+            }
             RegistryChange::Module(hash) => return next.add_module(*hash, None),
             RegistryChange::OwnedModule(hash, owner) => {
                 return next.add_module(*hash, Some(*owner));

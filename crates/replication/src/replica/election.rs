@@ -125,6 +125,7 @@ impl Replica {
         self.is_member()
             && self.is_application_complete
             && self.is_recorded_term(self.raft.term)
+            && !self.has_missed_restore()
             && self.membership.is_voter(self.identity.node_id)
             && self.can_support(self.log().get_last())
             && self.log().get_last_metadata().is_some()

@@ -253,6 +253,11 @@ impl Replica {
             Body::PollAnswer { incarnation, round, answer, later_sets } => {
                 self.handle_poll_answer(from, incarnation, round, answer, later_sets)
             }
+            Body::Serving { round } => {
+                if let Some(poll) = self.poll.as_mut().filter(|poll| poll.started_at == round) {
+                    poll.serving.insert(from);
+                }
+            }
             Body::Probe { sent_at } => {
                 send_probe_message(context, from, Body::ProbeAnswer { sent_at })
             }

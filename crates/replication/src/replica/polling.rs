@@ -92,6 +92,16 @@ impl Replica {
         sets_version: SetsVersion,
     ) {
         self.notify_removed_node(context, from);
+        let is_ready = |node| {
+            node == self.identity.node_id
+                || self.get_responsive_peer(node).is_some_and(|peer| peer.header.is_ready)
+        };
+        if self.is_ready()
+            && self.get_leader().is_some()
+            && (self.leadership.is_none() || self.membership.has_quorum(is_ready))
+        {
+            self.send(context, vec![from], Body::Serving { round }, &[]);
+        }
         let (incarnation, answer) = (self.incarnations.get(from), self.build_poll_answer());
         let later_sets = (SetsVersion::new(&context.registry, self.lane) > sets_version)
             .then(|| Box::new(KnownSets::new(&context.registry, self.lane)));
@@ -180,8 +190,14 @@ impl Replica {
         // A majority's override applies to the others too: one of them may hold that majority's floor.
         let is_overridden = self.is_data_loss_accepted
             || self.gate == Gate::Polling && recovery_poll.is_overridden(replica_sets);
-        let allows_override =
-            recovery_poll.allows_override(self.identity.node_id, &registry, self.lane);
+        // A leader that this replica follows may owe its majority to this replica, which does not vote.
+        let has_majority = self
+            .get_leader()
+            .map_or(!poll.serving.is_empty(), |leader| poll.serving.contains(&leader));
+        // A majority that serves may still lack this replica's lost segments, or a witness's block.
+        let is_served = has_majority && has_all_segments && self.rollback.lost_block.is_none();
+        let allows_override = !is_served
+            && recovery_poll.allows_override(self.identity.node_id, &registry, self.lane);
         poll.overridable_since = allows_override.then(|| poll.overridable_since.unwrap_or(now));
         if may_have_loss
             && is_overridden
@@ -272,6 +288,8 @@ impl Replica {
                 true => GateStatus::Abandoned { height },
                 false => GateStatus::Diverged { height },
             }
+        } else if self.has_missed_restore() && self.get_leader().is_none() {
+            GateStatus::MissedRestore
         } else if self.repair.lost_segment_count > 0 {
             GateStatus::Repairing { segment_count: self.repair.lost_segment_count }
         } else if self.epochs.is_required

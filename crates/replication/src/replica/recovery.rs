@@ -14,6 +14,10 @@ use crate::{gate::Poll, membership::ActiveMemberships};
 pub(super) struct Epochs {
     /// That of the registry.
     recorded: RecoveryEpoch,
+    /// That of the registry's last whole-network restore.
+    last_restore: RecoveryEpoch,
+    /// That of the backups, if the control lane's last poll with a loss found only restored logs.
+    restored: Option<RecoveryEpoch>,
     /// The last one that the control lane's replica in this process has started.
     started: RecoveryEpoch,
     /// The last one in which no further poll of this replica may end with a loss.
@@ -42,6 +46,20 @@ impl Replica {
         self.epochs.started = epoch;
     }
 
+    /// On the control lane, returns the epoch of the backups from which all separate lanes must continue.
+    pub fn get_restored_epoch(&self) -> Option<RecoveryEpoch> {
+        self.epochs.restored
+    }
+
+    /// Whether this data log has missed a whole-network restore, and so may hold deliveries from lost slots.
+    pub(super) fn has_missed_restore(&self) -> bool {
+        let last = self.log().get_last();
+        self.lane != LaneId::CONTROL
+            && !self.disk_origin.is_restored()
+            && last.height > 0
+            && get_term_epoch(last.term) < self.epochs.last_restore
+    }
+
     pub fn get_started_epoch(&self) -> RecoveryEpoch {
         self.epochs.started
     }
@@ -59,6 +77,9 @@ impl Replica {
     /// Returns whether `poll` may end with a loss now.
     pub(super) fn prepare_recovery<C>(&mut self, context: &Context<C>, poll: &Poll) -> bool {
         if self.lane == LaneId::CONTROL {
+            let parameters = context.registry.parameters();
+            let has_separate_lanes = !parameters.has_cuts() && parameters.lane_count > 1;
+            self.epochs.restored = poll.find_restored_epoch().filter(|_| has_separate_lanes);
             let terms = poll.answers.values().map(|answer| answer.last.term);
             self.start_epoch(context, terms.max().unwrap_or(0));
             return true;
@@ -85,6 +106,7 @@ impl Replica {
     /// Moves a data log to the epoch of the registry.
     pub(super) fn follow_recovery<C>(&mut self, context: &Context<C>) {
         self.epochs.recorded = context.registry.recovery_epoch();
+        self.epochs.last_restore = context.registry.restore_epoch();
         if let Some(forced) = &mut self.epochs.forced_membership {
             // The leader may have recorded the recovery without a set that only this node knew.
             *forced = (*forced).min(context.registry.get_replica_sets(self.lane).len() as u32 - 1);

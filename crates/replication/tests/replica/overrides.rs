@@ -99,3 +99,18 @@ fn wrong_clock_of_the_first_node_with_consent_does_not_set_the_epoch() {
         assert!(get_epoch(&cluster) <= (START_TIME + cluster.now) / SECOND);
     }
 }
+
+#[test]
+fn consent_of_one_node_starts_no_recovery_beside_a_serving_majority() {
+    let mut cluster = Cluster::start(5);
+    cluster.kill_node(4);
+    cluster.connect_only(&[&[0, 1, 2, 3], &[2, 3, 4]]);
+    cluster.start_node(4);
+    cluster.run_for(SECOND);
+    cluster.nodes[4].process.as_mut().unwrap().replica.accept_data_loss();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.registry.recovery_epoch(), 0);
+    cluster.blocked_links.clear();
+    cluster.wait_until_converged(10 * SECOND);
+    assert_eq!(cluster.registry.recovery_epoch(), 0);
+}

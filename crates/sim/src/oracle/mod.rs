@@ -236,7 +236,8 @@ impl Oracle {
                 Record::Checkpoint(counted) => self.add_checkpoint(counted),
                 Record::Registry(record) => {
                     tracing::info!(?record.change, "certified a registry change");
-                    if let RegistryChange::Recovery(_) = record.change {
+                    if let RegistryChange::Recovery(_) | RegistryChange::Restore(_) = record.change
+                    {
                         self.earlier_registries.push(self.registry.clone());
                     }
                     self.registry = self

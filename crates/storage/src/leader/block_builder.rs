@@ -321,7 +321,9 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
         ids.iter().all(|id| registry.get_node(*id).is_ok_and(|node| node.status == status))
     };
     match change {
-        RegistryChange::Membership(_) | RegistryChange::Recovery(_) => false,
+        RegistryChange::Membership(_)
+        | RegistryChange::Recovery(_)
+        | RegistryChange::Restore(_) => false,
         RegistryChange::Module(hash) | RegistryChange::OwnedModule(hash, _) => {
             registry.has_module(*hash)
         }

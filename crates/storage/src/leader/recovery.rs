@@ -32,7 +32,14 @@ pub fn list_recovery_changes(ledger: &Ledger, known: &Registry, term: u64) -> Ve
         });
         let restored = restored.map(|located| &located.record.change).chain(&changes);
         let missing_modules = restored.filter_map(get_added_module).collect();
-        changes.push(RegistryChange::Recovery(Recovery { epoch, missing_modules }));
+        let recovery = Recovery { epoch, missing_modules };
+        // Only the first recovery after a restore says so, because lanes go on after it.
+        let is_restore = ledger.restored_epoch >= Some(stored.recovery_epoch());
+        changes.push(if is_restore {
+            RegistryChange::Restore(recovery)
+        } else {
+            RegistryChange::Recovery(recovery)
+        });
     }
     changes
 }

@@ -164,6 +164,10 @@ impl RaftLaneMachine {
     fn run_leader(&mut self, context: &mut Context) {
         let shared = self.lane.shared.clone();
         let mut ledger = shared.ledger.upgradable_read();
+        if ledger.restored_epoch != self.replica.get_restored_epoch() {
+            ledger
+                .with_upgraded(|ledger| ledger.restored_epoch = self.replica.get_restored_epoch());
+        }
         self.lane.run_leader(context, &ledger);
         while self.lane.has_queued_records(&ledger)
             && let Some(block) = self.replica.begin_block(context)

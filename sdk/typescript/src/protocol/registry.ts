@@ -100,6 +100,7 @@ const commandFields = {
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
+const recoveryCodec = defineStruct({ epoch: u64, missingModules: defineList(hashCodec) });
 export const registryRecordCodec = defineStruct({
   previous: hashCodec,
   change: defineUnion({
@@ -110,7 +111,8 @@ export const registryRecordCodec = defineStruct({
     policy: policyCommandCodec,
     ownedModule: defineStruct({ module: hashCodec, owner: publicKeyCodec }),
     usage: usageCodec,
-    recovery: defineStruct({ epoch: u64, missingModules: defineList(hashCodec) }),
+    recovery: recoveryCodec,
+    restore: recoveryCodec,
   }),
 });
 export const registryUpdateCodec = defineStruct({
@@ -281,7 +283,8 @@ export class Registry {
       case "ownedModule":
         if (!this.hasModule(change.module)) this.#toggleModule(change.module);
         return;
-      case "recovery": {
+      case "recovery":
+      case "restore": {
         const { epoch, missingModules } = change;
         ensure(
           epoch > this.recoveryEpoch,

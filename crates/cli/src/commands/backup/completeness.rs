@@ -46,8 +46,10 @@ impl Requirements {
             let result = match report.as_ref().and_then(|report| report.get_lane_unready_reason()) {
                 Some(reason) => Err(describe_shortfall(format!("the node is not ready: {reason}"))),
                 None => requirements.check_markers(config).and_then(|()| {
+                    let positions = veract_node::read_log_positions(network_id, &config.key_file);
                     let image = open_image(disk.clone(), &config.data_directory, network_id)?;
-                    requirements.check_image(&image)
+                    requirements.check_image(&image)?;
+                    requirements.check_positions(&image, &positions)
                 }),
             };
             match result {
@@ -136,6 +138,25 @@ impl Requirements {
                 "the node was restored or has lost records, and has not caught up since".to_owned(),
             )),
             false => Ok(()),
+        }
+    }
+
+    /// Without the network, refuses a log that ends before the position which its node has saved.
+    fn check_positions(
+        &self,
+        image: &StoreImage,
+        positions: &BTreeMap<LaneId, (u64, Height)>,
+    ) -> CommandResult {
+        let shortened = positions.iter().find(|(lane, position)| {
+            self.lanes.contains(lane)
+                && veract_node::is_log_behind(&image.store().open_lane(**lane), **position)
+        });
+        match shortened.filter(|_| !self.is_confirmed()) {
+            Some((lane, (_, height))) => Err(describe_shortfall(format!(
+                "the data directory lacks block {height} of lane {}, which the node has stored",
+                format_lane(*lane)
+            ))),
+            None => Ok(()),
         }
     }
 

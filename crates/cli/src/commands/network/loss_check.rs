@@ -8,12 +8,18 @@ use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::anyhow;
+use veract_client::get_wall_time;
 use veract_cluster::fetch_reports;
 use veract_config::{BackupRecord, LaneReport, NodeReport};
-use veract_protocol::{Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, get_term_epoch};
+use veract_protocol::{
+    Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, SECOND, get_term_epoch,
+};
 
 use crate::commands::restore::format_lanes;
 use crate::failure::{CommandResult, Failure};
+
+/// If this host's clock is further ahead of the others, its consent has to be repeated once it runs.
+const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
 pub(super) struct LossCheck<'a> {
     registry: &'a Registry,
@@ -37,10 +43,15 @@ impl<'a> LossCheck<'a> {
         Self { registry, own_report, backup, positions, peer_reports: OnceCell::new() }
     }
 
-    /// Returns the epoch of the last recovery that the files of this host show.
+    /// Returns the epoch of the last recovery that the files of this host show. Those may be lost, so
+    /// unless a data lane runs on somewhere, every recovery before the present counts as known.
     pub fn get_known_epoch(&self) -> RecoveryEpoch {
         let logged_epochs = self.positions.values().map(|(term, _)| get_term_epoch(*term));
-        logged_epochs.fold(self.registry.recovery_epoch(), RecoveryEpoch::max)
+        let parameters = self.registry.parameters();
+        let is_running = |lane| self.list_replicas(lane).any(|(_, report)| has_intact_disk(report));
+        let past_epoch = (!parameters.has_cuts() && !parameters.lanes().any(is_running))
+            .then(|| (get_wall_time() / SECOND).saturating_sub(MAX_CLOCK_SKEW_SECONDS));
+        logged_epochs.chain(past_epoch).fold(self.registry.recovery_epoch(), RecoveryEpoch::max)
     }
 
     /// Fails if one of `gated_lanes` may lose slots whose messages another lane keeps.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
-use futures::future::join_all;
+use futures::future::{join_all, select_ok};
 use serde_json::json;
 use veract_client::Client;
 use veract_config::{ConfigError, format_lane, remove_file_durably};
@@ -20,6 +20,7 @@ use crate::options::GlobalOptions;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a removal with `--no-wait` lets the lanes leave the sets of a storage node. Until they
 /// have, a restart of another member may need that node.
 const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(3);
@@ -148,6 +149,7 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
     let node = find_node(&administrator.client.registry(), &arguments.name)?;
     if node.status < NodeStatus::Draining {
         let command = administrator.sign_change(MembershipChange::Drain(node.id))?;
+        check_successor(&administrator.client, &node).await?;
         administrator.apply_command(command).await?;
     }
     if node.status >= NodeStatus::Draining {
@@ -167,6 +169,27 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
             .or_unavailable()??;
     }
     Ok(node)
+}
+
+/// Refuses to drain the storage node `node` if none that would remain answers. A drain cannot be undone.
+async fn check_successor(client: &Client, node: &Node) -> CommandResult {
+    let (registry, prober) = (client.registry(), client.with_timeout(SUCCESSOR_TIMEOUT));
+    let others = registry.get_replicas(LaneId::CONTROL).iter().filter(|other| **other != node.id);
+    let probes = Vec::from_iter(others.map(|other| Box::pin(fetch_answer(&prober, *other))));
+    // A node that is down serves nothing, so the drain of one that never started is always allowed.
+    if node.role != NodeRole::Storage
+        || probes.is_empty()
+        || select_ok(probes).await.is_ok()
+        || fetch_answer(&prober, node.id).await.is_err()
+    {
+        return Ok(());
+    }
+    let error = anyhow!(
+        "{} was not drained, because no storage node that would remain answers. Start them, and \
+         repeat this command",
+        node.name
+    );
+    Err(error).or_unavailable()
 }
 
 async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
