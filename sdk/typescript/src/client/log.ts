@@ -123,7 +123,7 @@ type PageCheck<T> = (
 
 /**
  * Yields the pages that one gateway streams and advances `position`, until it fails or is idle.
- * Returns the error if the stream was refused, or its first page was invalid.
+ * Returns the error if the stream was refused, or began with an invalid page.
  */
 async function* streamPages<T extends Cursor>(
   connection: Connection,
@@ -134,7 +134,7 @@ async function* streamPages<T extends Cursor>(
   signal: AbortSignal | undefined,
   check: PageCheck<T>,
 ): AsyncGenerator<T[], Error | undefined> {
-  const firstSlot = position.from;
+  let hasValidPage = false;
   const controller = new AbortController();
   const closeStream = () => controller.abort();
   signal?.addEventListener("abort", closeStream);
@@ -169,13 +169,14 @@ async function* streamPages<T extends Cursor>(
     while (!signal?.aborted && emptyPageCount < MAX_KEEP_ALIVE_COUNT) {
       const page = await waitForPage();
       if (!page) break;
+      hasValidPage = true;
       if (page.length > 0) Object.assign(position, resolveStart({ after: page.at(-1) }));
       emptyPageCount = page.length > 0 ? 0 : emptyPageCount + 1;
       yield page;
     }
   } catch (error) {
     if (!isGatewayFailure(error)) throw error;
-    const isInvalid = error instanceof VerificationError && position.from === firstSlot;
+    const isInvalid = error instanceof VerificationError && !hasValidPage;
     if (isInvalid || !gateway.hasOpenedStream) return error;
   } finally {
     signal?.removeEventListener("abort", closeStream);

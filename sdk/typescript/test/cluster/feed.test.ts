@@ -322,3 +322,25 @@ test("a feed with a large result in each of many shards is read", async (context
   for await (const item of reader.readProcessFeed({ owner })) actual.push(item.process);
   assert.deepEqual(actual.sort(), processes.sort());
 });
+
+test("an idle stream between two failures does not end a subscription", async (context) => {
+  const timeoutMs = 5000;
+  let streamCount = 0;
+  const url = await startServer(context, ({ url = "" }, response) => {
+    const streamNumber = url.includes("/events") ? ++streamCount : 0;
+    if (streamNumber === 1) return void response.writeHead(503).end();
+    if (streamNumber === 2) {
+      response.write(":\n\n");
+      return void setTimeout(() => response.end("data: {}\n\n"), timeoutMs);
+    }
+    const request = get(honestUrl + url, (source) =>
+      source.pipe(response.writeHead(source.statusCode ?? 502, source.headers)),
+    );
+    request.on("error", () => response.destroy());
+    response.on("close", () => request.destroy());
+  });
+  const client = await Client.connect({ genesis: cluster.genesis, gatewayUrls: [url], timeoutMs });
+  const entries = client.subscribeLog(process, { signal: AbortSignal.timeout(60_000) });
+  assert.deepEqual([(await entries.next()).value?.slot, streamCount], [1n, 3]);
+  await entries.return();
+});
