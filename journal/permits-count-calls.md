@@ -16,3 +16,6 @@ The two loads then peaked at 3,556 and 2,813 MiB, in one run each.
 
 **Cost.** A call can start up to three more times. An owner's calls above 171 MiB run one at a time on a unit, and so do such reads: eight messages of 1,000 MiB
 took 28 s instead of 13, including a pause of 3 s. On a unit with one lane, different owners' calls above 57 MiB take turns with one of 1 GiB.
+
+**Still open.** Each lane's caches for reads keep a state that exceeds their budget, outside any permit. Without it, a reader of that process would start
+over at each page or retry. No fix was attempted. `feed_keeps_no_state_above_the_budget_of_its_lane` is its expected failure.

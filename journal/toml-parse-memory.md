@@ -10,4 +10,4 @@
 
 **Test.** `file_with_more_values_than_any_network_needs_is_refused_before_it_is_parsed`.
 
-**Cost.** A second pass over the text. By extrapolation, a file just below the limit can still take about 470 MiB.
+**Cost.** A second pass over the text. A file within the limits can still take about 600 MiB: a model tester measured 583 MiB for 8 MiB of newlines.

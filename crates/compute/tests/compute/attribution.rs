@@ -15,7 +15,7 @@ const OWNERS: [&str; 2] = ["flooder", "target"];
 
 impl Harness {
     /// Spawns one process for each of [`OWNERS`], and gives both owners `max_cascade_bytes`.
-    fn spawn_pair(&mut self, shards: [u16; 2], max_cascade_bytes: u64) -> [ProcessId; 2] {
+    pub fn spawn_pair(&mut self, shards: [u16; 2], max_cascade_bytes: u64) -> [ProcessId; 2] {
         let limits =
             OwnerLimits { max_cascade_bytes: Some(max_cascade_bytes), ..Default::default() };
         [0, 1].map(|index| {
@@ -26,7 +26,7 @@ impl Harness {
     }
 
     /// Runs for `duration`, and records usage as the control lane's leader does.
-    fn run_with_metering(&mut self, duration: u64) {
+    pub fn run_with_metering(&mut self, duration: u64) {
         for _ in 0..duration / (50 * MILLISECOND) {
             self.run_for(50 * MILLISECOND);
             let mut latest = BTreeMap::new();
@@ -43,7 +43,7 @@ impl Harness {
         }
     }
 
-    fn list_throttled_owners(&self) -> Vec<&'static str> {
+    pub fn list_throttled_owners(&self) -> Vec<&'static str> {
         let is_throttled = |owner: &&str| {
             let rules = self.registry().policy().find_owner(&derive_key(owner).public_key());
             rules.is_some_and(|rules| !rules.runaways.is_empty())

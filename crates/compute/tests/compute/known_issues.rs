@@ -4,8 +4,9 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+use veract_compute::ComputeOptions;
 use veract_examples::STRESS;
-use veract_protocol::*;
+use veract_protocol::{testing::derive_key, wire::*, *};
 
 use crate::harness::Harness;
 use crate::spawns;
@@ -24,4 +25,69 @@ fn request_to_a_child_id_that_a_client_has_read_runs() {
     harness.drop_deliveries(false);
     harness.run_for(3 * SECOND);
     expect_failure!(assert!(!spawns::list_statuses(&harness, child).contains(&Status::NotSpawned)));
+}
+
+#[test]
+fn loop_with_one_request_in_flight_does_not_get_its_service_throttled() {
+    let mut harness = Harness::new();
+    let [_, service] = harness.spawn_pair([0, 1], 1 << 20);
+    // The guest keeps a payload that is a target and a request, and sends that after each other message.
+    let module = wat::parse_str(
+        r#"(module
+        (import "veract" "read_payload" (func $read_payload (param i32)))
+        (import "veract" "send" (func $send (param i32 i32 i32)))
+        (memory (export "memory") 1)
+        (func (export "veract_handle") (param $kind i32) (param $length i32)
+            (br_if 0 (i32.eqz (local.get $length)))
+            (if (i32.eq (local.get $length) (i32.const 2524))
+                (then (call $read_payload (i32.const 0)))
+                (else (call $send (i32.const 0) (i32.const 24) (i32.const 2500))))))"#,
+    );
+    let (module, key, backend) = (module.unwrap(), derive_key("flooder"), &mut harness.backend);
+    backend.objects.insert(hash_object(&module), module.clone().into());
+    backend.network.upload_module(&module);
+    let spawn = backend.network.sign_spawn(&key, ShardId(0), hash_object(&module), b"");
+    let request = format!("{:2500}", format!("send-bytes 32000 {}", spawn.target));
+    let setup = backend.network.sign_message(
+        &key,
+        spawn.target,
+        &[&service.0, request.as_bytes()].concat(),
+    );
+    backend.schedule_messages(vec![spawn.into(), setup.into()]);
+    harness.send_command(service, &request);
+    harness.run_with_metering(5 * SECOND);
+    assert!(!harness.list_throttled_owners().is_empty());
+    expect_failure!(assert_eq!(harness.list_throttled_owners(), ["flooder"]));
+}
+
+#[test]
+fn timers_that_send_through_a_second_owner_in_another_lane_are_throttled() {
+    let mut harness = Harness::new();
+    let [ticker, sender] = harness.spawn_pair([0, 1], 1 << 20);
+    let build_command =
+        |index| format!("start-timers 1 {index}00000 send {sender} send-bytes 200000 self;");
+    harness.send_command(ticker, &String::from_iter((1..=30).map(build_command)));
+    harness.run_with_metering(5 * SECOND);
+    assert!(harness.get_head_slot(sender) > 10);
+    expect_failure!(assert!(!harness.list_throttled_owners().is_empty()));
+}
+
+#[test]
+fn feed_keeps_no_state_above_the_budget_of_its_lane() {
+    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
+    let mut harness = Harness::with_settings(20_000, options);
+    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
+    harness.run_for(SECOND);
+    let request = Request::ReadFeedPage(PageQuery {
+        shard: process.shard(),
+        after: LanePosition::START,
+        last_height: harness.backend.get_status(LaneId(0)).height,
+        processes: ProcessFilter::default(),
+        results: ResultFilter::default(),
+        max_bytes: 1 << 20,
+        nonce: 0,
+    });
+    harness.send_read(harness.list_non_members(process)[0], process, request).unwrap();
+    let cached_bytes = harness.get_peak_gauge("compute_feed_state_bytes");
+    expect_failure!(assert!(cached_bytes <= 32 << 20, "{cached_bytes} bytes"));
 }

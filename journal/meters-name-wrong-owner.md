@@ -1,0 +1,19 @@
+# The meters can name the wrong owner, or none (open)
+
+**Found by** an independent model tester of the clients.
+
+**How it showed.** A loop kept one request of 2,500 bytes in flight to another owner's service, which answered with 32,000. The service's owner was throttled, and
+its other users waited up to 26 s. Separately, timers that sent through a second key's process in another shard stored five times the limit without a throttle.
+
+**Cause.** Below 16 messages in a slot, the first sampled owner counts as the cause of a flood. A timer is charged only for its own owner's traffic in other shards.
+
+**Why it is open.** These options were compared on paper, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Record the exact first sender | The stranger sends the first request to the service as a client, as the test does. |
+| Blame the owner that sends less | The stranger sends the larger messages instead. In a loop of two processes, the log does not show which one serves. |
+| Charge a timer for other owners' traffic | Any process that a timer calls could then get the timer's owner throttled. |
+| Charge the second owner's timer meter from the timer's committee | It could record the runaway, but the other shard's committee does not know which cascades to hold. That needs a new packet. |
+
+**Tests.** `loop_with_one_request_in_flight_does_not_get_its_service_throttled` and `timers_that_send_through_a_second_owner_in_another_lane_are_throttled`, both expected failures.
