@@ -53,6 +53,7 @@ pub enum ProblemKind {
     SlowSettlement,
     DiskLow,
     RegistryUnsaved,
+    CopyingCheckpoints,
     PlacementOutdated,
     Throttled,
     Paused,

@@ -21,5 +21,7 @@ pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, fetch_assessment};
 pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
-pub use observation::{Disks, LaneLatencies, Latency, Misconduct, Observation, Volume};
+pub use observation::{
+    Disks, LaneLatencies, Latency, Misconduct, ObjectRepair, Observation, Volume,
+};
 pub use survey::{Answer, Survey, fetch_answer, is_version_mismatch};

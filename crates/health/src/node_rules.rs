@@ -65,6 +65,7 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
         describe_demotion(node, observation),
         describe_low_disk(node, &observation.disks),
         describe_unsaved_registry(node, observation),
+        describe_object_repair(node, observation),
     ];
     problems.into_iter().flatten().collect()
 }
@@ -168,6 +169,13 @@ fn describe_unsaved_registry(node: &Node, observation: &Observation) -> Option<P
     let remedy = "Let it write the directory of its key, or copy the current network.registry \
                   there. Then restart it.";
     Some(build_problem(Notice, RegistryUnsaved, node, predicate, remedy))
+}
+
+fn describe_object_repair(node: &Node, observation: &Observation) -> Option<Problem> {
+    observation.object_repair.filter(|repair| repair.is_copying)?;
+    let predicate = "is copying checkpoints from other storage nodes".to_owned();
+    let remedy = "Replace no other storage node or disk until this ends.";
+    Some(build_problem(Notice, CopyingCheckpoints, node, predicate, remedy))
 }
 
 pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {

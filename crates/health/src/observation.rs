@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use veract_config::NodeReport;
-use veract_protocol::{Height, LaneId, NodeId};
+use veract_protocol::{Height, LaneId, NodeId, RegistryVersion};
 
 /// A healthy disk under any load completes a write or fsync sooner.
 const MAX_PENDING_WRITE_MS: u64 = 3_000;
@@ -36,6 +36,17 @@ pub struct Observation {
     pub accusations: Vec<(Misconduct, NodeId)>,
     /// Why the registry file beside this storage node's key lacks the last membership change.
     pub registry_file_error: Option<String>,
+    /// `None` except on a storage node.
+    pub object_repair: Option<ObjectRepair>,
+}
+
+/// The progress of a storage node in fetching the checkpoints of which it is a holder.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ObjectRepair {
+    /// It has fetched what it could for its shards in the registry of this version.
+    pub checked_version: Option<RegistryVersion>,
+    /// Whether it has found missing objects since.
+    pub is_copying: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -123,6 +134,7 @@ impl Observation {
             stalled_percent,
             accusations,
             registry_file_error: None,
+            object_repair: None,
         }
     }
 }

@@ -1,6 +1,7 @@
 //! The node process: hosts one role's machines on real threads and sockets, and serves HTTP.
 
 mod certificate_cache;
+mod checkpoint_copier;
 mod error;
 mod host;
 mod http;
@@ -9,6 +10,7 @@ mod logging;
 mod monitor;
 mod node;
 mod object_collector;
+mod object_repair;
 mod operator;
 mod pid_file;
 mod recovery;
@@ -16,9 +18,11 @@ mod registry_cache;
 mod registry_offers;
 mod resources;
 mod restored_disk;
+mod retention;
 mod roles;
 mod sites;
 
+pub use checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
 pub use error::NodeError;
 pub use host::{Host, HostOptions};
 pub use log_positions::{is_log_behind, read_log_positions};

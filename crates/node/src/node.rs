@@ -24,6 +24,7 @@ use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
 use crate::object_collector::start_object_collector;
+use crate::object_repair::start_object_repair;
 use crate::pid_file::{lock_pid_file, retry_while_busy};
 use crate::recovery::{restart_process, restore_process_name};
 use crate::registry_cache::{
@@ -167,7 +168,10 @@ impl Node {
             tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
         }
         if let Some(store) = store {
-            start_object_collector(store, host.subscribe_registry(), &self.config.settings)?;
+            let (settings, status) = (&self.config.settings, self.sources.object_repair.clone());
+            start_object_collector(store.clone(), host.subscribe_registry(), settings)?;
+            let client = create_client(&host, ClientLimits::default());
+            start_object_repair(store, client, self.identity.node_id, settings, status)?;
         }
         let gateway = veract_gateway::create_router(
             create_client(&host, veract_gateway::CLIENT_LIMITS),

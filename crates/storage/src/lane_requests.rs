@@ -169,7 +169,10 @@ impl LaneRequests {
                 return Ok(Some(Response::Registry(Some(update)).into()));
             }
         }
-        state.read(0, |ledger| self.shared.get_reader(ledger))?;
+        // A drained node may have the only copy of an object, and an object proves itself.
+        if !matches!(request, Request::GetObjects(_)) {
+            state.read(0, |ledger| self.shared.get_reader(ledger))?;
+        }
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
             self.shared.check_lag()?;
@@ -222,6 +225,9 @@ impl LaneRequests {
                     context.now,
                     Box::new(|| read(reader)),
                 )?;
+            }
+            Step::ReadObjects(job) => {
+                self.jobs.push_read(caller, request_size, context.now, job)?
             }
             Step::Validate(job) => self.jobs.push_validation(caller, request_size, job)?,
             Step::Append(append) => {

@@ -170,9 +170,9 @@ fn plan_control_request(
         }
         Request::GetBlob(hash) => state
             .defer_step(read_response(move |reader| reader.read_blob(hash).map(Response::Blob)))?,
-        Request::GetObjects(hashes) => {
-            read_response(move |_| read_objects(&store, &hashes).map(Response::Objects))
-        }
+        Request::GetObjects(hashes) => Step::ReadObjects(Box::new(move || {
+            Ok(Response::Objects(read_objects(&store, &hashes)?).into())
+        })),
         Request::PutObjects(objects) => read_response(move |_| {
             store.put_objects(&objects).map_err(convert_store_error)?;
             Ok(Response::Done)

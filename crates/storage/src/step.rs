@@ -52,6 +52,8 @@ pub enum Step {
     AfterCertification(BlockMetadata, Box<Step>),
     /// Run with the latest certificate.
     Read(Box<dyn FnOnce(Reader) -> Result<Step> + Send>),
+    /// Run without a certificate.
+    ReadObjects(Job),
     /// Run a check whose cost an anonymous caller controls.
     Validate(Validation),
     Append(Box<Append>),

@@ -60,6 +60,13 @@ pub(crate) fn compress_into(
     Ok(())
 }
 
+/// Returns the original length in the header of `input`, unless [`compress_into`] cannot have written that header.
+pub(crate) fn get_original_length(input: &[u8]) -> Option<usize> {
+    let ([codec, length @ ..], data) = input.split_first_chunk::<HEADER_BYTES>()?;
+    let length = u32::from_le_bytes(*length) as usize;
+    (*codec <= ZSTD_CODEC && data.len() <= length).then_some(length)
+}
+
 /// Replaces `output` with the original of `input`, whose checksum the caller has verified.
 pub(crate) fn decompress_into(input: &[u8], output: &mut Vec<u8>) -> io::Result<()> {
     let Some(([codec, length @ ..], data)) = input.split_first_chunk::<HEADER_BYTES>() else {

@@ -34,7 +34,7 @@ pub use error::{Result, StoreError};
 pub use health::StoreHealth;
 pub use image::StoreImage;
 pub use lane::LaneLog;
-pub use objects::{CollectionSummary, ObjectSet};
+pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;
 pub use store::{RESTORE_MARKER_NAME, Store, StoreStatistics};

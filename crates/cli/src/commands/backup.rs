@@ -1,6 +1,7 @@
 //! `veract backup`.
 
 mod base;
+mod checkpoints;
 mod completeness;
 mod former_lanes;
 
@@ -22,6 +23,7 @@ use veract_store::{
 };
 
 use self::base::read_base_ends;
+use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};
 use self::completeness::Requirements;
 use self::former_lanes::list_unreplicated_lanes;
 use crate::failure::{Classify, CommandResult, Failure};
@@ -92,7 +94,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         &unreplicated_lanes,
     )
     .map_err(|error| describe_copy_error(error, data_directory, &output_directory))?;
-    let image = open_image(destination, &output_directory, network_id)?;
+    let image = open_image(destination.clone(), &output_directory, network_id)?;
     let check_copy = || {
         requirements.iter().try_for_each(|requirements| requirements.check_image(&image))?;
         base_ends.iter().flatten().try_for_each(|end| end.check_image(&image))
@@ -106,6 +108,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     })?;
     // A node keeps the old blocks of a lane that it has left.
     heights.retain(|lane, _| !unreplicated_lanes.contains(lane));
+    let is_current = requirements.is_some_and(|requirements| requirements.is_confirmed());
+    let lanes = registry.parameters().lanes().filter(|lane| heights.contains_key(lane));
+    let checkpoints = match is_current {
+        true => fetch_checkpoints(destination, &image, &registry, lanes)?,
+        false => FetchedCheckpoints::default(),
+    };
+    let written_bytes = written_bytes + checkpoints.written_bytes;
     if let Some(bytes) = registry_cache {
         write_file_durably(&output_directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
     }
@@ -116,14 +125,15 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let record = BackupRecord::new(network_id, created_at, heights);
     record.write(&output_directory)?;
 
-    let is_current = requirements.is_some_and(|requirements| requirements.is_confirmed());
     let mut result = serde_json::json!(record);
     result["directory"] = output_directory.to_string_lossy().into();
     result["written_bytes"] = written_bytes.into();
     result["is_current"] = is_current.into();
+    result["has_all_checkpoints"] = checkpoints.is_complete.into();
     options.output.print_result(&result, || {
         let note = match is_current {
-            true => "",
+            true if checkpoints.is_complete => "",
+            true => "\nA storage node did not answer, so it may lack checkpoints.",
             false => "\nIt was not compared with the network, so other nodes may hold later blocks.",
         };
         format!(

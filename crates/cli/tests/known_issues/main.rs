@@ -11,5 +11,6 @@ mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/support.rs"]
 mod support;
+#[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/user.rs"]
 mod user;

@@ -7,6 +7,7 @@ mod authorization;
 mod backup;
 mod backup_completeness;
 mod benchmarks;
+mod checkpoint_copies;
 mod checkpoint_space;
 mod cluster_commands;
 mod compatibility;

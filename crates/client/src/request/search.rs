@@ -54,7 +54,8 @@ impl Requester {
         Ok(code.module == Some(module) && !code.is_retired)
     }
 
-    async fn request_process_page(
+    /// Returns a page of the processes of the shard of `first`, or of those with `owner`, from `first` on.
+    pub async fn request_process_page(
         &self,
         first: ProcessId,
         owner: Option<PublicKey>,

@@ -10,7 +10,7 @@ pub use publish::{CheckpointCounted, Waiter, publish_checkpoint, publish_without
 pub use restore::restore_latest;
 use veract_machine::TaskKind;
 use veract_protocol::{
-    CountedCheckpoint, NodeId, Parent, ProcessId, Result, SECOND,
+    CountedCheckpoint, Hash, NodeId, Parent, ProcessId, Result, SECOND,
     wire::{Request, Response},
 };
 use veract_vm::StateManifest;
@@ -35,6 +35,8 @@ pub struct ChainLink {
     /// The objects of the last stored checkpoint, and the storage nodes that have them all.
     manifest: StateManifest,
     holders: Vec<NodeId>,
+    /// The root of `manifest`.
+    stored_root: Option<Hash>,
     /// Resolves when the submission of `checkpoint` ends. Storage counts no child before its parent.
     submission: Option<Shared<oneshot::Receiver<()>>>,
     /// The checkpoint from which this chain was restored. Its revocation ends all submissions.

@@ -56,6 +56,7 @@ pub async fn publish_checkpoint(
         if !holders.is_empty() {
             io.count("compute_checkpoints_stored", 1);
             (link.manifest, link.holders) = (manifest, holders);
+            link.stored_root = Some(checkpoint.state_root);
             return start_submission(io, checkpoint, link);
         }
         io.sleep(SECOND).await;
@@ -147,7 +148,7 @@ async fn store_objects(
         Waiter::Replay => UPLOAD_INTERVAL,
     };
     let uploads = list_available_holders(io, state).into_iter().map(|holder| async move {
-        let stored = link.holders.contains(&holder).then_some(&link.manifest);
+        let stored = has_last_state(io, holder, link).await.ok()?.then_some(&link.manifest);
         Some((holder, upload_objects(io, holder, state, stored, interval).await.ok()?))
     });
     let (started_at, mut finished) = (io.now(), Vec::new());
@@ -161,6 +162,18 @@ async fn store_objects(
     let byte_count = finished.iter().map(|(_, byte_count)| *byte_count).min().unwrap_or(0);
     io.count("compute_checkpoint_bytes", byte_count);
     (finished.into_iter().map(|(holder, _)| holder).collect(), byte_count)
+}
+
+/// Whether `holder` still has the last stored state of `link`. It may have lost its disk or have freed
+/// that state, and a restore does not ask every holder. A root is stored after its descendants.
+async fn has_last_state(io: &Io, holder: NodeId, link: &ChainLink) -> Result<bool> {
+    let Some(root) = link.stored_root.filter(|_| link.holders.contains(&holder)) else {
+        return Ok(false);
+    };
+    let request = Request::GetObjects(vec![root]);
+    let response =
+        storage::request_from_node(io, LaneId::CONTROL, holder, request, OBJECT_TIMEOUT).await?;
+    Ok(matches!(response, Response::Objects(objects) if matches!(objects[..], [Some(_)])))
 }
 
 /// Encodes each batch when it is due, so the upload holds no second copy of `state`. The hashes of

@@ -78,6 +78,7 @@ pub async fn restore_latest(
                     stored_bytes: 0,
                     manifest: state.get_manifest(),
                     holders,
+                    stored_root: Some(state_root),
                     submission: None,
                     origin: Some(counted.into()),
                 };

@@ -120,6 +120,18 @@ fn lost_objects_and_records_are_rebuilt_by_replay() {
 }
 
 #[test]
+fn new_checkpoint_is_complete_after_the_holders_have_lost_their_objects() {
+    let (mut harness, process) = build_checkpointed_process();
+    harness.backend.objects.clear();
+    harness.send_commands(process, "echo", 100);
+    harness.run_for(SECOND);
+    let Checkpoint { slot, state_root, .. } =
+        harness.backend.find_checkpoint(process, 1_000).unwrap().checkpoint;
+    assert_eq!(slot, 1_000);
+    veract_vm::restore_process(state_root, |hash| harness.backend.objects.get(&hash)).unwrap();
+}
+
+#[test]
 fn checkpoint_does_not_skip_an_earlier_undelivered_outbox() {
     let (mut harness, process) = build_checkpointed_process();
     harness.drop_deliveries(true);

@@ -30,6 +30,7 @@ use self::history::History;
 use self::latency::LatencyTracker;
 use self::stalls::StallMeter;
 use crate::host::{Host, Snapshot};
+use crate::object_repair::RepairStatus;
 use crate::registry_cache::WriteError;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -57,6 +58,7 @@ pub(crate) struct RoleSources {
     pub workload: Arc<WorkloadTracker>,
     /// That of the file beside a storage node's key.
     pub registry_file_error: WriteError,
+    pub object_repair: RepairStatus,
 }
 
 /// The node at one moment.
@@ -114,6 +116,7 @@ pub(crate) struct Monitor {
     stall_meter: StallMeter,
     is_duplicate: AtomicBool,
     registry_file_error: WriteError,
+    object_repair: RepairStatus,
 }
 
 impl Monitor {
@@ -122,7 +125,7 @@ impl Monitor {
         host: &Arc<Host<R>>,
         client: Client,
         node_id: NodeId,
-        RoleSources { store, disk, workload, registry_file_error }: RoleSources,
+        RoleSources { store, disk, workload, registry_file_error, object_repair }: RoleSources,
     ) -> Arc<Self> {
         let sampled_host = host.clone();
         let monitor = Arc::new(Self {
@@ -141,6 +144,7 @@ impl Monitor {
             stall_meter: StallMeter::start(),
             is_duplicate: AtomicBool::new(false),
             registry_file_error,
+            object_repair,
         });
         let server = monitor.clone();
         host.serve_monitoring(Box::new(move |request| {
@@ -193,6 +197,7 @@ impl Monitor {
             stalled_percent: self.stall_meter.get_stalled_percent(),
             accusations: self.conduct.lock().list_accusations(),
             registry_file_error: self.registry_file_error.lock().clone(),
+            object_repair: self.storage.as_ref().map(|_| *self.object_repair.lock()),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
         let registry = self.client.registry();

@@ -9,9 +9,8 @@ use std::sync::atomic::Ordering;
 use foldhash::HashSet;
 use veract_protocol::Hash;
 
+use super::records::{decode_object, list_records};
 use super::{ObjectStore, get_pack_name, list_pack_numbers};
-use crate::checksum::{RECORD_HEADER_BYTES, scan_records};
-use crate::compression::decompress_into;
 use crate::error::{add_file_name, ignore_damage};
 use crate::pacing::MIN_STEP_BYTES;
 
@@ -72,9 +71,8 @@ impl ObjectStore {
         let (mut object, mut seen_sync_count) = (Vec::new(), 0);
         for number in list_pack_numbers(&self.files)? {
             let pack = self.read_pack(number)?;
-            for (hash, record) in list_records(&pack) {
-                let data = &record[RECORD_HEADER_BYTES + hash.0.len()..];
-                if decompress_into(data, &mut object).is_ok() {
+            for (_, hash, record) in list_records(&pack) {
+                if decode_object(record, &mut object).is_ok() {
                     visit(hash, &object);
                 }
             }
@@ -109,8 +107,9 @@ impl ObjectStore {
         summary: &mut CollectionSummary,
     ) -> io::Result<()> {
         let pack = self.read_pack(number)?;
-        let (mut kept, unneeded): (Vec<_>, Vec<_>) =
-            list_records(&pack).partition(|(hash, _)| needed.contains(hash));
+        let (mut kept, unneeded): (Vec<_>, Vec<_>) = list_records(&pack)
+            .map(|(_, hash, record)| (hash, record))
+            .partition(|(hash, _)| needed.contains(hash));
         let recent_puts = self.write_lock.lock();
         let (deferred, garbage): (Vec<_>, Vec<_>) =
             unneeded.into_iter().partition(|(hash, _)| recent_puts.contains(hash));
@@ -161,13 +160,6 @@ impl ObjectStore {
         let bytes = self.files.disk.open_file(&name).and_then(|file| file.read_all());
         Ok(ignore_damage(bytes).map_err(add_file_name(&name))?.unwrap_or_default())
     }
-}
-
-/// Iterates over the hashes and whole records of a pack's objects, up to the first damaged one.
-fn list_records(pack: &[u8]) -> impl Iterator<Item = (Hash, &[u8])> {
-    scan_records(pack, 0, 0).skip(1).map_while(|(payload, end)| {
-        Some((Hash(*payload.first_chunk()?), &pack[end - payload.len() - RECORD_HEADER_BYTES..end]))
-    })
 }
 
 fn count_bytes(records: &[(Hash, &[u8])]) -> usize {

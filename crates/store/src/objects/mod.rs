@@ -3,6 +3,8 @@
 //! Objects can be recomputed, so a damaged one reads as missing and the next put stores it again.
 
 mod collection;
+mod records;
+mod repository;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -16,6 +18,8 @@ use veract_protocol::{Hash, hash_object};
 
 use self::collection::RecentPuts;
 pub use self::collection::{CollectionSummary, ObjectSet};
+use self::records::list_records;
+pub use self::repository::{ObjectRepository, OfflineObjects};
 use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_records};
 use crate::compression::{Compression, compress_into, decompress_into};
 use crate::disk::{DiskFile, Placement};
@@ -234,6 +238,7 @@ impl ObjectStore {
         let prefix = &hash.0[..HASH_PREFIX_BYTES];
         let runs = self.index.get_runs();
         let (mut remaining_runs, mut read_error) = (runs.iter().rev(), None);
+        let mut is_index_damaged = false;
         loop {
             for location in locations {
                 match ignore_damage(self.read_record(hash, location, open_pack)) {
@@ -243,7 +248,7 @@ impl ObjectStore {
                 }
             }
             let Some(run) = remaining_runs.next() else {
-                if count_covered_sources(&runs) < pack_count {
+                if is_index_damaged || count_covered_sources(&runs) < pack_count {
                     self.has_uncertain_miss.store(true, Ordering::Relaxed);
                 }
                 return read_error.map_or(Ok(None), Err);
@@ -251,7 +256,9 @@ impl ObjectStore {
             let found_locations = run.scan_prefix(OBJECT_TABLE, prefix, prefix).and_then(|rows| {
                 rows.map(|row| borsh::from_slice(&row?[HASH_PREFIX_BYTES..])).collect()
             });
-            locations = ignore_unreadable(found_locations)?.unwrap_or_default();
+            let found_locations = ignore_unreadable(found_locations)?;
+            is_index_damaged |= found_locations.is_none();
+            locations = found_locations.unwrap_or_default();
         }
     }
 
@@ -290,7 +297,7 @@ impl PackContents {
     }
 }
 
-/// Lists a pack's objects up to its first damaged record, and makes them durable.
+/// Lists a pack's intact objects, and makes them durable.
 fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
     let name = get_pack_name(number);
     let read_pack = || {
@@ -303,10 +310,14 @@ fn scan_pack(files: &Files, number: u32) -> Result<PackContents> {
         ignore_damage(read_pack()).map_err(add_file_name(&name))?.unwrap_or((Vec::new(), true));
     let mut pack = PackContents { number, ..PackContents::default() };
     if files.parse_envelope::<()>(&name, PACK_FORMAT, &bytes)?.is_some() {
-        let offset = RECORD_HEADER_BYTES + parse_record(&bytes, 0)?.len();
-        pack.add_records(&bytes[offset..], offset as u64);
+        pack.length = (RECORD_HEADER_BYTES + parse_record(&bytes, 0)?.len()) as u64;
     }
-    pack.is_closed = !is_writable || pack.length < bytes.len() as u64;
+    for (offset, hash, record) in list_records(&bytes) {
+        pack.is_closed |= offset as u64 != pack.length;
+        pack.locations.insert(hash, (number, offset as u32, record.len() as u32));
+        pack.length = (offset + record.len()) as u64;
+    }
+    pack.is_closed |= !is_writable || pack.length < bytes.len() as u64;
     Ok(pack)
 }
 

@@ -111,3 +111,29 @@ fn nothing_is_freed_after_a_read_that_an_incomplete_index_answered() {
     assert_present(&store, hashes.into_iter());
     assert!(store.retain_objects(&needed).unwrap().freed_bytes > 0);
 }
+
+#[test]
+fn one_damaged_byte_costs_at_most_one_object() {
+    // The envelope, and the length, checksum, hash and data of the first record.
+    for (offset, is_restarted) in
+        (0..120).step_by(4).flat_map(|offset| [(offset, false), (offset, true)])
+    {
+        let disk = MemoryDisk::new(1);
+        let (mut store, _, hashes, needed) = fill_store(&disk);
+        let pack = disk.open_file("objects/packs/0000000000.pack").unwrap();
+        pack.write_at(offset, &[pack.read_range(offset, 1).unwrap()[0] ^ 1]).unwrap();
+        pack.sync_data().unwrap();
+        if is_restarted {
+            for name in disk.list_files("objects/index").unwrap() {
+                disk.remove_file(&format!("objects/index/{name}")).unwrap();
+            }
+            store = open_store(&disk);
+            finish_maintenance(&store);
+        }
+        assert_present(&store, hashes[1..].iter().copied());
+        end_protection(&store);
+        store.retain_objects(&needed).unwrap();
+        assert!(disk.open_file("objects/packs/0000000000.pack").is_err());
+        assert_present(&store, hashes.iter().copied().step_by(5).skip(1));
+    }
+}

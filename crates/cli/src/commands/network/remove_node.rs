@@ -199,7 +199,25 @@ async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+    while node.role == NodeRole::Storage && is_copying_checkpoints(client, &registry).await {
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
     Ok(())
+}
+
+/// Whether a running storage node has yet to fetch the checkpoints that `registry` moves to it.
+async fn is_copying_checkpoints(client: &Client, registry: &Registry) -> bool {
+    let prober = client.with_timeout(PROBE_TIMEOUT);
+    let holders = (registry.nodes().iter())
+        .filter(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Active);
+    let answers = join_all(holders.map(|node| fetch_answer(&prober, node.id))).await;
+    answers.into_iter().flatten().any(|answer| {
+        // A node that is not ready may never get that registry.
+        answer.observation.object_repair.is_some_and(|repair| {
+            repair.checked_version < Some(registry.version())
+                && (repair.is_copying || answer.observation.report.ready)
+        })
+    })
 }
 
 /// Whether `lane` has applied `registry`, in which `node` is drained.

@@ -1,0 +1,102 @@
+//! Checkpoints follow their holders to new disks, new nodes and backups.
+
+use std::cmp::Reverse;
+use std::fs;
+
+use veract_client::Client;
+use veract_cluster::{Cluster, Layout};
+
+use crate::support::*;
+use crate::user::{User, wait_for_checkpoint};
+
+/// Returns a process whose checkpoint at slot 2 no compute unit can store again.
+fn create_idle_process(cluster: &Cluster, user: &User) -> String {
+    let process = wait_for_checkpoint(user);
+    (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
+    process
+}
+
+fn assert_checkpoint_is_used(user: &User, process: &str) {
+    assert_eq!(user.run_lines(&format!("verify {process} --level segment"))[0]["start_slot"], 2);
+}
+
+#[test]
+fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
+    let (user, runtime) = (User::new(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let process = create_idle_process(&cluster, &user);
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        cluster.kill_node(name).unwrap();
+        fs::remove_dir_all(user.directory.join("data").join(name)).unwrap();
+        cluster.start_node(name).unwrap();
+        wait_for_storage_nodes(&user, 3);
+        let node = cluster.registry().find_node_by_name(name).unwrap().id;
+        let fetch_version = async || {
+            let client = Client::new(cluster.registry().clone());
+            let answer = veract_health::fetch_answer(&client, node).await.ok()?;
+            answer.observation.object_repair?.checked_version
+        };
+        wait_until("the node has checked its objects", || {
+            runtime.block_on(fetch_version()).is_some()
+        });
+    }
+    assert_checkpoint_is_used(&user, &process);
+}
+
+/// The node that is drained has the only copy, and is a holder until then.
+#[test]
+fn removal_waits_until_the_checkpoints_are_on_other_nodes() {
+    let layout = Layout { storage_count: 4, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let (user, registry) = (User::new(&cluster), cluster.registry());
+    let process = create_idle_process(&cluster, &user);
+    let holders = registry.get_object_holders(process.parse().unwrap());
+    let mut names = Vec::from_iter(holders.iter().map(|id| &registry.get_node(*id).unwrap().name));
+    let get_pack =
+        |name: &str| user.directory.join(format!("data/{name}/objects/packs/0000000000.pack"));
+    // On a loaded machine, a slow holder may have missed the upload.
+    names.sort_by_key(|name| Reverse(fs::metadata(get_pack(name)).map_or(0, |pack| pack.len())));
+    names[1..].iter().for_each(|name| _ = fs::remove_file(get_pack(name)));
+    run_json(user.directory, &format!("network remove-node {} --timeout 90", names[0]));
+    cluster.kill_node(names[0]).unwrap();
+    assert_checkpoint_is_used(&user, &process);
+}
+
+/// Waits until `count` storage nodes have caught up in every lane.
+fn wait_for_storage_nodes(user: &User, count: u64) {
+    wait_until("the storage nodes have caught up", || {
+        let output = user.build_command("network status").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+        let is_complete = |lane: &serde_json::Value| lane["ready_replica_count"] == count;
+        status["lanes"].as_array().is_some_and(|lanes| lanes.iter().all(is_complete))
+    });
+}
+
+#[test]
+fn backup_of_one_node_of_five_keeps_every_checkpoint() {
+    let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let (user, registry) = (User::new(&cluster), cluster.registry());
+    let process = wait_for_checkpoint(&user);
+    let holders = &registry.get_object_holders(process.parse().unwrap())[..3];
+    let names = Vec::from_iter((0..5).map(|index| format!("storage-{index}")));
+    let is_holder = |name: &str| holders.contains(&registry.find_node_by_name(name).unwrap().id);
+    let source = names.iter().find(|name| !is_holder(name)).unwrap();
+    run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
+    let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
+    let state_root = state["state_root"].as_str().unwrap().parse().unwrap();
+    cluster.kill_all_nodes().unwrap();
+    fs::remove_dir_all(user.directory.join("data")).unwrap();
+    for name in &names {
+        let config = format!("--config nodes/{name}/node.toml");
+        run_json(user.directory, &format!("restore saved {config}"));
+        run_json(user.directory, &format!("network accept-data-loss {config} --yes"));
+        cluster.start_node(name).unwrap();
+    }
+    wait_for_storage_nodes(&user, 5);
+    let has_root_object = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client = Client::new(registry.clone());
+        client.get_objects(process.parse().unwrap(), &[state_root]).await.is_ok()
+    });
+    assert!(has_root_object);
+}

@@ -1,0 +1,215 @@
+//! Copies the checkpoints that the network keeps to a disk that lacks them.
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Instant;
+
+use futures::future::join_all;
+use tokio::runtime::Handle;
+use veract_client::{Client, ClientError};
+use veract_protocol::wire::{Request, Response};
+use veract_protocol::{
+    Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
+};
+use veract_store::{ObjectRepository, StoreError};
+
+use crate::retention::{Roots, StateObjects, list_counted_roots, visit_kept_states};
+
+/// About 1 MiB of memory leaves.
+const OBJECTS_PER_REQUEST: usize = 64;
+/// Processes whose checkpoints are listed concurrently.
+const MAX_CONCURRENT_LISTINGS: usize = 8;
+/// A node that has failed is not asked for this many times the duration of its failure.
+const AVOIDANCE_FACTOR: u32 = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CopyError {
+    #[error("cannot list the checkpoints: {0}")]
+    Network(#[from] ClientError),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Which storage nodes a copy asks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CopySources {
+    Holders,
+    /// The holders first. After a membership change or a restore, any node may have the only copy.
+    AllNodes,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CopyOutcome {
+    pub copied_bytes: u64,
+    /// Whether an object is missing that a node which did not answer may have.
+    pub is_uncertain: bool,
+}
+
+/// Its calls block, and need the context of a runtime that other threads drive.
+pub struct CheckpointCopier<'a> {
+    client: &'a Client,
+    destination: &'a dyn ObjectRepository,
+    avoided_until: RefCell<BTreeMap<NodeId, Instant>>,
+    /// Those of the current shard.
+    sources: Vec<NodeId>,
+    outcome: Cell<CopyOutcome>,
+}
+
+impl<'a> CheckpointCopier<'a> {
+    pub fn new(client: &'a Client, destination: &'a dyn ObjectRepository) -> Self {
+        let (avoided_until, sources, outcome) = Default::default();
+        Self { client, destination, avoided_until, sources, outcome }
+    }
+
+    /// Copies the kept checkpoints of the processes of `shard`, as if each log ended at the last slot
+    /// for which `has_slot` holds.
+    pub fn copy_shard(
+        &mut self,
+        shard: ShardId,
+        sources: CopySources,
+        has_slot: impl Fn(ProcessId, Slot) -> Result<bool, StoreError>,
+    ) -> Result<CopyOutcome, CopyError> {
+        let (registry, first) = (self.client.registry(), ProcessId::new(shard, Hash::ZERO));
+        self.sources = registry.get_object_holders(first);
+        for node in registry.nodes().iter().filter(|_| sources == CopySources::AllNodes) {
+            if node.role == NodeRole::Storage
+                && node.can_connect()
+                && !self.sources.contains(&node.id)
+            {
+                self.sources.push(node.id);
+            }
+        }
+        self.outcome.take();
+        let (client, runtime, mut next) = (self.client, Handle::current(), Some(first));
+        while let Some(first) = next.filter(|process| process.shard() == shard) {
+            let page = runtime.block_on(client.request_process_page(first, None))?;
+            for processes in page.processes.chunks(MAX_CONCURRENT_LISTINGS) {
+                let listings = (processes.iter())
+                    .map(|(process, _)| list_counted_roots(client, *process, (1, Slot::MAX)));
+                let listings = runtime.block_on(join_all(listings));
+                for ((process, _), counted) in processes.iter().zip(listings) {
+                    // The records of one process may be in a lost segment.
+                    let Ok(mut counted) = counted else {
+                        self.record_uncertainty();
+                        continue;
+                    };
+                    while let Some((slot, _)) = counted.last()
+                        && !has_slot(*process, *slot)?
+                    {
+                        counted.pop_last();
+                    }
+                    self.copy_checkpoints(counted)?;
+                }
+            }
+            next = page.next;
+        }
+        Ok(self.outcome.get())
+    }
+
+    fn copy_checkpoints(&self, counted: Roots) -> Result<(), StoreError> {
+        let mut available = Vec::new();
+        for batch in Vec::from_iter(counted).chunks(OBJECTS_PER_REQUEST) {
+            let roots = self.read_objects(&Vec::from_iter(batch.iter().map(|(_, root)| *root)));
+            available
+                .extend(batch.iter().zip(roots).filter_map(|(item, root)| root.and(Some(*item))));
+        }
+        // The objects of the last state that the destination is known to have.
+        let mut stored = BTreeSet::new();
+        let copy_state = |root, state: &StateObjects| {
+            let descendants = state.hashes.difference(&stored).filter(|hash| **hash != root);
+            // Compute units take a root as the sign that a holder has its whole state.
+            if !state.is_partial
+                && self.copy_objects(&Vec::from_iter(descendants.copied()))?
+                && self.copy_objects(&[root])?
+            {
+                stored = state.hashes.clone();
+            }
+            Ok(())
+        };
+        visit_kept_states(&available, |hashes| Ok(self.read_objects(hashes)), copy_state)
+    }
+
+    /// Returns whether the destination now has all of `hashes`.
+    fn copy_objects(&self, hashes: &[Hash]) -> Result<bool, StoreError> {
+        let mut missing = Vec::new();
+        for batch in hashes.chunks(OBJECTS_PER_REQUEST) {
+            let objects = batch.iter().zip(self.read_local_objects(batch));
+            missing.extend(objects.filter(|(_, object)| object.is_none()).map(|(hash, _)| *hash));
+        }
+        for batch in missing.chunks(OBJECTS_PER_REQUEST) {
+            let mut objects = vec![None; batch.len()];
+            self.fetch_missing_objects(batch, &mut objects);
+            let Some(objects) = objects.into_iter().collect::<Option<Vec<_>>>() else {
+                return Ok(false);
+            };
+            self.destination.put_objects(&objects)?;
+            let byte_count: u64 = objects.iter().map(|object| object.len() as u64).sum();
+            self.outcome.update(|outcome| CopyOutcome {
+                copied_bytes: outcome.copied_bytes + byte_count,
+                ..outcome
+            });
+        }
+        Ok(true)
+    }
+
+    /// Returns each object from the destination, or else from a source.
+    fn read_objects(&self, hashes: &[Hash]) -> Vec<Option<Bytes>> {
+        let mut objects = self.read_local_objects(hashes);
+        for (hashes, objects) in
+            hashes.chunks(OBJECTS_PER_REQUEST).zip(objects.chunks_mut(OBJECTS_PER_REQUEST))
+        {
+            self.fetch_missing_objects(hashes, objects);
+        }
+        objects
+    }
+
+    /// Objects that cannot be read count as missing. A put stores them again, on a volume that works.
+    fn read_local_objects(&self, hashes: &[Hash]) -> Vec<Option<Bytes>> {
+        self.destination.get_objects(hashes).unwrap_or_else(|_| vec![None; hashes.len()])
+    }
+
+    /// Asks the sources in turn for those of `hashes` that are `None` in `objects`.
+    fn fetch_missing_objects(&self, hashes: &[Hash], objects: &mut [Option<Bytes>]) {
+        let mut has_failed = false;
+        for &source in &self.sources {
+            let mut indexes =
+                Vec::from_iter((0..hashes.len()).filter(|index| objects[*index].is_none()));
+            while !indexes.is_empty() {
+                let missing = indexes.iter().map(|index| hashes[*index]).collect();
+                let Some(prefix) = self.request_objects(source, missing) else {
+                    has_failed = true;
+                    break;
+                };
+                for (index, object) in indexes.drain(..prefix.len().min(indexes.len())).zip(prefix)
+                {
+                    objects[index] = object.filter(|object| hash_object(object) == hashes[index]);
+                }
+            }
+        }
+        if has_failed && objects.contains(&None) {
+            self.record_uncertainty();
+        }
+    }
+
+    fn record_uncertainty(&self) {
+        self.outcome.update(|outcome| CopyOutcome { is_uncertain: true, ..outcome });
+    }
+
+    /// Returns the unverified answers of `source` for a non-empty prefix of `hashes`.
+    fn request_objects(&self, source: NodeId, hashes: Vec<Hash>) -> Option<Vec<Option<Bytes>>> {
+        let (started_at, mut avoided_until) = (Instant::now(), self.avoided_until.borrow_mut());
+        if avoided_until.get(&source).is_some_and(|until| started_at < *until) {
+            return None;
+        }
+        let request =
+            self.client.request_node(source, LaneId::CONTROL, Request::GetObjects(hashes));
+        match Handle::current().block_on(request) {
+            Ok(Response::Objects(objects)) if !objects.is_empty() => Some(objects),
+            _ => {
+                avoided_until
+                    .insert(source, Instant::now() + started_at.elapsed() * AVOIDANCE_FACTOR);
+                None
+            }
+        }
+    }
+}

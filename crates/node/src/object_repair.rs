@@ -1,0 +1,159 @@
+//! Keeps on a storage node the checkpoints of the shards for which it is an object holder. It checks a
+//! shard at its start, when it becomes a holder, and periodically.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use veract_client::Client;
+use veract_config::Settings;
+use veract_health::ObjectRepair;
+use veract_protocol::{Bytes, Hash, NodeId, NodeRole, NodeStatus, ProcessId, Registry, ShardId};
+use veract_store::{ObjectRepository, Store};
+
+use crate::NodeError;
+use crate::checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
+use crate::object_collector::get_collection_period;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// Ten minutes by default.
+const COLLECTION_PERIODS_PER_CHECK: u32 = 40;
+/// Periodic checks take at most about one in this many seconds.
+const CHECK_TIME_DIVISOR: u32 = 20;
+/// A drain waits for this many attempts, and so not for a node that is down or a disk that is full.
+const AWAITED_ATTEMPT_COUNT: u32 = 3;
+
+pub(crate) type RepairStatus = Arc<Mutex<ObjectRepair>>;
+
+/// The next check of one shard.
+struct ShardCheck {
+    due_at: Instant,
+    /// All nodes, until a check has found nothing to do.
+    sources: CopySources,
+    /// The attempts since then.
+    attempt_count: u32,
+}
+
+impl ShardCheck {
+    fn is_awaited(&self) -> bool {
+        self.sources == CopySources::AllNodes && self.attempt_count < AWAITED_ATTEMPT_COUNT
+    }
+}
+
+/// A store whose puts show in the node's status.
+struct RepairedStore(Arc<Store>, RepairStatus);
+
+impl ObjectRepository for RepairedStore {
+    fn get_objects(&self, hashes: &[Hash]) -> veract_store::Result<Vec<Option<Bytes>>> {
+        self.0.get_objects(hashes)
+    }
+
+    fn put_objects(&self, objects: &[Bytes]) -> veract_store::Result<()> {
+        self.1.lock().is_copying = true;
+        self.0.put_objects(objects)
+    }
+}
+
+/// Starts a thread that repairs objects until the process exits. `client` follows the registry of
+/// `node`. Requires a runtime context.
+pub(crate) fn start_object_repair(
+    store: Arc<Store>,
+    client: Client,
+    node: NodeId,
+    settings: &Settings,
+    status: RepairStatus,
+) -> Result<(), NodeError> {
+    let period = get_collection_period(settings) * COLLECTION_PERIODS_PER_CHECK;
+    let (client, runtime) = (client.with_timeout(REQUEST_TIMEOUT), Handle::current());
+    let run = move || {
+        let (_runtime_guard, store) = (runtime.enter(), RepairedStore(store, status.clone()));
+        let mut copier = CheckpointCopier::new(&client, &store);
+        let (mut checks, mut candidates) = (BTreeMap::new(), Vec::new());
+        loop {
+            let (registry, now) = (client.registry(), Instant::now());
+            if candidates != list_holder_candidates(&registry) {
+                candidates = list_holder_candidates(&registry);
+                update_checks(&mut checks, &registry, node, now);
+            }
+            if !checks.values().any(ShardCheck::is_awaited) {
+                *status.lock() =
+                    ObjectRepair { checked_version: Some(registry.version()), is_copying: false };
+            }
+            let shard_count = checks.len() as u32;
+            let due = checks.iter_mut().filter(|(_, check)| check.due_at <= now);
+            match due.min_by_key(|(_, check)| (!check.is_awaited(), check.due_at)) {
+                Some((shard, check)) => run_check(&mut copier, *shard, check, period, shard_count),
+                None => std::thread::sleep(POLL_INTERVAL),
+            }
+        }
+    };
+    let thread = std::thread::Builder::new().name("object-repair".to_owned()).spawn(run);
+    thread.map(drop).map_err(NodeError::Runtime)
+}
+
+/// Returns what the holders of all shards depend on: the active storage nodes and their sites.
+fn list_holder_candidates(registry: &Registry) -> Vec<(NodeId, Option<String>)> {
+    let active = (registry.nodes().iter())
+        .filter(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Active);
+    active.map(|node| (node.id, node.site.clone())).collect()
+}
+
+/// Leaves in `checks` exactly the shards of which `node` is a holder.
+fn update_checks(
+    checks: &mut BTreeMap<ShardId, ShardCheck>,
+    registry: &Registry,
+    node: NodeId,
+    now: Instant,
+) {
+    for shard in (0..registry.parameters().shard_count).map(ShardId) {
+        if registry.get_object_holders(ProcessId::new(shard, Hash::ZERO)).contains(&node) {
+            let check =
+                ShardCheck { due_at: now, sources: CopySources::AllNodes, attempt_count: 0 };
+            checks.entry(shard).or_insert(check);
+        } else {
+            checks.remove(&shard);
+        }
+    }
+}
+
+/// Copies what `shard`, one of `shard_count`, lacks, and schedules its next check.
+fn run_check(
+    copier: &mut CheckpointCopier,
+    shard: ShardId,
+    check: &mut ShardCheck,
+    period: Duration,
+    shard_count: u32,
+) {
+    let started_at = Instant::now();
+    let outcome = copier.copy_shard(shard, check.sources, |_, _| Ok(true));
+    let (now, duration) = (Instant::now(), started_at.elapsed());
+    let period = period.max(duration * shard_count * CHECK_TIME_DIVISOR);
+    match outcome {
+        Ok(CopyOutcome { copied_bytes: 0, is_uncertain: false }) => {
+            *check = ShardCheck {
+                due_at: now + period,
+                sources: CopySources::Holders,
+                attempt_count: 0,
+            };
+            return;
+        }
+        Ok(CopyOutcome { copied_bytes: 0, .. }) => {}
+        // A collection may have freed objects whose root had not arrived, so the check is repeated.
+        Ok(CopyOutcome { copied_bytes, .. }) => {
+            tracing::info!(%shard, copied_bytes, "copied missing checkpoint objects")
+        }
+        Err(error @ CopyError::Network(_)) => {
+            tracing::debug!(%shard, %error, "cannot check checkpoint objects yet");
+            check.due_at = now + POLL_INTERVAL;
+            return;
+        }
+        Err(error) => tracing::warn!(%shard, %error, "cannot copy checkpoint objects"),
+    }
+    let delay =
+        POLL_INTERVAL.max(duration).saturating_mul(2_u32.saturating_pow(check.attempt_count));
+    check.due_at = now + if check.is_awaited() { POLL_INTERVAL } else { delay.min(period) };
+    check.attempt_count += 1;
+}
