@@ -7,9 +7,7 @@ The compute units never became ready.
 
 **Fix.** The store saves which segments were given up, and forgets each once it is repaired. Any other loss closes the gate again.
 
-**Open.** The units stay unready, and `backup` refuses such a node. No fix was tried. A unit that skipped unreadable blocks by itself would drop deliveries during any
-storage outage, so the loss would have to be certified in the log. The manual now advises a restore, and names these effects. The expected failure is
-`units_become_ready_after_an_accepted_loss_of_segments`.
+**Later.** The units and `backup` got [their own fix](units-after-accepted-segment-loss.md).
 
 **Tests.** Store `accepted_loss_of_a_segment_outlasts_a_restart_and_ends_with_its_repair`; replication `members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss`.
 

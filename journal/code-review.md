@@ -20,8 +20,8 @@ The tests of 1 to 9 were run with their fixes disabled, and failed.
 | 7 | `GetObjects` read 256 objects before it checked the size. One request for a dishonest unit's 16 MiB object took 4.2 GiB. | Objects are read on demand. | `request_for_many_large_objects_reads_only_those_in_its_response` |
 | 8 | Anyone could grow the registry by 65 bytes per upload. By arithmetic, after 520,000 it exceeds a frame, and it exceeds a published fraud proof sooner. | At most 100,000 modules. | `module_uploads_cannot_grow_the_registry_beyond_one_frame` |
 | 9 | A restarted scheduler or compute unit began with the genesis registry, so it accepted removed and convicted keys until it reached storage. The docs described only the effect on availability. | Nodes cache each membership change and conviction. | `restarted_node_refuses_a_removed_key_while_storage_is_down` |
-| 10 | Recovery took visible file names for durable, but a kill can fall between a rename and the directory's fsync. Two threads could also race on a new directory. | Listing a directory syncs it; creation holds a lock. | None: it needs a file system that reorders directory updates. |
-| 11 | After a failed fsync, Linux can keep the pages as clean. The restarted node would read them, sync without an error, and acknowledge them. | A failed fsync evicts the file's pages. | None: it needs a failing device. |
+| 10 | Recovery took visible file names for durable, but a kill can fall between a rename and the directory's fsync. Two threads could also race on a new directory. | Listing a directory syncs it; creation holds a lock. | `restarted_node_syncs_the_names_that_it_finds` |
+| 11 | After a failed fsync, Linux can keep the pages as clean. The restarted node would read them, sync without an error, and acknowledge them. | A failed fsync evicts the file's pages. | `failed_fsync_evicts_the_pages_of_its_file` |
 
 Fault 1 needs a lost part and a new leader within one grant, and either a shard of over 25,000 items or
 leaders that disagree on expiry. Faults 2 to 4 and 6 to 8 need sizes that random simulations never reach.

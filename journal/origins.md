@@ -50,7 +50,7 @@ denied. Both answers now come from certified blocks only.
 
 **A counted checkpoint could become the parent of another chain's state.** A read's replay, or an evicted state's submission, reported
 it to the executor, whose own state might follow from a false checkpoint. State answers had this fault too. The report now names
-the start of its chain. I found it by reading, and it has no test of its own.
+the start of its chain. I found it by reading. Test: `checkpoint_that_another_chain_has_counted_is_no_parent_of_the_live_state`.
 
 **A timer can be older than its origin.** It is then checked against the origin's state, with no replay. Its origin is fixed when the
 timer is found, since a later checkpoint may no longer hold it.

@@ -83,8 +83,9 @@ Only revocation had bugs. Both need two colluders, and both tests fail without t
    a revocation, a unit now checks the counted record against its own registry.
    Test: `revoked_checkpoint_counts_again_although_the_lane_leader_learns_of_the_revocation_last`.
 
-Reading that code showed a third race, which no seed hit and no test covers: the leader checked a parent
+Reading that code showed a third race, which no seed hit: the leader checked a parent
 on a worker, and counted the child under a later registry version. It now refuses if the version changed.
+Test: `child_does_not_count_if_its_parent_is_revoked_during_the_check`.
 
 ## Speculation
 

@@ -9,9 +9,9 @@ use std::{
 };
 
 use veract_protocol::{
-    Block, Cut, Generation, Height, LaneId, Message, NodeId, ProcessId, PublicKey, RecoveryEpoch,
-    Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure, get_first_term,
-    get_term_epoch,
+    Block, Cut, Generation, HashedBlock, Height, LaneId, Message, NodeId, ProcessId, PublicKey,
+    RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
+    get_first_term, get_term_epoch,
 };
 use veract_store::{LaneLog, StoreImage};
 
@@ -111,7 +111,7 @@ impl<'a> Prefix<'a> {
                 let (mut limit, log) = (*height, log.clone());
                 for height in (1..=limit).rev() {
                     if let Entry::Vacant(entry) = dependencies.entry((*lane, height)) {
-                        let block = log.read_block(height).map_err(convert_store_error)?;
+                        let Some(block) = read_remaining_block(&log, height)? else { continue };
                         if block.metadata.time.saturating_add(MAX_CLOCK_DIFFERENCE) < end_time {
                             break;
                         }
@@ -291,7 +291,7 @@ fn replay_registry(
 fn find_registry_limit(log: &LaneLog, lane: LaneId, registry: &Registry) -> Result<Height> {
     let (mut limit, mut start_time) = (log.get_last_height(), 0);
     for height in (1..=limit).rev() {
-        let block = log.read_block(height).map_err(convert_store_error)?;
+        let Some(block) = read_remaining_block(log, height)? else { continue };
         // A lane's own version follows that of its proposals within seconds of activity.
         if height == limit {
             start_time = block.metadata.time.saturating_sub(MAX_CLOCK_DIFFERENCE);
@@ -309,6 +309,14 @@ fn find_registry_limit(log: &LaneLog, lane: LaneId, registry: &Registry) -> Resu
 
 fn get_last_epoch(log: &LaneLog) -> RecoveryEpoch {
     get_term_epoch(log.get_term(log.get_last_height()).unwrap_or(0))
+}
+
+/// Returns `None` if the loss of the block at `height` was accepted.
+fn read_remaining_block(log: &LaneLog, height: Height) -> Result<Option<Arc<HashedBlock>>> {
+    match log.read_block(height) {
+        Err(error) if log.is_accepted_loss(&error) => Ok(None),
+        block => block.map(Some).map_err(convert_store_error),
+    }
 }
 
 fn read_time(log: &LaneLog, height: Height) -> Result<Timestamp> {

@@ -66,7 +66,8 @@ impl Reader {
                 let first_index = page.entries.len();
                 page.append_block(block, process, &slots);
                 page.entries[first_index..].iter().map(|entry| entry.message.estimate_size()).sum()
-            })?;
+            })
+            .map_err(convert_store_error)?;
         } else {
             let entries =
                 self.log.read_entries(process, *slots.start(), *slots.end(), TARGET_BATCH_BYTES);
@@ -105,17 +106,24 @@ impl Reader {
         Ok((answers, has_uncertified))
     }
 
+    /// Fails with `NotFound` if the blocks or their proof need a segment whose loss was accepted.
     pub fn read_feed(
         &self,
         shards: Vec<ShardId>,
         heights: RangeInclusive<Height>,
     ) -> Result<Option<Feed>> {
+        let convert_error = |error| match self.log.is_accepted_loss(&error) {
+            true => Error::NotFound(format!("{error}, and an operator has accepted their loss")),
+            false => convert_store_error(error),
+        };
         let mut blocks = Vec::new();
         self.scan_blocks(self.limit_heights(&heights), |block| {
             let block = blocks.push_mut(FeedBlock::new(block, &shards));
             block.entries.iter().map(|entry| entry.message.estimate_size()).sum()
-        })?;
-        Ok(self.prove_prefix(&heights, blocks.len())?.map(|proof| Feed { shards, blocks, proof }))
+        })
+        .map_err(convert_error)?;
+        let proof = self.prove_prefix(&heights, blocks.len()).map_err(convert_error)?;
+        Ok(proof.map(|proof| Feed { shards, blocks, proof }))
     }
 
     pub fn read_blocks(&self, heights: RangeInclusive<Height>) -> Result<Option<BlockRange>> {
@@ -128,7 +136,8 @@ impl Reader {
                 break;
             }
         }
-        Ok(self.prove_prefix(&heights, blocks.len())?.map(|proof| BlockRange { blocks, proof }))
+        let proof = self.prove_prefix(&heights, blocks.len()).map_err(convert_store_error)?;
+        Ok(proof.map(|proof| BlockRange { blocks, proof }))
     }
 
     pub fn find_assignment(
@@ -246,7 +255,7 @@ impl Reader {
             full.into_iter().chain(changes).map(|(_, height)| height).collect();
         heights.dedup();
         let mut cursors = Vec::new();
-        self.scan_blocks(heights, |block| {
+        let scan = self.scan_blocks(heights, |block| {
             let select_cursor = |record: &Record| match record {
                 Record::Cursor(cursor) if cursor.signer == unit => {
                     cursors.push((block.height(), cursor.clone()));
@@ -255,8 +264,12 @@ impl Reader {
                 _ => 0,
             };
             block.records.iter().map(select_cursor).sum()
-        })?;
-        Ok(cursors)
+        });
+        match scan {
+            Err(error) if !self.log.is_accepted_loss(&error) => Err(convert_store_error(error)),
+            // Without its later cursors, a unit only repeats more work.
+            _ => Ok(cursors),
+        }
     }
 
     pub fn read_registry_update(
@@ -284,10 +297,10 @@ impl Reader {
         &self,
         heights: impl IntoIterator<Item = Height>,
         mut visit: impl FnMut(&HashedBlock) -> usize,
-    ) -> Result<()> {
+    ) -> Result<(), StoreError> {
         let (mut scanned_bytes, mut response_bytes) = (0, 0);
         for height in heights {
-            let block = self.read_block(height)?;
+            let block = self.log.read_block(height)?;
             scanned_bytes += block.bytes().len();
             response_bytes += visit(&block);
             if scanned_bytes >= MAX_SCANNED_BYTES || response_bytes >= TARGET_BATCH_BYTES {
@@ -309,9 +322,12 @@ impl Reader {
         &self,
         heights: &RangeInclusive<Height>,
         count: usize,
-    ) -> Result<Option<LaneProof>> {
+    ) -> Result<Option<LaneProof>, StoreError> {
         let first = (*heights.start()).max(1);
-        (count > 0).then(|| self.prove_blocks(first..=first + count as Height - 1)).transpose()
+        let prove_blocks =
+            || self.log.prove_blocks(first..=first + count as Height - 1, self.height());
+        let path = (count > 0).then(prove_blocks).transpose()?;
+        Ok(path.map(|path| LaneProof { path, certificate: self.certificate.clone() }))
     }
 
     fn prove_entry(

@@ -175,11 +175,18 @@ impl Copier {
                     .copy_file(&file_name, Placement::AnyVolume)
                     .and_then(|()| verify(&self.destination))
                 {
-                    Err(error) if is_damage(&error) && self.optional_lanes.contains(&lane) => {
-                        self.destination.disk.remove_file(&file_name)?;
-                    }
                     Err(error) if is_damage(&error) => {
-                        return Err(StoreError::DamagedSource { file_name });
+                        let is_optional = self.optional_lanes.contains(&lane)
+                            || manifest.copy_accepted_loss(
+                                &self.source,
+                                &self.destination,
+                                lane,
+                                number,
+                            )?;
+                        if !is_optional {
+                            return Err(StoreError::DamagedSource { file_name });
+                        }
+                        self.destination.disk.remove_file(&file_name)?;
                     }
                     result => result?,
                 }

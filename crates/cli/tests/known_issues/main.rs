@@ -7,7 +7,6 @@
 mod expect_failure;
 
 mod marker;
-mod replacements;
 #[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
 #[path = "../operations/support.rs"]
 mod support;

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
+use veract_cluster::Layout;
 
 use crate::support::*;
+use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
 
 /// Runs commands with `log_syncs.c` preloaded.
 struct SyncRecorder(TempDir);
@@ -89,4 +91,58 @@ fn commands_sync_their_files_and_directories_before_they_report_success() {
     fs::remove_dir_all(path.join("data/storage-0")).unwrap();
     let restore = "restore backups/monday --config nodes/storage-0/node.toml";
     recorder.assert_durable(path, restore, "data/storage-0");
+}
+
+/// A kill can fall between the rename of a file and the fsync of its directory.
+#[test]
+fn restarted_node_syncs_the_names_that_it_finds() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT });
+    let (recorder, user) = (SyncRecorder::build(), User::new(&cluster));
+    wait_for_checkpoint(&user);
+    cluster.kill_all_nodes().unwrap();
+    let log_file = recorder.0.path().join("log");
+    let mut command = build_command(
+        user.directory,
+        "node --config nodes/storage-0/node.toml --exit-on-stdin-close",
+    );
+    command.env("LD_PRELOAD", recorder.0.path().join("log_syncs.so")).env("SYNC_LOG", &log_file);
+    let mut node = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    wait_for_report(&cluster, "storage-0");
+    node.wait().unwrap();
+    let inode = user.directory.join("data/storage-0/objects/packs").metadata().unwrap().ino();
+    assert!(
+        fs::read_to_string(log_file).unwrap().contains(&format!("entry {inode} 0000000000.pack"))
+    );
+}
+
+#[test]
+fn failed_fsync_evicts_the_pages_of_its_file() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let path = &cluster.directory().0;
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/failed_sync.c");
+    for arguments in ["-shared -fPIC -o failed_sync.so", "-o check_eviction"] {
+        let mut compiler = Command::new("cc");
+        assert!(
+            compiler
+                .args(arguments.split(' '))
+                .arg(source)
+                .current_dir(path)
+                .status()
+                .unwrap()
+                .success()
+        );
+    }
+    let mut backup = build_command(
+        path,
+        "backup --config nodes/storage-0/node.toml --out saved --allow-incomplete",
+    );
+    assert_eq!(
+        backup.env("LD_PRELOAD", "./failed_sync.so").output().unwrap().status.code(),
+        Some(3)
+    );
+    let file = fs::read_dir(path.join("saved/wal")).unwrap().next().unwrap().unwrap().path();
+    assert_eq!(
+        Command::new(path.join("check_eviction")).arg(file).status().unwrap().code(),
+        Some(0)
+    );
 }

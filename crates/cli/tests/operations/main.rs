@@ -1,6 +1,7 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
 mod absent_members;
+mod accepted_losses;
 mod addresses;
 mod administration;
 mod authorization;

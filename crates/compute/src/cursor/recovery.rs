@@ -5,9 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Committee, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot, ensure,
+    Committee, Error, Hash, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot,
+    ensure,
     limits::MAX_BATCH_ITEMS,
-    wire::{Request, Response},
+    wire::{PROCESS_PAGE_SIZE, Request, Response},
 };
 
 use super::{
@@ -25,7 +26,7 @@ const COMMITTEE_HISTORY_LENGTH: usize = 8;
 const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
 
 /// A process's last slot, and its log hash if a verified feed has shown it.
-type KnownHead = (Slot, Option<veract_protocol::Hash>);
+type KnownHead = (Slot, Option<Hash>);
 type UnitCursors = BTreeMap<ShardId, ShardCursor>;
 
 pub struct Recovery {
@@ -48,21 +49,34 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
             fetch_head_slots(io, &Vec::from_iter(listed), required_height.unwrap_or(0)).await?;
         Ok((merges, own_cursors, heads))
     };
-    let (mut merges, own_cursors, (mut head_slots, height)) =
+    let (mut merges, own_cursors, (mut head_slots, mut height)) =
         retry_until_success(io, fetch_start).await;
     let mut scanned_height = merges.values().map(CursorMerge::get_start_height).min().unwrap_or(0);
     io.count("compute_recovery_scanned_blocks", height - scanned_height);
     while scanned_height < height {
         let read_feed = || async move {
-            storage::read_feed(
-                io,
-                storage::select_replica(io, io.lane)?,
-                shards.to_vec(),
-                scanned_height + 1..=height,
-            )
-            .await
+            let replica = storage::select_replica(io, io.lane)?;
+            match storage::read_feed(io, replica, shards.to_vec(), scanned_height + 1..=height)
+                .await
+            {
+                Err(Error::NotFound(_)) => Ok(None),
+                feed => feed.map(Some),
+            }
         };
-        let feed = retry_until_success(io, read_feed).await;
+        let Some(feed) = retry_until_success(io, read_feed).await else {
+            // Any process may have entries in the lost blocks, so none of its slots counts as done.
+            tracing::warn!(lane = %io.lane, scanned_height, "blocks are lost; executing every process again");
+            let heads;
+            (heads, scanned_height, height) =
+                retry_until_success(io, || fetch_all_heads(io, shards, height)).await;
+            for (process, slot) in heads {
+                head_slots.insert(process, (slot, None));
+                if let Some(merge) = merges.get_mut(&process.shard()) {
+                    merge.add_entry(Height::MAX, process, 1);
+                }
+            }
+            continue;
+        };
         scanned_height = feed.last_height();
         let scan_feed = move |_: &Io| {
             for block in &feed.blocks {
@@ -226,4 +240,33 @@ async fn fetch_head_slots(
             .extend(chunk.iter().zip(heads).map(|(process, head)| (*process, (head.slot, None))));
     }
     Ok((head_slots, fetch_height(io, replica, required_height).await?))
+}
+
+/// Returns the last slots of all processes of `shards`, and the two heights between which they were
+/// read. Both are at least `required_height`.
+async fn fetch_all_heads(
+    io: &Io,
+    shards: &[ShardId],
+    required_height: Height,
+) -> Result<(BTreeMap<ProcessId, Slot>, Height, Height)> {
+    let replica = storage::select_replica(io, io.lane)?;
+    let (first_height, mut heads) =
+        (fetch_height(io, replica, required_height).await?, BTreeMap::new());
+    let mut page_starts =
+        Vec::from_iter(shards.iter().map(|shard| ProcessId::new(*shard, Hash::ZERO)));
+    while let Some(first) = page_starts.pop() {
+        let request = Request::FindProcesses { first, owner: None };
+        let response =
+            storage::request_from_node(io, io.lane, replica, request, REQUEST_TIMEOUT).await;
+        // A replica spaces out its searches.
+        if let Err(Error::Overloaded(_)) = response {
+            page_starts.push(first);
+            io.sleep(RETRY_DELAY).await;
+            continue;
+        }
+        let page = unpack_response!(response?, Response::Processes(page) => page)?;
+        page_starts.extend(page.get(PROCESS_PAGE_SIZE - 1).map(|(process, _)| *process));
+        heads.extend(page.into_iter().map(|(process, head)| (process, head.slot)));
+    }
+    Ok((heads, first_height, fetch_height(io, replica, first_height).await?))
 }

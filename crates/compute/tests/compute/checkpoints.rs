@@ -241,3 +241,31 @@ fn timer_names_its_origin_after_a_pause() {
         assert_eq!(origins, [Some(Parent { slot: 800, state_root })]);
     }
 }
+
+/// The live state follows from its own chain, which may start at a false checkpoint.
+#[test]
+fn checkpoint_that_another_chain_has_counted_is_no_parent_of_the_live_state() {
+    let (mut harness, process) = build_checkpointed_process();
+    let (unit, later) =
+        (harness.list_members(process)[0], harness.backend.checkpoints.split_off(2));
+    let is_submitted = Rc::new(std::cell::Cell::new(false));
+    let was_submitted = is_submitted.clone();
+    // The live chain starts at slot 400, and its first submission waits for a timeout.
+    harness.is_lost = Box::new(move |_, _, packet| {
+        let wire::Packet::Request { request, .. } = packet else { return false };
+        matches!(**request, wire::Request::SubmitCheckpoint(_)) && !was_submitted.replace(true)
+    });
+    harness.restart_unit(unit);
+    harness.send_command(process, "echo");
+    harness.run_for(500 * MILLISECOND);
+    assert!(is_submitted.get());
+
+    harness.backend.checkpoints.extend(later);
+    harness.backend.objects.clear();
+    let initial_count = harness.get_counter("compute_checkpoints_counted");
+    harness.check_state_root(unit, process, 650);
+    harness.run_until(SECOND, |harness| {
+        harness.get_counter("compute_checkpoints_counted") == initial_count + 3
+    });
+    assert_eq!(harness.check_state_root(unit, process, 901).parent.unwrap().slot, 400);
+}

@@ -202,3 +202,17 @@ fn load_beside_lagging_replicas(indexes: std::ops::Range<usize>) -> u64 {
     });
     harness.get_counter("compute_lagging_replicas")
 }
+
+#[test]
+fn outboxes_are_delivered_although_the_feed_since_the_last_cursor_is_lost() {
+    let mut harness = Harness::new();
+    let [source, target] = [0, 1].map(|shard| harness.spawn_process("owner", shard));
+    harness.run_for(SECOND);
+    harness.list_units().into_iter().for_each(|unit| harness.stop_unit(unit));
+    harness.send_commands(source, &format!("send {target} echo"), 3);
+    harness.lost_height = harness.backend.get_status(LaneId(0)).height;
+    harness.restart_all_units();
+    harness
+        .run_until(5 * SECOND, |harness| harness.is_ready() && harness.get_head_slot(target) == 4);
+    harness.check_exactly_once();
+}

@@ -56,3 +56,46 @@ fn replica_denies_exactly_the_slots_that_its_log_lacks() {
         }
     }
 }
+
+#[test]
+fn child_does_not_count_if_its_parent_is_revoked_during_the_check() {
+    let (mut network, process) = build_network();
+    let parent =
+        Checkpoint { process, slot: 1, log_hash: Hash::ZERO, state_root: Hash::ZERO, parent: None };
+    let child =
+        Checkpoint { slot: 2, parent: Some(Parent { slot: 1, state_root: Hash::ZERO }), ..parent };
+    let members = network.registry.get_committee(process.shard()).to_vec();
+    let sign_parent =
+        |unit: &NodeId| (*unit, network.get_identity(*unit).sign(parent.compute_digest()));
+    let signatures = members.iter().map(sign_parent).collect();
+    let counted = CountedCheckpoint { checkpoint: parent, registry_version: 0, signatures };
+    network.append_block(LaneId(0), vec![Record::Checkpoint(counted)]);
+    let mut harness = Harness::new(&mut network, LaneId(0));
+    let [first, second] = [members[0], members[1]].map(|unit| {
+        let signed = Signed::new(&network.get_identity(unit), child);
+        (veract_machine::Peer::Node(unit), wire::Request::SubmitCheckpoint(signed))
+    });
+    assert!(matches!(
+        harness.fetch_response(first.0, first.1),
+        Ok(wire::Response::IsCounted(false))
+    ));
+
+    // A worker checks the parent with the registry of this round.
+    harness.send_request(second.0, second.1.clone());
+    harness.flush_machine();
+    let conviction = Conviction {
+        proof: Hash::ZERO,
+        culprits: vec![members[2]],
+        revoked_checkpoint: Some((process, 1)),
+        requires_records: true,
+    };
+    network.change_registry(RegistryChange::Conviction(conviction), None);
+    harness.context.registry = network.registry.clone().into();
+    harness.run_for(5 * MILLISECOND);
+    let responses = harness.take_responses();
+    assert!(matches!(responses[..], [Err(Error::StaleRegistry(_))]), "{responses:?}");
+    assert!(matches!(
+        harness.fetch_response(second.0, second.1),
+        Ok(wire::Response::IsCounted(false))
+    ));
+}

@@ -167,6 +167,15 @@ impl Backend {
             Request::GetHeads(processes) => Response::Heads(
                 processes.iter().map(|id| get_shard(id.shard()).get_head(*id)).collect(),
             ),
+            Request::FindProcesses { first, .. } => {
+                let processes = self.logs.range(first..).map(|(process, _)| *process);
+                let page = processes
+                    .filter(|id| id.shard() == first.shard())
+                    .take(wire::PROCESS_PAGE_SIZE);
+                Response::Processes(
+                    page.map(|id| (id, get_shard(id.shard()).get_head(id))).collect(),
+                )
+            }
             Request::CountProcesses(items) => Response::ProcessCounts(
                 items
                     .iter()

@@ -35,6 +35,8 @@ pub struct Harness {
     pub is_feed_pushed: bool,
     /// These replicas answer as if they were far behind, although their heights in polls rise.
     pub lagging_replicas: Vec<NodeId>,
+    /// No feed starts at or below this height, as after an accepted loss of segments.
+    pub lost_height: Height,
     pub task_kinds: Vec<veract_machine::TaskKind>,
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
@@ -61,6 +63,7 @@ impl Harness {
             is_lost: Box::new(|_, _, _| false),
             is_feed_pushed: true,
             lagging_replicas: Vec::new(),
+            lost_height: 0,
             task_kinds: Vec::new(),
             recorded: Vec::new(),
             options,
@@ -300,7 +303,12 @@ impl Harness {
         }
         match packet {
             Packet::Request { id, request } => {
-                let mut response = Box::new(Ok(self.backend.answer_request(to.lane, *request)));
+                let mut response = Box::new(match *request {
+                    Request::ReadFeed { first_height, .. } if first_height <= self.lost_height => {
+                        Err(Error::NotFound(format!("block {first_height}")))
+                    }
+                    request => Ok(self.backend.answer_request(to.lane, request)),
+                });
                 let is_lagging = self.lagging_replicas.iter().any(|id| to.peer == Peer::Node(*id));
                 match response.as_mut().as_mut().ok().filter(|_| is_lagging) {
                     Some(Response::Status(status)) => status.height = 0,

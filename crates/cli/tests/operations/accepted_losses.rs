@@ -1,9 +1,7 @@
-//! Storage nodes that are added, replaced, restored or drained.
+//! A network goes on after an operator has accepted the loss of every copy of a segment.
 
 use std::fs;
 
-use veract_client::Client;
-use veract_cluster::Layout;
 use veract_protocol::ProcessId;
 
 use crate::support::*;
@@ -36,11 +34,18 @@ fn units_become_ready_after_an_accepted_loss_of_segments() {
     cluster.start_node("storage-0").unwrap();
     user.run_lines(&format!("send {process} --timeout 90"));
 
-    let output = user.build_command("cluster up --dir . --timeout 15").output().unwrap();
-    assert!(matches!(output.status.code(), Some(0 | 3)), "{output:?}");
-    expect_failure!(assert!(output.status.success(), "{output:?}"));
-    let backup = "backup --config nodes/storage-0/node.toml --out saved --allow-incomplete";
-    let output = user.build_command(backup).output().unwrap();
-    assert!(matches!(output.status.code(), Some(0 | 1)), "{output:?}");
-    expect_failure!(assert!(output.status.success(), "{output:?}"));
+    run_json(path, "cluster up --dir . --timeout 90");
+    let mut processes = std::iter::repeat_with(|| user.spawn_process("example:counter --wait"));
+    let is_in_lane =
+        |id: &String| cluster.registry().get_lane(id.parse::<ProcessId>().unwrap().shard()) == lane;
+    let neighbor = processes.find(is_in_lane).unwrap();
+
+    run_json(path, "backup --config nodes/storage-0/node.toml --out saved");
+    run_json(path, "cluster down --dir .");
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    run_json(path, "restore saved --config nodes/storage-0/node.toml");
+    run_json(path, consent);
+    run_json(path, "cluster up --dir . --timeout 90");
+    assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
+    run_json(path, "cluster down --dir .");
 }
