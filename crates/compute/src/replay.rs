@@ -176,15 +176,15 @@ impl Replay {
         }
     }
 
-    /// Continues from `progress`, unless `snapshot` is already beyond it.
+    /// Continues from `progress`, unless `snapshot` is already beyond it. Its search counts in any case.
     pub fn resume_from(&mut self, progress: ReplayProgress) {
         let ReplayProgress { snapshot, link, rebuilds_checkpoints, next_search, has_executed } =
             progress;
         if snapshot.slot() >= self.snapshot.slot() {
             self.entries.retain(|entry| entry.slot > snapshot.slot());
             (self.snapshot, self.link, self.has_executed) = (snapshot, link, has_executed);
-            (self.rebuilds_checkpoints, self.next_search) = (rebuilds_checkpoints, next_search);
         }
+        (self.rebuilds_checkpoints, self.next_search) = (rebuilds_checkpoints, next_search);
     }
 
     /// Returns the last slot that the replay reaches without storage.

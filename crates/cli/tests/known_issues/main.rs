@@ -7,9 +7,3 @@
 mod expect_failure;
 
 mod marker;
-#[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
-#[path = "../operations/support.rs"]
-mod support;
-#[allow(dead_code, reason = "the suite `operations` uses the remaining items")]
-#[path = "../operations/user.rs"]
-mod user;

@@ -126,6 +126,10 @@ async fn restore_state(
     while !restore.is_complete()
         && let Some(holder) = candidates.pop_front()
     {
+        let is_freed = 2 * exhausted.len() > holder_count;
+        if is_freed && io.replicas.lock().get_penalty(LaneId::CONTROL, holder, io.now()) > 0 {
+            continue;
+        }
         permit.reserve_memory(io, kind, restore.list_missing_hashes().len() * LEAF_BYTES).await?;
         let level;
         (restore, level) = fetch_level(io, kind, holder, restore).await?;
@@ -139,7 +143,7 @@ async fn restore_state(
         holders.retain(|other| *other != holder);
         if level.is_reachable {
             exhausted.push(holder);
-        } else if retry_count < MAX_RETRY_COUNT && 2 * exhausted.len() <= holder_count {
+        } else if retry_count < MAX_RETRY_COUNT && !is_freed {
             retry_count += 1;
             candidates.push_back(holder);
         } else {

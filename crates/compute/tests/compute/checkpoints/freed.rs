@@ -48,6 +48,21 @@ fn slot_behind_freed_checkpoints_is_read_while_object_holders_are_down() {
 }
 
 #[test]
+fn later_search_does_not_wait_for_a_holder_that_has_just_failed() {
+    let (mut harness, process, unit) = build_process();
+    let holder = Peer::Node(harness.registry().get_object_holders(process)[0]);
+    harness.is_lost = Box::new(move |_, to, packet| {
+        let Packet::Request { request, .. } = packet else { return false };
+        to.peer == holder && matches!(**request, Request::GetObjects(_))
+    });
+    harness.backend.objects.clear();
+    harness.check_state_root(unit, process, 40);
+    let started_at = harness.now;
+    harness.check_state_root(unit, process, 20);
+    assert!(harness.now - started_at < SECOND);
+}
+
+#[test]
 fn retry_continues_its_replay_although_others_read_the_process() {
     for reads_result in [false, true] {
         let (mut harness, process, unit) = build_process();
