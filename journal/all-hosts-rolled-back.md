@@ -14,6 +14,13 @@ a follower now passes the certificate on to its leader.
 
 A certificate needs a quorum of keys that are not removed, and must not precede the last recovery. So a dishonest worker can stop the tier only with proof of a real loss.
 
+An independent model tester rolled the hosts back to before a membership change or a recovery. A late worker's certificate then failed to verify under the old registry, and slots were bound again.
+Such a certificate now counts with the vote of one admitted storage node, and a leader of an earlier epoch stops too. Fetching the worker's records would not do: the tier has often written others by then.
+
+**Open.** The same tester put the later disks back. Lanes of the snapshots had certified election blocks meanwhile, so the intact tier asked for consent, because a certificate does not show that its blocks bind no slot.
+The manual has the operator stop the workers and delete their certificates. No test covers that remedy. The wait is the expected failure
+`later_disk_returns_after_its_snapshot_has_certified_only_an_election` in `veract-replication`.
+
 **What no fix can detect.** Let every node that the tier can reach return to its state at time T. The network then has the same bytes as one that stopped at T and lost
 nothing, and that one must start without consent. Any rule acts alike in both. The clock does not help, because an outage takes time too. The same holds for a block whose
 certificate no reachable node kept: a worker that is killed loses up to 250 ms of them, and one that loses power loses what the kernel had not written. A node with the evidence that

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use veract_protocol::{Certificate, LaneId, NodeId, Registry};
+use veract_protocol::{Certificate, Error, LaneId, NodeId, Registry, Signed};
 
 use crate::membership::has_majority;
 
@@ -42,16 +42,7 @@ impl Witnesses {
         certificate: Arc<Certificate>,
     ) {
         let vote = certificate.vote;
-        let is_admitted_signer = |node: NodeId| {
-            certificate.signatures.iter().any(|(signer, _)| *signer == node)
-                && registry.get_node(node).is_ok_and(|node| node.can_connect())
-        };
-        if certificate.verify(registry).is_ok()
-            && has_majority(
-                &registry.get_replica_sets(vote.lane)[vote.membership as usize],
-                is_admitted_signer,
-            )
-        {
+        if is_authentic(registry, &certificate) {
             self.state
                 .lock()
                 .certificates
@@ -93,5 +84,23 @@ impl Witnesses {
 
     pub(crate) fn take_certificates(&self, lane: LaneId) -> Certificates {
         self.state.lock().certificates.remove(&lane).unwrap_or_default()
+    }
+}
+
+fn is_authentic(registry: &Registry, certificate: &Certificate) -> bool {
+    let Certificate { vote, signatures } = certificate;
+    let is_admitted = |node: NodeId| registry.get_node(node).is_ok_and(|node| node.can_connect());
+    let mut admitted = signatures.iter().filter(|(signer, _)| is_admitted(*signer));
+    match certificate.verify(registry) {
+        Ok(()) => {
+            let members = &registry.get_replica_sets(vote.lane)[vote.membership as usize];
+            has_majority(members, |node| admitted.clone().any(|(signer, _)| *signer == node))
+        }
+        // The rollback may have lost the record of its replica set or epoch. One vote then suffices,
+        // because storage nodes do not lie, and give other nodes their votes only in certificates.
+        Err(Error::StaleRegistry(_)) => admitted.next().is_some_and(|&(signer, signature)| {
+            Signed { statement: *vote, signer, signature }.verify(registry).is_ok()
+        }),
+        Err(_) => false,
     }
 }

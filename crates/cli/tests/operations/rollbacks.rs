@@ -32,10 +32,14 @@ fn restart_storage_after(cluster: &Cluster, script: &str) {
 }
 
 /// Returns a process whose slot 2 follows a snapshot of the storage hosts, key directories included.
-fn assign_after_snapshot(cluster: &Cluster, user: &User) -> String {
+fn assign_after_snapshot(cluster: &Cluster, user: &User, lost_command: Option<&str>) -> String {
     let process = user.spawn_process("example:counter --wait");
     restart_storage_after(cluster, "tar -cSf snapshot.tar data/storage-* nodes/storage-*");
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    if let Some(command) = lost_command {
+        run_json(user.directory, command);
+        fs::remove_file(user.directory.join("network.registry")).unwrap();
+    }
     assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 2);
     process
 }
@@ -91,7 +95,7 @@ fn tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again() {
     for layout in [MINIMAL_LAYOUT, SMALL_LAYOUT] {
         let cluster = start_cluster(layout);
         let user = User::new(&cluster);
-        let process = assign_after_snapshot(&cluster, &user);
+        let process = assign_after_snapshot(&cluster, &user, None);
         // Only the compute units know of the slot.
         let schedulers = list_names(&cluster, &[NodeRole::Scheduler]);
         schedulers.iter().for_each(|name| cluster.kill_node(name).unwrap());
@@ -107,7 +111,7 @@ fn tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again() {
 fn rolled_back_lane_gets_no_consent_beside_other_lanes() {
     let cluster = start_cluster(Layout { replication_factor: Some(3), ..SMALL_LAYOUT });
     let user = User::new(&cluster);
-    let process = assign_after_snapshot(&cluster, &user);
+    let process = assign_after_snapshot(&cluster, &user, None);
     roll_back_storage(&cluster);
     assert_no_slot_is_bound(&cluster, &user, &process);
     let command = "network accept-data-loss --config nodes/storage-0/node.toml";
@@ -119,9 +123,18 @@ fn rolled_back_lane_gets_no_consent_beside_other_lanes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scheduler_that_starts_after_the_rollback_stops_the_tier_only_until_its_recovery() {
+    check_late_scheduler(None).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn late_certificate_of_a_replica_set_that_the_rollback_has_lost_stops_the_tier() {
+    check_late_scheduler(Some("network drain-node storage-2")).await;
+}
+
+async fn check_late_scheduler(lost_command: Option<&str>) {
     let cluster = start_cluster(Layout { scheduler_count: 1, ..SMALL_LAYOUT });
     let user = User::new(&cluster);
-    let process = assign_after_snapshot(&cluster, &user);
+    let process = assign_after_snapshot(&cluster, &user, lost_command);
     let client = veract_client::Client::new(cluster.registry().clone());
     client.read_log(process.parse().unwrap(), 2..=2, false).await.unwrap();
     let latest = client.registry().list_latest_certificates();

@@ -80,7 +80,11 @@ impl Replica {
                 terms.filter(|term| get_term_epoch(*term) == epoch).max().unwrap_or(0),
             );
         }
-        self.rollback.contradiction.take_if(|(_, vote)| get_term_epoch(vote.term) < epoch);
+        // A leader that had only missed a recovery gets the block from its successor.
+        self.rollback.contradiction = self
+            .rollback
+            .contradiction
+            .filter(|(_, vote)| get_term_epoch(vote.term) >= epoch && self.lacks_block(vote));
         if self.rollback.contradiction.is_none()
             && let Some((sender, lost)) =
                 certificates.iter().find(|(_, held)| self.is_block_lost(&held.vote))
@@ -148,14 +152,15 @@ impl Replica {
     }
 
     /// Within an epoch, a certified block is in the log of every leader from its term on, and
-    /// precedes every certified block of a later term or height.
+    /// precedes every certified block of a later term or height. A leader of an earlier epoch must stop too.
     fn is_block_lost(&self, vote: &Vote) -> bool {
         let is_same_epoch = |term| get_term_epoch(term) == get_term_epoch(vote.term);
         let is_later = |own: Vote| {
             is_same_epoch(own.term) && (own.term > vote.term || own.height >= vote.height)
         };
-        (self.get_leading_term().is_some_and(|term| is_same_epoch(term) && term >= vote.term)
-            || self.get_certificate().is_some_and(|own| is_later(own.vote)))
+        (self.get_leading_term().is_some_and(|term| {
+            if is_same_epoch(term) { term >= vote.term } else { term < vote.term }
+        }) || self.get_certificate().is_some_and(|own| is_later(own.vote)))
             && self.lacks_block(vote)
     }
 }

@@ -8,6 +8,7 @@ use veract_protocol::SECOND;
 
 use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node};
+use crate::rollbacks::{restart_with_witnesses, run_surveys};
 
 /// Restarts `indexes` with intact disks, and returns whether all pass their gates.
 fn is_ready_after_restart(mut cluster: Cluster, indexes: &[usize]) -> bool {
@@ -35,4 +36,23 @@ fn only_node_restarts_without_an_added_node_that_never_started() {
     add_node(&mut cluster);
     let is_ready = is_ready_after_restart(cluster, &[0]);
     expect_failure!(assert!(is_ready));
+}
+
+#[test]
+fn later_disk_returns_after_its_snapshot_has_certified_only_an_election() {
+    let mut cluster = Cluster::start(1);
+    let earlier = cluster.nodes[0].disk.take_snapshot();
+    cluster.commit_blocks(5);
+    let later = cluster.nodes[0].disk.take_snapshot();
+    let mut certificate = None;
+    for snapshot in [earlier, later] {
+        assert!(cluster.get_replica(0).is_ready());
+        cluster.kill_node(0);
+        cluster.nodes[0].disk.restore_snapshot(&snapshot);
+        cluster.certified_roots.clear();
+        restart_with_witnesses(&mut cluster, &[0]);
+        run_surveys(&mut cluster, 10, certificate.as_ref());
+        certificate = cluster.get_replica(0).get_certificate().cloned();
+    }
+    expect_failure!(assert!(cluster.get_replica(0).is_ready()));
 }

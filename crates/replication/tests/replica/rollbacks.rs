@@ -14,7 +14,7 @@ fn list_witnesses(cluster: &Cluster) -> impl Iterator<Item = &Arc<Witnesses>> {
     cluster.nodes.iter().filter_map(|node| node.witnesses.as_ref())
 }
 
-fn restart_with_witnesses(cluster: &mut Cluster, indexes: &[usize]) {
+pub fn restart_with_witnesses(cluster: &mut Cluster, indexes: &[usize]) {
     indexes.iter().for_each(|index| cluster.kill_node(*index));
     for &index in indexes {
         cluster.nodes[index].witnesses = Some(Arc::new(Witnesses::new(|| ())));
@@ -23,7 +23,7 @@ fn restart_with_witnesses(cluster: &mut Cluster, indexes: &[usize]) {
 }
 
 /// Runs for `seconds`, in each of which a survey finds `certificate`.
-fn run_surveys(cluster: &mut Cluster, seconds: u64, certificate: Option<&Arc<Certificate>>) {
+pub fn run_surveys(cluster: &mut Cluster, seconds: u64, certificate: Option<&Arc<Certificate>>) {
     for _ in 0..seconds {
         for witnesses in list_witnesses(cluster) {
             let number = witnesses.start_survey();
@@ -98,12 +98,30 @@ fn neither_a_forged_nor_a_stored_certificate_closes_a_gate() {
     };
     let from_removed_key = forge_certificate(0, removed.node_id);
     from_removed_key.verify(&cluster.registry).unwrap();
-    for certificate in
-        [from_removed_key, forge_certificate(2, cluster.nodes[added].id), stored.clone()]
-    {
+    for certificate in [
+        from_removed_key,
+        forge_certificate(9, removed.node_id),
+        forge_certificate(9, cluster.nodes[added].id),
+        forge_certificate(2, cluster.nodes[added].id),
+        stored.clone(),
+    ] {
         restart_with_witnesses(&mut cluster, &[added]);
         run_surveys(&mut cluster, 5, Some(&certificate));
         assert!(cluster.get_replica(added).is_ready());
         cluster.commit_blocks(1);
     }
+}
+
+#[test]
+fn certificate_of_a_recovery_that_the_registry_lacks_stops_a_running_lane() {
+    let mut cluster = Cluster::start(1);
+    let stored = cluster.get_replica(0).get_certificate().unwrap().clone();
+    restart_with_witnesses(&mut cluster, &[0]);
+    run_surveys(&mut cluster, 5, None);
+    cluster.wait_until_converged(SECOND);
+    let vote = Vote { term: veract_protocol::get_first_term(7) + 1, ..stored.vote };
+    let sign_vote = |id| (id, build_identity(&cluster.registry, id).sign(vote.compute_digest()));
+    let signatures = cluster.nodes.iter().map(|node| sign_vote(node.id)).collect();
+    run_surveys(&mut cluster, 5, Some(&Arc::new(Certificate { vote, signatures })));
+    assert_eq!(cluster.find_leader(), None);
 }
