@@ -12,3 +12,9 @@ expired message by itself. The gateway uses this client, and the TypeScript clie
 
 **Tests.** The simulator's `valid_message_is_escalated_behind_expired_ones`, and the client's `expired_message_is_rejected_although_its_scheduler_is_silent` and
 `last_message_of_a_batch_is_in_one_of_the_first_escalations`.
+
+## Compute units
+
+A unit always escalated the ignored channels and the timer with the lowest ids, so a scheduler could keep its accomplices' ahead of a censored one. It now takes the channels
+that have waited longest. Members must agree on a timer, so the lowest alternates with the oldest every 4 s. The tests are `channel_that_has_waited_longest_is_escalated` and
+`timer_that_has_waited_longest_is_escalated`.

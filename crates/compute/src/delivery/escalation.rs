@@ -1,7 +1,9 @@
 //! Asks the lane leader and the other committee members for help with messages that make no progress.
 
+use std::collections::BTreeSet;
+
 use veract_machine::Address;
-use veract_protocol::{Attested, MILLISECOND, wire::Packet};
+use veract_protocol::{Attested, MILLISECOND, SECOND, wire::Packet};
 
 use super::{
     batches::Leaf,
@@ -14,6 +16,8 @@ use crate::{Context, tasks::Io};
 const ESCALATION_INTERVAL: u64 = 500 * MILLISECOND;
 /// One ignored message is enough to replace a scheduler, and a lane leader tracks few for each unit.
 const MAX_ESCALATED_CHANNELS: usize = 3;
+/// The timer of the lowest process, on which the members agree, alternates with the oldest in this period.
+const TIMER_ROTATION_PERIOD: u64 = 4 * SECOND;
 /// The channels for which the other members are asked to attest in one interval.
 const MAX_ASSISTED_CHANNELS: usize = 512;
 
@@ -40,13 +44,20 @@ impl TargetLane {
         if is_throttled {
             request_attestations(context, io, ignored.iter().map(|(_, channel)| *channel));
         }
-        ignored.dedup_by_key(|((source, shard), _)| (*shard, source.shard()));
+        // In any fixed order, a scheduler could keep its accomplices' channels ahead of another.
+        ignored.sort_by_key(|(_, channel)| channel.backoff.started_at);
+        let mut shard_pairs = BTreeSet::new();
+        ignored.retain(|((source, shard), _)| shard_pairs.insert((*shard, source.shard())));
         let first_messages =
             ignored.iter().filter_map(|(_, channel)| Some(channel.first()?.to_leaf()));
-        let timer = timers.ignored_timers().next().filter(|_| self.route.lane == io.lane);
+        let oldest = timers.ignored_timers().min_by_key(|(_, sent_at)| *sent_at);
+        let oldest =
+            oldest.filter(|(_, sent_at)| (context.now - sent_at) / TIMER_ROTATION_PERIOD % 2 == 1);
+        let timer =
+            oldest.or(timers.ignored_timers().next()).filter(|_| self.route.lane == io.lane);
         for message in first_messages
             .take(MAX_ESCALATED_CHANNELS)
-            .chain(timer.map(|timer| timers.build_leaf(timer)))
+            .chain(timer.map(|(timer, _)| timers.build_leaf(timer)))
         {
             send_escalation(context, io, leader, message);
         }

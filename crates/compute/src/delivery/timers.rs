@@ -120,9 +120,12 @@ impl Timers {
         due
     }
 
-    /// The sent timers that their scheduler seems to ignore, in ascending process order.
-    pub fn ignored_timers(&self) -> impl Iterator<Item = Timer> {
-        self.sent.values().filter(|(_, backoff)| backoff.should_escalate()).map(|(timer, _)| *timer)
+    /// The sent timers that their scheduler seems to ignore, in ascending process order, each with the time of its first sending.
+    pub fn ignored_timers(&self) -> impl Iterator<Item = (Timer, Instant)> {
+        self.sent
+            .values()
+            .filter(|(_, backoff)| backoff.should_escalate())
+            .map(|(timer, backoff)| (*timer, backoff.started_at))
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

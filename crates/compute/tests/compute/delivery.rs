@@ -90,6 +90,44 @@ fn members_escalate_the_first_message_that_a_scheduler_ignores() {
     );
 }
 
+/// A scheduler could otherwise keep the channels of its accomplices ahead of the one that it censors.
+#[test]
+fn channel_that_has_waited_longest_is_escalated() {
+    let mut harness = Harness::new();
+    let mut processes = [0; 2].map(|shard| harness.spawn_process("owner", shard));
+    processes.sort_unstable();
+    let [low, high] = processes;
+    harness.is_lost = Box::new(|_, to, _| to.peer == Peer::Node(NodeId(0)));
+    for source in [high, low] {
+        harness.send_command(source, "send self echo");
+        harness.run_for(100 * MILLISECOND);
+    }
+    harness.run_for(2 * SECOND);
+    harness.recorded.clear();
+    harness.run_for(SECOND);
+    let is_oldest = |message: &Message| message.target() == high;
+    assert!(harness.recorded.iter().any(|(_, packet)| {
+        matches!(packet, Packet::Deliver(attested) if attested.batch.values().any(is_oldest))
+    }));
+}
+
+#[test]
+fn timer_that_has_waited_longest_is_escalated() {
+    let mut harness = Harness::new();
+    let mut processes = [0; 2].map(|shard| harness.spawn_process("owner", shard));
+    processes.sort_unstable();
+    let [low, high] = processes;
+    harness.is_lost = Box::new(|_, to, _| to.peer == Peer::Node(NodeId(0)));
+    harness.send_command(high, "timer 1000 echo");
+    harness.send_command(low, "timer 100000 echo");
+    harness.run_for(2 * SECOND);
+    harness.recorded.clear();
+    harness.run_for(5 * SECOND);
+    assert!(harness.recorded.iter().any(|(_, packet)| {
+        matches!(packet, Packet::Deliver(attested) if attested.batch.values().any(|timer| timer.target() == high))
+    }));
+}
+
 #[test]
 fn messages_are_delivered_after_a_long_outage_of_the_target_lane() {
     let mut harness = Harness::new();
