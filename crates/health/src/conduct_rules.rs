@@ -27,7 +27,7 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
         let (kind, cause, remedy) = match misconduct {
             Misconduct::InvalidProposals => (
                 ProblemKind::InvalidProposals,
-                format!("{name} keeps losing its grant, because {reporters} refused its proposals"),
+                format!("{name} has made proposals that {reporters} refused"),
                 "An honest proposal is refused only if it is seconds late. Check that scheduler's \
                  load and links, and remove it if they are normal.",
             ),

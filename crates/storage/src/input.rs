@@ -6,7 +6,7 @@ use veract_machine::{Address, Peer};
 pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    Registry, RegistryVersion, Result, ShardId, Timestamp,
+    ProposalHeader, Registry, RegistryVersion, Result, ShardId, Timestamp,
     admission::{verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{
@@ -51,6 +51,7 @@ pub enum LeaderInput {
     RequestPage { grant: Hash, shard: ShardId, end: Timestamp },
     SnapshotProgress { grant: Hash, part_count: u32 },
     Propose(Proposal),
+    ForgedProposal(ProposalHeader),
     Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
     ReleaseGrant { scheduler: NodeId, grant: Hash },
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
@@ -140,8 +141,10 @@ impl LeaderInput {
             }
             (Packet::Propose(proposal), _) => {
                 require_sender(peer, proposal.header.scheduler)?;
-                verify_proposal(registry, &proposal)?;
-                Self::Propose(Arc::unwrap_or_clone(proposal))
+                match verify_proposal(registry, &proposal) {
+                    Err(Error::InvalidSignature(_)) => Self::ForgedProposal(proposal.header),
+                    result => result.map(|()| Self::Propose(Arc::unwrap_or_clone(proposal)))?,
+                }
             }
             (Packet::Subscribe { shards, after_height }, _) => {
                 check_shards(registry, lane, &shards)?;

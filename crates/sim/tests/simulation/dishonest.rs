@@ -18,7 +18,7 @@ fn storage_refuses_repeated_forged_skipped_shifted_and_hidden_entries() {
         }
         simulation.heal_and_verify();
         let counter = match lie {
-            Lie::ForgeMessage | Lie::HideLeaf => "sim_rejected_proposals",
+            Lie::ForgeMessage | Lie::HideLeaf => "storage_forged_proposals",
             _ => "storage_proposals_refused",
         };
         assert!(simulation.world.get_count(counter) >= 5, "{lie:?}");

@@ -8,7 +8,7 @@ use veract_protocol::{
     ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
     admission::{BlockUndo, LaneState, check_flags},
     get_encoded_size,
-    limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, TARGET_BATCH_BYTES},
+    limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, MAX_TIMESTAMP_SKEW, TARGET_BATCH_BYTES},
     policy::PolicyCommand,
     policy::RecordLimiter,
     wire::{Packet, Response},
@@ -120,14 +120,14 @@ impl BlockBuilder {
     }
 
     /// Moves admissible records to `block` and applies it to `ledger`. Calls `handle_refusal` for
-    /// each refused proposal.
+    /// each refused proposal, and with whether it was timely.
     pub fn build_block(
         &mut self,
         context: &mut Context,
         ledger: &mut Ledger,
         mut block: Block,
         is_required: bool,
-        mut handle_refusal: impl FnMut(ProposalHeader),
+        mut handle_refusal: impl FnMut(ProposalHeader, bool),
     ) -> Option<(Arc<HashedBlock>, Responses)> {
         self.update_required_version(context.now);
         // A recovery has no notice, because earlier versions admit attestations of the lost log.
@@ -207,12 +207,13 @@ impl Draft<'_> {
         &mut self,
         context: &mut Context,
         pending: Pending,
-        handle_refusal: &mut impl FnMut(ProposalHeader),
+        handle_refusal: &mut impl FnMut(ProposalHeader, bool),
     ) {
         let (lane, epoch) = (self.block.metadata.lane, self.block.metadata.height);
         match pending {
             Pending::Record(Record::Proposal(proposal), _) => {
-                let header = proposal.header;
+                let (header, is_timely) =
+                    (proposal.header, self.is_timely(&context.registry, &proposal));
                 // A duplicate gets its receipt at certification, and the scheduler resends after a gap.
                 if self
                     .state
@@ -222,7 +223,7 @@ impl Draft<'_> {
                     && let Err(error) = self.add_proposal(&context.registry, proposal)
                 {
                     context.count("storage_proposals_refused", 1);
-                    handle_refusal(header);
+                    handle_refusal(header, is_timely);
                     context.send(
                         Address::for_node(header.scheduler, lane),
                         Packet::Refused { grant: header.grant, sequence: header.sequence, error },
@@ -266,6 +267,16 @@ impl Draft<'_> {
                 }
             }
         }
+    }
+
+    /// Whether the grant, registry version and timestamps of `proposal` are current. An honest one is then admissible.
+    fn is_timely(&self, registry: &Registry, proposal: &Proposal) -> bool {
+        is_from_holder(self.state, &proposal.header)
+            && proposal.header.registry_version == registry.version()
+            && proposal.header.registry_version >= self.block.metadata.registry_version
+            && proposal.entries.iter().all(|entry| {
+                entry.timestamp.abs_diff(self.block.metadata.time) <= MAX_TIMESTAMP_SKEW / 2
+            })
     }
 
     fn add_proposal(&mut self, registry: &Registry, proposal: Proposal) -> Result<()> {
@@ -313,6 +324,13 @@ impl Draft<'_> {
             .chain([Record::Registry(record)])
             .try_for_each(|record| self.add_record(record))
     }
+}
+
+pub fn is_from_holder(state: &LaneState, header: &ProposalHeader) -> bool {
+    state
+        .grants()
+        .get(&header.grant)
+        .is_some_and(|active| active.grant.scheduler == header.scheduler)
 }
 
 /// Whether `registry` already has the effect of `change`, so that repeating a request is harmless.

@@ -77,6 +77,8 @@ pub struct GrantManager {
     unconfirmed: BTreeSet<Hash>,
     /// The scheduler whose grant a refusal ended last, and how many of its grants in a row.
     pub last_refusals: Option<(NodeId, u64)>,
+    /// The last scheduler with a proposal that no delay explains, and the number of such proposals.
+    pub false_proposals: Option<(NodeId, u64)>,
     /// The shards whose holder is still receiving their state. A move would discard that work.
     pub loading_shards: BTreeSet<ShardId>,
     pub service: ServiceMonitor,
@@ -198,6 +200,13 @@ impl GrantManager {
             self.schedulers.entry(scheduler).or_default().suspected_until = now + FAULT_MEMORY;
             let earlier = self.last_refusals.filter(|(last, _)| *last == scheduler);
             self.last_refusals = Some((scheduler, earlier.map_or(1, |(_, count)| count + 1)));
+        }
+    }
+
+    pub fn record_false_proposal(&mut self, grant: Hash, scheduler: NodeId) {
+        if self.is_grant_working(&grant) {
+            self.false_proposals =
+                Some((scheduler, self.false_proposals.map_or(1, |(_, count)| count + 1)));
         }
     }
 

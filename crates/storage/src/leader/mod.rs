@@ -18,7 +18,7 @@ mod usage;
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use block_builder::{BlockBuilder, Pending, Responses};
+use block_builder::{BlockBuilder, Pending, Responses, is_from_holder};
 use checkpoints::CheckpointCollector;
 use control::ControlLeader;
 use escalations::Escalations;
@@ -202,7 +202,11 @@ impl Leader {
         let list_gauges = |(scheduler, count): (NodeId, u64)| {
             [("storage_refused_scheduler", scheduler.0.into()), ("storage_refused_grants", count)]
         };
-        self.grants.last_refusals.into_iter().flat_map(list_gauges).collect()
+        let false_proposals =
+            self.grants.false_proposals.into_iter().flat_map(|(scheduler, count)| {
+                [("storage_false_proposer", scheduler.0.into()), ("storage_false_proposals", count)]
+            });
+        self.grants.last_refusals.into_iter().flat_map(list_gauges).chain(false_proposals).collect()
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -251,6 +255,12 @@ impl Leader {
             }
             LeaderInput::Propose(proposal) => {
                 self.handle_proposal(context, ledger, reader, has_block, proposal)
+            }
+            LeaderInput::ForgedProposal(header) => {
+                context.count("storage_forged_proposals", 1);
+                if is_from_holder(&ledger.state, &header) {
+                    self.grants.record_false_proposal(header.grant, header.scheduler);
+                }
             }
             LeaderInput::Subscribe { unit, shards, after_height } => {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
@@ -382,10 +392,18 @@ impl Leader {
         block: Block,
         is_required: bool,
     ) -> Option<(Arc<HashedBlock>, Responses)> {
-        let (block, responses) =
-            self.builder.build_block(context, ledger, block, is_required, |header| {
+        let (block, responses) = self.builder.build_block(
+            context,
+            ledger,
+            block,
+            is_required,
+            |header, is_timely| {
+                if is_timely {
+                    self.grants.record_false_proposal(header.grant, header.scheduler);
+                }
                 self.grants.handle_refusal(self.clock.uptime(), header.grant, header.scheduler)
-            })?;
+            },
+        )?;
         self.clock.add_block(context.now, block.height());
         self.grants.service.record_block(&block);
         for record in &block.records {
@@ -552,6 +570,12 @@ impl Leader {
         // A proposal in the tail gets its receipt at certification.
         if active.is_some_and(|active| header.sequence < active.next_sequence) {
             return;
+        }
+        // The scheduler resends it.
+        if active.is_some_and(|active| {
+            !self.builder.credits.admit_proposal(context.now, active, &header)
+        }) {
+            return context.count("storage_early_proposals", 1);
         }
         let generation = context.registry.parameters().has_cuts().then_some(self.term);
         let check_distrusted = |attestation: &Evidence| {

@@ -1,5 +1,6 @@
 //! Proposals, receipts and fraud proofs.
 
+use veract_machine::Machine;
 use veract_protocol::{
     limits::MAX_PAYLOAD_BYTES,
     testing::derive_key,
@@ -20,11 +21,11 @@ fn proposal_with_a_small_order_component_is_certified_only_if_valid() {
         let mut network = network.clone();
         let mut harness = Harness::new(&mut network, LANE);
         let messages = [network.sign_message(&key, process, b""), message];
-        let result = harness.send_packet(SCHEDULER, build_proposal(&mut network, messages));
+        harness.send_packet(SCHEDULER, build_proposal(&mut network, messages)).unwrap();
         harness.run_for(5 * MILLISECOND);
         let has_receipt =
             harness.sent_packets.iter().any(|packet| matches!(packet, Packet::Receipt { .. }));
-        let is_refused = matches!(result, Err(Error::InvalidSignature(_)));
+        let is_refused = count_false_proposals(&harness) == 1;
         assert_eq!((has_receipt, is_refused), (is_valid, !is_valid), "{name}");
     }
 }
@@ -123,4 +124,60 @@ fn delivery_that_one_member_escalates_is_requested_once_from_the_others() {
     harness.run_for(100 * MILLISECOND);
     let is_request = |packet: &&Packet| matches!(packet, Packet::RequestEscalation { source, .. } if *source == process);
     assert_eq!(harness.sent_packets.iter().filter(is_request).count(), 2);
+}
+
+fn count_false_proposals(harness: &Harness) -> u64 {
+    let gauges = harness.machines.values().flat_map(|machine| machine.get_status().gauges);
+    gauges.filter(|(name, _)| *name == "storage_false_proposals").map(|(_, count)| count).sum()
+}
+
+#[test]
+fn proposal_that_skips_a_slot_is_false_and_a_late_one_is_not() {
+    for (slot_gap, delay, expected_count) in [(1, 0, 1), (0, 6 * SECOND, 0)] {
+        let (mut network, process) = build_network();
+        let mut harness = Harness::new(&mut network, LANE);
+        let message = network.sign_message(&derive_key("client"), process, b"");
+        let mut entry = Entry::clone(&network.build_entry(message.into()));
+        entry.slot += slot_gap;
+        let proposal = network.build_proposal(vec![HashedEntry::new(entry)]);
+        let epochs = vec![network.get_height(LANE)];
+        for _ in 0..delay / (50 * MILLISECOND) {
+            let heartbeat = Packet::Heartbeat {
+                registry_version: network.registry.version(),
+                epochs: epochs.clone(),
+            };
+            harness.send_packet(SCHEDULER, heartbeat).unwrap();
+            harness.run_for(50 * MILLISECOND);
+        }
+        assert!(!harness.sent_packets.iter().any(|packet| matches!(packet, Packet::Offer(_))));
+        harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();
+        harness.run_for(5 * MILLISECOND);
+        assert!(harness.sent_packets.iter().any(|packet| matches!(packet, Packet::Refused { .. })));
+        assert_eq!(count_false_proposals(&harness), expected_count);
+    }
+}
+
+/// The credit allows 833 per second, and a stalled link may deliver those of 1.5 s at once.
+#[test]
+fn proposals_far_above_the_credited_rate_are_dropped_until_they_are_due() {
+    let (mut network, process) = build_network();
+    let (mut harness, key) = (Harness::new(&mut network, LANE), derive_key("client"));
+    let proposals = Vec::from_iter((0..4_000).map(|_| {
+        let message = network.sign_message(&key, process, b"");
+        build_proposal(&mut network, [message])
+    }));
+    let mut receipt_count = 0;
+    for expected_counts in [1_250..2_000, 83..200] {
+        for proposal in &proposals[receipt_count..] {
+            harness.send_packet(SCHEDULER, proposal.clone()).unwrap();
+        }
+        harness.run_for(100 * MILLISECOND);
+        let count = harness
+            .sent_packets
+            .drain(..)
+            .filter(|packet| matches!(packet, Packet::Receipt { .. }))
+            .count();
+        assert!(expected_counts.contains(&count), "{count} receipts");
+        receipt_count += count;
+    }
 }

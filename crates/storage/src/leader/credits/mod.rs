@@ -6,14 +6,18 @@
 //! traffic, then asks for fewer and larger proposals, and at last admits fewer client messages.
 
 mod controllers;
+mod proposal_limiter;
 
 use std::collections::{BTreeMap, VecDeque};
 
 use controllers::{Lag, ProposalRate, RATE_PERIOD, Window, compute_max_budget};
+use proposal_limiter::ProposalLimiter;
 use veract_machine::{Address, BaseLatency, Instant};
 use veract_protocol::{
-    Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Proposal, Record, Registry, Result,
-    SECOND, ensure, get_encoded_size,
+    Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Proposal, ProposalHeader, Record,
+    Registry, Result, SECOND,
+    admission::ActiveGrant,
+    ensure, get_encoded_size,
     limits::check_limit,
     policy::TokenBucket,
     wire::{Credit, Packet},
@@ -103,6 +107,7 @@ pub struct Credits {
     /// A lag that fewer client messages did not reduce, such as that of a disk that has become slow.
     residual_lag: u64,
     proposal_rate: ProposalRate,
+    proposal_limiter: ProposalLimiter,
     /// Each grant's proposals since `period_start`.
     proposal_samples: BTreeMap<Hash, Samples>,
     period_start: Instant,
@@ -155,6 +160,19 @@ impl Credits {
     pub fn has_capacity(&self, grant: Hash) -> bool {
         let usage = self.usages.get(&Some(grant));
         usage.is_none_or(|usage| usage.total < ENFORCED_WINDOW_COUNT * self.window.limit)
+    }
+
+    /// Returns whether the proposal with `header` keeps to the interval, as that into an empty pipeline always does.
+    pub fn admit_proposal(
+        &mut self,
+        now: Instant,
+        active: &ActiveGrant,
+        header: &ProposalHeader,
+    ) -> bool {
+        header.sequence == active.next_sequence && !self.usages.contains_key(&Some(header.grant))
+            || active.grant.shards.first().is_none_or(|shard| {
+                self.proposal_limiter.admit_proposal(now, *shard, header, active.next_sequence)
+            })
     }
 
     /// Whether the window for client messages is reduced, and a grant has used much of it.
@@ -238,6 +256,7 @@ impl Credits {
     /// Returns the credit if it should not wait for the next heartbeats, because a queue is growing fast.
     pub fn update_credit(&mut self, context: &mut Context, commit: CommitLag) -> Option<Credit> {
         let previous_interval = self.get_credit().proposal_interval;
+        self.proposal_limiter.record_interval(context.now, previous_interval);
         let nominal_latency =
             commit.nominal_latency.min(self.nominal_latency_limit.unwrap_or(u64::MAX));
         self.commit = CommitLag { nominal_latency, ..commit };
