@@ -9,8 +9,12 @@ a message is stored, and the storage tier restarts with corrected clocks. New me
 
 **Test.** The simulator's `control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks`.
 
-## With a replication factor
+## With a replication factor: open
 
-Another independent model tester showed the same refusal with a `replication_factor`, where data lanes have their own logs, which the fix had left out.
-Now the last block of any log bounds the time of all logs of its node. Logs may share no node, so a leader whose last block is over 2 s ahead of its clock also sends
-that time to the other logs' replicas once a second, in the new packet `BlockTime`. The test is `control_lane_keeps_that_time_under_a_replication_factor`.
+Another independent model tester showed the same refusal with a `replication_factor`, where data lanes have their own logs.
+
+**Failed attempt.** The last block of any log was made a lower bound for the time of all logs. A model reviewer then set two of seven clocks a day fast. They were a majority of one lane,
+and so moved the time of every lane. That needs only a minority of wrong clocks, whereas this bug needs a majority, so the change was undone.
+
+A fix has to bound a data lane's time by that of the control lane, also just after a restart, or let clients take the time from their target's lane.
+The expected failure is `control_lane_keeps_the_time_of_data_lanes_with_their_own_logs`.

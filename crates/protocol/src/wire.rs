@@ -211,9 +211,6 @@ pub enum Packet {
         shard: ShardId,
         message_id: MessageId,
     },
-    /// Under a `replication_factor`, from the leader of a log to the replicas of the others: the time
-    /// of its last block, every second while that is ahead of its clock.
-    BlockTime(Timestamp),
 }
 
 /// The record of a scheduler that has ignored escalated messages.

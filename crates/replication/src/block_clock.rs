@@ -31,7 +31,7 @@ pub(crate) struct BlockClock {
     jump_started_at: Option<Instant>,
     /// The elapsed part of the correction period, and the latest time that a leader has sent in it.
     correction: (u64, Timestamp),
-    /// The time of the last block in any other log. No reading is lower.
+    /// The time of the last block in the node's other log. No reading is lower.
     pub minimum_time: Timestamp,
 }
 

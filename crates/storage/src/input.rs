@@ -33,7 +33,6 @@ pub enum Input {
     /// The registry that results from a verified update, if the peer had one.
     Registry(Option<Arc<Registry>>),
     AcceptDataLoss,
-    BlockTime(Timestamp),
 }
 
 #[allow(clippy::large_enum_variant, reason = "most inputs are proposals")]
@@ -108,10 +107,6 @@ impl Input {
             Packet::Penalties(penalties) => {
                 from.peer.require_role(registry, NodeRole::Storage)?;
                 Self::Lane(LaneInput::Penalties(penalties))
-            }
-            Packet::BlockTime(time) => {
-                from.peer.require_role(registry, NodeRole::Storage)?;
-                Self::BlockTime(time)
             }
             Packet::AcceptDataLoss if from.peer == Peer::Operator => Self::AcceptDataLoss,
             packet => Self::Lane(LaneInput::Leader(LeaderInput::from_packet(

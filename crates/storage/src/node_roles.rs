@@ -2,7 +2,6 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
-use veract_protocol::Timestamp;
 use veract_replication::{OtherRoles, Replica};
 
 use crate::Context;
@@ -13,8 +12,9 @@ pub struct NodeRoles {
     leads_cuts: AtomicBool,
     leads_control: AtomicBool,
     is_excluded: AtomicBool,
-    /// The latest known time of a block, in any log.
-    block_time: AtomicU64,
+    /// The time of the last block of each log.
+    cut_time: AtomicU64,
+    control_time: AtomicU64,
     /// The lowest recovery epoch in which every data log that waits for one can continue.
     required_epoch: AtomicU64,
     /// The last recovery epoch that the replica of the control lane has started.
@@ -46,21 +46,10 @@ impl NodeRoles {
         replica.set_started_epoch(self.started_epoch.load(Relaxed));
     }
 
-    pub fn record_block_time(&self, time: Timestamp) {
-        self.block_time.fetch_max(time, Relaxed);
-    }
-
-    /// Clients take the time from the control lane, and their messages expire by that of a data log. While
-    /// block time is ahead of the clocks, a restart must not set an idle log back to its last block.
-    pub fn exchange_time(&self, replica: &mut Replica) {
-        self.record_block_time(replica.get_last_block_time());
-        replica.set_minimum_time(self.block_time.load(Relaxed));
-    }
-
     /// Publishes the roles of the `replica` of the cuts, and gives it that of the control lane.
     pub fn exchange_for_cuts(&self, replica: &mut Replica, leads_lane: bool) {
         self.exchange_data_epochs(replica);
-        self.exchange_time(replica);
+        exchange_time(replica, &self.cut_time, &self.control_time);
         self.leads_lane.store(leads_lane, Relaxed);
         self.leads_cuts.store(replica.get_leading_term().is_some(), Relaxed);
         let is_excluded = replica.is_excluded(replica.get_appointment().node);
@@ -71,7 +60,7 @@ impl NodeRoles {
 
     /// Publishes the role of the `replica` of the control lane, and gives it those under cuts.
     pub fn exchange_for_control(&self, replica: &mut Replica) {
-        self.exchange_time(replica);
+        exchange_time(replica, &self.control_time, &self.cut_time);
         self.leads_control.store(replica.get_leading_term().is_some(), Relaxed);
         replica.set_other_roles(OtherRoles {
             leads_lane: self.leads_lane.load(Relaxed),
@@ -79,4 +68,11 @@ impl NodeRoles {
             is_excluded: self.is_excluded.load(Relaxed),
         });
     }
+}
+
+/// Clients take the time from the control lane, and their messages expire by that of the cuts. While
+/// block time is ahead of the clocks, a restart must not set the idler log back to its last block.
+fn exchange_time(replica: &mut Replica, own_time: &AtomicU64, other_time: &AtomicU64) {
+    own_time.store(replica.get_last_block_time(), Relaxed);
+    replica.set_minimum_time(other_time.load(Relaxed));
 }

@@ -4,7 +4,7 @@ use veract_machine::Peer;
 use veract_protocol::{
     Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, testing::derive_key,
 };
-use veract_sim::{Fault, Layout, World};
+use veract_sim::{Fault, World};
 
 use crate::support::Simulation;
 
@@ -109,21 +109,7 @@ fn proven_expiry_outlasts_a_restart_with_corrected_clocks() {
 /// A client takes the time for its expiry from the control lane, which is idle here.
 #[test]
 fn control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks() {
-    restart_after_clock_jump(Layout::default());
-}
-
-/// With a factor of 1, the logs share no node.
-#[test]
-fn control_lane_keeps_that_time_under_a_replication_factor() {
-    for replication_factor in [1, 3] {
-        let mut layout = Layout::default();
-        layout.parameters.replication_factor = Some(replication_factor);
-        restart_after_clock_jump(layout);
-    }
-}
-
-fn restart_after_clock_jump(layout: Layout) {
-    let mut simulation = Simulation::with_layout(1, layout);
+    let mut simulation = Simulation::new(1);
     let Simulation { world, process, .. } = &mut simulation;
     let (network_id, key) = (world.oracle.registry().network_id(), derive_key("client"));
     let assign_message = |world: &mut World, time: u64| {

@@ -4,10 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
-use veract_protocol::{
-    HashedBlock, Height, LaneId, NodeId, Registry, Result, SECOND, ensure,
-    limits::MAX_TIMESTAMP_SKEW, wire::Packet,
-};
+use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result, ensure};
 use veract_replication::{Admission, Application, OtherRoles, Prepared, Replica};
 
 use super::{job::StorageJob, maintenance::Maintenance};
@@ -21,8 +18,6 @@ use crate::{
     registry_fetcher::RegistryFetcher,
     shared_lane::{ReplicaState, SharedNode},
 };
-
-const TIME_ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 
 impl Application for Lane {
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
@@ -44,7 +39,6 @@ pub struct RaftLaneMachine {
     maintenance: Maintenance,
     outage: OutageTimer,
     next_service_check: Instant,
-    next_time_announcement: Instant,
 }
 
 impl RaftLaneMachine {
@@ -68,7 +62,6 @@ impl RaftLaneMachine {
             maintenance: Maintenance::new(node.store.clone(), id == LaneId::CONTROL),
             outage: OutageTimer::default(),
             next_service_check: 0,
-            next_time_announcement: 0,
             lane: Lane::new(node.clone(), shared, false),
             node,
         })
@@ -142,25 +135,6 @@ impl RaftLaneMachine {
         self.replica.set_other_roles(OtherRoles { is_excluded, ..OtherRoles::default() });
     }
 
-    /// Tells the other logs, which may share no node with this one, of a block that is ahead of the clock.
-    fn announce_block_time(&mut self, context: &mut Context) {
-        let (time, parameters) =
-            (self.replica.get_last_block_time(), *context.registry.parameters());
-        if time <= context.wall_time.saturating_add(MAX_TIMESTAMP_SKEW)
-            || context.now < self.next_time_announcement
-            || self.replica.get_leading_term().is_none()
-            || parameters.has_cuts()
-        {
-            return;
-        }
-        self.next_time_announcement = context.now + TIME_ANNOUNCEMENT_INTERVAL;
-        for lane in parameters.lanes().chain([LaneId::CONTROL]) {
-            for node in context.registry.clone().get_replicas(lane) {
-                context.send(Address::for_node(*node, lane), Packet::BlockTime(time));
-            }
-        }
-    }
-
     fn run_leader(&mut self, context: &mut Context) {
         let shared = self.lane.shared.clone();
         let mut ledger = shared.ledger.upgradable_read();
@@ -188,7 +162,6 @@ impl StorageJob for RaftLaneMachine {
                 self.lane.handle_input(context, &shared.ledger.read(), from, input)
             }
             Input::Registry(Some(registry)) => context.publish_registry(registry),
-            Input::BlockTime(time) => self.node.roles.record_block_time(time),
             Input::AcceptDataLoss => self.replica.accept_data_loss(),
             _ => {}
         }
@@ -229,10 +202,8 @@ impl StorageJob for RaftLaneMachine {
             self.node.roles.exchange_control_epochs(context, &mut self.replica);
         } else {
             self.node.roles.exchange_data_epochs(&mut self.replica);
-            self.node.roles.exchange_time(&mut self.replica);
             self.check_service(context);
         }
-        self.announce_block_time(context);
         self.run_leader(context);
         self.replica.flush(context, &mut self.lane);
         self.follow_replica(context);
