@@ -20,6 +20,9 @@ No guest runs before the spawn, so the owner's policy applies to all of them. Th
 **Still open.** A message that requests a reply still gets `NotSpawned`. A missing target must answer, and no slot can tell a missing target from a late one, so one of the two promises has to yield.
 The sender is told, and can retry. The expected failure is `request_to_a_child_id_that_a_client_has_read_runs`. The list is bounded, so four senders that know the id can fill it, and later messages then fail as before.
 
+**Review.** A model tester found that `verify --message` called a kept message failed, even after it had run. It now says that it is kept; `results --failed` still lists that slot.
+The tester also showed that a stranger's kept message, and so its failure, appears in the cascade of the spawn. That remains, because every message has the cascade of the slot that sends it. The expected failure is `cascade_of_a_spawn_has_no_message_of_a_stranger`.
+
 **Tests.** `crates/vm/tests/vm/version_2/arrival_order/early_messages.rs`, whose golden logs TypeScript replays, and the two tests `child_id_…_is_usable_at_once` in `crates/compute/tests/compute/spawns.rs`.
 
 **Cost.** A new status, and version 5 of the root. A kept message takes a second slot. An id that never gets a process holds up to 8 MiB, once more than its log. Whoever predicts an id can send the child's first message.

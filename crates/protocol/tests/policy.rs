@@ -427,6 +427,38 @@ fn scheduler_cannot_omit_a_pause_that_its_registry_version_has() {
 }
 
 #[test]
+fn owners_pause_applies_after_a_spawn_in_the_same_proposal_unless_its_module_is_missing() {
+    for is_module_missing in [false, true] {
+        let Fixture { mut network, process: source, module, .. } = Fixture::new();
+        let (owner, module) =
+            (get_key("owner"), if is_module_missing { Hash::ZERO } else { module });
+        network.change_policy("owner", Pause(Scope::Owner(owner))).unwrap();
+        let (spawn, creator) = (
+            Spawn::new(module, owner),
+            Creator::Process { process: source, slot: 1, outbox_index: 0 },
+        );
+        let target = spawn.derive_process_id(source.shard(), creator, b"");
+        let entries =
+            [(0, Action::Spawn(spawn)), (1, Action::Message)].map(|(outbox_index, action)| {
+                let (sequence, cascade, body) =
+                    (u64::from(outbox_index) + 1, CascadeId([0; 16]), Body::new(action, ""));
+                network.build_entry(Message::Delivery(Delivery {
+                    source,
+                    source_slot: 1,
+                    outbox_index,
+                    target,
+                    sequence,
+                    cascade,
+                    body,
+                }))
+            });
+        let proposal = network.build_proposal(entries.into());
+        let result = admission::check_flags(&network.registry, &proposal, |_| None);
+        assert_eq!(result.is_ok(), is_module_missing, "{result:?}");
+    }
+}
+
+#[test]
 fn scheduler_cannot_withhold_the_interface_check_of_a_delivered_upgrade() {
     let Fixture { mut network, process, module, .. } = Fixture::new();
     let entry = network.build_entry(Message::Delivery(Delivery {

@@ -75,8 +75,13 @@ pub(crate) fn apply_entry(
         _ if is_ordered => executor.run_ordered_slot(&mut process.guest, input)?,
         _ => executor.run_slot(&mut process.guest, input)?,
     };
-    if process.guest.is_some() {
+    if let Some(GuestState { timers, .. }) = &mut process.guest {
         (process.early_messages, process.has_failed_spawn) = (None, false);
+        // A moved timer is due within 1 µs, unless the guest has cancelled it.
+        let SlotContext { is_version_5, timestamp, .. } = executor.context;
+        if is_version_5 && !timers.has_due_timer(timestamp.saturating_add(1)) {
+            timers.progress = None;
+        }
     }
     let total_fuel = executor.total_fuel;
     let cost =

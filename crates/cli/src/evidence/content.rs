@@ -78,6 +78,11 @@ impl Decoder {
         if status == Status::Deferred {
             return format!("deferred in slot {slot}, to run in a later one");
         }
+        if status == Status::NotSpawnedYet {
+            return format!(
+                "had no code in slot {slot}; the message is kept, and runs if a process spawns that id, which this report does not cover"
+            );
+        }
         if status.is_failure() {
             return format!("failed in slot {slot} ({}) {text}{omission}", format_status(status));
         }

@@ -118,3 +118,14 @@ fn deferred_message_is_reported_with_the_outcome_of_its_copy() {
     assert_eq!(receipt["messages"][0]["result"]["status"], "deferred");
     assert_eq!([&receipt["status"], &receipt["output"]], ["success", "bid"]);
 }
+
+#[test]
+fn report_does_not_call_a_kept_message_failed() {
+    let fixture = Fixture::start();
+    let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
+    let (process, command) = (spawned["process"].as_str().unwrap(), format!("send {:048}", 0));
+    let receipt = fixture.run_json(&["send", process, "--data", &command, "--wait"]);
+    let report =
+        fixture.run_text(&["verify", "--message", receipt["message_id"].as_str().unwrap()]);
+    assert!(report.contains("the message is kept") && !report.contains("failed"), "{report}");
+}

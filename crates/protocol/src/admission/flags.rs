@@ -41,7 +41,10 @@ pub fn check_flags(
         let (process, is_paused) = (entry.process(), entry.flags.contains(EntryFlags::PAUSED));
         if policy.has_restrictions() {
             if let Some(spawn) = entry.message.spawn() {
-                new_owners.insert(process, spawn.owner);
+                // Without its module, a spawn gives the process no owner.
+                if !entry.flags.is_module_missing() {
+                    new_owners.insert(process, spawn.owner);
+                }
             } else if !is_paused {
                 let owner = find_owner(process).or_else(|| new_owners.get(&process).copied());
                 ensure!(

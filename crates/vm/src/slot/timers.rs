@@ -76,7 +76,12 @@ impl Executor<'_> {
         }
         if self.context.is_version_5 {
             guest.timers.progress = if guest.timers.has_due_timer(cutoff) {
-                progress.record_slot(has_progress, self.has_moved_timer);
+                progress.record_slot(
+                    has_progress,
+                    self.has_moved_timer,
+                    self.outbox.len(),
+                    self.sent_bytes,
+                );
                 Some(progress.into())
             } else {
                 let last_sequence = guest.timers.get_last_sequence();

@@ -128,7 +128,14 @@ export class Executor {
   async runSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
     const isOrdered = (entry.flags & EntryFlag.arrivalOrder) !== 0;
     this.#isVersion5 = isOrdered && (entry.flags & EntryFlag.version5) !== 0;
-    if (this.state && isOrdered) return this.#runOrderedSlot(this.state, entry);
+    if (this.state && isOrdered) {
+      const outcome = await this.#runOrderedSlot(this.state, entry);
+      // A moved timer is due within 1 µs, unless the guest has cancelled it.
+      const { timers } = this.state;
+      if (this.#isVersion5 && !timers.findDueTimer(this.context.timestamp + 1n))
+        timers.progress = null;
+      return outcome;
+    }
     return this.#isVersion5
       ? this.#runUnspawnedSlot(entry, earlyMessages)
       : this.#runUnorderedSlot(entry);
@@ -334,7 +341,13 @@ export class Executor {
     if (!this.#isVersion5) return;
     const { timers } = state;
     if (timers.findDueTimer(cutoff))
-      timers.progress = recordSlot(progress, hasProgress, this.#hasMovedTimer);
+      timers.progress = recordSlot(
+        progress,
+        hasProgress,
+        this.#hasMovedTimer,
+        this.outbox.length,
+        this.#sentBytes,
+      );
     else timers.progress = this.#hasMovedTimer ? createProgress(timers.lastSequence, true) : null;
   }
 

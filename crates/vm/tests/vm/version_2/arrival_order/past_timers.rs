@@ -73,3 +73,34 @@ fn loop_whose_every_call_ends_a_slot_is_detected() {
     scheduler.send_from_key(build_event(1));
     assert_eq!((scheduler.deliver_until_event(1), scheduler.fired_count), (20, 19));
 }
+
+/// Returns a process whose loop, which sends a message in each call, has let a message through.
+fn run_sending_loop(payload_bytes: u32) -> Scheduler {
+    let mut scheduler = Scheduler::new(spawn_controlled());
+    let endless = Script::default()
+        .add_call(Send, &[2 * SCRATCH, 0, payload_bytes])
+        .add_call(StartTimer, &[0, 1_024, 72, SCRATCH, 1]);
+    scheduler.send_from_key(endless.defer_until(2_000, SCRATCH));
+    scheduler.process.timestamp = 3_000;
+    scheduler.send_from_key(build_event(0));
+    scheduler.deliver_until_event(0);
+    scheduler
+}
+
+#[test]
+fn loop_that_sends_messages_is_detected_within_three_slots() {
+    assert_eq!(run_sending_loop(0).sent_bodies.len(), 3 * 1_024 + 2);
+    // 32 of these fill a slot.
+    assert_eq!(run_sending_loop(32 << 10).sent_bodies.len(), 2 * 32 + 2);
+}
+
+#[test]
+fn cancelled_loop_does_not_reorder_a_later_chain() {
+    let mut scheduler = run_sending_loop(256);
+    scheduler.send_from_key(Script::default().add_call(CancelTimer, &[SCRATCH, SCRATCH + 64]));
+    let parent = build_past_timers().defer_until(2_000, SCRATCH);
+    scheduler.send_from_key(parent.defer_until(5_000, SCRATCH));
+    scheduler.process.timestamp = 6_000;
+    assert_eq!(scheduler.run_until_idle(), [0, 1, 2]);
+    scheduler.process.check_golden_log_v2("cancelled-loop", 4);
+}
