@@ -176,3 +176,43 @@ fn consent_beside_stopped_nodes_takes_no_earlier_recovery_for_its_own() {
     restore_hosts(&names);
     assert_failure(path, &format!("log {source} --timeout 10"), 3, "");
 }
+
+#[test]
+fn late_host_joins_a_restore_that_only_the_control_lane_has_finished() {
+    let cluster =
+        start_cluster(Layout { storage_count: 7, replication_factor: Some(5), ..SMALL_LAYOUT });
+    let (path, registry) = (&cluster.directory().0, cluster.registry());
+    let mut names = list_names(&cluster, &[NodeRole::Storage]);
+    let backups = Vec::from_iter(names.iter().map(|name| format!("saved/{name}"))).join(" ");
+    for name in &names {
+        run_json(path, &format!("backup --config nodes/{name}/node.toml --out saved/{name}"));
+    }
+    cluster.kill_all_nodes().unwrap();
+    run_script(path, "rm -r data");
+    let restore_host = |name: &String| {
+        let config = format!("--config nodes/{name}/node.toml");
+        run_json(path, &format!("restore {backups} {config}"));
+        run_json(path, &format!("network accept-data-loss {config} --yes"));
+        cluster.start_node(name).unwrap();
+    };
+    names.sort_by_key(|name| {
+        let id = registry.find_node_by_name(name).unwrap().id;
+        registry.parameters().lanes().all(|lane| registry.get_replicas(lane).contains(&id))
+    });
+    names[..6].iter().for_each(restore_host);
+    let url = cluster.find_node(&names[0]).unwrap().http_url.clone();
+    wait_until("the control lane is ready", || {
+        let report = veract_cluster::fetch_report(&url, registry.network_id());
+        report.is_ok_and(|report| {
+            report
+                .lanes
+                .iter()
+                .any(|lane| lane.lane == LaneId::CONTROL && lane.unready_reason.is_none())
+        })
+    });
+    // The consent allows for 10 s of clock skew.
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    restore_host(&names[6]);
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+}

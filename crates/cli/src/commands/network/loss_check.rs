@@ -44,13 +44,17 @@ impl<'a> LossCheck<'a> {
     }
 
     /// Returns the epoch of the last recovery that the files of this host show. Those may be lost, so
-    /// unless a data lane runs on somewhere, every recovery before the present counts as known.
+    /// unless a data lane or a restored control lane runs, every recovery before the present counts.
     pub fn get_known_epoch(&self) -> RecoveryEpoch {
         let logged_epochs = self.positions.values().map(|(term, _)| get_term_epoch(*term));
         let parameters = self.registry.parameters();
         let is_running = |lane| self.list_replicas(lane).any(|(_, report)| has_intact_disk(report));
-        let past_epoch = (!parameters.has_cuts() && !parameters.lanes().any(is_running))
-            .then(|| (get_wall_time() / SECOND).saturating_sub(MAX_CLOCK_SKEW_SECONDS));
+        let is_restore_running =
+            || self.list_replicas(LaneId::CONTROL).any(|(_, report)| was_restored(report));
+        let past_epoch = (!parameters.has_cuts()
+            && !is_restore_running()
+            && !parameters.lanes().any(is_running))
+        .then(|| (get_wall_time() / SECOND).saturating_sub(MAX_CLOCK_SKEW_SECONDS));
         logged_epochs.chain(past_epoch).fold(self.registry.recovery_epoch(), RecoveryEpoch::max)
     }
 
@@ -125,13 +129,11 @@ impl<'a> LossCheck<'a> {
             let intact = replicas
                 .filter(|(node, report)| is_member(node, report) && has_intact_disk(report));
             let intact = Vec::from_iter(intact.map(|(_, report)| report));
-            let was_restored =
-                |report: &&LaneReport| report.counters.get("replication_restores") > Some(&0);
             let is_earlier = |report: &&LaneReport| {
                 get_term_epoch(report.get_gauge("replication_term")) < min_epoch
             };
             !intact.is_empty()
-                && (intact.iter().any(is_earlier) || !intact.iter().any(was_restored))
+                && (intact.iter().any(is_earlier) || !intact.iter().copied().any(was_restored))
         })
     }
 
@@ -169,6 +171,10 @@ impl<'a> LossCheck<'a> {
             Some((node.node_id, node.lanes.iter().find(|report| report.lane == lane)?))
         })
     }
+}
+
+fn was_restored(report: &LaneReport) -> bool {
+    report.counters.get("replication_restores") > Some(&0)
 }
 
 /// A refilling disk gets a certificate only when it has caught up.
