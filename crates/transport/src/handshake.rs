@@ -1,5 +1,6 @@
 //! Opening a connection: TCP, TLS, then one hello frame from the dialer and one in reply.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::budget::Reservation;
 use crate::error::{Refusal, TransportError, run_with_timeout};
 use crate::frame::FrameQueue;
 use crate::receiver::FrameReceiver;
-use crate::resolver::resolve_address;
+use crate::resolver::{record_handshake_failure, resolve_address};
 use crate::sender::FrameSender;
 use crate::socket::{configure_socket, connect_any};
 use crate::tls;
@@ -115,8 +116,9 @@ impl Connector {
     ) -> Result<(FrameSender, FrameReceiver), TransportError> {
         let (stream, round_trip) = self.open_stream(address).await?;
         record_round_trip(round_trip);
+        let peer_address = stream.peer_addr()?;
         let handshake = Box::pin(self.send_hello(stream, node_key, rand::random()));
-        let mut receiver = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await?;
+        let mut receiver = run_handshake(peer_address, handshake).await?;
         receiver.expected_hello = Some(self.network_id);
         Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))
     }
@@ -128,13 +130,14 @@ impl Connector {
         link_nonce: u64,
     ) -> Result<Connection, TransportError> {
         let (stream, _) = self.open_stream(address).await?;
+        let peer_address = stream.peer_addr()?;
         let handshake = async {
             let mut receiver = self.send_hello(stream, node_key, link_nonce).await?;
             let peer_link_nonce = Hello::parse(&receiver.receive().await?, self.network_id)?;
             Ok(Connection { receiver, peer_link_nonce })
         };
         // Boxed, so that the handshake's state does not enlarge every idle link's task.
-        run_with_timeout("handshake", HANDSHAKE_TIMEOUT, Box::pin(handshake)).await
+        run_handshake(peer_address, Box::pin(handshake)).await
     }
 
     /// Returns a TCP connection, and the time of its TCP handshake.
@@ -158,6 +161,14 @@ impl Connector {
         Hello::new(self.network_id, link_nonce).send(&receiver).await?;
         Ok(receiver)
     }
+}
+
+async fn run_handshake<T>(
+    peer_address: SocketAddr,
+    handshake: impl Future<Output = Result<T, TransportError>>,
+) -> Result<T, TransportError> {
+    let outcome = run_with_timeout("handshake", HANDSHAKE_TIMEOUT, handshake).await;
+    outcome.inspect_err(|_| record_handshake_failure(peer_address))
 }
 
 /// Runs the listening side of handshakes.

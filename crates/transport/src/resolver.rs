@@ -23,6 +23,14 @@ struct HostState {
 static HOSTS: LazyLock<Mutex<HashMap<String, watch::Sender<HostState>>>> =
     LazyLock::new(Mutex::default);
 
+/// When a handshake last failed at each address.
+static FAILURES: LazyLock<Mutex<HashMap<SocketAddr, Instant>>> = LazyLock::new(Mutex::default);
+
+/// Puts `address` last among those of its host. Another server may accept connections there.
+pub(crate) fn record_handshake_failure(address: SocketAddr) {
+    FAILURES.lock().insert(address, Instant::now());
+}
+
 /// Returns the socket addresses of `address` (`host:port`). Only a host's first lookup can delay it
 /// by more than 100 ms. An outdated address is harmless, since a node proves its key.
 pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
@@ -40,6 +48,7 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     let result = state.expect("`HOSTS` keeps the sender").last_result.clone();
     let mut addresses = result.expect("it was awaited").map_err(io::Error::other)?;
     addresses.iter_mut().for_each(|address| address.set_port(port));
+    addresses.sort_by_cached_key(|address| FAILURES.lock().get(address).copied());
     Ok(addresses)
 }
 

@@ -28,6 +28,9 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
                 struct addrinfo **addresses) {
   if (has_fault("silent_name_server")) sleep(5);
   __typeof__(getaddrinfo) *resolve = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (has_fault("two_addresses") && resolve("127.0.0.2", service, hints, addresses) == 0) {
+    return resolve("127.0.0.1", service, hints, &(*addresses)->ai_next);
+  }
   return resolve(name, service, hints, addresses);
 }
 

@@ -205,3 +205,18 @@ async fn message_is_assigned_right_after_a_step_of_the_clock() {
     assert!(veract_client::get_wall_time() > initial_time + 3_000 * veract_protocol::SECOND);
     assert_eq!(client.send(&key, process, "").await.unwrap().slot(), 2);
 }
+
+#[test]
+fn client_connects_while_another_server_accepts_at_the_first_address() {
+    let directory = start_closed_network("localhost");
+    for node in directory.open_cluster().unwrap().nodes() {
+        let address = node.address.replace("localhost", "127.0.0.2");
+        let listener = std::net::TcpListener::bind(address).unwrap();
+        std::thread::spawn(move || listener.incoming().for_each(drop));
+    }
+    let mut spawn =
+        build_command(directory.path(), "spawn example:counter --key administrator.key");
+    inject_fault(&mut spawn, directory.path(), "two_addresses");
+    let output = spawn.output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}
