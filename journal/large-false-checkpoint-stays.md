@@ -9,6 +9,7 @@ removal of the liars, honest units built on that checkpoint, and attested 69 mes
 
 **Fix.** `dispute submit --as-administrator` verifies the file locally, and records its verdict as an administrator command. That key could already replace
 every unit. A larger limit would only move the problem, and proofs with only the touched pages would need another VM interface in both languages.
+The first version found repeats by the file's hash. A second tester submitted two files for one lie, which revoked the rebuilt checkpoints. It now uses the leader's rule.
 
 **Test.** `administrator_revokes_checkpoints_with_a_proof_that_is_too_large_to_publish`.
 

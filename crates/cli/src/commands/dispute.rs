@@ -335,13 +335,11 @@ async fn record_conviction(
     let conviction =
         verify_unpublished_proof(&registry, &vm, &file, DEFAULT_MAX_FUEL).or_invalid_input()?;
     let proof = conviction.proof;
-    let version = match registry.convictions().iter().find(|(_, earlier)| earlier.proof == proof) {
-        Some((version, _)) => *version,
-        None => {
-            let command = administrator.sign_change(MembershipChange::Convict(conviction))?;
-            administrator.apply_command(command).await?
-        }
-    };
+    if registry.has_conviction(&conviction) {
+        return print_acceptance(proof, registry.version(), output);
+    }
+    let command = administrator.sign_change(MembershipChange::Convict(conviction))?;
+    let version = administrator.apply_command(command).await?;
     print_acceptance(proof, version, output)
 }
 

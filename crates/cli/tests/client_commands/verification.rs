@@ -277,9 +277,14 @@ async fn administrator_revokes_checkpoints_with_a_proof_that_is_too_large_to_pub
     fixture.run_text(&["dispute", "export", process_text, "--slot", "1", "--out", "honest.bundle"]);
     let submit_bundle = ["dispute", "submit", "honest.bundle", "--as-administrator"];
     fixture.assert_failure(&submit_bundle, 2, "not a fraud proof");
-    let submit_proof = ["dispute", "submit", "fraud.proof", "--as-administrator"];
-    assert_eq!(fixture.run_json(&submit_proof), fixture.run_json(&submit_proof));
+    // Another registry version gives another file for the same lie.
+    fixture.client.upload_module(veract_examples::LEDGER.bytes).await.unwrap();
+    run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "second.proof"]);
+    let [first, second] = ["fraud.proof", "second.proof"]
+        .map(|file| fixture.run_json(&["dispute", "submit", file, "--as-administrator"]));
+    assert_ne!(first["proof"], second["proof"]);
     assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
+    assert_eq!(fixture.client.registry().convictions().len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

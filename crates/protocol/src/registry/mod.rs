@@ -304,6 +304,24 @@ impl Registry {
         self.modules.entry(module).or_default().push(self.version);
     }
 
+    /// Whether earlier convictions have the effect of `conviction`. Recording it again would revoke
+    /// the checkpoints that were rebuilt since.
+    pub fn has_conviction(&self, conviction: &Conviction) -> bool {
+        let Conviction { culprits, revoked_checkpoint, .. } = conviction;
+        let mut recorded = self.convictions.iter().map(|(_, earlier)| earlier);
+        // A fork by storage names no culprit. It has countless proofs, so only the first is published.
+        if culprits.is_empty() {
+            return recorded.any(|earlier| earlier.culprits.is_empty());
+        }
+        // A convicted key can sign further false checkpoints, but alone it cannot have made one count.
+        let is_new_revocation = revoked_checkpoint.is_some()
+            && culprits.len() >= self.threshold()
+            && recorded.all(|earlier| earlier.revoked_checkpoint != *revoked_checkpoint);
+        let is_convicted =
+            |id: &NodeId| self.get_node(*id).is_ok_and(|node| node.status == NodeStatus::Convicted);
+        culprits.iter().all(is_convicted) && !is_new_revocation
+    }
+
     /// Whether `counted` is, or may descend from, a refuted checkpoint.
     pub fn is_revoked(&self, counted: &CountedCheckpoint) -> bool {
         self.convictions.iter().any(|(version, conviction)| {

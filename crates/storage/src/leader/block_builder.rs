@@ -4,8 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
-    Block, Bytes, Conviction, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal,
-    ProposalHeader, Record, Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
+    Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
+    Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
     admission::{BlockUndo, LaneState, check_flags},
     get_encoded_size,
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, MAX_TIMESTAMP_SKEW, TARGET_BATCH_BYTES},
@@ -351,19 +351,6 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
             have_status(suspended, NodeStatus::Suspended)
                 && have_status(resumed, NodeStatus::Active)
         }
-        // A fork by storage names no culprit. It has countless proofs, so only the first is published.
-        RegistryChange::Conviction(Conviction { culprits, .. }) if culprits.is_empty() => {
-            registry.convictions().iter().any(|(_, earlier)| earlier.culprits.is_empty())
-        }
-        RegistryChange::Conviction(Conviction { culprits, revoked_checkpoint, .. }) => {
-            // A convicted key can sign further false checkpoints, but alone it cannot have made one count.
-            let is_new_revocation = revoked_checkpoint.is_some()
-                && culprits.len() >= registry.threshold()
-                && registry
-                    .convictions()
-                    .iter()
-                    .all(|(_, earlier)| earlier.revoked_checkpoint != *revoked_checkpoint);
-            have_status(culprits, NodeStatus::Convicted) && !is_new_revocation
-        }
+        RegistryChange::Conviction(conviction) => registry.has_conviction(conviction),
     }
 }
