@@ -11,6 +11,9 @@ returned it between its replay and its query.
 A small request overtakes a large one only if it cannot starve it. A large call waits for the eviction of earlier states, and a read keeps one permit throughout.
 The two loads then peaked at 3,556 and 2,813 MiB, in one run each.
 
+**First attempt.** All expensive reads shared one account. A model tester's slow query of a large guest filled it, and another owner's small dry run took 15.5 s
+instead of 0.5. Reads now have no account; `small_dry_run_does_not_wait_for_a_large_one_in_another_lane` covers that. Two slow reads can still delay such dry runs in all lanes.
+
 **Tests.** In `growth.rs`: `permits_of_a_lane_admit_no_more_memory_than_its_allowance`, `large_messages_of_one_owner_in_all_lanes_leave_memory_for_another_owner`,
 `large_dry_runs_of_all_lanes_run_one_at_a_time` and `feed_pages_fill_memory_only_under_a_permit`. `memory_pool.rs` tests the queue.
 

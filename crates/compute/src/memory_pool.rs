@@ -12,8 +12,8 @@ pub const RESERVE_BYTES: usize = 384 << 20;
 const SHARE_BYTES: usize = MAX_ACCOUNT_BYTES + RESERVE_BYTES;
 
 struct MemoryRequest {
-    /// An owner, or another kind of work.
-    account: TaskKind,
+    /// An owner, or another kind of work. Only the pool limits a request without one.
+    account: Option<TaskKind>,
     byte_count: usize,
     is_granted: bool,
 }
@@ -58,7 +58,7 @@ impl MemoryPool {
     }
 
     /// Returns an empty reservation at the end of the queue.
-    pub fn create_reservation(&self, account: TaskKind) -> Reservation {
+    pub fn create_reservation(&self, account: Option<TaskKind>) -> Reservation {
         let mut state = self.0.lock();
         state.next_ticket += 1;
         Reservation { pool: self.clone(), ticket: state.next_ticket, account }
@@ -77,7 +77,7 @@ impl Drop for PoolShare {
 pub struct Reservation {
     pool: MemoryPool,
     ticket: u64,
-    account: TaskKind,
+    account: Option<TaskKind>,
 }
 
 impl Reservation {
@@ -88,10 +88,11 @@ impl Reservation {
         let request = MemoryRequest { account, byte_count, is_granted: false };
         state.requests.insert(self.ticket, request);
         let capacity = state.share_count.max(1) * SHARE_BYTES;
-        let get_account_bytes = |request: &MemoryRequest| match request.account == account {
-            true => request.byte_count.min(MAX_ACCOUNT_BYTES),
-            false => 0,
-        };
+        let get_account_bytes =
+            |request: &MemoryRequest| match account.is_some() && request.account == account {
+                true => request.byte_count.min(MAX_ACCOUNT_BYTES),
+                false => 0,
+            };
         let get_pool_bytes =
             |request: &MemoryRequest| request.byte_count.min(capacity - RESERVE_BYTES);
         let is_granted = state.has_room(self.ticket, MAX_ACCOUNT_BYTES, get_account_bytes)
@@ -120,7 +121,7 @@ mod tests {
         pool: &MemoryPool,
         owners: [u64; N],
     ) -> [Reservation; N] {
-        owners.map(|owner| pool.create_reservation(TaskKind::Execution(owner)))
+        owners.map(|owner| pool.create_reservation(Some(TaskKind::Execution(owner))))
     }
 
     #[test]

@@ -108,14 +108,22 @@ impl ReplayPermit {
         self.level += 1;
         let (byte_count, mut waited_time) = (LEVELS[self.level].1, 0);
         let is_read = matches!(kind, TaskKind::Read | TaskKind::ExpensiveRead);
-        let pool = if is_read { &gate.read_memory } else { &gate.execution_memory.0 };
+        // Readers are anonymous, so one would fill a shared account. The first level of a cheap read
+        // takes milliseconds, and must not wait for slow reads.
+        let (pool, account) = match is_read && (kind, self.level) != (TaskKind::Read, 1) {
+            true => (&gate.read_memory, None),
+            false => (&gate.execution_memory.0, Some(kind)),
+        };
+        if (kind, self.level) == (TaskKind::Read, 2) {
+            self.reservation = None;
+        }
         loop {
             if !is_read && self.awaits_eviction(gate, byte_count, waited_time) {
                 waited_time += POLL_INTERVAL;
                 self.reservation.as_ref().inspect(|reservation| reservation.release_bytes());
             } else if self
                 .reservation
-                .get_or_insert_with(|| pool.create_reservation(kind))
+                .get_or_insert_with(|| pool.create_reservation(account))
                 .try_resize(byte_count)
             {
                 return Ok(());

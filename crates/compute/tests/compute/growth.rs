@@ -194,3 +194,33 @@ fn feed_pages_fill_memory_only_under_a_permit() {
         assert_eq!(count_concurrent_reads(&mut harness, process, request), expected_count);
     }
 }
+
+#[test]
+fn small_dry_run_does_not_wait_for_a_large_one_in_another_lane() {
+    let mut harness = Harness::new();
+    let (unit, sender) = (harness.list_units()[0], derive_key("owner").public_key());
+    let requests =
+        [("stranger", 0, LARGE_PAGE_COUNT), ("owner", 1, 400)].map(|(owner, shard, page_count)| {
+            let process = spawn_owned_filler(&mut harness, owner, shard, page_count);
+            harness.check_state_root(unit, process, 1);
+            (process, Request::DryRun { process, slot: 1, sender, payload: "fill".into() })
+        });
+    let [(_, large_request), (small_process, small_request)] = requests;
+    // The small one starts at each phase of the large one, and first without it.
+    let durations = [0, 1, 1, 1, 1, 1, 1].into_iter().zip(0..).map(|(large_count, delay)| {
+        harness.start_requests(unit, LaneId(0), vec![large_request.clone(); large_count]);
+        harness.run_for(delay * MILLISECOND);
+        harness.client_responses.clear();
+        harness.start_requests(unit, LaneId(1), vec![small_request.clone()]);
+        let duration = harness.run_until(SECOND, |harness| {
+            let Some(Ok(Response::DryRun(answer))) = harness.client_responses.get(&0) else {
+                return false;
+            };
+            answer.statement.process == small_process
+        });
+        harness.run_for(200 * MILLISECOND);
+        duration
+    });
+    let durations = Vec::from_iter(durations);
+    assert_eq!(durations, [durations[0]; 7]);
+}
