@@ -57,3 +57,17 @@ These runs precede permits that reserve bytes. `market_keeps_its_latency_beside_
 | The mock tests of `pause` | Weaker: one flag stood for all lanes. No scheduler reported a registry, so by reading, the deposed leader's test also passed without the fix. | One lagging lane fails the pause, and the schedulers report again. |
 | The expected failure of a clock step | It was wrong to step the nodes' clocks, but its replacement sent no message. | A real client sends right after a step of its own clock. |
 | TypeScript's test of a larger stack was removed | Stricter: that case must now give the other engines' results on the default stack. | Unchanged |
+
+## Changes that a second model checker found weaker
+
+It read them, and ran nothing.
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `own_timeout_of_a_deferred_message_…` was removed | The timer still fires early. | Restored as an expected failure |
+| `scheduler_can_neither_invent_a_pause_…` | One case lacked two flags at once. | Each flag has a case. |
+| `results_of_lost_slots_…`, `state_of_a_lost_log_…` | The rolled-back tier now needs consent, which restarts the units. No test covers the log hash checks of results any more. | Open |
+| `checkpoint_survives_the_replacement_of_each_disk_in_turn` | It also waits for the object check, so it omits a replacement right after readiness. | Open |
+| `child_id_at_the_end_of_a_long_chain_…` | It sends no request. | Open |
+| `backup_of_one_node_of_five_…` | It can pass with a local copy. | Open |
+| `units_become_ready_…`, `cluster_up_does_not_wait_…` | As expected failures they had timeouts of 15 and 5 s, and now of 90 and 30 s. Both catch the hang. | Unchanged |

@@ -383,7 +383,9 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() 
     };
     let [paused, scaled, ordered] = [2, 4, 16 | 32];
     assert!(check_entry(&mut network, Action::Message, ordered));
-    assert!(!check_entry(&mut network, Action::Message, 0));
+    for incomplete_bits in [0, 16, 32] {
+        assert!(!check_entry(&mut network, Action::Message, incomplete_bits));
+    }
     assert!(check_entry(&mut network, Action::Upgrade(module), ordered | scaled));
     assert!(!check_entry(&mut network, Action::Upgrade(module), ordered));
     assert!(!check_entry(&mut network, Action::Message, ordered | paused));
