@@ -4,8 +4,10 @@ An independent model tester of the operator's tools sent SIGTERM to a scheduler 
 
 **Cause.** Tokio's handler still consumed the signal after the node had stopped waiting for it, and `execve` discarded that notification.
 
-**Fix.** The first step of a restart makes the handlers of SIGTERM and SIGINT exit the process. That does not cover a signal that arrives between the halt and that step, with no I/O between them.
+**Fix.** The first step of a restart makes the handlers of SIGTERM and SIGINT exit the process.
+That first fix missed a signal that arrived with the halt, or between the halt and that step, as its author saw by reading. The handlers now also set a flag, which that step then checks.
 
 **Cost.** One more dependency, `signal-hook`. No format changed.
 
-**Test.** `worker_exits_on_a_sigterm_during_its_restart` raises the signal inside the call of `execvp`.
+**Test.** `worker_exits_on_a_sigterm_during_its_restart` raises the signal inside the call of `execvp`, and
+`signal_between_a_halt_and_the_restart_exits_the_process` before the first step.

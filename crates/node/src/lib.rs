@@ -21,6 +21,7 @@ mod restored_disk;
 mod retention;
 mod roles;
 mod sites;
+mod stop_signals;
 
 pub use checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
 pub use error::NodeError;

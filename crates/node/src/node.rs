@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle};
-use tokio::signal::unix::{SignalKind, signal};
 use veract_client::{Client, ClientLimits};
 use veract_config::{NodeConfig, get_node_registry_path, read_key_file, read_registry};
 use veract_machine::Role;
@@ -33,6 +32,7 @@ use crate::registry_cache::{
 use crate::resources::Resources;
 use crate::restored_disk::remove_record_when_ready;
 use crate::roles::apply_stored_registry;
+use crate::stop_signals::StopSignals;
 use crate::{Host, HostOptions, NodeError};
 
 /// A smaller network gains nothing from datagrams, and would notice a dead scheduler later.
@@ -181,9 +181,11 @@ impl Node {
         tokio::spawn(serve_http(http_listener, router, self.resources.max_http_connections));
         let NodeDescriptor { name, role, .. } = &self.descriptor;
         tracing::info!(name, %role, %listen_address, %http_listen_address, "node started");
-        let result = self.client_runtime.block_on(wait_for_stop(&host));
+        let mut signals = StopSignals::register_handlers().map_err(NodeError::Runtime)?;
+        let result = self.client_runtime.block_on(wait_for_stop(&host, &mut signals));
         match host.get_recovered_registry().filter(|_| result.is_err()) {
             Some(registry) => {
+                signals.exit_on_signal().map_err(NodeError::Restart)?;
                 let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
                 Err(restart_process(registry, &cache_file, self._logger))
             }
@@ -224,13 +226,13 @@ fn create_client<R: Role>(host: &Host<R>, limits: ClientLimits) -> Client {
     client
 }
 
-async fn wait_for_stop<R: Role>(host: &Host<R>) -> Result<(), NodeError> {
-    let mut terminate = signal(SignalKind::terminate()).map_err(NodeError::Runtime)?;
-    let mut interrupt = signal(SignalKind::interrupt()).map_err(NodeError::Runtime)?;
+async fn wait_for_stop<R: Role>(
+    host: &Host<R>,
+    signals: &mut StopSignals,
+) -> Result<(), NodeError> {
     let signal_name = tokio::select! {
         reason = host.wait_for_halt() => return Err(NodeError::Halted(reason)),
-        _ = terminate.recv() => "SIGTERM",
-        _ = interrupt.recv() => "SIGINT",
+        signal_name = signals.wait_for_signal() => signal_name,
     };
     tracing::info!(signal = signal_name, "node stopping");
     host.halt(signal_name.to_owned());

@@ -7,10 +7,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use std::sync::Arc;
 
 use rustix::fs::{MemfdFlags, memfd_create};
-use signal_hook::consts::{SIGINT, SIGTERM};
 use veract_config::{encode_registry_file, write_registry_file};
 use veract_protocol::{RESTORE_REMEDY, Registry, RegistryUpdate};
 
@@ -26,9 +24,6 @@ const PROCESS_NAME_VARIABLE: &str = "VERACT_PROCESS_NAME";
 /// Tries to write `registry` to `cache_file`, and runs the program again in this process, with that
 /// registry. Returns why not.
 pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Logger) -> NodeError {
-    if let Err(error) = exit_on_stop_signals() {
-        return NodeError::Restart(error);
-    }
     let Some(update) = registry.to_update() else {
         return NodeError::Halted(format!(
             "the network's registry has another node in this node's position; {RESTORE_REMEDY}"
@@ -53,15 +48,6 @@ pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Lo
         command.env(PROCESS_NAME_VARIABLE, name.trim_end());
     }
     NodeError::Restart(command.exec())
-}
-
-/// Makes the handlers of SIGTERM and SIGINT exit the process. Nothing awaits Tokio's notification
-/// during a restart, and `execve` would discard it.
-fn exit_on_stop_signals() -> io::Result<()> {
-    for signal in [SIGTERM, SIGINT] {
-        signal_hook::flag::register_conditional_shutdown(signal, 0, Arc::new(true.into()))?;
-    }
-    Ok(())
 }
 
 /// Returns a registry file that needs no disk space and stays open across `execve`, and its path.
