@@ -8,3 +8,5 @@ fell back to half speed too. The true time then looked like a jump, which has to
 **Fix.** A clock is slow only until it has lost its measured lead, and without a quorum it measures none. No format changed.
 
 **Tests.** `time_is_current_after_a_long_loss_of_the_quorum` and `heartbeats_that_waited_through_a_long_pause_do_not_set_time_back` in the replication crate.
+
+**Cost.** No message or write was added. Not timed alone.

@@ -10,5 +10,7 @@ They add an entry flag, a sync mark in the write-ahead log, saved log positions,
 | 1 | `b356f21` | 34.2/43.3, 31.4/38.5, 31.3/39.7 | 347, 345, 344 |
 | 2 | `18840e1` | 55.2/103.5, 32.1/40.8, 31.1/38.7 | 321, 337, 339 |
 | 2 | `643c211` | 47.6/76.9, 32.0/39.2, 32.0/42.0 | 328, 339, 344 |
+| 3 | `86597d0` | 43.4/68.7, 38.4/55.6, 35.0/45.9 | 337, 342, 347 |
+| 3 | `fd57fa9` | 36.9/49.2, 35.5/49.3, 36.5/53.4 | 340, 343, 340 |
 
-The first pair of each series waited for the host's processors. The median CPU per message is about 1% higher, and the latencies do not differ beyond the runs' spread.
+The first pair of series 1 and 2 waited for the host's processors. The median CPU per message is about 1% higher, and the latencies do not differ beyond the runs' spread.

@@ -8,3 +8,5 @@ In a pause, a signed dry run showed the event of a timer that never fired.
 **Fix.** With that queue, a dry run gives `deferred` and fires nothing.
 
 **Test.** `dry_run_fires_no_timer_while_messages_are_deferred`.
+
+**Cost.** A dry run shows no output while messages are deferred.

@@ -13,3 +13,5 @@ of a tier's only original node names no other voter.
 **Test.** `wrong_clock_of_the_first_node_with_consent_does_not_set_the_epoch`.
 
 **Limit.** Of two clocks, the earlier one decides. The epoch still exceeds every one that those nodes know.
+
+**Cost.** Consent takes effect only after a majority's answers.

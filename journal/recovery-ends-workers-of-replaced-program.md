@@ -10,3 +10,5 @@
 another release, started outside the upgrade's order.
 
 **Test.** `workers_restart_at_a_recovery_without_their_program_file`.
+
+**Cost.** The restart needs `/proc`.

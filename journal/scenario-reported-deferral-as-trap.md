@@ -8,3 +8,5 @@ A correct guest failed with "unexpected trap: Deferred" when a message met 1,100
 **Fix.** It uses `Status::is_failure`, and compares the output of the slot that ran the step's message.
 
 **Test.** `deferral_is_no_trap`.
+
+**Cost.** None outside `veract test`.
