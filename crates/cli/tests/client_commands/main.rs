@@ -1,5 +1,7 @@
 //! The client commands, the Rust client and the gateway against real clusters.
 
+#[path = "../operations/cluster_permits.rs"]
+mod cluster_permits;
 mod commands;
 mod cursors;
 mod debugging;
@@ -33,6 +35,7 @@ use veract_cluster::{Cluster, Layout};
 use veract_examples::ExampleModule;
 use veract_protocol::{ProcessId, SecretKey, ShardId, Spawn};
 
+const CORES_PER_CLUSTER: usize = 4;
 const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
 
 /// A cluster, and a user with an empty home directory.
@@ -56,6 +59,7 @@ impl Fixture {
             checkpoint_slots,
             ..Layout::default()
         };
+        cluster_permits::acquire_cluster_permit();
         let cluster = Cluster::start_temporary(
             Path::new(EXECUTABLE),
             Path::new(env!("CARGO_TARGET_TMPDIR")),

@@ -5,10 +5,12 @@ use std::time::SystemTime;
 
 use serde_json::{Value, json};
 
+use crate::cluster_permits::acquire_cluster_permit;
 use crate::support::{SMALL_LAYOUT, assert_failure, build_command, run_json, start_cluster};
 
 /// Runs a benchmark that starts its own cluster, and checks that it deletes that cluster.
 fn run_standalone(arguments: &str) -> Value {
+    acquire_cluster_permit();
     let directory = tempfile::tempdir().unwrap();
     let mut command = build_command(directory.path(), arguments);
     let output =
@@ -62,6 +64,7 @@ fn cold_auctions_are_reported_beside_the_phases() {
 
 #[test]
 fn bids_that_expire_in_an_outage_are_unsettled_but_no_violation() {
+    acquire_cluster_permit();
     let directory = tempfile::tempdir().unwrap();
     let arguments = "bench market --processes 200 --rate 120 --duration 15 --timeout 10 --json --dir . \
         --fault kill-all --fault-at 1 --fault-duration 14";

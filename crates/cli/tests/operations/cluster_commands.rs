@@ -94,6 +94,7 @@ fn temporary_cluster_and_its_files_end_with_a_killed_parent() {
         let mut entries = fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
         entries.find_map(|entry| veract_cluster::Cluster::open(Path::new(EXECUTABLE), &entry).ok())
     };
+    acquire_cluster_permit();
     let mut command = build_command(path, "demo");
     let mut demo = command.env("TMPDIR", path).stdout(Stdio::null()).spawn().unwrap();
     let is_listening =

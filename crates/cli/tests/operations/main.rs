@@ -11,6 +11,7 @@ mod benchmarks;
 mod checkpoint_copies;
 mod checkpoint_space;
 mod cluster_commands;
+mod cluster_permits;
 mod compatibility;
 mod convictions;
 mod datagrams;
@@ -37,3 +38,5 @@ mod sites;
 mod slowness;
 mod support;
 mod user;
+
+const CORES_PER_CLUSTER: usize = 4;

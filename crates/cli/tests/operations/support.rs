@@ -8,6 +8,8 @@ use serde_json::Value;
 use tempfile::TempDir;
 use veract_cluster::{Cluster, Layout};
 
+pub use crate::cluster_permits::acquire_cluster_permit;
+
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
 pub const SMALL_LAYOUT: Layout = Layout {
@@ -19,6 +21,7 @@ pub const SMALL_LAYOUT: Layout = Layout {
 };
 
 pub fn start_cluster(layout: Layout) -> Cluster {
+    acquire_cluster_permit();
     Cluster::start_temporary(Path::new(EXECUTABLE), &std::env::temp_dir(), &layout).unwrap()
 }
 
@@ -27,6 +30,7 @@ pub struct ClusterDirectory(TempDir);
 
 impl ClusterDirectory {
     pub fn new() -> Self {
+        acquire_cluster_permit();
         Self(tempfile::Builder::new().prefix("veract test ").tempdir().unwrap())
     }
 
@@ -72,13 +76,16 @@ pub fn run_json(directory: &Path, arguments: &str) -> Value {
 
 /// Returns the JSON of `network status` once it succeeds.
 pub fn wait_for_healthy_status(directory: &Path) -> Value {
-    let mut stdout = Vec::new();
-    wait_until("the network is healthy", || {
+    let start_time = Instant::now();
+    loop {
         let output = build_command(directory, "network status --json").output().unwrap();
-        stdout = output.stdout;
-        output.status.success()
-    });
-    serde_json::from_slice(&stdout).unwrap()
+        if output.status.success() {
+            return serde_json::from_slice(&output.stdout).unwrap();
+        }
+        let text = format_output(&output);
+        assert!(start_time.elapsed() < TEST_TIMEOUT, "the network stays unhealthy: {text}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 /// Waits until the node `name` reports the restart gates of its logs.
