@@ -17,11 +17,14 @@ Serde's visitors insert without looking for an equal key, and the decoder compar
 The decoder compares the length of every map and set. It cannot name a hash table with a custom hasher, so `Lossless` supplies a builder for each
 one that a type contains. Two variants with one serialized name, which had the same effect, are refused too.
 
+At first `deserialize` got no builders, so an independent model tester of the clients still lost keys there. Its generic types may be recursive, so the
+search for a builder now skips a type that it is already inside.
+
 `RangeInclusive` no longer has `Lossless`. Exporting the flag would not help: Serde's visitor has no way to set it.
 
 ## Tests
 
-`keys_that_become_equal_are_refused_in_every_map_and_set` and `variants_with_one_name_are_refused` in `sdk/rust-guest/src/state/tests.rs`, and a compile error
+`keys_that_become_equal_are_refused_in_every_map_and_set`, `equal_keys_are_refused_in_a_recursive_type` and `variants_with_one_name_are_refused` in `sdk/rust-guest/src/state/tests.rs`, and a compile error
 in `scripts/test-interface.sh`.
 
 ## Cost

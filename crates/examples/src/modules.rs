@@ -53,7 +53,7 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
 
 /// The builds of earlier releases. Their processes run for ever, and the current builds still decode
 /// their messages.
-const RELEASED_HASHES: [(&str, &str); 21] = [
+const RELEASED_HASHES: [(&str, &str); 23] = [
     ("auction", "81d18da302e35aaf1033bb75a16dde6083d547a858898aedf3f80f050601f620"),
     ("chain", "b7842dac5b844229a4c8e5d589efe4537b43df97e958ceb7814a318bfcf6088e"),
     ("counter", "50fe2d3d862d8ce81217fab8104902bb8f4977410fa3bbc6109712f63dedb005"),
@@ -75,6 +75,8 @@ const RELEASED_HASHES: [(&str, &str); 21] = [
     ("ledger", "513c1da0a728dc9ca3103eae3ba71eaa16d0a101715b2f32c468a3d4ca3a29c6"),
     ("price-bot", "4d06147ca6d67e27cafb2f168f0bda55ca510094641bf1e10867f2f7ff402aae"),
     ("stress", "d318048e34b7d5ac83070c91df4d9f6453c308c383c63e6bc6e4b08847659865"),
+    ("auction", "27d4792a6264bd9f5a6f86d5336cc9c52bf176d47464bc5844ce2af811bf47c3"),
+    ("ledger", "aef29c98a1d6d64cdb76ee7b88a050d19593e38ca701df8859f53ad47c4b973e"),
 ];
 
 /// Iterates over the content hash of every current and released build, with its example.

@@ -58,10 +58,10 @@ pub use ids::{ModuleHash, ProcessId, PublicKey, Sender, TimerId};
 pub use postcard_derive::Lossless;
 pub use replies::{Failure, Reply};
 #[cfg(any(feature = "serde", test))]
-#[doc(hidden)]
-pub use state::Builder;
-#[cfg(any(feature = "serde", test))]
 pub use state::Lossless;
+#[cfg(any(feature = "serde", test))]
+#[doc(hidden)]
+pub use state::{Builder, BuilderQuery};
 pub use upgrade::{StateReader, StateWriter};
 
 /// The state and handlers of a process. Each call is one atomic transaction.

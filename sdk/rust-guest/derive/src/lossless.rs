@@ -37,9 +37,10 @@ pub fn build_implementation(mut input: DeriveInput) -> Result<TokenStream> {
 
             #[inline]
             fn find_builder(
-                _function_type: ::core::any::TypeId,
+                _query: &::veract_guest::BuilderQuery,
             ) -> ::core::option::Option<::veract_guest::Builder> {
-                ::core::option::Option::None #(.or_else(|| #types::find_builder(_function_type)))*
+                let _query = &_query.enter_type::<Self>()?;
+                ::core::option::Option::None #(.or_else(|| #types::find_builder(_query)))*
             }
         }
     })

@@ -15,11 +15,11 @@ use crate::StateReader;
 
 type Names = &'static [&'static str];
 
-pub(super) fn decode_value<T: DeserializeOwned>(
+pub(super) fn decode_value<T: DeserializeOwned + Lossless>(
     reader: &mut StateReader,
-    builders: Option<BuilderLookup>,
+    allows_exemptions: bool,
 ) -> Result<T> {
-    Decoder { reader, builders }.read_value(PhantomData)
+    Decoder { reader, builders: T::find_builder, allows_exemptions }.read_value(PhantomData)
 }
 
 /// The start of a value, without the contents of a string or collection.
@@ -44,8 +44,8 @@ enum Header {
 
 pub(super) struct Decoder<'a> {
     pub reader: &'a mut StateReader,
-    /// Present if the state's type is [`Lossless`].
-    pub builders: Option<BuilderLookup>,
+    pub builders: BuilderLookup,
+    allows_exemptions: bool,
 }
 
 #[cold]
@@ -66,13 +66,13 @@ impl Decoder<'_> {
 
     /// Refuses `construct`, which [`Lossless`] admits only in a field that is marked as unchecked.
     fn require_exemption(&self, construct: &str) -> Result {
-        match self.builders {
-            Some(_) => Ok(()),
-            None => Err(StateError::new(format_args!(
-                "{construct} can lose a value without an error; use `read_value`, and read the \
-                 field as another type or mark it `#[lossless(unchecked)]`"
-            ))),
+        if self.allows_exemptions {
+            return Ok(());
         }
+        Err(StateError::new(format_args!(
+            "{construct} can lose a value without an error; use `read_value`, and read the \
+             field as another type or mark it `#[lossless(unchecked)]`"
+        )))
     }
 
     fn read_byte_vector(&mut self) -> Result<Vec<u8>> {

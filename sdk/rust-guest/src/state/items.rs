@@ -113,7 +113,7 @@ impl<'b, 'a, const IS_BINARY: bool, T> Items<'b, 'a, IS_BINARY, T> {
         &mut self,
         mut read_item: impl FnMut(&mut Self) -> Result<Item>,
     ) -> Result<bool> {
-        let lookup = self.decoder.builders.filter(|_| self.remaining_count == self.length);
+        let lookup = (self.remaining_count == self.length).then_some(self.decoder.builders);
         let Some(build) = lookup.and_then(Builder::find_function::<T, Item>) else {
             return Ok(false);
         };
@@ -209,11 +209,7 @@ impl<'de, const IS_BINARY: bool, T> SeqAccess<'de> for Items<'_, '_, IS_BINARY, 
         let is_vector =
             self.is_standard_visitor && type_name::<T>().starts_with("alloc::vec::Vec<");
         // The visitor's own collection stays empty.
-        Some(if is_vector || (self.may_have_builder() && self.decoder.builders.is_some()) {
-            0
-        } else {
-            self.remaining_count
-        })
+        Some(if is_vector || self.may_have_builder() { 0 } else { self.remaining_count })
     }
 }
 

@@ -1,11 +1,10 @@
 //! The types whose Serde code passes every value to the encoder, and takes every value from the decoder.
 
-use std::any::TypeId;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap, HashMap, HashSet, LinkedList, VecDeque};
 use std::hash::{BuildHasher, Hash};
 use std::{cell, cmp, marker, num, ops, time};
 
-use super::builder::Builder;
+use super::builder::{Builder, BuilderQuery};
 
 /// A type that an upgrade carries whole, or else refuses.
 ///
@@ -24,9 +23,9 @@ pub trait Lossless {
     #[doc(hidden)]
     const STATE_TYPE_MUST_NOT_BE_RECURSIVE: () = ();
 
-    /// Searches this type and those that it contains for the builder with `_function_type`.
+    /// Searches this type and those that it contains for the builder of `_query`.
     #[doc(hidden)]
-    fn find_builder(_function_type: TypeId) -> Option<Builder> {
+    fn find_builder(_query: &BuilderQuery) -> Option<Builder> {
         None
     }
 }
@@ -39,9 +38,9 @@ macro_rules! implement_items {
         };
 
         #[inline]
-        fn find_builder(_function_type: TypeId) -> Option<Builder> {
+        fn find_builder(_query: &BuilderQuery) -> Option<Builder> {
             $(
-                let builder = Builder::match_function::<Self, $item>(_function_type, |count, items| {
+                let builder = Builder::match_function::<Self, $item>(_query, |count, items| {
                     let mut collection: Self = $create(count);
                     items.for_each(|item| $insert(&mut collection, item));
                     let length = collection.len();
@@ -51,7 +50,7 @@ macro_rules! implement_items {
                     return builder;
                 }
             )?
-            None$(.or_else(|| <$inner>::find_builder(_function_type)))*
+            None$(.or_else(|| <$inner>::find_builder(_query)))*
         }
     };
 }

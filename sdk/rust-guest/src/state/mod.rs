@@ -22,7 +22,7 @@ mod tests;
 
 use std::fmt::{self, Display};
 
-pub use builder::Builder;
+pub use builder::{Builder, BuilderQuery};
 pub use lossless::Lossless;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -35,7 +35,7 @@ impl StateWriter {
         self.serialize(value)
     }
 
-    /// Like [`Self::write_value`], also for a recursive type. Serde never tells an encoder of a skipped
+    /// Like [`Self::write_value`], also for a generic recursive type. Serde never tells an encoder of a skipped
     /// field, so only [`Lossless`] can refuse one:
     ///
     /// ```compile_fail,E0277
@@ -56,10 +56,10 @@ impl StateReader {
     /// new field `#[serde(default)]`. To discard a field, give it the type `serde::de::IgnoredAny`.
     pub fn read_value<T: DeserializeOwned + Lossless>(&mut self) -> crate::Result<T> {
         let () = T::STATE_TYPE_MUST_NOT_BE_RECURSIVE;
-        Ok(decode::decode_value(self, Some(T::find_builder))?)
+        Ok(decode::decode_value(self, true)?)
     }
 
-    /// Like [`Self::read_value`], also for a recursive type. Even in an unchecked field, it fails on a value
+    /// Like [`Self::read_value`], also for a generic recursive type. Even in an unchecked field, it fails on a value
     /// under `untagged`, `tag` or `flatten`, and on a `RangeInclusive`. A skipped field does not compile:
     ///
     /// ```compile_fail,E0277
@@ -71,7 +71,7 @@ impl StateReader {
     /// let _ = |reader: &mut veract_guest::StateReader| reader.deserialize::<Loan>();
     /// ```
     pub fn deserialize<T: DeserializeOwned + Lossless>(&mut self) -> crate::Result<T> {
-        Ok(decode::decode_value(self, None)?)
+        Ok(decode::decode_value(self, false)?)
     }
 
     /// Lets later reads accept the `None` of a type such as `Option<Option<T>>` or `Option<()>` from a

@@ -7,7 +7,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use crate::testing::EXPORTED_STATE;
-use crate::{Lossless, StateReader, StateWriter};
+use crate::{Builder, BuilderQuery, Lossless, StateReader, StateWriter};
 
 type FixedHasher = BuildHasherDefault<DefaultHasher>;
 
@@ -254,6 +254,26 @@ fn keys_that_become_equal_are_refused_in_every_map_and_set() {
     ];
     let expected = Some("state: the new type drops 1 of 2 items");
     assert_eq!(errors.each_ref().map(Option::as_deref), [expected; 6]);
+}
+
+#[test]
+fn equal_keys_are_refused_in_a_recursive_type() {
+    #[derive(Deserialize)]
+    struct Tree(Vec<Tree>, HashSet<u8, FixedHasher>, Unchecked<HashSet<u16>>);
+    impl Lossless for Tree {
+        fn find_builder(query: &BuilderQuery) -> Option<Builder> {
+            <(Vec<Tree>, HashSet<u8, FixedHasher>)>::find_builder(&query.enter_type::<Self>()?)
+        }
+    }
+
+    let import_tree = |keys: [u8; 2]| {
+        let leaf = ([0; 0], keys, [3]);
+        import_with(export_value(&([leaf], [4], [5])), StateReader::deserialize::<Tree>)
+    };
+    let Tree(children, _, Unchecked(set)) = import_tree([1, 2]).unwrap();
+    assert_eq!((children[0].1.len(), set), (2, HashSet::from([5])));
+    let error = import_tree([1, 1]).err();
+    assert_eq!(error.as_deref(), Some("state: the new type drops 1 of 2 items"));
 }
 
 #[test]
