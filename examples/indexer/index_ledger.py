@@ -51,6 +51,13 @@ DELETE FROM movements WHERE process NOT IN (SELECT process FROM cursors);
 DELETE FROM balances WHERE process NOT IN (SELECT process FROM cursors);
 PRAGMA user_version = 2;
 """
+MOVEMENT_QUERY = "SELECT * FROM movements WHERE process = ? AND slot = ? AND event_index = ?"
+SHARING_FEEDS_QUERY = """
+WITH processes AS (SELECT process FROM ledgers WHERE feed = :feed UNION SELECT :feed)
+SELECT * FROM cursors WHERE process != :feed
+    AND (process IN processes OR process IN (SELECT feed FROM ledgers WHERE process IN processes))
+"""
+RESTORE_HINT = "if the network was restored from a backup, delete the database"
 SIGNS = {"credit": 1, "debit": -1}
 TAG_OPTIONS = [f"--tag={tag}" for tag in SIGNS]
 # A balance is the sum over all slots, and these options omit some.
@@ -115,6 +122,16 @@ def store_slot(database: sqlite3.Connection, feed_name: str, process: str, resul
                 rows = database.execute("SELECT balance FROM balances WHERE process = ? AND account = ?", key)
                 balance = amount + sum(int(balance) for (balance,) in rows)
                 database.execute("REPLACE INTO balances VALUES (?, ?, ?)", (*key, encode_integer(balance)))
+            elif database.execute(MOVEMENT_QUERY, row[:3]).fetchone() != row:
+                sys.exit(f"error: another feed has stored a different slot {row[1]} of {process}; {RESTORE_HINT}")
+
+
+def check_sharing_feeds(database: sqlite3.Connection, feed_name: str, network_options: list[str]) -> None:
+    """Exits if the network has lost the cursor of another feed that has added to the balances of `feed_name`."""
+    for name, cursor in database.execute(SHARING_FEEDS_QUERY, {"feed": feed_name}).fetchall():
+        owner, _, module = name.partition(" ")
+        selection = [f"--owner={owner}", "--failed"] if module else [name, f"--to={cursor.partition('-')[0]}"]
+        read_results([*selection, f"--after={cursor}", *network_options], lambda _result: None)
 
 
 def index_process(database: sqlite3.Connection, process: str, options: list[str]) -> None:
@@ -151,6 +168,13 @@ def resolve_module(module: str) -> str:
         raise argparse.ArgumentTypeError(error) from error
 
 
+def select_network_options(options: list[str]) -> list[str]:
+    parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False, argument_default=argparse.SUPPRESS)
+    parser.add_argument("--network")
+    parser.add_argument("--timeout")
+    return [f"--{name}={value}" for name, value in vars(parser.parse_known_args(options)[0]).items()]
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
     parser.add_argument("--owner", type=str.lower)
@@ -164,15 +188,17 @@ def main() -> int:
     if len(processes) == 1 and not selection.owner and not selection.module:
         database, process = open_database(sys.argv[1]), processes[0].lower()
         index_process(database, process, options)
-        rows = database.execute("SELECT account, balance FROM balances WHERE process = ? ORDER BY 1", (process,))
+        feed_name, query = process, "SELECT account, balance FROM balances WHERE process = ?"
     elif selection.owner and not processes:
         database, module = open_database(sys.argv[1]), selection.module or EXAMPLE_LEDGER
         index_owner(database, selection.owner, module, options)
         query = "SELECT process, account, balance FROM balances JOIN ledgers USING (process) WHERE feed = ?"
-        rows = database.execute(f"{query} ORDER BY 1, 2", (f"{selection.owner} {module}",))
+        feed_name = f"{selection.owner} {module}"
     else:
         print(__doc__, file=sys.stderr)
         return 2
+    rows = database.execute(f"{query} ORDER BY 1, 2", (feed_name,)).fetchall()
+    check_sharing_feeds(database, feed_name, select_network_options(options))
     for row in rows:
         print(*row)
     return 0

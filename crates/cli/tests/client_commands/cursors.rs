@@ -13,7 +13,7 @@ use crate::{Fixture, get_stdout};
 
 const CAUSE: &str = "restored from a backup";
 
-fn restore_network(fixture: &Fixture) {
+pub fn restore_network(fixture: &Fixture) {
     fixture.cluster.kill_all_nodes().unwrap();
     std::fs::remove_file(fixture.cluster.network_file().with_extension("registry")).ok();
     for node in fixture.cluster.nodes() {

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use veract_examples::LEDGER;
 
+use crate::cursors::restore_network;
 use crate::results::build_indexer;
 use crate::{Fixture, get_stdout};
 
@@ -87,4 +88,27 @@ fn feeds_share_a_database_and_print_only_their_own_ledgers() {
     assert_eq!(read_index(&fixture, &["--owner", &fixture.key.public_key().to_string()]), "");
     let partial = build_indexer(&fixture, &[&ledger, "--failed"]).output().unwrap();
     assert_eq!((partial.status.code(), partial.stdout), (Some(2), Vec::new()));
+}
+
+#[test]
+fn feed_fails_if_a_restore_lost_a_slot_of_another_feed_in_its_database() {
+    for is_owner_first in [false, true] {
+        let (fixture, ledger, owner) = start_ledger();
+        let owner_option = format!("--owner={owner}");
+        let [first, second] =
+            if is_owner_first { [&owner_option, &ledger] } else { [&ledger, &owner_option] };
+        let config = fixture.cluster.find_node("storage-0").unwrap().config;
+        fixture.run_text(&["backup", "--config", config.to_str().unwrap(), "--out", "backup"]);
+        send_text(&fixture, &ledger, "mint alice 1000");
+        assert!(read_index(&fixture, &[first]).ends_with("alice 1005\n"));
+        restore_network(&fixture);
+        // In the second iteration, the lost slot has another message.
+        for _ in 0..2 {
+            let output = build_indexer(&fixture, &[second, "--timeout", "90"]).output().unwrap();
+            let has_cause = String::from_utf8_lossy(&output.stderr).contains("from a backup");
+            assert!(has_cause && output.stdout.is_empty(), "{output:?}");
+            assert_eq!(output.status.code(), Some(1));
+            send_text(&fixture, &ledger, "mint bob 2");
+        }
+    }
 }
