@@ -222,7 +222,7 @@ impl Cluster {
         self.signal_running_node(name, Signal::CONT)
     }
 
-    /// Waits until every node is ready, except those that this handle stopped or paused.
+    /// Waits until every node is ready, except removed ones and those that this handle stopped or paused.
     /// Fails at once if one of them exits.
     pub fn wait_until_ready(&self, timeout: Duration) -> Result<()> {
         let start_time = Instant::now();
@@ -230,6 +230,10 @@ impl Cluster {
         nodes.retain(|node| !self.inactive_nodes.lock().contains(&node.name));
         for node in &nodes {
             while let Some(reason) = self.probe_unready_reason(node) {
+                // The nodes may have saved a conviction since this handle was opened.
+                if list_removed_nodes(&self.registry, &nodes).contains(&node.name) {
+                    break;
+                }
                 if let Some(exited_node) = nodes.iter().find(|node| !self.is_running(node)) {
                     if !self.adopted_nodes.lock().remove(&exited_node.name) {
                         return Err(exited_node.describe_exit());

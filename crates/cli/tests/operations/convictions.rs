@@ -39,4 +39,12 @@ async fn cluster_up_does_not_wait_for_a_convicted_unit() {
 
     let output = user.build_command("cluster up --dir . --timeout 30").output().unwrap();
     assert!(output.status.success(), "{output:?}");
+
+    // This handle was opened before the conviction, like one of the first start after an upgrade.
+    cluster.start_node(&node.name).unwrap();
+    wait_until("the unit learns of its conviction", || {
+        let states = cluster.get_node_states();
+        states.iter().flat_map(|state| &state.unready_reason).any(|text| text.contains("convicted"))
+    });
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
 }
