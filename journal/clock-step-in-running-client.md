@@ -16,4 +16,6 @@ that stepped the mock nodes' clocks, which no client can notice without a reques
 
 **Cost.** Two requests after a step.
 
-**Limit.** Rust's `sign_message` makes no request, so it uses the result of the last check.
+**Open.** Rust's `sign_message` makes no request, so it uses the result of the last check. An independent model tester of the clients had 20 of 20 such
+messages refused 2.5 s after a step of an hour. None ran. Without a request, a step looks like the end of a virtual machine's pause, after which the wall clock
+is the right one. The expected failure is `message_signed_right_after_a_step_of_the_clock_is_assigned`.

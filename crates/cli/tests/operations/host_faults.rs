@@ -5,7 +5,9 @@ use std::process::{Child, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
+use veract_protocol::{ProcessId, SecretKey};
 
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
@@ -181,13 +183,16 @@ fn gateway_reports_the_time_of_the_network_right_after_a_step_of_its_clock() {
     node.kill().and_then(|()| node.wait()).unwrap();
 }
 
-/// The test runs itself in a child process, which is the client and has the fault.
-#[tokio::test]
-async fn message_is_assigned_right_after_a_step_of_the_clock() {
+/// Runs the test `test_name` in a child process, which has the fault. There it calls `check_client`
+/// with a new process, right after a step of the clock.
+async fn run_after_clock_step(
+    test_name: &str,
+    check_client: impl AsyncFn(Client, SecretKey, ProcessId),
+) {
     if std::env::var_os("HOST_FAULT").is_none() {
         let cluster = start_cluster(MINIMAL_LAYOUT);
         let mut child = std::process::Command::new(std::env::current_exe().unwrap());
-        child.arg("message_is_assigned_right_after_a_step_of_the_clock");
+        child.arg(test_name);
         let directory = &cluster.directory().0;
         inject_fault(child.current_dir(directory), directory, "clock_step");
         let output = child.output().unwrap();
@@ -195,15 +200,34 @@ async fn message_is_assigned_right_after_a_step_of_the_clock() {
         return;
     }
     let registry = veract_config::read_registry("network.toml".as_ref()).unwrap();
-    let (client, key) =
-        (veract_client::Client::new(registry), veract_protocol::SecretKey::generate());
+    let (client, key) = (Client::new(registry), SecretKey::generate());
     let module = client.upload_module(veract_examples::COUNTER.bytes).await.unwrap();
     let process = client.spawn(&key, module, None, "").await.unwrap();
     client.synchronize().await.unwrap();
     let initial_time = veract_client::get_wall_time();
     fs::write("clock.stepped", "").unwrap();
     assert!(veract_client::get_wall_time() > initial_time + 3_000 * veract_protocol::SECOND);
-    assert_eq!(client.send(&key, process, "").await.unwrap().slot(), 2);
+    check_client(client, key, process).await;
+}
+
+#[tokio::test]
+async fn message_is_assigned_right_after_a_step_of_the_clock() {
+    let name = "message_is_assigned_right_after_a_step_of_the_clock";
+    run_after_clock_step(name, async |client, key, process| {
+        assert_eq!(client.send(&key, process, "").await.unwrap().slot(), 2);
+    })
+    .await;
+}
+
+/// A known issue of the README.
+#[tokio::test]
+async fn message_signed_right_after_a_step_of_the_clock_is_assigned() {
+    let name = "message_signed_right_after_a_step_of_the_clock_is_assigned";
+    run_after_clock_step(name, async |client, key, process| {
+        let result = client.submit(client.sign_message(&key, process, "")).await;
+        expect_failure!(assert!(result.is_ok()));
+    })
+    .await;
 }
 
 #[test]

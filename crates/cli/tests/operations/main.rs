@@ -1,5 +1,9 @@
 //! Operating a network through the `veract` binary, with one OS process per node.
 
+#[macro_use]
+#[path = "../known_issues/expect_failure.rs"]
+mod expect_failure;
+
 mod absent_members;
 mod accepted_losses;
 mod addresses;
