@@ -146,22 +146,24 @@ impl<'a> LogDecoder<'a> {
         values
     }
 
-    /// Decodes consecutive `results`. It reads their entries, because those show the upgrades.
+    /// Appends the effects of consecutive `results` to `decoded`, or of a prefix if it fails. It reads
+    /// their entries, because those show the upgrades.
     pub async fn decode_results(
         &mut self,
         results: &[&ExecutionResult],
-    ) -> CommandResult<Vec<DecodedEffects>> {
+        decoded: &mut Vec<DecodedEffects>,
+    ) -> veract_client::Result<()> {
         let (Some(first), Some(last)) = (results.first(), results.last()) else {
-            return Ok(Vec::new());
+            return Ok(());
         };
         let mut reader = self.client.open_log(first.process, first.slot..=last.slot);
-        let mut decoded = Vec::with_capacity(results.len());
+        let mut results = results.iter();
         while let Some(page) = reader.wait_for_page().await? {
-            for (entry, result) in page.entries.iter().zip(&results[decoded.len()..]) {
+            for (entry, result) in page.entries.iter().zip(&mut results) {
                 decoded.push(self.decode_result(entry, result).await);
             }
         }
-        Ok(decoded)
+        Ok(())
     }
 
     async fn decode_result(

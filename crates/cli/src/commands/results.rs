@@ -74,8 +74,12 @@ pub fn run(
         if let Some(cursor) = after {
             client.check_cursor(process, cursor).await?;
         }
-        let default_end =
-            if follow { Slot::MAX } else { client.get_head(process).await?.slot.max(from) };
+        let head_slot = if follow { Slot::MAX } else { client.get_head(process).await?.slot };
+        // A poll may start right after the last slot.
+        if from - 1 > head_slot {
+            client.pin_slot(process, Some(from - 1)).await?;
+        }
+        let default_end = head_slot.max(from);
         let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
         after.inspect(|cursor| reader.seek_after(*cursor));
         let mut decoder = decode.then(|| LogDecoder::new(client, options.output));
@@ -83,7 +87,7 @@ pub fn run(
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => match &mut decoder {
                     Some(decoder) => {
-                        print_decoded_page(options.output, &page, &filter, decoder).await?
+                        print_decoded_page(options.output, &page, &filter, decoder, follow).await?
                     }
                     None => print_page(options.output, &page, &filter),
                 },
@@ -166,9 +170,16 @@ async fn print_decoded_page(
     page: &ResultPage,
     filter: &ResultFilter,
     decoder: &mut LogDecoder<'_>,
+    follow: bool,
 ) -> CommandResult {
     let results: Vec<&ExecutionResult> = page.results.iter().map(|result| &**result).collect();
-    let decoded = decoder.decode_results(&results).await?;
+    let mut decoded = Vec::with_capacity(results.len());
+    while let Err(error) = decoder.decode_results(&results[decoded.len()..], &mut decoded).await {
+        if !follow || error.kind() != ErrorKind::Unavailable {
+            return Err(error.into());
+        }
+        output.print_progress(format_args!("retrying: {error}"));
+    }
     let rows: Vec<_> =
         results.into_iter().zip(decoded).filter(|(result, _)| filter.is_match(result)).collect();
     if !rows.is_empty() {

@@ -68,7 +68,8 @@ fn feed_has_every_slot_once_across_pages_a_restart_and_a_failed_member() {
     assert!(read_feed(&[])[..5_003] == followed);
     assert_eq!(read_feed(&["--tag", "start", "--tag", "fill", "--to", "2505"]).len(), 3);
     assert_eq!(read_feed(&["--from", "5000", "--failed"])[0]["slot"], 5_004);
-    assert_eq!(read_feed(&["--from", "9999"]).len(), 0);
+    assert_eq!(read_feed(&["--from", "5005"]).len(), 0);
+    fixture.assert_failure(&["results", process, "--from", "5006"], 2, "5004");
     fixture.assert_failure(
         &["results", process, "--from", "3", "--to", "2"],
         2,

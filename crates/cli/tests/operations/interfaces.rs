@@ -76,3 +76,27 @@ fn follower_decodes_payloads_again_after_an_outage_of_the_units() {
         [json!(null), json!({ "Deposit": 5 })].map(Some)
     );
 }
+
+#[test]
+fn follower_of_decoded_results_outlasts_a_timeout_of_their_entries() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let process = user.spawn_process("example:counter --wait");
+    let mut command =
+        user.build_command(&format!("results {process} --follow --decode --to 2 --timeout 5"));
+    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
+    let mut errors = BufReader::new(follower.stderr.take().unwrap()).lines();
+    lines.next().unwrap().unwrap();
+    let units = ["compute-0", "compute-1", "compute-2"];
+    units.iter().for_each(|unit| cluster.pause_node(unit).unwrap());
+    user.run_lines(&format!("send {process} --data x"));
+    // The follower now lacks only the result. If it is slower, an earlier request times out instead.
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    cluster.pause_node("storage-0").unwrap();
+    units.iter().for_each(|unit| cluster.resume_node(unit).unwrap());
+    let error = errors.next();
+    cluster.resume_node("storage-0").unwrap();
+    assert!(follower.wait().unwrap().success(), "{error:?}");
+    assert_eq!(lines.count(), 1);
+}
