@@ -6,7 +6,7 @@
 
 **Cause.** An update is checked under the replica sets that it produces; see [rotation](administrator-rotation.md). TypeScript could not load `network.registry`, the documented remedy.
 
-**Fix.** An update that no known storage node has certified must not contradict those of the other gateways. `registryFile` loads the file.
+**Fix.** An update that no [known storage majority](removed-node-confirms-forged-registry.md) has certified must not contradict those of the other gateways. `registryFile` loads the file.
 Refusing all such updates would strand the clients of a network that has replaced its storage nodes. For the same reason, a client with only
 the genesis and only the forger's gateway cannot tell: both histories are valid successors of the genesis.
 

@@ -21,8 +21,7 @@ Rejected designs:
 Files of earlier releases have no record and must stay valid. So the first fix also accepted a start with a signer that joined the committee after
 the revocation. That let one dishonest replacement add its signature to that of a deceived unit. New revocations are therefore of version 2, which requires the record.
 
-**Limit.** That attack remains after a revocation that an earlier release published: no signed data tells that release's honest files from forged ones.
-`dishonest_replacement_cannot_undo_a_revocation_of_an_earlier_release` is its expected failure.
+That attack remained after a revocation that an earlier release published, until [a second fix](replacement-undoes-earlier-revocation.md).
 
 **Tests.** `starts.rs` in `crates/verifier`, `forged-files.test.ts`, and `outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints`.
 `mutated_files.rs` makes 16 seeded changes to each accepted vector file, and both verifiers reach the same outcomes.

@@ -7,7 +7,7 @@ import { renderOutage } from "./health.js";
 import { renderHistoryChange, waitForHistoryChange } from "./history.js";
 import { LiveContent } from "./live.js";
 import { getClient, isSavedCopy } from "./network.js";
-import { renderFilePage } from "./pages/file.js";
+import { type FilePage, renderFilePage } from "./pages/file.js";
 import { renderFraudPage } from "./pages/fraud.js";
 import { renderMessagePage } from "./pages/message.js";
 import { renderNetworkPage } from "./pages/network.js";
@@ -46,9 +46,21 @@ class Router {
   readonly main = createElement("main", { tabindex: "-1" });
   #processPage: ProcessPage | undefined;
   /** It keeps its files, network and verdicts while other pages are open. */
-  #filePage: Content[] | undefined;
+  #filePage: FilePage | undefined;
 
   #hasHistoryChanged = false;
+  #convictionCount = 0;
+  /** The number of convictions under which the shown page has cached attested values, if it has any. */
+  #pageCache: { convictionCount?: number } = {};
+
+  /** Verifies the chosen files again after a new conviction. Returns whether the shown page precedes one. */
+  recordConvictionCount(count: number): boolean {
+    if (count > this.#convictionCount) this.#filePage?.verifyFiles();
+    this.#convictionCount = count;
+    const isOutdated = count > (this.#pageCache.convictionCount ?? count);
+    if (isOutdated) this.#processPage = undefined;
+    return isOutdated;
+  }
 
   /** Replaces every page that shows the network, until a reload has emptied the caches. */
   recordHistoryChange(): void {
@@ -63,12 +75,13 @@ class Router {
     }
     this.#processPage =
       route.page === "process" ? new ProcessPage(route.process, route.slot) : undefined;
+    this.#pageCache = {};
     this.main.replaceChildren(...this.#renderPage(route));
     return true;
   }
 
   #renderPage(route: Route): Content[] {
-    if (route.page === "file") return (this.#filePage ??= renderFilePage());
+    if (route.page === "file") return [(this.#filePage ??= renderFilePage()).element];
     if (route.page === "invalid")
       return [renderHeading("Page not found"), renderNotice("warning", route.cause)];
     if (this.#hasHistoryChanged) return renderHistoryChange();
@@ -79,10 +92,16 @@ class Router {
         return renderMessagePage(client, route.messageId, route.process);
       return route.page === "network" ? renderNetworkPage(client) : renderFraudPage(client);
     };
+    const cache = this.#pageCache;
+    const loadPage = async () => {
+      const client = await getClient();
+      const content = await renderContent(client);
+      if (route.page === "process" || route.page === "message")
+        cache.convictionCount = client.registry.convictions.length;
+      return content;
+    };
     // The page is retried until it loads, and its parts then reload themselves.
-    const page = new LiveContent(async () => renderContent(await getClient()), {
-      getKey: () => "",
-    });
+    const page = new LiveContent(loadPage, { getKey: () => "" });
     if (route.page === "network") return [page.element];
     const outage = new LiveContent(async () => renderOutage(await getClient()), {
       placeholder: [],
@@ -140,7 +159,11 @@ export function startApplication(): void {
   addEventListener("hashchange", openPage);
   showPage();
   const isWatching = () => !["file", "invalid"].includes(parseRoute(location.hash).page);
-  void waitForHistoryChange(isWatching).then(() => {
+  const applyConvictions = async () => {
+    if (isSavedCopy()) return;
+    if (router.recordConvictionCount((await getClient()).registry.convictions.length)) showPage();
+  };
+  void waitForHistoryChange(isWatching, applyConvictions).then(() => {
     router.recordHistoryChange();
     showPage();
   });

@@ -9,13 +9,18 @@ const TONES: Record<Problem["severity"], Tone> = {
   notice: "neutral",
 };
 
+/** Replaces "healthy" once that assessment has expired. */
+export function renderExpiredBadge(): HTMLElement {
+  return renderBadge("neutral", "waiting for nodes");
+}
+
 /** An assessment takes seconds to notice a failure, so a lane without a leader overrides it. */
 export function renderHealthBadge(
-  { isHealthy, canSettle }: Health,
+  { isHealthy, canSettle, ttlMs }: Health,
   hasAllLeaders: boolean,
 ): HTMLElement {
   if (isHealthy && !hasAllLeaders) return renderBadge("warning", "a lane has no leader");
-  if (isHealthy) return renderBadge("success", "healthy");
+  if (isHealthy) return ttlMs > 0 ? renderBadge("success", "healthy") : renderExpiredBadge();
   return canSettle ? renderBadge("warning", "degraded") : renderBadge("failure", "outage");
 }
 

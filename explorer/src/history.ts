@@ -6,8 +6,14 @@ import { getClient } from "./network.js";
 
 const CHECK_INTERVAL_MS = 1000;
 
-/** Resolves after a recovery, or once another network has the serving node's address. */
-export async function waitForHistoryChange(isWatching: () => boolean): Promise<void> {
+/**
+ * Resolves after a recovery, or once another network has the serving node's address. Until then it
+ * calls `onCheck` after each check, which may have found convictions.
+ */
+export async function waitForHistoryChange(
+  isWatching: () => boolean,
+  onCheck: () => Promise<void>,
+): Promise<void> {
   let firstEpoch: bigint | undefined;
   const hasChanged = async (): Promise<boolean> => {
     const client = await getClient();
@@ -21,8 +27,10 @@ export async function waitForHistoryChange(isWatching: () => boolean): Promise<v
   };
   // Other failures are outages, which the pages report.
   const isRecordLost = (error: unknown): boolean => String(error).includes(RESTORE_REMEDY);
-  while (!(isWatching() && (await hasChanged().catch(isRecordLost))))
+  while (!(isWatching() && (await hasChanged().catch(isRecordLost)))) {
+    await onCheck();
     await new Promise((resolve) => setTimeout(resolve, CHECK_INTERVAL_MS));
+  }
 }
 
 export function renderHistoryChange(): Content[] {

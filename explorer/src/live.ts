@@ -13,6 +13,8 @@ export interface LiveOptions {
   keepsPlaceholder?: boolean;
   /** The content is true only for the present or the current input, so a failed load removes it. */
   isVolatile?: boolean;
+  /** The time between loads. Default: 1,000. */
+  intervalMs?: number;
   /** Content that was loaded under the current key is not loaded again. Undefined matches nothing. */
   getKey?: () => string | undefined;
 }
@@ -59,7 +61,7 @@ export class LiveContent {
       if (!this.element.isConnected) return;
       if (document.hidden) this.#scheduleReload();
       else this.reload();
-    }, RELOAD_INTERVAL_MS);
+    }, this.options.intervalMs ?? RELOAD_INTERVAL_MS);
   }
 
   async #updateContent(generation: number): Promise<void> {

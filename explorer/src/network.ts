@@ -3,6 +3,7 @@
 import {
   Client,
   computeNetworkId,
+  type Conviction,
   decodeBase64,
   decodeGenesis,
   type Genesis,
@@ -81,6 +82,11 @@ export function getClient(): Promise<Client> {
     timeoutMs: REQUEST_TIMEOUT_MS,
   });
   return client;
+}
+
+/** Returns the convictions of the network of `genesis` that this page has verified. It makes no request. */
+export async function listKnownConvictions(genesis: Genesis): Promise<readonly Conviction[]> {
+  return isServedNetwork(genesis) ? (await getClient()).registry.convictions : [];
 }
 
 export function connectExportClient(): Promise<Client> {

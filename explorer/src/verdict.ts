@@ -66,7 +66,7 @@ function describeInput(task: Task, { fileHash, trustsAdministrators }: TaskResul
     "Network id": renderCode(computeNetworkId(task.genesis)),
     ...(trustsAdministrators && {
       "Also trusts":
-        "Every past administrator key, because only storage nodes that the file itself adds have certified it.",
+        "Every past administrator key, because no majority of the storage nodes of the genesis has certified the file.",
     }),
     Checked: formatTime(Date.now() * 1000),
   };

@@ -3,6 +3,7 @@
 import { sha256 } from "@noble/hashes/sha2.js";
 import {
   Client,
+  type Conviction,
   describeError,
   encodeHex,
   type Genesis,
@@ -19,6 +20,7 @@ import {
   verifyProofFile,
 } from "@veract/sdk";
 import { decode } from "../../sdk/typescript/src/protocol/codec.js";
+import { Registry } from "../../sdk/typescript/src/protocol/registry.js";
 import { proofFileCodec } from "../../sdk/typescript/src/verifier/proof-file.js";
 import { parseDescription } from "./code.js";
 
@@ -28,13 +30,14 @@ export type OnlineTarget =
   | { kind: "process"; process: Hex; slot: bigint }
   | { kind: "cascade"; process: Hex; messageId: Hex };
 export type Task = { genesis: Genesis } & (
-  { kind: "file"; file: File } | (OnlineTarget & { gatewayUrl: string; level: Level })
+  | { kind: "file"; file: File; knownConvictions?: readonly Conviction[] }
+  | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
 type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; reason: string };
 export type TaskResult = Conclusion & {
   /** The SHA-256 of the bytes that were checked. */
   fileHash?: Hex;
-  /** Whether no storage node of the genesis has certified the file's registry. */
+  /** Whether no majority of the storage nodes of the genesis has certified the file's registry. */
   trustsAdministrators?: boolean;
   /** Each module that was loaded, with its interface description if it has one. */
   descriptions?: Map<Hex, JsonValue | undefined>;
@@ -56,14 +59,14 @@ async function verifyFile(
   const bytes = new Uint8Array(content);
   const conclusion = await verifyProofFile(genesis, bytes, options).catch(convertError);
   const update = "nodeNames" in conclusion ? decode(proofFileCodec, bytes).registryUpdate : null;
-  const signatures = update?.proof.signatures;
-  const trustsAdministrators = signatures?.every(({ signer }) => signer >= genesis.nodes.length);
+  const trustsAdministrators =
+    update !== null && !new Registry(genesis).hasCurrentQuorum(update.proof);
   return { ...conclusion, fileHash: encodeHex(sha256(bytes)), trustsAdministrators };
 }
 
 async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> {
   const { genesis } = task;
-  if (task.kind === "file") return verifyFile(genesis, task.file, options);
+  if (task.kind === "file") return verifyFile(genesis, task.file, { ...task, ...options });
   const client = await Client.connect({ genesis, gatewayUrls: [task.gatewayUrl] });
   const describeSlot = async (process: Hex, slot: bigint, module: Hex | null) => ({
     evidence: await readEvidence(client, process, slot, module),

@@ -3,7 +3,9 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
+import { SecretKey } from "@veract/sdk";
 import { TestCluster } from "../../sdk/typescript/test/support/cluster.js";
+import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
 import { launchBrowser, openPage, saveScreenshot } from "./browser.js";
 import { publishFraudProof } from "./fraud.js";
 
@@ -65,6 +67,19 @@ test("network status keeps the rows of convicted units, and fails", async () => 
   const { nodes } = JSON.parse(stdout) as { nodes: { name: string; status: string }[] };
   const convicted = nodes.filter(({ status }) => status === "convicted").map(({ name }) => name);
   assert.deepEqual([exitCode, convicted], [1, ["compute-0", "compute-1"]]);
+});
+
+test("an open page reads attested values again after a conviction", async (context) => {
+  const client = await cluster.connectClient();
+  const { process } = await client.spawnProcess(SecretKey.generate(), await readModule("counter"));
+  const page = await openPage(context, browser, `${url}#/process/${process}/1`);
+  await page.getByText("Attested by").waitFor();
+  await page.getByRole("region", { name: "Log" }).getByText("success").waitFor();
+  await Promise.all([
+    page.waitForRequest(/\/state\?/),
+    page.waitForRequest(/\/results\?/),
+    publishFraudProof(cluster, "compute-2"),
+  ]);
 });
 
 test("convictions are shown without a storage majority", async (context) => {

@@ -83,9 +83,9 @@ test("a frozen node's page stops being healthy within 5 s, and links to the othe
   await healthy.waitFor();
   signalNodes("scheduler-0", "SIGSTOP");
   context.after(() => signalNodes("scheduler-0", "SIGCONT"));
-  await healthy.waitFor({ state: "hidden", timeout: 5000 });
   const notice = page.getByRole("alert");
-  assert.match(await notice.innerText(), /This node does not answer/);
+  await notice.getByText("This node does not answer").waitFor({ timeout: 5000 });
+  assert(await healthy.isHidden());
   assert.equal(await notice.getByRole("link").count(), cluster.nodes.length - 1);
   const link = notice.getByRole("link", { name: "storage-1" });
   assert.equal(await link.getAttribute("href"), `${cluster.getNode("storage-1").http_url}/`);
@@ -118,11 +118,18 @@ test("a page shows no health while its probes fail, although other requests succ
   await healthy.waitFor();
 });
 
+test("a page is not healthy once its assessment has expired", async (context) => {
+  const page = await openPage(context, browser, url);
+  await page.getByRole("heading", { name: "healthy" }).waitFor();
+  await page.route("**/v1/health", () => undefined);
+  await page.getByRole("heading", { name: "waiting for nodes" }).waitFor();
+});
+
 test("a page is not healthy beside a lane without a leader", async (context) => {
   const page = await openPage(context, browser, url);
   await page.getByRole("heading", { name: "healthy" }).waitFor();
   // The assessment lags behind the lanes for a few seconds. This keeps it there.
-  const json: unknown = await (await fetch(`${url}v1/health`)).json();
+  const json = { ...((await (await fetch(`${url}v1/health`)).json()) as object), ttl_ms: 600_000 };
   await page.route("**/v1/health", (route) => route.fulfill({ json }));
   for (const name of ["storage-0", "storage-1"]) signalNodes(name, "SIGSTOP");
   context.after(() => signalNodes("storage", "SIGCONT"));

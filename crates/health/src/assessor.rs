@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use veract_client::Client;
@@ -28,6 +29,30 @@ const SURVEYOR_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_
 /// The wait for the other surveyors once a majority has answered. The answers age meanwhile.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 
+/// An assessment is current for this many refresh intervals from the start of its survey.
+const LIFETIME_INTERVAL_COUNT: u32 = 4;
+
+/// A survey waits for silent nodes, so an assessment that has expired may hide a new outage.
+#[derive(Serialize, Deserialize)]
+pub struct TimedAssessment {
+    #[serde(flatten)]
+    pub assessment: Assessment,
+    /// The milliseconds until it expires, or 0.
+    #[serde(default)]
+    pub ttl_ms: u32,
+}
+
+fn get_refresh_interval(registry: &Registry) -> Duration {
+    MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * registry.nodes().len() as u32)
+}
+
+/// Returns the assessment of a new survey, and its expiry.
+async fn run_survey(client: &Client) -> (Assessment, Instant) {
+    let lifetime = get_refresh_interval(&client.registry()) * LIFETIME_INTERVAL_COUNT;
+    let expires_at = Instant::now() + lifetime;
+    (Survey::collect(client).await.assess(), expires_at)
+}
+
 fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
     let nodes = registry.nodes().iter();
     let nodes =
@@ -38,15 +63,24 @@ fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
 /// Returns the assessment of the surveyor that reaches the most nodes. If none answers, the caller
 /// surveys the network itself.
 pub async fn fetch_assessment(client: &Client) -> Assessment {
+    fetch_with_expiry(client).await.0
+}
+
+async fn fetch_with_expiry(client: &Client) -> (Assessment, Instant) {
     client.resolve_node_addresses().await;
     let client = &client.with_timeout(SURVEYOR_TIMEOUT);
-    let ask_surveyor = |node| fetch_json::<Assessment>(client, node, Request::GetAssessment);
+    let ask_surveyor = |node| async move {
+        let answer = fetch_json::<TimedAssessment>(client, node, Request::GetAssessment).await;
+        answer.map(|TimedAssessment { assessment, ttl_ms }| {
+            (assessment, Instant::now() + Duration::from_millis(ttl_ms.into()))
+        })
+    };
     let answers =
         collect_answers(list_surveyors(&client.registry()).into_iter().map(ask_surveyor).collect())
             .await;
-    match answers.into_iter().rev().max_by_key(|answer| answer.answering_node_count) {
-        Some(assessment) => assessment,
-        None => Survey::collect(client).await.assess(),
+    match answers.into_iter().rev().max_by_key(|(answer, _)| answer.answering_node_count) {
+        Some(answer) => answer,
+        None => run_survey(client).await,
     }
 }
 
@@ -75,8 +109,8 @@ async fn collect_answers<T, E>(requests: Vec<impl Future<Output = Result<T, E>>>
 pub struct Assessor {
     client: Client,
     node: NodeId,
-    /// `None` while there is no demand, and until the first refresh after that.
-    latest: watch::Receiver<Option<Arc<Assessment>>>,
+    /// `None` while there is no demand, and until the first refresh after that. The instant is its expiry.
+    latest: watch::Receiver<Option<(Arc<Assessment>, Instant)>>,
     demand: Arc<Notify>,
 }
 
@@ -96,6 +130,17 @@ impl Assessor {
 
     /// Returns the latest assessment. Only the first call after a minute without any waits.
     pub async fn get_assessment(&self) -> Arc<Assessment> {
+        self.wait_for_latest().await.0
+    }
+
+    /// Like [`Self::get_assessment`], with its remaining lifetime.
+    pub async fn get_timed_assessment(&self) -> TimedAssessment {
+        let (assessment, expires_at) = self.wait_for_latest().await;
+        let ttl_ms = expires_at.saturating_duration_since(Instant::now()).as_millis() as u32;
+        TimedAssessment { assessment: (*assessment).clone(), ttl_ms }
+    }
+
+    async fn wait_for_latest(&self) -> (Arc<Assessment>, Instant) {
         self.demand.notify_one();
         let mut latest = self.latest.clone();
         let assessment =
@@ -103,15 +148,14 @@ impl Assessor {
         assessment.expect("the refresh task never ends")
     }
 
-    async fn run_refreshes(self, sender: watch::Sender<Option<Arc<Assessment>>>) {
+    async fn run_refreshes(self, sender: watch::Sender<Option<(Arc<Assessment>, Instant)>>) {
         loop {
             self.demand.notified().await;
             let mut demand_time = Instant::now();
             while demand_time.elapsed() < DEMAND_PERIOD {
-                sender.send_replace(Some(Arc::new(self.build_assessment().await)));
-                let node_count = self.client.registry().nodes().len() as u32;
-                let interval = MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * node_count);
-                tokio::time::sleep(interval).await;
+                let (assessment, expires_at) = self.build_assessment().await;
+                sender.send_replace(Some((Arc::new(assessment), expires_at)));
+                tokio::time::sleep(get_refresh_interval(&self.client.registry())).await;
                 if tokio::time::timeout(Duration::ZERO, self.demand.notified()).await.is_ok() {
                     demand_time = Instant::now();
                 }
@@ -120,13 +164,13 @@ impl Assessor {
         }
     }
 
-    async fn build_assessment(&self) -> Assessment {
-        let assessment = match self.is_surveyor() {
-            true => Survey::collect(&self.client).await.assess(),
-            false => fetch_assessment(&self.client).await,
+    async fn build_assessment(&self) -> (Assessment, Instant) {
+        let (assessment, expires_at) = match self.is_surveyor() {
+            true => run_survey(&self.client).await,
+            false => fetch_with_expiry(&self.client).await,
         };
         if assessment.answering_node_count > 1 {
-            return assessment;
+            return (assessment, expires_at);
         }
         // A node that reaches no other knows nothing about them.
         let registry = self.client.registry();
@@ -138,7 +182,8 @@ impl Assessor {
             remedy: "Restore its connectivity, or start the other nodes.".to_owned(),
             nodes: vec![name],
         };
-        Assessment::new(vec![problem], assessment.shard_count, assessment.shard_count, 1)
+        let shard_count = assessment.shard_count;
+        (Assessment::new(vec![problem], shard_count, shard_count, 1), expires_at)
     }
 }
 

@@ -18,7 +18,7 @@ mod site_rules;
 mod survey;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
-pub use assessor::{Assessor, fetch_assessment};
+pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
 pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
 pub use observation::{

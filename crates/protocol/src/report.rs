@@ -49,7 +49,8 @@ pub struct LaneReport {
     /// The time that the replica would give a new block.
     pub clock_time: Timestamp,
     pub leader: Option<NodeId>,
-    /// In the control lane, the number of registry records. Otherwise 0.
+    /// In the control lane, the number of registry records. Otherwise the oldest version that later
+    /// proposals may use.
     pub registry_version: RegistryVersion,
     /// The head of the query's process.
     pub last_slot: Slot,

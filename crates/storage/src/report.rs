@@ -43,7 +43,11 @@ pub fn plan_report(
         block_time: block.time,
         clock_time: status.time,
         leader: status.leader,
-        registry_version: if head.is_none() { ledger.get_registry_version() } else { 0 },
+        registry_version: if head.is_none() {
+            ledger.get_registry_version()
+        } else {
+            block.registry_version
+        },
         last_slot: head.map_or(0, |head| head.slot),
         is_spawned: head.is_some_and(|head| head.is_spawned),
         message_slot: None,

@@ -2,7 +2,6 @@
 
 import { computeNetworkId, describeError, type Genesis, isHex, parseGenesis } from "@veract/sdk";
 import {
-  type Content,
   createElement,
   renderButton,
   renderCode,
@@ -14,7 +13,12 @@ import {
   renderSection,
 } from "../dom.js";
 import { escapeText } from "../format.js";
-import { findEmbeddedGenesis, getGatewayUrl, isSavedCopy } from "../network.js";
+import {
+  findEmbeddedGenesis,
+  getGatewayUrl,
+  isSavedCopy,
+  listKnownConvictions,
+} from "../network.js";
 import { renderNoVerdict } from "../verdict.js";
 import { VerificationPanel } from "../verification-panel.js";
 
@@ -95,7 +99,12 @@ class VerdictList {
     const unverifiedNames = [];
     for (const { file, panel } of tasks) {
       this.element.append(panel.element);
-      const result = await panel.runTask(() => ({ kind: "file", genesis, file }));
+      const result = await panel.runTask(async () => ({
+        kind: "file",
+        genesis,
+        file,
+        knownConvictions: await listKnownConvictions(genesis),
+      }));
       if (this.#panels !== panels) return;
       if (!result || "reason" in result) unverifiedNames.push(escapeText(file.name));
     }
@@ -121,7 +130,13 @@ function renderGenesisNotice(file: File, isAdopted: boolean): HTMLElement {
   );
 }
 
-export function renderFilePage(): Content[] {
+export interface FilePage {
+  element: HTMLElement;
+  /** Replaces the verdicts on the chosen files. */
+  verifyFiles: () => void;
+}
+
+export function renderFilePage(): FilePage {
   const verdicts = new VerdictList();
   let genesisFile: File | undefined;
   let proofFiles: File[] = [];
@@ -211,5 +226,5 @@ export function renderFilePage(): Content[] {
     event.preventDefault();
     void chooseFiles(files);
   });
-  return [page];
+  return { element: page, verifyFiles };
 }

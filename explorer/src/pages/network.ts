@@ -13,7 +13,12 @@ import {
   renderTable,
 } from "../dom.js";
 import { formatCount, formatNodes, formatTime, renderProcessLink } from "../format.js";
-import { renderHealthBadge, renderNodeCondition, renderProblem } from "../health.js";
+import {
+  renderExpiredBadge,
+  renderHealthBadge,
+  renderNodeCondition,
+  renderProblem,
+} from "../health.js";
 import { LiveContent, markVolatile, updateChildren } from "../live.js";
 import { getProcessInfo } from "../network.js";
 import {
@@ -110,7 +115,9 @@ function dropDeadHolders({ lanes, nodes }: NetworkReport, { problems }: Health):
   }));
 }
 
-async function loadOverview(client: Client): Promise<Record<"summary" | "topology", Content[]>> {
+async function loadOverview(
+  client: Client,
+): Promise<Record<"summary" | "topology", Content[]> & { ttlMs: number }> {
   const report = await fetchNetworkReport();
   const { registry, nodes, notice } = await loadRegistry(report);
   // In an outage those take seconds, which would make an earlier assessment out of date.
@@ -142,7 +149,7 @@ async function loadOverview(client: Client): Promise<Record<"summary" | "topolog
     renderSection("Lanes", renderLanes(nodes, lanes)),
     renderSection("Nodes", renderNodes(nodes, lanes, health)),
   ];
-  return { summary, topology };
+  return { summary, topology, ttlMs: health.ttlMs };
 }
 
 export function renderNetworkPage(client: Client): Content[] {
@@ -150,14 +157,20 @@ export function renderNetworkPage(client: Client): Content[] {
   const processes = new LiveContent(() => renderRecentProcesses(client));
   const topology = createElement("div", {});
   markVolatile(topology);
+  let expiryTimer: ReturnType<typeof setTimeout> | undefined;
+  const expireBadge = (): void =>
+    summary.element.querySelector("h1 .success")?.replaceWith(renderExpiredBadge());
   const reloadOverview = async () => {
     const overview = await loadOverview(client).catch((error: unknown) => {
       topology.replaceChildren();
       throw error;
     });
     updateChildren(topology, overview.topology);
+    clearTimeout(expiryTimer);
+    expiryTimer = setTimeout(expireBadge, overview.ttlMs);
     return overview.summary;
   };
-  const summary = new LiveContent(reloadOverview, { isVolatile: true });
+  // An assessment arrives with about half of its lifetime of 2 s.
+  const summary = new LiveContent(reloadOverview, { isVolatile: true, intervalMs: 500 });
   return [summary.element, renderSection("Recent processes", processes.element), topology];
 }

@@ -36,10 +36,14 @@ pub fn check_registry(
             )));
         }
     }
-    let mut signatures = update.proof.lane_proof.certificate.certificate.signatures.iter();
-    let has_known_signer = signatures.any(|(signer, _)| known.get_node(*signer).is_ok());
-    Ok((!has_known_signer).then_some(
-        "every past administrator key, because only storage nodes that the file itself adds have \
-         certified its registry; a current network.registry beside the genesis file avoids that",
+    // One known signer is not enough: it may have been removed since, and its key leaked.
+    let certificate = &update.proof.lane_proof.certificate.certificate;
+    let replicas = known.get_replicas(certificate.vote.lane);
+    let known_signers =
+        certificate.signatures.iter().filter(|(signer, _)| replicas.contains(signer));
+    let is_confirmed = version <= known.version() || known_signers.count() * 2 > replicas.len();
+    Ok((!is_confirmed).then_some(
+        "every past administrator key, because no majority of the storage nodes that you know has \
+         certified the file's registry; a current network.registry beside the genesis file avoids that",
     ).or(lost_history))
 }

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
-use veract_health::{Assessment, Assessor, Problem};
+use veract_health::{Assessment, Assessor, Problem, TimedAssessment};
 use veract_protocol::wire::LaneStatus;
 use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
 
@@ -136,20 +136,21 @@ pub(super) struct HealthResponse {
     /// `nodes`, `cause` and `remedy`.
     #[schema(value_type = Vec<Object>)]
     problems: Vec<Problem>,
+    /// The milliseconds for which this is current. With 0, the next survey is late, as when nodes are silent.
+    ttl_ms: u32,
 }
 
-impl From<&Assessment> for HealthResponse {
-    fn from(assessment: &Assessment) -> Self {
-        let Assessment { healthy, can_settle, blocked_shard_count, problems, .. } =
-            assessment.clone();
-        Self { healthy, can_settle, blocked_shard_count, problems }
+impl From<TimedAssessment> for HealthResponse {
+    fn from(TimedAssessment { assessment, ttl_ms }: TimedAssessment) -> Self {
+        let Assessment { healthy, can_settle, blocked_shard_count, problems, .. } = assessment;
+        Self { healthy, can_settle, blocked_shard_count, problems, ttl_ms }
     }
 }
 
 /// Get whether a message can settle, with the cause and remedy of each problem, without proof
 #[utoipa::path(get, path = "/v1/health", tag = "network", responses((status = OK, body = HealthResponse)))]
 pub(super) async fn get_health(Extension(assessor): Extension<Assessor>) -> Json<HealthResponse> {
-    Json(HealthResponse::from(&*assessor.get_assessment().await))
+    Json(assessor.get_timed_assessment().await.into())
 }
 
 #[derive(Serialize, ToSchema)]
@@ -177,11 +178,11 @@ pub(super) async fn get_network(
         LaneView::new(&registry, lane, client.get_lane_status(lane).await.ok().as_ref())
     };
     let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]).map(describe_lane);
-    let (lanes, assessment) = tokio::join!(join_all(lanes), assessor.get_assessment());
+    let (lanes, assessment) = tokio::join!(join_all(lanes), assessor.get_timed_assessment());
     Json(NetworkResponse {
         network_id: registry.network_id(),
         registry_version: registry.version(),
-        health: HealthResponse::from(&*assessment),
+        health: assessment.into(),
         nodes: registry.nodes().to_vec(),
         lanes,
     })

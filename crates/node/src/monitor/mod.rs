@@ -222,7 +222,7 @@ impl Monitor {
     async fn answer_request(self: Arc<Self>, request: Request) -> Result<Response> {
         let json = match request {
             Request::GetAssessment if self.assessor.is_surveyor() => {
-                serde_json::to_vec(&*self.assessor.get_assessment().await)
+                serde_json::to_vec(&self.assessor.get_timed_assessment().await)
             }
             Request::GetAssessment => {
                 return Err(Error::Unavailable("this node does not survey the network".to_owned()));

@@ -27,18 +27,26 @@ fn find_last_revocation(
     })
 }
 
-/// Whether a signer of `counted` first joined its committee at `version` or later. A unit signs
-/// checkpoints only as a member, so that one knew `version`.
-fn has_later_signer(
+/// Whether the signatures alone show that `counted` descends from no checkpoint that the conviction
+/// at `version` revoked. Only a threshold of signers includes an honest one.
+///
+/// An honest signer names its true parent. It also signs only as a member, so it knew `version` if
+/// it first joined the committee then or later.
+fn has_unaffected_quorum(
     registry: &Registry,
-    counted: &CountedCheckpoint,
-    version: RegistryVersion,
+    CountedCheckpoint { checkpoint, signatures, .. }: &CountedCheckpoint,
+    (version, conviction): &(RegistryVersion, Conviction),
 ) -> bool {
-    let committees = registry.get_committees(counted.checkpoint.process.shard());
-    counted.signatures.iter().any(|(signer, _)| {
+    let has_unrevoked_parent = (checkpoint.parent).is_none_or(|parent| {
+        find_last_revocation(registry, checkpoint.process, parent.slot).is_none()
+    });
+    let committees = registry.get_committees(checkpoint.process.shard());
+    let unaffected = signatures.iter().filter(|(signer, _)| {
         let first = committees.iter().find(|committee| committee.members.contains(signer));
-        first.is_some_and(|committee| committee.version >= version)
-    })
+        let is_later = first.is_some_and(|committee| committee.version >= *version);
+        (has_unrevoked_parent || is_later) && !conviction.culprits.contains(signer)
+    });
+    unaffected.count() >= registry.threshold()
 }
 
 /// Whether no honest unit's word supports what `signers` have signed.
@@ -121,7 +129,7 @@ impl Segment {
         counted: Option<&CountedCheckpoint>,
     ) -> Result<()> {
         let slot = parent.slot;
-        let Some(&(version, Conviction { requires_records, .. })) =
+        let Some(revocation @ &(version, Conviction { requires_records, .. })) =
             find_last_revocation(known_registry, process, slot)
         else {
             return Ok(());
@@ -135,7 +143,8 @@ impl Segment {
         );
         if record.is_some()
             || !requires_records
-                && counted.is_some_and(|counted| has_later_signer(registry, counted, version))
+                && counted
+                    .is_some_and(|counted| has_unaffected_quorum(registry, counted, revocation))
         {
             return Ok(());
         }

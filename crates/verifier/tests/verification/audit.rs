@@ -22,7 +22,7 @@ fn build_network() -> (Network, ProcessId, Delivery) {
 }
 
 #[track_caller]
-fn assert_violation(report: &AuditReport, promise: Promise, cause: &str) {
+pub fn assert_violation(report: &AuditReport, promise: Promise, cause: &str) {
     assert!(
         matches!(&report.violations[..], [only] if only.promise == promise && only.cause.contains(cause)),
         "{report:#?}"

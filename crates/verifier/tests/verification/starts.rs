@@ -222,7 +222,7 @@ fn build_replacement_files() -> Files {
 
 /// Returns a bundle whose start descends from the checkpoint that `revoke_checkpoint` revokes. It has
 /// the signatures of a deceived unit and of a dishonest replacement.
-pub fn build_cosigned_forgery(
+fn build_cosigned_forgery(
     revoke_checkpoint: impl FnOnce(&mut Network, CountedCheckpoint),
 ) -> (Network, Bundle) {
     let (mut network, process) = Network::with_false_checkpoints(35, 20);
@@ -257,12 +257,46 @@ fn build_publication_files() -> Files {
     bundles.map(|(name, bundle)| (name.to_owned(), encode_bundle(&network, bundle))).into()
 }
 
+/// Returns an honest bundle without a record, from the checkpoint at `slot`, after a revocation of
+/// version 1 at slot 20. Both replacements sign it, and `has_former_substitutes` seats them earlier too.
+pub fn build_recordless_file(slot: Slot, has_former_substitutes: bool) -> Vec<u8> {
+    let (mut network, process) = Network::with_false_checkpoints(35, 20);
+    let members = network.get_committee(process);
+    let culprits = members[..2].to_vec();
+    if has_former_substitutes {
+        for (suspended, resumed) in [(culprits.clone(), vec![]), (vec![], culprits.clone())] {
+            network.chain.change_registry(RegistryChange::Liveness { suspended, resumed }, None);
+        }
+    }
+    record_conviction(&mut network, &culprits, Some((process, 20)));
+    let mut signers = network.get_committee(process).to_vec();
+    signers.retain(|unit| !members.contains(unit));
+    let state = network.get_state(process, slot);
+    let start = BundleStart::Checkpoint(network.sign_checkpoint(state, &signers));
+    encode_bundle(&network, build_bundle(&network, state, start, 35))
+}
+
+fn build_earlier_revocation_files() -> Files {
+    let (network, forged) = build_cosigned_forgery(|network, counted| {
+        let culprits = Vec::from_iter(counted.signatures.iter().map(|(signer, _)| *signer));
+        let revoked = (counted.checkpoint.process, counted.checkpoint.slot);
+        record_conviction(network, &culprits, Some(revoked));
+    });
+    let files = [
+        ("refused without a verdict: one new signer", encode_bundle(&network, forged)),
+        ("threshold of new signers", build_recordless_file(30, false)),
+        ("former substitutes with an unrevoked parent", build_recordless_file(20, true)),
+    ];
+    files.map(|(name, file)| (name.to_owned(), file)).into()
+}
+
 fn build_files() -> Files {
     [
         build_slot_zero_files(),
         build_revocation_files(),
         build_replacement_files(),
         build_publication_files(),
+        build_earlier_revocation_files(),
     ]
     .concat()
 }
@@ -278,8 +312,13 @@ fn signed_start_at_slot_zero_is_refused() {
 #[test]
 fn only_signed_data_shows_that_a_start_follows_a_revocation() {
     let network = Network::new();
-    for (name, file) in
-        [build_revocation_files(), build_replacement_files(), build_publication_files()].concat()
+    for (name, file) in [
+        build_revocation_files(),
+        build_replacement_files(),
+        build_publication_files(),
+        build_earlier_revocation_files(),
+    ]
+    .concat()
     {
         let expected = name.split_once(':').map_or("accepted", |(outcome, _)| outcome);
         let actual = match network.verify_file(&file) {

@@ -8,7 +8,7 @@ import {
   VerificationError,
 } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import { decode, defineList } from "../protocol/codec.js";
+import { decode, type Decoded, defineList } from "../protocol/codec.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
 import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/registry.js";
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
@@ -71,6 +71,18 @@ function fetchUpdate(gateway: Gateway, base: Registry): Promise<unknown> {
   return gateway.fetchJson({ path: "registry", query });
 }
 
+/** Returns the registry of `gateway` at `version` or at its end, and the last update that leads to it. */
+async function fetchUpToVersion(
+  gateway: Gateway,
+  base: Registry,
+  version: bigint,
+): Promise<[Registry, Decoded<typeof registryUpdateCodec>]> {
+  const update = decodeField(registryUpdateCodec, await fetchUpdate(gateway, base));
+  const next = await base.applyUpdate(update);
+  const isComplete = next === base || next.version >= version;
+  return isComplete ? [next, update] : fetchUpToVersion(gateway, next, version);
+}
+
 export class Connection {
   #refreshTime = -Infinity;
   /** The wall clock at `#refreshTime`. */
@@ -118,12 +130,8 @@ export class Connection {
       const update = decodeField(registryUpdateCodec, json);
       const next = await base.applyUpdate(update);
       if (next === base) break;
-      // A replaced administrator key can add storage nodes of its own, which certify that.
-      if (update.proof.signatures.every(({ signer }) => signer >= base.nodes.length)) {
-        const fetchOther = async (other: Gateway) => {
-          const otherUpdate = decodeField(registryUpdateCodec, await fetchUpdate(other, base));
-          return [await base.applyUpdate(otherUpdate), otherUpdate] as const;
-        };
+      if (!base.hasCurrentQuorum(update.proof)) {
+        const fetchOther = (other: Gateway) => fetchUpToVersion(other, base, next.version);
         for (const [other, otherUpdate] of await this.pool.askOthers(gateway, fetchOther))
           await Promise.all([other.applyUpdate(update), next.applyUpdate(otherUpdate)]);
       }

@@ -1,7 +1,7 @@
 /** A gateway's assessment of the network, which has no proof. */
 
 import { ensure } from "../errors.js";
-import { Gateway, getField, readText } from "./gateway.js";
+import { Gateway, getField, readNumber, readText } from "./gateway.js";
 
 const SEVERITIES = ["outage", "degraded", "notice"] as const;
 const MAX_TEXT_CHARACTERS = 1000;
@@ -24,6 +24,8 @@ export interface Health {
   canSettle: boolean;
   /** The most severe first. */
   problems: Problem[];
+  /** The milliseconds for which this is current. With 0, the next survey is late, as when nodes are silent. */
+  ttlMs: number;
 }
 
 function convertText(json: unknown): string {
@@ -48,6 +50,7 @@ export async function fetchHealth(gateway: Gateway): Promise<Health> {
     isHealthy: getField(json, "healthy") === true,
     canSettle: getField(json, "can_settle") === true,
     problems: problems.map(convertProblem),
+    ttlMs: readNumber(getField(json, "ttl_ms")) || 0,
   };
 }
 

@@ -4,15 +4,18 @@ import { InvalidInputError, UnavailableError } from "../errors.js";
 import { encodeBase64, type Hex } from "../protocol/bytes.js";
 import { encode } from "../protocol/codec.js";
 import type { SecretKey } from "../protocol/keys.js";
+import { getShard } from "../protocol/message.js";
 import {
   hashPolicyCommand,
   hashPolicyConfirmation,
   type PolicyAction,
   policyCommandCodec,
   policyConfirmationCodec,
+  type PolicyScope,
 } from "../protocol/policy.js";
 import type { Registry } from "../protocol/registry.js";
 import type { Connection } from "./connection.js";
+import type { Gateway } from "./gateway.js";
 import { fetchCurrentRegistry } from "./refusals.js";
 
 /** States that the command with `commandSignature` is wanted under the permissions of `registry`. */
@@ -25,6 +28,29 @@ async function signConfirmation(
   const digest = hashPolicyConfirmation({ commandSignature, registryVersion });
   const signature = await key.signDigest(registry.networkId, digest);
   return encodeBase64(encode(policyConfirmationCodec, { registryVersion, signature }));
+}
+
+/** Checks by storage's signed reports that the log of each lane of `scope` requires `version`. */
+async function checkEnforcement(
+  connection: Connection,
+  gateway: Gateway,
+  scope: PolicyScope,
+  version: bigint,
+): Promise<void> {
+  const { laneCount } = connection.registry.parameters;
+  const lanes =
+    scope.kind === "process" ? [getShard(scope.process) % laneCount] : [...Array(laneCount).keys()];
+  const checkLane = async (lane: number) => {
+    // A query names its lane by any process id in one of its shards.
+    const process = lane.toString(16).padStart(4, "0").padEnd(48, "0");
+    const reports = await connection.fetchReports(gateway, process);
+    const requiredVersion = reports.getMaximum(({ registryVersion }) => registryVersion);
+    if (requiredVersion < version)
+      throw new UnavailableError(
+        `registry version ${version} has the pause, but lane ${lane} still accepts proposals of version ${requiredVersion}`,
+      );
+  };
+  await Promise.all(lanes.map(checkLane));
 }
 
 /** Applies `action`, and returns a verified registry that includes it. */
@@ -60,9 +86,12 @@ export async function changePolicy(
       }
       const next = await connection.refreshRegistry(gateway);
       const recorded = listSignatures(next)[index];
-      // Only a gateway's success says that the schedulers have applied a pause.
-      if (recorded && (recorded !== signature || !refusal)) return next;
-      throw refusal ?? new UnavailableError("the command is not yet in the registry");
+      if (!recorded || (recorded === signature && refusal))
+        throw refusal ?? new UnavailableError("the command is not yet in the registry");
+      const pauseVersion = next.findPauseVersion(signature);
+      if (action.kind === "pause" && pauseVersion)
+        await checkEnforcement(connection, gateway, action.scope, pauseVersion);
+      return next;
     });
     // Otherwise a concurrent command of the same key has taken the sequence number.
     if (listSignatures(registry)[index] === signature) return registry;

@@ -2,7 +2,13 @@
 
 import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
 import type { Hex } from "./bytes.js";
-import { checkRecordProof, defineRecordHash, recordProofCodec, RecordTag } from "./certificate.js";
+import {
+  checkRecordProof,
+  defineRecordHash,
+  type RecordProof,
+  recordProofCodec,
+  RecordTag,
+} from "./certificate.js";
 import {
   type Codec,
   type Decoded,
@@ -147,6 +153,7 @@ export class Registry {
     publicKeys: new Set<Hex>(),
     /** The versions that added each module, alternating with those of recoveries that lost it. */
     moduleVersions: new Map<Hex, bigint[]>(),
+    pauseVersions: new Map<Hex, bigint>(),
     recoveries: [] as { epoch: bigint; version: bigint; historyId: Hex }[],
     convictions: [] as Conviction[],
     placement: createPlacement(),
@@ -215,15 +222,35 @@ export class Registry {
     return committee.members;
   }
 
-  getReplicaSet(lane: number, membership: number): readonly number[] {
+  #listReplicaSets(lane: number): readonly (readonly number[])[] {
     // Under full replication all data lanes have the same sets.
     const isCutLane = lane === CUT_LANE && this.parameters.replicationFactor === null;
-    const replicas = this.#state.placement.replicaSets.get(isCutLane ? 0 : lane)?.[membership];
+    return this.#state.placement.replicaSets.get(isCutLane ? 0 : lane) ?? [];
+  }
+
+  getReplicaSet(lane: number, membership: number): readonly number[] {
+    const replicas = this.#listReplicaSets(lane)[membership];
     ensure(
       replicas,
       `lane ${lane} has no replica set ${membership} at registry version ${this.version}`,
     );
     return replicas;
+  }
+
+  /**
+   * Whether a majority of this version's latest replica set has signed `proof`. Otherwise a replaced
+   * administrator key may have added its signers, or used the key of a node that was removed since.
+   */
+  hasCurrentQuorum({ vote, signatures }: RecordProof): boolean {
+    const replicas = this.#listReplicaSets(vote.lane).at(-1) ?? [];
+    return (
+      signatures.filter(({ signer }) => replicas.includes(signer)).length * 2 > replicas.length
+    );
+  }
+
+  /** Returns the version that recorded the pause command with `signature`. */
+  findPauseVersion(signature: Hex): bigint | undefined {
+    return this.#state.pauseVersions.get(signature);
   }
 
   hasModule(module: Hex, version = this.version): boolean {
@@ -275,6 +302,8 @@ export class Registry {
     switch (change.kind) {
       case "policy":
         applyPolicyCommand(state.policy, change);
+        if (change.action.kind === "pause")
+          state.pauseVersions.set(change.signature, state.version);
         return;
       case "usage":
         applyUsage(state.policy, change);

@@ -1,6 +1,6 @@
 /** Dispute bundles. */
 
-import { ensure, ensureEqual, UnavailableError } from "../errors.js";
+import { ensure, ensureEqual } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { type Decoded, defineStruct, u64 } from "../protocol/codec.js";
 import { hashCodec, processIdCodec } from "../protocol/hash.js";
@@ -48,10 +48,6 @@ export async function replayBundle(
   const { process, slot, stateRoot } = bundle;
   const start = await runChecks(registry, (context) => checkStart(context, bundle.start, process));
   ensure(start?.slot !== 0n, "a signed start has slot 0, which only the empty state has");
-  if (start?.signers.every((signer) => registry.getNode(signer).status === "convicted"))
-    throw new UnavailableError(
-      `every signer of the state at slot ${start.slot} is convicted; export the file again`,
-    );
   const segment = await replaySegment(
     registry,
     bundle.segment,
@@ -59,6 +55,7 @@ export async function replayBundle(
       process,
       start,
       dependencies: listDependencies(bundle.start),
+      trustedSigners: start?.signers,
       lastSlot: slot,
       requiresProvenance: true,
     },

@@ -4,7 +4,7 @@ import { ensure, ensureEqual, ResourceError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
 import type { HashedEntry } from "../protocol/message.js";
-import type { Registry } from "../protocol/registry.js";
+import type { Conviction, Registry } from "../protocol/registry.js";
 import type { ExecutionResult } from "../protocol/statements.js";
 import { type CompiledModule, compileModule } from "../vm/instance.js";
 import type { Environment, Process } from "../vm/process.js";
@@ -27,6 +27,8 @@ export interface ReplayedSlot {
 export interface ReplayOptions {
   /** The fuel after which the replay of a process ends with a `ResourceError`. Default: 10^11. */
   maxFuel?: bigint;
+  /** The `convictions` of the reader's registry. Those after a file's own apply to the states that it trusts. */
+  knownConvictions?: readonly Conviction[];
   onProgress?: (progress: Progress) => void;
   /** Receives each slot's result. It is verified only once the whole verification succeeds. */
   onResult?: (result: ExecutionResult) => void;

@@ -16,13 +16,14 @@ import {
 import { decode, defineStruct, encode, u64 } from "../protocol/codec.js";
 import { processIdCodec } from "../protocol/hash.js";
 import { getShard } from "../protocol/message.js";
-import type { Registry } from "../protocol/registry.js";
+import type { Conviction, Registry } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
 import {
   type CountedCheckpoint,
   countedCheckpointCodec,
   type Parent,
 } from "../protocol/statements.js";
+import type { ReplayOptions } from "./replay.js";
 
 /** The tag and version of a segment's object that holds a certified checkpoint. */
 const RECORD_PREFIX = ["C".charCodeAt(0), 1];
@@ -64,16 +65,48 @@ async function findCheckpointRecord(
   return counted.checkpoint.stateRoot === stateRoot ? counted : undefined;
 }
 
+/** Returns the last of `convictions` that revoked the checkpoints of `process` at `slot`. */
+function findLastRevocation(
+  convictions: readonly Conviction[],
+  process: Hex,
+  slot: bigint,
+): Conviction | undefined {
+  return convictions.findLast(
+    ({ revokedCheckpoint: revoked }) => revoked?.process === process && revoked.slot <= slot,
+  );
+}
+
+/** Returns the convictions of `registry`, followed by the later ones that the reader knows. */
+export function listConvictions(
+  registry: Registry,
+  { knownConvictions = [] }: ReplayOptions,
+): Conviction[] {
+  const later = knownConvictions.filter(({ version }) => version > registry.version);
+  return [...registry.convictions, ...later];
+}
+
 /**
- * Whether a signer of `counted` first joined its committee at `version` or later. A unit signs
- * checkpoints only as a member, so that one knew `version`.
+ * Whether the signatures alone show that `counted` descends from no checkpoint that the conviction
+ * revoked. Only a threshold of signers includes an honest one.
+ *
+ * An honest signer names its true parent. It also signs only as a member, so it knew `version` if
+ * it first joined the committee then or later.
  */
-function hasLaterSigner(registry: Registry, counted: CountedCheckpoint, version: bigint): boolean {
-  const committees = registry.listCommittees(getShard(counted.checkpoint.process));
-  return counted.signatures.some(({ signer }) => {
+function hasUnaffectedQuorum(
+  registry: Registry,
+  counted: CountedCheckpoint,
+  { version, culprits }: Conviction,
+): boolean {
+  const { process, parent } = counted.checkpoint;
+  const hasUnrevokedParent =
+    !parent || !findLastRevocation(registry.convictions, process, parent.slot);
+  const committees = registry.listCommittees(getShard(process));
+  const unaffected = counted.signatures.filter(({ signer }) => {
     const first = committees.find(({ members }) => members.includes(signer));
-    return first !== undefined && first.version >= version;
+    const isLater = first !== undefined && first.version >= version;
+    return (hasUnrevokedParent || isLater) && !culprits.includes(signer);
   });
+  return unaffected.length >= registry.parameters.committeeThreshold;
 }
 
 /** Checks that a checkpoint of `process` is not revoked, with the records among `objects`. */
@@ -82,19 +115,23 @@ export async function checkUnrevoked(
   objects: Uint8Array[],
   process: Hex,
   { parent, counted }: Dependency,
+  options: ReplayOptions,
 ): Promise<void> {
-  const conviction = registry.convictions.findLast(
-    ({ revokedCheckpoint: revoked }) => revoked?.process === process && revoked.slot <= parent.slot,
-  );
+  const conviction = findLastRevocation(listConvictions(registry, options), process, parent.slot);
   if (!conviction) return;
   const { version, proof, revokedCheckpoint } = conviction;
   const record = await findCheckpointRecord(registry, objects, process, parent);
   ensure(
-    [record, counted].every((copy) => !copy || copy.registryVersion >= version),
+    registry.version >= version &&
+      [record, counted].every((copy) => !copy || copy.registryVersion >= version),
     `fraud proof ${proof} revoked the checkpoint at slot ${parent.slot}`,
   );
   if (record) return;
-  if (!revokedCheckpoint?.requiresRecords && counted && hasLaterSigner(registry, counted, version))
+  if (
+    !revokedCheckpoint?.requiresRecords &&
+    counted &&
+    hasUnaffectedQuorum(registry, counted, conviction)
+  )
     return;
   throw new UnavailableError(
     `registry version ${version} revoked the checkpoints of process ${process} at slot ${parent.slot}, and the file does not prove that its start was counted later; export it again`,

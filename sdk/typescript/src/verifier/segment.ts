@@ -1,7 +1,7 @@
 /** Compressed segments: a start state, a module and a run of the log. */
 
 import { Inflate } from "pako";
-import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import { ensure, ensureAtMost, ensureEqual, UnavailableError } from "../errors.js";
 import { concatenateBytes, type Hex } from "../protocol/bytes.js";
 import { bytes, decode, type Decoded, defineList, defineStruct, u64 } from "../protocol/codec.js";
 import { hashObject } from "../protocol/hash.js";
@@ -18,7 +18,7 @@ import type { ExecutionResult, Parent } from "../protocol/statements.js";
 import { Process } from "../vm/process.js";
 import { type SlotSummary, summarizeSlot } from "./evidence.js";
 import { createEnvironment, replayEntries, type ReplayOptions } from "./replay.js";
-import { checkUnrevoked, type Dependency } from "./revocation.js";
+import { checkUnrevoked, type Dependency, listConvictions } from "./revocation.js";
 
 export const MAX_EXPANDED_BYTES = 1_900_000_000;
 const EXPANSION_ALLOWANCE_BYTES = 1 << 26;
@@ -38,6 +38,8 @@ interface SegmentRange {
   start: Parent | null;
   /** The checkpoints that the verdict trusts, directly or through the signers of `start`. */
   dependencies: Dependency[];
+  /** The units on whose word the verdict takes `start`. */
+  trustedSigners?: number[] | undefined;
   lastSlot: bigint;
   requiresProvenance: boolean;
 }
@@ -109,8 +111,13 @@ export async function replaySegment(
 ): Promise<ReplayedSegment> {
   const { objects, log } = decode(segmentCodec, decompressSegment(compressed));
   for (const dependency of range.dependencies)
-    await checkUnrevoked(registry, objects, range.process, dependency);
+    await checkUnrevoked(registry, objects, range.process, dependency, options);
   const startSlot = range.start?.slot ?? 0n;
+  const convicted = listConvictions(registry, options).flatMap(({ culprits }) => culprits);
+  if (range.trustedSigners?.every((signer) => convicted.includes(signer)))
+    throw new UnavailableError(
+      `every signer of the state at slot ${startSlot} is convicted; export the file again`,
+    );
   ensureEqual("entry count of the segment", BigInt(log.entries.length), range.lastSlot - startSlot);
   const checkLog = (context: CheckContext) => {
     const entries = checkLogPage(context, log, range.process, startSlot + 1n);

@@ -4,18 +4,13 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
-import { Client, CONTROL_LANE, SecretKey } from "@veract/sdk";
+import { Client, SecretKey } from "@veract/sdk";
 import { encodeBase64 } from "../../src/protocol/bytes.js";
-import { hashBlockHeader, hashVote } from "../../src/protocol/certificate.js";
-import { type Decoded, encode } from "../../src/protocol/codec.js";
-import {
-  hashCommand,
-  hashRegistryRecord,
-  type registryRecordCodec,
-  registryUpdateCodec,
-} from "../../src/protocol/registry.js";
+import { encode } from "../../src/protocol/codec.js";
+import { registryUpdateCodec } from "../../src/protocol/registry.js";
 import { TestCluster } from "../support/cluster.js";
 import { startMockGateway } from "../support/mock-gateway.js";
+import { certifyRecords, signCommands } from "../support/registry-updates.js";
 
 const cluster = await TestCluster.start("--schedulers 1 --compute 3 --storage 1".split(" "));
 after(() => cluster.stop());
@@ -33,42 +28,12 @@ async function forgeUpdate(): Promise<Uint8Array> {
   const node = genesis.nodes.findIndex(({ role }) => role === "storage");
   assert(genesis.nodes[node]);
   const descriptor = { ...genesis.nodes[node], name: "forged", publicKey: storageKey.publicKey };
-  const records: Decoded<typeof registryRecordCodec>[] = [];
-  let previous = networkId;
-  for (const change of [
+  const records = await signCommands(networkId, oldKey, [
     { kind: "add", descriptor },
     { kind: "remove", node },
-  ] as const) {
-    const command = { kind: "command", sequence: BigInt(records.length), change } as const;
-    const signature = await oldKey.signDigest(networkId, hashCommand(command));
-    const record = { previous, change: { ...command, signature } };
-    records.push(record);
-    previous = hashRegistryRecord(record);
-  }
-  const position = { lane: CONTROL_LANE, height: 1n, term: 1n, membership: 2 };
-  const header = {
-    metadata: { ...position, time: 0n, registryVersion: 2n },
-    recordsRoot: previous,
-    shardDigests: [],
-  };
-  const vote = { ...position, root: hashBlockHeader(header) };
-  const signatures = [
-    {
-      signer: genesis.nodes.length,
-      signature: await storageKey.signDigest(networkId, hashVote(vote)),
-    },
-  ];
-  const proof = {
-    recordCount: 1,
-    recordIndex: 0,
-    recordPath: [],
-    header,
-    lanePath: [],
-    vote,
-    signatures,
-    cut: null,
-  };
-  return encode(registryUpdateCodec, { baseVersion: 0n, records, proof });
+  ]);
+  const signers = new Map([[genesis.nodes.length, storageKey]]);
+  return encode(registryUpdateCodec, await certifyRecords(networkId, records, 2, signers));
 }
 
 /** Returns the administrator that a client accepts whose first gateway serves the forgery. */

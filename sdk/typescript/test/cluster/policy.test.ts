@@ -1,11 +1,14 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { computeNetworkId, isPaused, parseGenesis, SecretKey } from "@veract/sdk";
+import { Client, computeNetworkId, isPaused, parseGenesis, SecretKey } from "@veract/sdk";
+import { Connection } from "../../src/client/connection.js";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
+import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
 
 /** Every node has a policy change within this time. */
 const PROPAGATION_MS = 2000;
@@ -50,4 +53,25 @@ test("the genesis of a closed network has the id that the command line gives it"
   const genesis = parseGenesis(await readFile(join(directory, "network.toml"), "utf8"));
   assert.deepEqual(genesis.admittedKeys, [administrator.publicKey]);
   assert(stdout.includes(computeNetworkId(genesis)), stdout);
+});
+
+test("a gateway's success does not confirm a pause that a lane has yet to enforce", async (context) => {
+  const url = cluster.getNode("storage-0").http_url;
+  const scope = { kind: "owner", owner: SecretKey.generate().publicKey } as const;
+  const hastyUrl = await startMockGateway(context, async (request) => {
+    const response = forwardRequest(request, url);
+    if (request.method !== "POST") return response;
+    response.catch(() => undefined);
+    await once(request, "end");
+    return { status: 200, json: {} };
+  });
+  const { genesis } = cluster;
+  const victim = await Client.connect({ genesis, gatewayUrls: [hastyUrl] });
+  const { version } = await victim.refreshRegistry();
+  await victim.pause(administrator, scope);
+  const connection = await Connection.open({ genesis, gatewayUrls: [url] });
+  const reports = await connection.pool.runOperation((gateway) =>
+    connection.fetchReports(gateway, "00".repeat(24)),
+  );
+  assert(reports.getMaximum(({ registryVersion }) => registryVersion) > version);
 });

@@ -28,6 +28,24 @@ for (const { name, file, verdict } of starts.files) {
   });
 }
 
+test("later convictions that the reader knows apply to the start of a file", async () => {
+  const genesis = parseGenesis(JSON.stringify(starts.genesis));
+  const file = decodeHex(
+    starts.files.find(({ name }) => name === "rebuilt checkpoint")?.file ?? "",
+  );
+  const verdict = await verifyProofFile(genesis, file);
+  assert(verdict.kind === "bundle" && verdict.trustedState);
+  const { process, slot, signers } = verdict.trustedState;
+  const verifyAfter = (culprits: number[], revokedSlot: bigint) => {
+    const revokedCheckpoint = { process, slot: revokedSlot, requiresRecords: true };
+    const conviction = { version: 100n, proof: "00".repeat(32), culprits, revokedCheckpoint };
+    return verifyProofFile(genesis, file, { knownConvictions: [conviction] });
+  };
+  await assert.rejects(verifyAfter(signers, slot), /revoked the checkpoint at slot 30/);
+  await assert.rejects(verifyAfter(signers, slot + 1n), UnavailableError);
+  assert.equal((await verifyAfter(signers.slice(1), slot + 1n)).kind, "bundle");
+});
+
 function mutateSegment(bytes: Uint8Array, offset: number, byte: number): Uint8Array {
   const file = decode(proofFileCodec, bytes);
   const proof = file.proof.kind === "fraud_proof" ? file.proof.fraud : file.proof;

@@ -204,3 +204,18 @@ fn large_states_with_alternating_slots_are_not_reloaded_for_each_slot() {
     let member = harness.list_members(processes[0])[0];
     assert_eq!(read_pages(&mut harness, member, query), pages);
 }
+
+#[test]
+fn page_has_no_cached_result_of_a_slot_that_storage_has_lost() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let snapshot = harness.backend.clone();
+    harness.send_command(process, "echo lost");
+    harness.run_for(20 * MILLISECOND);
+    (harness.backend, harness.is_feed_pushed) = (snapshot, false);
+    harness.send_command(process, "echo stored");
+    let (member, query) =
+        (harness.list_members(process)[0], build_query(&harness, "owner", 1 << 20));
+    let rows = read_pages(&mut harness, member, query).1;
+    assert_eq!(rows[1].result, harness.replay_log(process, 2).1[1].result);
+}

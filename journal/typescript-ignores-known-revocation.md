@@ -1,0 +1,14 @@
+# TypeScript and the explorer ignored convictions that they knew
+
+**Found by** a model reviewer of the earlier fixes, from reading.
+
+| How it showed | Cause | Fix |
+| --- | --- | --- |
+| A bundle verified although the same tab listed the conviction of its signers. | `verifyProofFile` used only the file's registry. | `knownConvictions` apply as in `verify --file`. The explorer passes those of its tab, and verifies its files again after a new one. |
+| An open page kept its state, query, results and verdict after their signers were convicted. | It cached them by slot. | A process or message page is rebuilt after any conviction that it had not seen when it loaded. |
+
+The file page makes no request, so a tab that has shown no other page knows no conviction. Its verdict says that it does not cover later fraud proofs.
+
+**Tests.** "later convictions that the reader knows apply to the start of a file", and "an open page reads attested values again after a conviction".
+
+**Cost.** Each conviction resets the query and the verdict of every open page.
