@@ -11,4 +11,5 @@ exits 2, and asks for another `--name` or an explicit `--public-key`.
 
 **Tests.** `key_that_was_removed_before_a_restore_is_not_added_again`.
 
-**Cost.** An attempt that is killed between the writes of the key and of the marker has to be repeated with one of those options.
+**Regression.** An independent model tester of operations failed a write between the key and its marker. The repetition then refused its own key.
+An empty marker now precedes the key, at the cost of one more synchronous write (`add_node_is_repeatable_after_a_failed_write`).

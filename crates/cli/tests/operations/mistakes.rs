@@ -125,3 +125,16 @@ fn repeated_add_node_adds_one_node() {
     let status = run_json(path, "cluster up --dir .");
     assert_eq!(status["nodes"].as_array().unwrap().len(), cluster.nodes().len() + 2);
 }
+
+#[test]
+fn add_node_is_repeatable_after_a_failed_write() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    let (add_node, node_directory) =
+        ("network add-node --role compute --host 127.0.0.1", path.join("nodes/compute-3"));
+    std::fs::create_dir_all(node_directory.join("node.toml")).unwrap();
+    assert!(!build_command(path, add_node).output().unwrap().status.success());
+    let key = veract_config::read_key_file(&node_directory.join("node.key")).unwrap();
+    std::fs::remove_dir(node_directory.join("node.toml")).unwrap();
+    assert_eq!(run_json(path, add_node)["public_key"], key.public_key().to_string());
+}

@@ -9,8 +9,8 @@ use serde::de::value::StrDeserializer;
 use serde_json::json;
 use veract_cluster::reserve_port_pairs;
 use veract_config::{
-    ConfigError, NetworkDirectory, NodeConfig, NodeGroup, PlannedNode, Settings, read_key_file,
-    remove_file_durably, write_file_durably,
+    ConfigError, NetworkDirectory, NodeConfig, NodeGroup, PlannedNode, Settings,
+    create_directory_durably, read_key_file, remove_file_durably, write_file_durably,
 };
 use veract_protocol::{
     MembershipChange, NodeDescriptor, NodeRole, NodeStatus, PublicKey, Registry, RegistryVersion,
@@ -161,8 +161,14 @@ async fn register_node(
     let settings = Settings { colocated_node_count, ..Settings::default() };
     // The key is on disk before the network depends on it.
     let directory = &administrator.directory;
-    directory.create_node_files(&node, arguments.data_directory.as_deref(), settings)?;
     let marker = get_pending_marker(directory, &node.descriptor.name);
+    if !directory.node_key_file(&node.descriptor.name).exists() {
+        // A repetition refuses a key without a marker. The request follows the configuration.
+        create_directory_durably(&directory.nodes_directory().join(&node.descriptor.name))
+            .and_then(|()| write_file_durably(&marker, b""))
+            .map_err(ConfigError::from_io("write", &marker))?;
+    }
+    directory.create_node_files(&node, arguments.data_directory.as_deref(), settings)?;
     write_file_durably(&marker, format_request(arguments).as_bytes())
         .map_err(ConfigError::from_io("write", &marker))?;
     let version = administrator.apply_command(command).await.map_err(|failure| Failure {
