@@ -8,7 +8,9 @@ use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{ConfState, Entry, HardState, Snapshot},
 };
-use veract_protocol::{BlockMetadata, Certificate, HashedBlock, Height, LaneId, Vote};
+use veract_protocol::{
+    BlockMetadata, Certificate, HashedBlock, Height, LaneId, Vote, get_term_epoch,
+};
 use veract_store::{LaneLog, Store};
 
 use crate::membership::ActiveMemberships;
@@ -139,6 +141,16 @@ impl Log {
         // A leader leaves only a certified set, although this log may lack that certificate.
         let certified = self.get_certified_membership().max(self.previous_membership).min(last);
         ActiveMemberships { certified, last }
+    }
+
+    /// Returns the latest set that the certificate or the blocks show to be certified. The first block
+    /// of a recovery may name any set, and so shows nothing about the previous one.
+    pub fn infer_certified_membership(&self) -> u32 {
+        let certified_term = self.get_certificate().map_or(0, |last| last.vote.term);
+        match get_term_epoch(certified_term) == get_term_epoch(self.last.term) {
+            true => self.get_certified_membership().max(self.previous_membership),
+            false => self.get_certified_membership(),
+        }
     }
 
     pub fn get_last(&self) -> Position {

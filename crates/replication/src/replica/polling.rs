@@ -69,7 +69,7 @@ impl Replica {
             origin: self.disk_origin,
             term: self.raft.term,
             last: self.log().get_last(),
-            certified_membership: self.log().get_certified_membership(),
+            certified_membership: self.log().infer_certified_membership(),
             last_membership: self.log().get_last_membership(),
         }
     }

@@ -251,3 +251,56 @@ fn node_of_a_running_tier_restarts_without_the_added_nodes() {
     cluster.start_node(1);
     cluster.wait_until_converged(2 * SECOND);
 }
+
+/// Two of five disks are rolled back, which the gate tolerates.
+#[test]
+fn poll_includes_the_set_of_a_log_that_lacks_the_previous_certificate() {
+    let mut cluster = Cluster::start(3);
+    cluster.commit_blocks(2);
+    cluster.run_for(SECOND);
+    let first_snapshot = cluster.nodes[2].disk.take_snapshot();
+    let first_added = add_node(&mut cluster);
+    cluster.connect_only(&[&[0, 1, first_added]]);
+    cluster.start_node(first_added);
+    wait_for_latest_set(&mut cluster, 5 * SECOND);
+    cluster.commit_blocks(1);
+    cluster.run_for(SECOND);
+    let snapshots = [0, 1].map(|index| cluster.nodes[index].disk.take_snapshot());
+
+    // Node 2 gets both changes at once, and is needed for the second.
+    let second_added = add_node(&mut cluster);
+    cluster.connect_only(&[&[0, 1, first_added, second_added]]);
+    cluster.start_node(second_added);
+    cluster.wait_until(5 * SECOND, |cluster| cluster.get_replica(0).get_status().membership == 2);
+    cluster.cut_power(first_added);
+    cluster.blocked_links.clear();
+    wait_for_latest_set(&mut cluster, 5 * SECOND);
+    let log = cluster.get_process(2).log.clone();
+    let blocks =
+        Vec::from_iter((1..=log.get_last_height()).map(|height| log.read_block(height).unwrap()));
+    cluster.kill_node(2);
+    cluster.commit_blocks(5);
+
+    // A leader that lacks the certificate of the first change leaves it with this log.
+    cluster.nodes[2].disk.restore_snapshot(&first_snapshot);
+    cluster.start_node(2);
+    let process = cluster.get_process(2);
+    let new_blocks = blocks.into_iter().skip(process.log.get_last_height() as usize);
+    new_blocks.for_each(|block| process.log.append(block));
+    process.store.sync().unwrap();
+    cluster.kill_node(2);
+
+    cluster.cut_power(second_added);
+    for (index, snapshot) in snapshots.iter().enumerate() {
+        cluster.kill_node(index);
+        cluster.nodes[index].disk.restore_snapshot(snapshot);
+    }
+    (0..=first_added).for_each(|index| cluster.start_node(index));
+    let log = &cluster.get_process(2).log;
+    assert_eq!(log.get_certificate().unwrap().vote.membership, 0);
+    assert_eq!(log.read_block(log.get_last_height()).unwrap().metadata.membership, 2);
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.find_leader(), None);
+    cluster.start_node(second_added);
+    cluster.commit_blocks(1);
+}
