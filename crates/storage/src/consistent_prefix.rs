@@ -9,8 +9,8 @@ use std::{
 };
 
 use veract_protocol::{
-    Block, Cut, Generation, HashedBlock, Height, LaneId, Message, NodeId, ProcessId, PublicKey,
-    RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
+    Block, Cut, EntryFlags, Generation, HashedBlock, Height, LaneId, Message, NodeId, ProcessId,
+    PublicKey, RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
     get_first_term, get_term_epoch,
 };
 use veract_store::{LaneLog, StoreImage};
@@ -22,8 +22,8 @@ use crate::{
     reader::{Reader, convert_store_error},
 };
 
-/// A block is at most this much older, in block time, than one on which it depends. The clocks of
-/// two lanes differ by seconds.
+/// A block is at most this much older, in block time, than one on which it depends, unless most
+/// clocks of a lane have been wrong.
 const MAX_CLOCK_DIFFERENCE: Timestamp = 60 * SECOND;
 
 /// The most up-to-date copy of each lane among some backups, and how much of it to keep.
@@ -126,10 +126,49 @@ impl<'a> Prefix<'a> {
                 }
                 self.lanes.entry(*lane).and_modify(|selected| selected.height = limit);
             }
-            if !has_changed {
+            if !has_changed
+                && !self.exclude_older_orphans(shared_epoch.unwrap_or(0), &dependencies)?
+            {
                 return Ok(());
             }
         }
+    }
+
+    /// Checks the blocks since the recovery of `epoch` that are not among `checked`, because the times
+    /// of two Raft logs can differ by hours. Returns whether it has shortened a lane.
+    ///
+    /// A network runs on with deliveries from segments whose loss was accepted, and releases without
+    /// recovery epochs did so after any loss. Those do not end the prefix.
+    fn exclude_older_orphans(
+        &mut self,
+        epoch: RecoveryEpoch,
+        checked: &BTreeMap<(LaneId, Height), Dependencies>,
+    ) -> Result<bool> {
+        let parameters = *self.registry.parameters();
+        let mut has_changed = false;
+        for lane in parameters.lanes().filter(|_| !parameters.has_cuts()) {
+            let Some(LanePrefix { log, height, .. }) = self.lanes.get(&lane) else { continue };
+            let mut limit = *height;
+            let heights = log.find_height_before_term(get_first_term(epoch)) + 1..=limit;
+            for height in heights.filter(|height| !checked.contains_key(&(lane, *height))) {
+                let Some(block) = read_remaining_block(log, height)? else { continue };
+                // This flag is as old as recovery epochs.
+                if !block.entries().any(|entry| entry.flags.contains(EntryFlags::ARRIVAL_ORDER)) {
+                    continue;
+                }
+                let is_missing = |(source, required): (&LaneId, &Height)| {
+                    self.lanes.get(source).is_none_or(|source| {
+                        source.height < *required && source.log.get_damaged_ranges().is_empty()
+                    })
+                };
+                if self.list_dependencies(&block)?.iter().any(is_missing) {
+                    (limit, has_changed) = (height - 1, true);
+                    break;
+                }
+            }
+            self.lanes.entry(lane).and_modify(|selected| selected.height = limit);
+        }
+        Ok(has_changed)
     }
 
     /// Returns the number of blocks that the selected copies have beyond the prefix.

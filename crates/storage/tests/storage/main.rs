@@ -4,6 +4,7 @@ mod admission;
 mod adoption;
 mod backlog;
 mod cluster;
+mod consistent_prefix;
 mod cut_rules;
 mod damage;
 mod denial;
