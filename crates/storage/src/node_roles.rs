@@ -58,6 +58,12 @@ impl NodeRoles {
         replica.set_other_roles(OtherRoles { leads_lane, leads_shared_log, is_excluded });
     }
 
+    /// Gives the `replica` of a data lane the time of the control lane. Not the reverse, because a
+    /// minority of all clocks can be a majority of one data lane.
+    pub fn apply_control_time(&self, replica: &mut Replica) {
+        replica.set_minimum_time(self.control_time.load(Relaxed));
+    }
+
     /// Publishes the role of the `replica` of the control lane, and gives it those under cuts.
     pub fn exchange_for_control(&self, replica: &mut Replica) {
         exchange_time(replica, &self.control_time, &self.cut_time);

@@ -4,7 +4,7 @@ use veract_machine::Peer;
 use veract_protocol::{
     Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, testing::derive_key,
 };
-use veract_sim::{Fault, World};
+use veract_sim::{Fault, Layout, World};
 
 use crate::support::Simulation;
 
@@ -109,7 +109,21 @@ fn proven_expiry_outlasts_a_restart_with_corrected_clocks() {
 /// A client takes the time for its expiry from the control lane, which is idle here.
 #[test]
 fn control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks() {
-    let mut simulation = Simulation::new(1);
+    restart_after_clock_jump(Layout::default());
+}
+
+/// With a factor of 1, the data lanes share no node.
+#[test]
+fn control_lane_keeps_that_time_under_a_replication_factor() {
+    for replication_factor in [1, 3] {
+        let mut layout = Layout::default();
+        layout.parameters.replication_factor = Some(replication_factor);
+        restart_after_clock_jump(layout);
+    }
+}
+
+fn restart_after_clock_jump(layout: Layout) {
+    let mut simulation = Simulation::with_layout(1, layout);
     let Simulation { world, process, .. } = &mut simulation;
     let (network_id, key) = (world.oracle.registry().network_id(), derive_key("client"));
     let assign_message = |world: &mut World, time: u64| {
@@ -126,4 +140,28 @@ fn control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clo
     world.run_for(10 * SECOND);
     let time = world.oracle.get_lane_blocks(LaneId::CONTROL).last().unwrap().metadata.time;
     assign_message(world, time);
+}
+
+/// A client takes the time for its expiry from the control lane, which is idle here.
+#[test]
+fn control_lane_keeps_the_time_of_data_lanes_with_their_own_logs() {
+    const OFFSET: u64 = 2 * 3_600 * SECOND;
+    let mut layout = Layout::default();
+    layout.parameters.replication_factor = Some(3);
+    let mut simulation = Simulation::with_layout(1, layout);
+    let message =
+        simulation.sign_with_expiry(0, simulation.world.get_time() + OFFSET + 100 * SECOND);
+    let Simulation { world, lane, .. } = &mut simulation;
+    let storage_nodes = world.list_nodes(NodeRole::Storage);
+    for node in &storage_nodes {
+        world.inject_fault(Fault::ClockJump(*node, OFFSET as i64), 40 * SECOND);
+    }
+    world.run_for(38 * SECOND);
+    world.submit_messages([message]);
+    world.wait_until("the assignment", 10 * SECOND, |world| world.client.is_idle());
+    world.inject_fault(Fault::Kill(storage_nodes), 3 * SECOND);
+    world.run_for(10 * SECOND);
+    let get_time = |lane| world.oracle.get_lane_blocks(lane).last().unwrap().metadata.time;
+    let skew = get_time(*lane).abs_diff(get_time(LaneId::CONTROL));
+    assert!(skew < 30 * SECOND, "the skew is {skew} us");
 }

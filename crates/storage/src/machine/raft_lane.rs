@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use veract_machine::{Address, Instant, MachineStatus, Peer};
-use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry, Result, ensure};
+use veract_protocol::{
+    HashedBlock, Height, LaneId, NodeId, Registry, Result, SECOND, Timestamp, ensure,
+};
 use veract_replication::{Admission, Application, OtherRoles, Prepared, Replica};
 
 use super::{job::StorageJob, maintenance::Maintenance};
@@ -18,6 +20,9 @@ use crate::{
     registry_fetcher::RegistryFetcher,
     shared_lane::{ReplicaState, SharedNode},
 };
+
+/// Under a `replication_factor`, the control lane gets a block after this much block time without one.
+const MAX_CONTROL_BLOCK_AGE: Timestamp = 10 * SECOND;
 
 impl Application for Lane {
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
@@ -135,6 +140,16 @@ impl RaftLaneMachine {
         self.replica.set_other_roles(OtherRoles { is_excluded, ..OtherRoles::default() });
     }
 
+    /// Keeps the control lane's time durable. Clients take their expiry times from it, and after a
+    /// restart with corrected clocks, each log resumes from the time of a stored block.
+    fn require_recent_control_block(&self, context: &Context) {
+        if !context.registry.parameters().has_cuts() && self.replica.get_leading_term().is_some() {
+            let time = self.replica.get_block_time(context);
+            self.lane.shared.view.lock().required_block_time =
+                time.saturating_sub(MAX_CONTROL_BLOCK_AGE);
+        }
+    }
+
     fn run_leader(&mut self, context: &mut Context) {
         let shared = self.lane.shared.clone();
         let mut ledger = shared.ledger.upgradable_read();
@@ -200,8 +215,10 @@ impl StorageJob for RaftLaneMachine {
         if self.is_control_lane() {
             self.node.roles.exchange_for_control(&mut self.replica);
             self.node.roles.exchange_control_epochs(context, &mut self.replica);
+            self.require_recent_control_block(context);
         } else {
             self.node.roles.exchange_data_epochs(&mut self.replica);
+            self.node.roles.apply_control_time(&mut self.replica);
             self.check_service(context);
         }
         self.run_leader(context);
