@@ -49,7 +49,11 @@ fn convert_write_error(path: &Path, error: std::io::Error) -> Failure {
 }
 
 fn check_unprotected(path: &Path) -> CommandResult {
-    let Some(metadata) = path.metadata().ok().filter(Metadata::is_file) else { return Ok(()) };
+    let metadata = match path.metadata().map_err(ConfigError::from_io("write", path)) {
+        Ok(metadata) if metadata.is_file() => metadata,
+        Err(error) if error.is_transient() => return Err(error.into()),
+        _ => return Ok(()),
+    };
     let description = if INPUT_FILES.lock().unwrap().contains(&get_file_id(&metadata)) {
         Some("an input of this command")
     } else {

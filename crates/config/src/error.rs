@@ -52,6 +52,12 @@ impl ConfigError {
         is_full || (error.raw_os_error().is_some() && !is_wrong_path)
     }
 
+    /// Whether a read has failed although the file may exist and be intact.
+    pub fn is_unreadable_file(&self) -> bool {
+        self.is_transient()
+            || matches!(self, Self::Io { error, .. } if error.kind() == io::ErrorKind::PermissionDenied)
+    }
+
     pub(crate) fn invalid_file(path: &Path, reason: impl Display) -> Self {
         Self::InvalidFile { path: path.to_owned(), reason: reason.to_string() }
     }

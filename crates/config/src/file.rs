@@ -57,6 +57,14 @@ pub(crate) fn check_version(path: &Path, actual: u32, expected: u32) -> Result<(
     Err(ConfigError::invalid_file(path, format_args!("version is {actual}, expected {expected}")))
 }
 
+/// Returns the contents of the file at `path`, or `None` if it does not exist.
+pub fn read_optional_file(path: &Path) -> Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(ConfigError::from_io("read", path)),
+    }
+}
+
 /// Reads UTF-8 with or without a byte order mark, or UTF-16 with one.
 fn read_text(path: &Path) -> Result<String> {
     let mut bytes = Vec::new();

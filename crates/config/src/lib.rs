@@ -16,13 +16,15 @@ mod sizing;
 pub use backup_record::BackupRecord;
 pub use directory::NetworkDirectory;
 pub use error::{ConfigError, Result};
-pub use file::{create_directory_durably, remove_file_durably, write_file_durably};
+pub use file::{
+    create_directory_durably, read_optional_file, remove_file_durably, write_file_durably,
+};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
 pub use network_file::{
-    apply_registry_file, encode_registry_file, get_node_registry_path, get_registry_path,
-    read_genesis_registry, read_registry, read_registry_updates, write_registry_file,
-    write_registry_updates,
+    apply_registry_file, apply_registry_updates, encode_registry_file, get_node_registry_path,
+    get_registry_path, read_genesis_registry, read_registry, read_registry_updates,
+    write_registry_file, write_registry_updates,
 };
 pub use node_config::{LogFormat, NodeConfig, Settings};
 pub use report::{LaneReport, NodeReport, format_lane};

@@ -5,12 +5,13 @@
 //! genesis start while the storage tier is down, and lets anyone find the network after all of the
 //! original storage nodes have been replaced.
 
-use std::io;
 use std::path::{Path, PathBuf};
 
 use veract_protocol::{Genesis, Registry, RegistryUpdate, decode, encode};
 
-use crate::file::{WriteMode, check_version, read_toml, write_file, write_toml};
+use crate::file::{
+    WriteMode, check_version, read_optional_file, read_toml, write_file, write_toml,
+};
 use crate::{ConfigError, Result};
 
 const REGISTRY_FILE_VERSION: u8 = 1;
@@ -29,17 +30,22 @@ pub fn read_registry(network_file: &Path) -> Result<Registry> {
 /// Verifies and applies the registry file at `path`, if it exists. It may overlap `registry`, or
 /// replace it by a later history.
 pub fn apply_registry_file(registry: Registry, path: &Path) -> Result<Registry> {
+    apply_registry_updates(registry, &read_registry_updates(path)?, path)
+}
+
+/// Like [`apply_registry_file`], for the `updates` that were read from `path`.
+pub fn apply_registry_updates(
+    registry: Registry,
+    updates: &[RegistryUpdate],
+    path: &Path,
+) -> Result<Registry> {
     let apply_update = |registry: Registry, update| registry.apply_storage_update(update);
-    let updates = read_registry_updates(path)?;
     updates.iter().try_fold(registry, apply_update).map_err(|error| describe_damage(path, error))
 }
 
 /// Returns the unverified updates in the registry file at `path`; none if it does not exist.
 pub fn read_registry_updates(path: &Path) -> Result<Vec<RegistryUpdate>> {
-    let bytes = match std::fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        result => result.map_err(ConfigError::from_io("read", path))?,
-    };
+    let Some(bytes) = read_optional_file(path)? else { return Ok(Vec::new()) };
     let (&version, body) = bytes.split_first().unwrap_or((&0, &[]));
     check_version(path, version.into(), REGISTRY_FILE_VERSION.into())?;
     decode(body).map_err(|error| describe_damage(path, error))

@@ -1,14 +1,17 @@
 //! Keeps the latest certificates of a scheduler or compute unit in its data directory, so that it
 //! still reveals a rollback of the storage hosts after its own restart.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use veract_config::{ConfigError, read_optional_file};
 use veract_protocol::{Certificate, Hash, NetworkId, Registry, decode, encode, hash_object};
+
+use crate::error::ignore_invalid_file;
 
 const FILE_NAME: &str = "latest.certificates";
 const FILE_VERSION: u8 = 1;
@@ -19,9 +22,13 @@ fn compute_checksum(network_id: NetworkId, certificates: &[Arc<Certificate>]) ->
 }
 
 /// Records the certificates of `data_directory` in `registry`, and keeps that file current.
-pub(crate) fn track_certificates(registry: Arc<Registry>, data_directory: &Path) {
+pub(crate) fn track_certificates(
+    registry: Arc<Registry>,
+    data_directory: &Path,
+) -> Result<(), ConfigError> {
     let (network_id, path) = (registry.network_id(), data_directory.join(FILE_NAME));
-    let mut saved = read_certificates(network_id, &path).unwrap_or_default();
+    let bytes = ignore_invalid_file(read_optional_file(&path))?.flatten().unwrap_or_default();
+    let mut saved = decode_certificates(network_id, &bytes).unwrap_or_default();
     saved.iter().for_each(|certificate| registry.record_certificate(certificate));
     let mut has_failed = false;
     std::thread::spawn(move || {
@@ -41,12 +48,12 @@ pub(crate) fn track_certificates(registry: Arc<Registry>, data_directory: &Path)
             }
         }
     });
+    Ok(())
 }
 
-/// Returns `None` if the file is absent, damaged, or of another version or network.
-fn read_certificates(network_id: NetworkId, path: &Path) -> Option<Vec<Arc<Certificate>>> {
-    let (version, certificates, checksum): (u8, Vec<_>, Hash) =
-        decode(&fs::read(path).ok()?).ok()?;
+/// Returns `None` if `bytes` are empty, damaged, or of another version or network.
+fn decode_certificates(network_id: NetworkId, bytes: &[u8]) -> Option<Vec<Arc<Certificate>>> {
+    let (version, certificates, checksum): (u8, Vec<_>, Hash) = decode(bytes).ok()?;
     let expected = (FILE_VERSION, compute_checksum(network_id, &certificates));
     ((version, checksum) == expected).then_some(certificates)
 }

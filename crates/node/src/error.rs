@@ -38,3 +38,17 @@ pub enum NodeError {
     #[error("node halted: {0}")]
     Halted(String),
 }
+
+/// Maps the failed read of a file that the node can write again to `None`, unless that file may be
+/// intact. It could then hold the only evidence of a rollback or of a membership change.
+pub(crate) fn ignore_invalid_file<T>(
+    result: Result<T, ConfigError>,
+) -> Result<Option<T>, ConfigError> {
+    match result {
+        Err(error) if !error.is_unreadable_file() => {
+            tracing::warn!(%error, "ignoring a file");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}

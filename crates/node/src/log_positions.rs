@@ -5,17 +5,19 @@
 
 use std::collections::BTreeMap;
 use std::error::Error;
-use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use veract_config::{ConfigError, read_optional_file};
 use veract_protocol::{
     Hash, Height, LaneId, NetworkId, NodeId, NodeStatus, Registry, decode, encode, hash_object,
 };
 use veract_store::{LaneLog, Store};
+
+use crate::error::ignore_invalid_file;
 
 const FILE_VERSION: u8 = 1;
 const FILE_EXTENSION: &str = "positions";
@@ -45,11 +47,9 @@ pub(crate) fn track_log_positions(
     registry: &Arc<Registry>,
     node_id: NodeId,
     key_file: &Path,
-) -> bool {
+) -> Result<bool, ConfigError> {
     let path = key_file.with_added_extension(FILE_EXTENSION);
-    let saved = read_positions(registry.network_id(), &path)
-        .inspect_err(|error| tracing::warn!(?path, %error, "ignoring the saved log positions"))
-        .unwrap_or_default();
+    let saved = read_log_positions(registry.network_id(), key_file)?;
     // A draining node votes until its lanes have moved.
     let is_draining =
         registry.get_node(node_id).is_ok_and(|node| node.status == NodeStatus::Draining);
@@ -61,25 +61,32 @@ pub(crate) fn track_log_positions(
         tracing::warn!(?path, "the data directory lacks blocks that this node has stored");
     }
     start_writer(store.clone(), registry.clone(), path, saved);
-    is_rolled_back
+    Ok(is_rolled_back)
 }
 
 /// Returns the term and height that each log of the node with `key_file` has reached on any disk.
-/// As at a start, an unreadable file is ignored.
-pub fn read_log_positions(network_id: NetworkId, key_file: &Path) -> Positions {
-    read_positions(network_id, &key_file.with_added_extension(FILE_EXTENSION)).unwrap_or_default()
+/// A file that is damaged, as after a power loss during its write, or of another version is ignored.
+pub fn read_log_positions(
+    network_id: NetworkId,
+    key_file: &Path,
+) -> Result<Positions, ConfigError> {
+    let path = key_file.with_added_extension(FILE_EXTENSION);
+    Ok(ignore_invalid_file(read_positions(network_id, &path))?.unwrap_or_default())
 }
 
-fn read_positions(network_id: NetworkId, path: &Path) -> Result<Positions, Box<dyn Error>> {
-    let bytes = match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Positions::new()),
-        result => result?,
-    };
-    let (version, positions, checksum): (u8, Positions, Hash) = decode(&bytes)?;
-    if (version, checksum) != (FILE_VERSION, compute_checksum(network_id, &positions)) {
-        return Err("the file is damaged, or of another version or network".into());
+fn read_positions(network_id: NetworkId, path: &Path) -> Result<Positions, ConfigError> {
+    let Some(bytes) = read_optional_file(path)? else { return Ok(Positions::new()) };
+    match decode::<(u8, Positions, Hash)>(&bytes) {
+        Ok((FILE_VERSION, positions, checksum))
+            if checksum == compute_checksum(network_id, &positions) =>
+        {
+            Ok(positions)
+        }
+        _ => Err(ConfigError::InvalidFile {
+            path: path.to_owned(),
+            reason: "it is damaged, or of another version or network".to_owned(),
+        }),
     }
-    Ok(positions)
 }
 
 /// Starts the thread that updates the file at `path`, which holds `saved`.

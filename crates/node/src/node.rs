@@ -75,8 +75,8 @@ impl Node {
         let client_runtime = start_runtime("client-io", resources.thread_count)?;
 
         let public_key = secret_key.public_key();
-        let registry = apply_cached_registry(registry, &config.data_directory, &public_key);
-        let registry = apply_node_registry(registry, &config.key_file);
+        let registry = apply_cached_registry(registry, &config.data_directory, &public_key)?;
+        let registry = apply_node_registry(registry, &config.key_file)?;
         let registry = apply_stored_registry(registry, &config, &public_key)?;
         let registry = client_runtime.block_on(complete_registry(registry, public_key));
         let node = registry.find_node_by_key(&public_key);
@@ -116,7 +116,7 @@ impl Node {
         let _runtime_guard = self.client_runtime.enter();
         match self.surveyor.clone() {
             Some(surveyor) => host.serve_surveys(surveyor),
-            None => track_certificates(self.registry.clone(), &self.config.data_directory),
+            None => track_certificates(self.registry.clone(), &self.config.data_directory)?,
         }
         let monitor = Monitor::start(
             &host,

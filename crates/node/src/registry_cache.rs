@@ -21,6 +21,8 @@ use veract_config::{
 };
 use veract_protocol::{PublicKey, RecoveryEpoch, Registry, RegistryVersion};
 
+use crate::error::ignore_invalid_file;
+
 pub(crate) const FILE_NAME: &str = "network.registry";
 /// After the restart that follows a recovery, the path of a memory file that replaces the cache.
 pub(crate) const INHERITED_REGISTRY_VARIABLE: &str = "VERACT_INHERITED_REGISTRY";
@@ -40,22 +42,23 @@ pub(crate) fn apply_cached_registry(
     registry: Registry,
     data_directory: &Path,
     key: &PublicKey,
-) -> Registry {
+) -> Result<Registry, ConfigError> {
     let path = std::env::var_os(INHERITED_REGISTRY_VARIABLE)
         .map_or_else(|| data_directory.join(FILE_NAME), PathBuf::from);
-    let cached = apply_registry_file(registry.clone(), &path);
-    let cached = cached.inspect_err(|error| tracing::warn!(%error, "ignoring the cached registry"));
-    // A cache never prevents a start. Peers enforce the exclusion of this node's own `key`.
+    let cached = ignore_invalid_file(apply_registry_file(registry.clone(), &path))?;
+    // Its records never prevent a start. Peers enforce the exclusion of this node's own `key`.
     let admits_key =
         |cached: &Registry| cached.find_node_by_key(key).is_some_and(|node| node.can_connect());
-    cached.ok().filter(admits_key).unwrap_or(registry)
+    Ok(cached.filter(admits_key).unwrap_or(registry))
 }
 
 /// Returns `registry` with the records of the file beside a storage node's `key_file` applied.
-pub(crate) fn apply_node_registry(registry: Registry, key_file: &Path) -> Registry {
-    apply_registry_file(registry.clone(), &get_node_registry_path(key_file))
-        .inspect_err(|error| tracing::warn!(%error, "ignoring the registry beside the key file"))
-        .unwrap_or(registry)
+pub(crate) fn apply_node_registry(
+    registry: Registry,
+    key_file: &Path,
+) -> Result<Registry, ConfigError> {
+    let saved = apply_registry_file(registry.clone(), &get_node_registry_path(key_file));
+    Ok(ignore_invalid_file(saved)?.unwrap_or(registry))
 }
 
 fn count_changes(registry: &Registry) -> (u64, usize, RecoveryEpoch) {

@@ -63,7 +63,7 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
                 node.registry = stored;
             }
             let is_rolled_back =
-                track_log_positions(&store, &node.registry, identity.node_id, &config.key_file);
+                track_log_positions(&store, &node.registry, identity.node_id, &config.key_file)?;
             let disk_origin = match node.disk_origin {
                 DiskOrigin::Live if is_rolled_back => DiskOrigin::Damaged,
                 origin => origin,
@@ -85,7 +85,10 @@ pub(crate) fn apply_stored_registry(
     config: &NodeConfig,
     key: &PublicKey,
 ) -> Result<Registry, NodeError> {
-    if registry.find_node_by_key(key).is_some() || !config.data_directory.join("wal").exists() {
+    let log_directory = config.data_directory.join("wal");
+    if registry.find_node_by_key(key).is_some()
+        || !log_directory.try_exists().map_err(|error| describe_disk_error(config, error))?
+    {
         return Ok(registry);
     }
     let disk = Arc::new(open_disk(config)?);

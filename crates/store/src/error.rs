@@ -73,6 +73,12 @@ pub(crate) fn is_unreadable(error: &io::Error) -> bool {
     is_damage(error) || (error.raw_os_error().is_some() && !is_resource_exhaustion(error))
 }
 
+/// Whether a failed read has found an intact file of another release.
+pub(crate) fn is_unsupported_version(error: &io::Error) -> bool {
+    let cause = error.get_ref().and_then(|cause| cause.downcast_ref());
+    matches!(cause, Some(StoreError::UnsupportedVersion { .. }))
+}
+
 /// Whether the process or host lacks descriptors or memory, which says nothing about a disk.
 pub(crate) fn is_resource_exhaustion(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM))

@@ -127,7 +127,9 @@ impl Files {
         let footer_length: u32 = borsh::from_slice(&file.read_range(footer_end, 4)?)?;
         let footer_start = footer_end.checked_sub(footer_length.into()).ok_or_else(create_error)?;
         let bytes = file.read_range(footer_start, footer_length as usize)?;
-        let footer = self.parse_envelope(name, format, &bytes).map_err(create_damage_error)?;
+        let footer = self
+            .parse_envelope(name, format, &bytes)
+            .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
         Ok((file, footer.ok_or_else(create_error)?))
     }
 

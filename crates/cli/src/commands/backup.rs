@@ -4,8 +4,10 @@ mod base;
 mod checkpoints;
 mod completeness;
 mod former_lanes;
+mod node_files;
 
 use std::fs;
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
@@ -13,8 +15,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, anyhow};
 use veract_client::Client;
 use veract_config::{
-    BackupRecord, NodeConfig, apply_registry_file, create_directory_durably,
-    get_node_registry_path, read_key_file, read_registry, write_file_durably,
+    BackupRecord, ConfigError, NodeConfig, create_directory_durably, write_registry_file,
 };
 use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
 use veract_store::{
@@ -26,6 +27,8 @@ use self::base::read_base_ends;
 use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};
 use self::completeness::Requirements;
 use self::former_lanes::list_unreplicated_lanes;
+pub(super) use self::node_files::read_node_registry;
+use self::node_files::{find_node_key, read_cached_updates};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -79,13 +82,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Some(requirements) => requirements.unreplicated_lanes.clone(),
         None => list_unreplicated_lanes(&config, &source, &registry, |_| None)?,
     };
+    let registry_cache = read_cached_updates(&config, allow_incomplete)?;
     if let Some(base) = &base {
         link_segments(base, &output_directory)
             .with_context(|| format!("cannot link to the segments of {}", base.display()))
             .or_invalid_input()?;
     }
 
-    let registry_cache = fs::read(data_directory.join(REGISTRY_CACHE_NAME)).ok();
     let destination: Arc<dyn Disk> = Arc::new(destination);
     let CopySummary { mut heights, written_bytes } = copy_store_with_optional_lanes(
         source,
@@ -115,12 +118,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         false => FetchedCheckpoints::default(),
     };
     let written_bytes = written_bytes + checkpoints.written_bytes;
-    if let Some(bytes) = registry_cache {
-        write_file_durably(&output_directory.join(REGISTRY_CACHE_NAME), &bytes).or_unavailable()?;
+    if !registry_cache.is_empty() {
+        write_registry_file(&output_directory.join(REGISTRY_CACHE_NAME), &registry_cache)
+            .or_unavailable()?;
     }
-    // Under full replication the backup's user needs no access to the key.
-    if let Ok(key) = read_key_file(&config.key_file) {
-        BackupRecord::write_node_key(&output_directory, &key.public_key())?;
+    if let Some(key) = find_node_key(&config)? {
+        BackupRecord::write_node_key(&output_directory, &key)?;
     }
     let record = BackupRecord::new(network_id, created_at, heights);
     record.write(&output_directory)?;
@@ -143,16 +146,6 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         )
     });
     Ok(())
-}
-
-/// Returns the latest registry in the files of the storage node of `config`. As at a start, a copy
-/// that is damaged or of another history is ignored.
-pub(super) fn read_node_registry(config: &NodeConfig) -> CommandResult<Registry> {
-    let copies =
-        [config.data_directory.join(REGISTRY_CACHE_NAME), get_node_registry_path(&config.key_file)];
-    Ok(copies.iter().fold(read_registry(&config.network_file)?, |registry, path| {
-        apply_registry_file(registry.clone(), path).unwrap_or(registry)
-    }))
 }
 
 /// Returns a client that gives up soon, because the network may be down. It needs a runtime.
@@ -237,8 +230,12 @@ pub(super) fn lock_empty_directories(
     added_volumes: &[PathBuf],
 ) -> CommandResult<DirectoryDisk> {
     for path in added_volumes.iter().map(PathBuf::as_path).chain([directory]) {
-        let mut entries = fs::read_dir(path).into_iter().flatten().flatten();
+        let entries: Vec<fs::DirEntry> = match fs::read_dir(path).and_then(Iterator::collect) {
+            Err(error) if is_absent_directory(&error) => continue,
+            result => result.map_err(ConfigError::from_io("read", path))?,
+        };
         if entries
+            .iter()
             .any(|entry| !matches!(entry.file_name().to_str(), Some("store.lock" | "lost+found")))
         {
             return Err(Failure::invalid_input(anyhow!(
@@ -254,7 +251,10 @@ pub(super) fn lock_empty_directories(
 fn link_segments(base: &Path, directory: &Path) -> std::io::Result<()> {
     for lane in fs::read_dir(base)? {
         let relative_path = Path::new(&lane?.file_name()).join("segments");
-        let Ok(segments) = fs::read_dir(base.join(&relative_path)) else { continue };
+        let segments = match fs::read_dir(base.join(&relative_path)) {
+            Err(error) if is_absent_directory(&error) => continue,
+            result => result?,
+        };
         let segment_directory = directory.join(relative_path);
         create_directory_durably(&segment_directory)?;
         for segment in segments {
@@ -264,4 +264,8 @@ fn link_segments(base: &Path, directory: &Path) -> std::io::Result<()> {
         fs::File::open(&segment_directory)?.sync_all()?;
     }
     Ok(())
+}
+
+fn is_absent_directory(error: &std::io::Error) -> bool {
+    matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory)
 }

@@ -34,7 +34,8 @@ int getaddrinfo(const char *name, const char *service, const struct addrinfo *hi
   return resolve(name, service, hints, addresses);
 }
 
-// The creation of a pack never returns. The file `creation.blocked` shows that it has begun.
+// With `hung_volume`, the creation of a pack never returns. The file `creation.blocked` shows that it
+// has begun. With `unreadable_file`, each path that contains HOST_FAULT_PATH gives an I/O error.
 int open64(const char *path, int flags, ...) {
   va_list arguments;
   va_start(arguments, flags);
@@ -43,6 +44,10 @@ int open64(const char *path, int flags, ...) {
   if (has_fault("hung_volume") && (flags & O_CREAT) && strstr(path, "/objects/packs/")) {
     syscall(SYS_openat, AT_FDCWD, "creation.blocked", O_CREAT | O_WRONLY, 0600);
     for (;;) pause();
+  }
+  if (has_fault("unreadable_file") && strstr(path, getenv("HOST_FAULT_PATH"))) {
+    errno = EIO;
+    return -1;
   }
   return syscall(SYS_openat, AT_FDCWD, path, flags, mode);
 }

@@ -34,6 +34,7 @@ mod mixed_lanes;
 mod monitoring;
 mod partial_replication;
 mod policy;
+mod read_errors;
 mod recovery;
 mod restore_inputs;
 mod rollbacks;

@@ -80,7 +80,10 @@ fn run_recovery(cluster: &Cluster) {
         let key_file = path.join(format!("nodes/{name}/node.key"));
         wait_until("the positions file has the recovery's term", || {
             let positions = veract_node::read_log_positions(network_id, &key_file);
-            positions.get(&LANE).is_some_and(|(term, _)| veract_protocol::get_term_epoch(*term) > 0)
+            positions
+                .unwrap()
+                .get(&LANE)
+                .is_some_and(|(term, _)| veract_protocol::get_term_epoch(*term) > 0)
         });
     }
 }

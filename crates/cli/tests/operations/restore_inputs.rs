@@ -95,6 +95,10 @@ async fn backups_of_different_times_give_one_consistent_prefix() {
     assert!(count_audited_slots(path) >= slot_count);
     settle_relay(&cluster, &processes).await;
     assert!(count_audited_slots(path) > slot_count + 2 * processes.len() as u64);
+    // After exit 0 the base could be deleted, and with it the blocks that the restore has excluded.
+    let backup =
+        "backup --config nodes/storage-1/node.toml --out later --base backups/tuesday/storage-1";
+    assert_failure(path, backup, 1, "the base may have their only copy");
 }
 
 #[test]

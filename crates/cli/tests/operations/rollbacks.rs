@@ -213,7 +213,8 @@ fn shorten_logs(cluster: &Cluster, commands: &[&str]) {
     let control = report.lanes.iter().find(|lane| lane.lane == LaneId::CONTROL).unwrap();
     wait_until("the node saves its log positions", || {
         let saved =
-            veract_node::read_log_positions(network_id, &path.join("nodes/storage-0/node.key"));
+            veract_node::read_log_positions(network_id, &path.join("nodes/storage-0/node.key"))
+                .unwrap();
         saved
             .get(&LaneId::CONTROL)
             .is_some_and(|(_, height)| *height >= control.get_gauge("replication_certified_height"))

@@ -19,7 +19,7 @@ use self::merge::Merge;
 pub(crate) use self::run::{PageCache, Run};
 pub(crate) use self::writer::RunWriter;
 use crate::disk::Placement;
-use crate::error::ignore_unreadable;
+use crate::error::{ignore_unreadable, is_unreadable, is_unsupported_version};
 use crate::files::Files;
 
 const RUN_SUFFIX: &str = ".index";
@@ -85,7 +85,14 @@ impl Index {
         let mut candidates = Vec::new();
         for stem in files.recover_directory(directory, RUN_SUFFIX)? {
             let name = format!("{directory}/{stem}{RUN_SUFFIX}");
-            match ignore_unreadable(Run::open(files, cache, &name))? {
+            let run = Run::open(files, cache, &name);
+            if run
+                .as_ref()
+                .is_err_and(|error| is_unreadable(error) && !is_unsupported_version(error))
+            {
+                files.damage_counter.record_damage();
+            }
+            match ignore_unreadable(run)? {
                 Some(run) if is_usable(&run) => candidates.push((run, name)),
                 _ => files.disk.remove_file(&name)?,
             }

@@ -44,11 +44,16 @@ impl LaneLog {
         let _snapshot_guard = self.0.snapshot_lock.lock();
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
         let files = &self.0.shared.files;
-        let bytes =
-            ignore_unreadable(files.disk.open_file(&name).and_then(|file| file.read_all()))?;
+        let bytes = match files.disk.open_file(&name).and_then(|file| file.read_all()) {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(None),
+            result => ignore_unreadable(result)?,
+        };
         let snapshot: Option<(Height, Hash, Vec<u8>)> =
             files.parse_envelope(&name, SNAPSHOT_FORMAT, &bytes.unwrap_or_default())?;
-        let Some((height, root, bytes)) = snapshot else { return Ok(None) };
+        let Some((height, root, bytes)) = snapshot else {
+            files.damage_counter.record_damage();
+            return Ok(None);
+        };
         let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
         Ok(is_current.then(|| (height, bytes.into())))
     }

@@ -233,3 +233,21 @@ fn damage_count_includes_repaired_files_of_every_kind() {
         assert!(store.get_damage_count() > 0, "directory {directory}, reopens {reopens}");
     }
 }
+
+#[test]
+fn damage_count_includes_an_index_or_snapshot_that_a_start_cannot_read() {
+    for is_index in [true, false] {
+        let (_, disk, _) = build_disks().next().unwrap();
+        let store = open_store(&disk);
+        assert_eq!(store.open_lane(LANE).read_snapshot(), Ok(None));
+        assert_eq!(store.get_damage_count(), 0);
+        drop(store);
+        let index_name = format!("lane-0/index/{}", disk.list_files("lane-0/index").unwrap()[0]);
+        let name = if is_index { &index_name } else { "lane-0/snapshot" };
+        let file = disk.create_file(name, veract_store::Placement::Primary).unwrap();
+        file.write_at(0, b"damage").unwrap();
+        let store = open_store(&disk);
+        assert_eq!(store.open_lane(LANE).read_snapshot(), Ok(None));
+        assert_eq!(store.get_damage_count(), 1, "file {name}");
+    }
+}

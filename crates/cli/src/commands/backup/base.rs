@@ -4,7 +4,7 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use veract_config::format_lane;
-use veract_protocol::{Hash, Height, LaneId, Registry};
+use veract_protocol::{Hash, Height, LaneId, Registry, get_term_epoch};
 use veract_storage::{LanePrefix, Prefix};
 use veract_store::{LaneLog, StoreImage};
 
@@ -43,9 +43,16 @@ impl BaseEnd {
         {
             return Ok(());
         }
+        let get_epoch = |(term, _): (Option<u64>, Height)| term.map(get_term_epoch);
+        let remedy = match get_epoch(get_position(&log)) > get_epoch(self.position) {
+            true => {
+                "A restore or an accepted loss has left them out of the network, so the base may \
+                     have their only copy. Keep the base, and leave out --base once"
+            }
+            false => "Keep the base, and back up another node or leave out --base",
+        };
         Err(Failure::check_failed(anyhow!(
-            "the node lacks blocks of lane {} that the base has up to height {}. Keep the base, and \
-             back up another node or leave out --base",
+            "the node lacks blocks of lane {} that the base has up to height {}. {remedy}",
             format_lane(self.lane),
             self.position.1
         )))

@@ -14,6 +14,7 @@ use veract_storage::{LanePrefix, Prefix};
 use veract_store::{DAMAGE_MARKER_NAME, Disk, StoreImage};
 
 use super::former_lanes::list_unreplicated_lanes;
+use super::node_files::ignore_permanent_error;
 use super::{create_client, list_all_lanes, open_image};
 use crate::commands::block_on;
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
@@ -47,6 +48,7 @@ impl Requirements {
                 Some(reason) => Err(describe_shortfall(format!("the node is not ready: {reason}"))),
                 None => requirements.check_markers(config).and_then(|()| {
                     let positions = veract_node::read_log_positions(network_id, &config.key_file);
+                    let positions = ignore_permanent_error(positions)?.unwrap_or_default();
                     let image = open_image(disk.clone(), &config.data_directory, network_id)?;
                     requirements.check_image(&image)?;
                     requirements.check_positions(&image, &positions)
@@ -100,7 +102,11 @@ impl Requirements {
                 tokio::join!(client.refresh_registry(), join_all(lanes.map(fetch_height)));
             let registry = Registry::clone(&client.registry());
             // Under full replication the backup's user needs no access to the key.
-            let key = if registry.parameters().has_cuts() { key.ok() } else { Some(key?) };
+            let key = if registry.parameters().has_cuts() {
+                ignore_permanent_error(key)?
+            } else {
+                Some(key?)
+            };
             let node = key.and_then(|key| registry.find_node_by_key(&key));
             if let Some(node) = node.filter(|node| node.status >= NodeStatus::Draining) {
                 let cause = format!("{} is drained or removed, and gets no new blocks", node.name);

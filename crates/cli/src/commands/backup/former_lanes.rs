@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use veract_config::{NodeConfig, read_key_file};
+use veract_config::NodeConfig;
 use veract_protocol::{LaneId, Registry};
 use veract_store::Disk;
 
+use super::node_files::find_node_key;
 use super::open_image;
 use crate::failure::CommandResult;
 
@@ -17,8 +18,8 @@ pub(super) fn list_unreplicated_lanes(
     registry: &Registry,
     get_certified_membership: impl Fn(LaneId) -> Option<u32>,
 ) -> CommandResult<Vec<LaneId>> {
-    let key = read_key_file(&config.key_file).ok().filter(|_| !registry.parameters().has_cuts());
-    let Some(node) = key.and_then(|key| registry.find_node_by_key(&key.public_key())) else {
+    let key = find_node_key(config)?.filter(|_| !registry.parameters().has_cuts());
+    let Some(node) = key.and_then(|key| registry.find_node_by_key(&key)) else {
         return Ok(Vec::new());
     };
     let image = open_image(disk.clone(), &config.data_directory, registry.network_id())?;

@@ -31,7 +31,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let registry = read_node_registry(&config)?;
     let backup = BackupRecord::find(&config.data_directory)?;
     let report = fetch_local_report(&config, registry.network_id());
-    let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref(), &config.key_file);
+    let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref(), &config.key_file)?;
     if let Some(record) = &backup {
         let key = read_key_file(&config.key_file)?.public_key();
         check.check_deliveries(&list_node_lanes(&registry, &key).unwrap_or_default())?;

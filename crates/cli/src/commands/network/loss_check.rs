@@ -38,9 +38,9 @@ impl<'a> LossCheck<'a> {
         own_report: Option<&'a NodeReport>,
         backup: Option<&'a BackupRecord>,
         key_file: &Path,
-    ) -> Self {
-        let positions = veract_node::read_log_positions(registry.network_id(), key_file);
-        Self { registry, own_report, backup, positions, peer_reports: OnceCell::new() }
+    ) -> CommandResult<Self> {
+        let positions = veract_node::read_log_positions(registry.network_id(), key_file)?;
+        Ok(Self { registry, own_report, backup, positions, peer_reports: OnceCell::new() })
     }
 
     /// Returns the epoch of the last recovery that the files of this host show. Those may be lost, so
