@@ -51,12 +51,15 @@ fn build_problem(
 
 /// Returns the problems that `node` finds by itself, the most severe first.
 pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Problem> {
+    let is_refilling = observation.is_refilling_objects();
+    let is_copying = observation.object_repair.is_some_and(|repair| repair.is_copying);
     let problems = [
         describe_exclusion(node, Degraded),
         observation.is_duplicate.then(|| describe_duplicate(node)),
         describe_full_disk(node, &observation.disks),
         describe_failed_disk(node, &observation.disks),
         describe_stalled_disk(node, &observation.disks),
+        is_refilling.then(|| describe_object_repair(node, Degraded)),
         describe_slow_host(node, observation),
         observation.report.get_lane_unready_reason().map(|reason| {
             let predicate = format!("is not ready: {}", sanitize_text(&reason));
@@ -65,7 +68,7 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
         describe_demotion(node, observation),
         describe_low_disk(node, &observation.disks),
         describe_unsaved_registry(node, observation),
-        describe_object_repair(node, observation),
+        (is_copying && !is_refilling).then(|| describe_object_repair(node, Notice)),
     ];
     problems.into_iter().flatten().collect()
 }
@@ -171,11 +174,10 @@ fn describe_unsaved_registry(node: &Node, observation: &Observation) -> Option<P
     Some(build_problem(Notice, RegistryUnsaved, node, predicate, remedy))
 }
 
-fn describe_object_repair(node: &Node, observation: &Observation) -> Option<Problem> {
-    observation.object_repair.filter(|repair| repair.is_copying)?;
+fn describe_object_repair(node: &Node, severity: Severity) -> Problem {
     let predicate = "is copying checkpoints from other storage nodes".to_owned();
     let remedy = "Replace no other storage node or disk until this ends.";
-    Some(build_problem(Notice, CopyingCheckpoints, node, predicate, remedy))
+    build_problem(severity, CopyingCheckpoints, node, predicate, remedy)
 }
 
 pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {

@@ -47,6 +47,9 @@ pub struct ObjectRepair {
     pub checked_version: Option<RegistryVersion>,
     /// Whether it has found missing objects since.
     pub is_copying: bool,
+    /// Whether it has started on a new, restored or damaged disk, and not fetched them yet.
+    #[serde(default)]
+    pub is_refilling: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,6 +117,12 @@ impl Disks {
 }
 
 impl Observation {
+    /// Whether only missing checkpoints keep this storage node from being ready.
+    pub fn is_refilling_objects(&self) -> bool {
+        self.object_repair.is_some_and(|repair| repair.is_refilling)
+            && self.report.get_lane_unready_reason().is_none()
+    }
+
     /// Returns the observation of a node that has nothing to add to `report`.
     pub fn from_report(report: NodeReport, instance_id: u64, time: u64) -> Self {
         let (disks, duplicated_peers, unreachable_peers, stalled_lanes) = Default::default();

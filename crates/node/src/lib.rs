@@ -14,6 +14,7 @@ mod object_repair;
 mod operator;
 mod pid_file;
 mod recovery;
+mod refill_markers;
 mod registry_cache;
 mod registry_offers;
 mod resources;
@@ -29,6 +30,7 @@ pub use host::{Host, HostOptions};
 pub use log_positions::{is_log_behind, read_log_positions};
 pub use node::Node;
 pub use operator::accept_data_loss;
+pub use refill_markers::REFILL_MARKER_NAME;
 pub use roles::run_node;
 
 const _: () = assert!(

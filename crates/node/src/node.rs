@@ -171,7 +171,16 @@ impl Node {
             let (settings, status) = (&self.config.settings, self.sources.object_repair.clone());
             start_object_collector(store.clone(), host.subscribe_registry(), settings)?;
             let client = create_client(&host, ClientLimits::default());
-            start_object_repair(store, client, self.identity.node_id, settings, status)?;
+            let (host, node_id) = (host.clone(), self.identity.node_id);
+            let are_lanes_ready = move || host.take_snapshot().report.ready;
+            start_object_repair(
+                store,
+                client,
+                node_id,
+                self.config.clone(),
+                status,
+                are_lanes_ready,
+            )?;
         }
         let gateway = veract_gateway::create_router(
             create_client(&host, veract_gateway::CLIENT_LIMITS),

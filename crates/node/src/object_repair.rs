@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use veract_client::Client;
-use veract_config::Settings;
+use veract_config::NodeConfig;
 use veract_health::ObjectRepair;
 use veract_protocol::{Bytes, Hash, NodeId, NodeRole, NodeStatus, ProcessId, Registry, ShardId};
 use veract_store::{ObjectRepository, Store};
@@ -16,14 +16,16 @@ use veract_store::{ObjectRepository, Store};
 use crate::NodeError;
 use crate::checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
 use crate::object_collector::get_collection_period;
+use crate::refill_markers::write_refill_markers;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// Ten minutes by default.
 const COLLECTION_PERIODS_PER_CHECK: u32 = 40;
 /// Periodic checks take at most about one in this many seconds.
 const CHECK_TIME_DIVISOR: u32 = 20;
-/// A drain waits for this many attempts, and so not for a node that is down or a disk that is full.
+/// A drain or a refill waits for this many attempts, and so not for a node that is down or a full disk.
 const AWAITED_ATTEMPT_COUNT: u32 = 3;
 
 pub(crate) type RepairStatus = Arc<Mutex<ObjectRepair>>;
@@ -63,15 +65,21 @@ pub(crate) fn start_object_repair(
     store: Arc<Store>,
     client: Client,
     node: NodeId,
-    settings: &Settings,
+    config: NodeConfig,
     status: RepairStatus,
+    are_lanes_ready: impl Fn() -> bool + Send + 'static,
 ) -> Result<(), NodeError> {
-    let period = get_collection_period(settings) * COLLECTION_PERIODS_PER_CHECK;
+    let period = get_collection_period(&config.settings) * COLLECTION_PERIODS_PER_CHECK;
     let (client, runtime) = (client.with_timeout(REQUEST_TIMEOUT), Handle::current());
     let run = move || {
         let (_runtime_guard, store) = (runtime.enter(), RepairedStore(store, status.clone()));
         let mut copier = CheckpointCopier::new(&client, &store);
         let (mut checks, mut candidates) = (BTreeMap::new(), Vec::new());
+        let mut lacks_markers = status.lock().is_refilling;
+        // Until then, its registry may not show the shards of which it is a holder.
+        while lacks_markers && !are_lanes_ready() {
+            std::thread::sleep(READINESS_POLL_INTERVAL);
+        }
         loop {
             let (registry, now) = (client.registry(), Instant::now());
             if candidates != list_holder_candidates(&registry) {
@@ -79,8 +87,14 @@ pub(crate) fn start_object_repair(
                 update_checks(&mut checks, &registry, node, now);
             }
             if !checks.values().any(ShardCheck::is_awaited) {
-                *status.lock() =
-                    ObjectRepair { checked_version: Some(registry.version()), is_copying: false };
+                *status.lock() = ObjectRepair {
+                    checked_version: Some(registry.version()),
+                    ..ObjectRepair::default()
+                };
+            }
+            if lacks_markers && checks.values().all(|check| check.sources == CopySources::Holders) {
+                write_refill_markers(&config);
+                lacks_markers = false;
             }
             let shard_count = checks.len() as u32;
             let due = checks.iter_mut().filter(|(_, check)| check.due_at <= now);

@@ -13,6 +13,7 @@ use veract_store::{DirectoryDisk, Store, StoreOptions};
 use crate::host::Surveyor;
 use crate::log_positions::track_log_positions;
 use crate::pid_file::retry_while_busy;
+use crate::refill_markers::{has_refill_markers, remove_refill_marker};
 use crate::resources::get_disk_reserve_bytes;
 use crate::restored_disk::read_disk_origin;
 use crate::{Node, NodeError};
@@ -68,6 +69,12 @@ pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
                 DiskOrigin::Live if is_rolled_back => DiskOrigin::Damaged,
                 origin => origin,
             };
+            let has_lost_data = disk_origin != DiskOrigin::Live || store.has_lost_records();
+            if has_lost_data {
+                remove_refill_marker(config);
+            }
+            node.sources.object_repair.lock().is_refilling =
+                has_lost_data || !has_refill_markers(config);
             let surveyor = Arc::new(Surveyor::new(store.clone(), node.registry.clone()));
             let witnesses = node.surveyor.insert(surveyor).witnesses.clone();
             let role = StorageRole::new(identity, store)

@@ -17,6 +17,7 @@ use veract_client::Client;
 use veract_config::{
     BackupRecord, ConfigError, NodeConfig, create_directory_durably, write_registry_file,
 };
+use veract_node::REFILL_MARKER_NAME;
 use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
 use veract_store::{
     CopySummary, DirectoryDisk, Disk, ReadOnlyDisk, StoreError, StoreImage,
@@ -234,10 +235,12 @@ pub(super) fn lock_empty_directories(
             Err(error) if is_absent_directory(&error) => continue,
             result => result.map_err(ConfigError::from_io("read", path))?,
         };
-        if entries
-            .iter()
-            .any(|entry| !matches!(entry.file_name().to_str(), Some("store.lock" | "lost+found")))
-        {
+        if entries.iter().any(|entry| {
+            !matches!(
+                entry.file_name().to_str(),
+                Some("store.lock" | "lost+found" | REFILL_MARKER_NAME)
+            )
+        }) {
             return Err(Failure::invalid_input(anyhow!(
                 "{} is not empty and is never overwritten; stop any node that uses it, and move it away",
                 path.display()

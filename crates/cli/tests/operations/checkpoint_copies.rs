@@ -1,11 +1,17 @@
 //! Checkpoints follow their holders to new disks, new nodes and backups.
 
+#[macro_use]
+#[path = "../known_issues/expect_failure.rs"]
+mod expect_failure;
+
 use std::cmp::Reverse;
 use std::fs;
 
 use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
+use veract_protocol::NodeRole;
 
+use crate::rollbacks::list_names;
 use crate::support::*;
 use crate::user::{User, wait_for_checkpoint};
 
@@ -23,22 +29,15 @@ fn assert_checkpoint_is_used(user: &User, process: &str) {
 #[test]
 fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
     let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
-    let (user, runtime) = (User::new(&cluster), tokio::runtime::Runtime::new().unwrap());
+    let user = User::new(&cluster);
     let process = create_idle_process(&cluster, &user);
     for name in ["storage-0", "storage-1", "storage-2"] {
         cluster.kill_node(name).unwrap();
         fs::remove_dir_all(user.directory.join("data").join(name)).unwrap();
         cluster.start_node(name).unwrap();
         wait_for_storage_nodes(&user, 3);
-        let node = cluster.registry().find_node_by_name(name).unwrap().id;
-        let fetch_version = async || {
-            let client = Client::new(cluster.registry().clone());
-            let answer = veract_health::fetch_answer(&client, node).await.ok()?;
-            answer.observation.object_repair?.checked_version
-        };
-        wait_until("the node has checked its objects", || {
-            runtime.block_on(fetch_version()).is_some()
-        });
+        let packs = user.directory.join("data").join(name).join("objects/packs");
+        assert!(packs.exists(), "{name} is ready without its checkpoints");
     }
     assert_checkpoint_is_used(&user, &process);
 }
@@ -72,19 +71,33 @@ fn wait_for_storage_nodes(user: &User, count: u64) {
     });
 }
 
+/// Returns a running storage node without objects, which is no holder of the idle `process`.
+fn prepare_node_without_objects(cluster: &Cluster, user: &User, process: &str) -> String {
+    let (registry, names) = (cluster.registry(), list_names(cluster, &[NodeRole::Storage]));
+    let holders = &registry.get_object_holders(process.parse().unwrap())[..3];
+    let is_holder = |name: &str| holders.contains(&registry.find_node_by_name(name).unwrap().id);
+    let name = names.iter().find(|name| !is_holder(name)).unwrap();
+    // On a loaded machine, the node may have got a copy in place of a slow holder.
+    cluster.kill_node(name).unwrap();
+    _ = fs::remove_dir_all(user.directory.join("data").join(name).join("objects"));
+    cluster.start_node(name).unwrap();
+    wait_for_storage_nodes(user, names.len() as u64);
+    name.clone()
+}
+
 #[test]
 fn backup_of_one_node_of_five_keeps_every_checkpoint() {
     let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
     let cluster = start_cluster(layout);
     let (user, registry) = (User::new(&cluster), cluster.registry());
     let process = wait_for_checkpoint(&user);
-    let holders = &registry.get_object_holders(process.parse().unwrap())[..3];
-    let names = Vec::from_iter((0..5).map(|index| format!("storage-{index}")));
-    let is_holder = |name: &str| holders.contains(&registry.find_node_by_name(name).unwrap().id);
-    let source = names.iter().find(|name| !is_holder(name)).unwrap();
-    run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
     let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
     let state_root = state["state_root"].as_str().unwrap().parse().unwrap();
+    (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
+    let source = prepare_node_without_objects(&cluster, &user, &process);
+    run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
+    assert!(!user.directory.join("data").join(source).join("objects/packs").exists());
+    let names = list_names(&cluster, &[NodeRole::Storage]);
     cluster.kill_all_nodes().unwrap();
     fs::remove_dir_all(user.directory.join("data")).unwrap();
     for name in &names {
@@ -99,4 +112,17 @@ fn backup_of_one_node_of_five_keeps_every_checkpoint() {
         client.get_objects(process.parse().unwrap(), &[state_root]).await.is_ok()
     });
     assert!(has_root_object);
+}
+
+/// A known issue of the README.
+#[test]
+fn backup_of_one_node_of_a_stopped_network_keeps_every_checkpoint() {
+    let layout = Layout { storage_count: 4, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let user = User::new(&cluster);
+    let process = create_idle_process(&cluster, &user);
+    let source = prepare_node_without_objects(&cluster, &user, &process);
+    cluster.kill_all_nodes().unwrap();
+    run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
+    expect_failure!(assert!(user.directory.join("saved/objects/packs").exists()));
 }

@@ -167,6 +167,30 @@ async fn check_late_scheduler(lost_command: Option<&str>) {
     assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 3);
 }
 
+/// Follows "Disk snapshots" in docs/operations.md.
+#[test]
+fn later_disks_return_without_consent_after_their_snapshots_have_run() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let process = assign_after_snapshot(&cluster, &user, None);
+    cluster.kill_all_nodes().unwrap();
+    run_script(user.directory, "tar -cSf later.tar data/storage-* nodes/storage-*");
+    // The workers have no evidence, so the snapshots run and certify elections of later terms.
+    run_script(user.directory, "rm -f data/*/latest.certificates");
+    roll_back_storage(&cluster);
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    restart_storage_after(&cluster, "true");
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+
+    cluster.kill_all_nodes().unwrap();
+    run_script(user.directory, "rm -r data/storage-* nodes/storage-*; tar -xf later.tar");
+    run_script(user.directory, "rm -f data/*/latest.certificates");
+    cluster.start_all_nodes().unwrap();
+    cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
+    assert_eq!(user.run_lines(&format!("send {process} --wait --timeout 90"))[0]["slot"], 3);
+}
+
 /// The longest log, which wins the election, is that of a node which missed the rotation.
 #[test]
 fn recovery_keeps_a_rotation_that_only_another_running_node_knows() {

@@ -40,7 +40,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const WORKLOAD_PERIOD: Duration = Duration::from_secs(5);
 const BUSIEST_COUNT: usize = 10;
 /// A node knows these better than an earlier survey did.
-const LOCAL_KINDS: [ProblemKind; 5] = [
+const LOCAL_KINDS: [ProblemKind; 6] = [
+    ProblemKind::CopyingCheckpoints,
     ProblemKind::NodeUnready,
     ProblemKind::NodeSlow,
     ProblemKind::DiskFull,

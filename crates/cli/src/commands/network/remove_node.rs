@@ -215,7 +215,9 @@ async fn is_copying_checkpoints(client: &Client, registry: &Registry) -> bool {
         // A node that is not ready may never get that registry.
         answer.observation.object_repair.is_some_and(|repair| {
             repair.checked_version < Some(registry.version())
-                && (repair.is_copying || answer.observation.report.ready)
+                && (repair.is_copying
+                    || answer.observation.is_refilling_objects()
+                    || answer.observation.report.ready)
         })
     })
 }

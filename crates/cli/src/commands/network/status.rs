@@ -208,6 +208,7 @@ fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)
     let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
     let (ready, gated): (Vec<&(_, _)>, Vec<_>) =
         members.partition(|(_, report)| report.unready_reason.is_none());
+    let has_objects = |node: &Node| !matches!(survey.answers.get(&node.id), Some(Ok(answer)) if answer.observation.is_refilling_objects());
     LaneSummary {
         lane: format_lane(lane),
         site: super::set_site::get_lane_site_name(registry, lane),
@@ -215,7 +216,7 @@ fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)
         term: get_maximum("replication_term"),
         height: get_maximum("replication_certified_height"),
         replica_count: replica_ids.len(),
-        ready_replica_count: ready.len(),
+        ready_replica_count: ready.iter().filter(|(node, _)| has_objects(node)).count(),
         max_lag_blocks: get_maximum("replication_max_peer_lag_blocks"),
         backlog_bytes: get_maximum("storage_backlog_bytes"),
         gated_members: gated.iter().map(|(node, _)| node.name.clone()).collect(),
