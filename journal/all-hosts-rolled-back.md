@@ -18,7 +18,7 @@ An independent model tester rolled the hosts back to before a membership change 
 Such a certificate now counts with the vote of one admitted storage node, and a leader of an earlier epoch stops too. Fetching the worker's records would not do: the tier has often written others by then.
 
 **Open.** The same tester put the later disks back. Lanes of the snapshots had certified election blocks meanwhile, so the intact tier asked for consent, because a certificate does not show that its blocks bind no slot.
-The manual has the operator stop the workers and delete their certificates. No test covers that remedy. The wait is the expected failure
+The manual has the operator stop the workers and delete their certificates. `later_disks_return_without_consent_after_their_snapshots_have_run` follows those steps. The wait is the expected failure
 `later_disk_returns_after_its_snapshot_has_certified_only_an_election` in `veract-replication`.
 
 **What no fix can detect.** Let every node that the tier can reach return to its state at time T. The network then has the same bytes as one that stopped at T and lost

@@ -40,3 +40,5 @@ and then for at most 5% of one thread's time. So does each `backup`, which in a 
 
 If an inner object is damaged and a collection comes before the next check, that holder frees the state's leaves, and then fetches them again.
 A backup of a stopped network holds only its node's checkpoints.
+The others are on no disk that the command can reach, so the manual backs up every node.
+The expected failure is `backup_of_one_node_of_a_stopped_network_keeps_every_checkpoint`.

@@ -5,7 +5,7 @@ An independent model tester of the operator's tools flipped a bit in a segment, 
 **Cause.** The rule read only a gauge of unrepaired blocks in segments. That was back at 0 before the next scrape, and never covered other files.
 
 **Fix.** The store counts each detection in segments, the write-ahead log, indexes, manifests and objects, as `veract_disk_damage_detections_total`. The rule also fires for 15 minutes after
-it rises, and in the first 15 minutes of a node whose start found damage, because Prometheus sees no rise then. An index file that a start cannot open is not counted: one of an earlier release gives the same error.
+it rises, and in the first 15 minutes of a node whose start found damage, because Prometheus sees no rise then. An index file that a start cannot open was [counted later](read-error-taken-for-absence.md).
 
 **Cost.** Operators must load the new `alerts.yml`. No format changed.
 

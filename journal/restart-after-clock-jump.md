@@ -9,12 +9,18 @@ a message is stored, and the storage tier restarts with corrected clocks. New me
 
 **Test.** The simulator's `control_lane_keeps_the_time_of_the_data_lanes_in_a_restart_with_corrected_clocks`.
 
-## With a replication factor: open
+## With a replication factor
 
 Another independent model tester showed the same refusal with a `replication_factor`, where data lanes have their own logs.
 
 **Failed attempt.** The last block of any log was made a lower bound for the time of all logs. A model reviewer then set two of seven clocks a day fast. They were a majority of one lane,
 and so moved the time of every lane. That needs only a minority of wrong clocks, whereas this bug needs a majority, so the change was undone.
 
-A fix has to bound a data lane's time by that of the control lane, also just after a restart, or let clients take the time from their target's lane.
-The expected failure is `control_lane_keeps_the_time_of_data_lanes_with_their_own_logs`.
+**Fix.** The control lane had followed the jump too, and forgot it only because it was idle. Its leader now appends an empty block after 10 s without one, and its last block is a lower
+bound for the time of each data lane. All storage nodes vote in it, so no minority moves another lane's time.
+
+**Limits.** Each restart of the whole tier can leave a busy lane up to 10 s further ahead, until the clocks meet its time. Wrong clocks that are a majority of only one data lane still put that lane ahead of its clients.
+
+**Tests.** `control_lane_keeps_the_time_of_data_lanes_with_their_own_logs` and `control_lane_keeps_that_time_under_a_replication_factor`.
+
+**Cost.** Up to 8,640 empty blocks a day, only with a `replication_factor`.

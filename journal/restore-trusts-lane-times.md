@@ -1,0 +1,15 @@
+# A restore kept orphaned deliveries if lanes' times differed
+
+**Found by** an independent model tester of the core, by reading. A test of the library then showed it.
+
+**Cause.** With a `replication_factor`, `restore` checked only the blocks from 60 s before the earliest lane's end. After wrong clocks a lane can be hours ahead, and the deliveries from
+its lost slots are then older than that.
+
+**Fix.** It also checks all other blocks since the last recovery. There it skips deliveries from a lane with lost segments, and entries of releases without recovery epochs. A network may
+have run on with such orphans for months, and a restore must not drop those months. For these two cases the 60 s remain.
+
+**Rejected.** A bound from the backups' creation times misses a lane that is behind, and a stale copy.
+
+**Tests.** `consistent_prefix` in `veract-storage`.
+
+**Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. The time was not measured.
