@@ -1,9 +1,5 @@
 //! Checkpoints follow their holders to new disks, new nodes and backups.
 
-#[macro_use]
-#[path = "../known_issues/expect_failure.rs"]
-mod expect_failure;
-
 use std::cmp::Reverse;
 use std::fs;
 
