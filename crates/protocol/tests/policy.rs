@@ -171,6 +171,32 @@ fn stranger_at_the_rate_bound_does_not_keep_out_other_bidders_or_the_owner() {
 }
 
 #[test]
+fn bounds_of_the_administrator_and_of_the_owner_both_apply() {
+    let strict = StrangerBounds { max_payload_bytes: Some(8), messages_per_second: None };
+    let loose = StrangerBounds { max_payload_bytes: Some(64), messages_per_second: Some(1_000) };
+    for [first, second] in [[ADMINISTRATOR, "owner"], ["owner", ADMINISTRATOR]] {
+        for scope_indexes in [[0, 0], [0, 1], [1, 0], [1, 1]] {
+            let mut fixture = Fixture::new();
+            let scopes = [Scope::Owner(get_key("owner")), Scope::Process(fixture.process)];
+            let [first_scope, second_scope] = scope_indexes.map(|index| scopes[index]);
+            let steps = [
+                (first, first_scope, Some(strict), 8),
+                (second, second_scope, None, 8),
+                (second, second_scope, Some(StrangerBounds::default()), 8),
+                (second, second_scope, Some(loose), 8),
+                (first, first_scope, None, 64),
+            ];
+            for (signer, scope, bounds, limit) in steps {
+                fixture.network.change_policy(signer, SetStrangerBounds(scope, bounds)).unwrap();
+                fixture.send_bytes("stranger", limit).unwrap();
+                let expected_text = format!("above the limit of {limit} ");
+                assert_error(fixture.send_bytes("stranger", limit + 1), &expected_text);
+            }
+        }
+    }
+}
+
+#[test]
 fn administrator_limits_bytes_processes_and_modules() {
     let (mut fixture, owner) = (Fixture::new(), get_key("owner"));
     let limits = OwnerLimits {

@@ -85,7 +85,7 @@ impl Requester {
     /// It needs a `confirmation` if its signer's permissions have changed since its last command.
     ///
     /// A pause returns once its lanes enforce it, after about 2 s, and otherwise times out. A
-    /// process's resumption waits up to 1.5 s until it has handled those.
+    /// resumption waits up to 1.5 s until its processes have handled their deferred messages.
     pub async fn submit_confirmed_policy_command(
         &self,
         command: PolicyCommand,
@@ -95,8 +95,8 @@ impl Requester {
         let version = self.record_policy_command(command, confirmation).await?;
         match action {
             PolicyAction::Pause(scope) => self.wait_for_enforcement(scope, version).await?,
-            PolicyAction::Resume(Scope::Process(process)) => {
-                let effect = self.wait_for_deferred_messages(process);
+            PolicyAction::Resume(scope) => {
+                let effect = Box::pin(self.wait_for_resumption(scope));
                 _ = tokio::time::timeout(EFFECT_TIMEOUT, effect).await;
             }
             _ => {}
@@ -131,8 +131,29 @@ impl Requester {
         }
     }
 
-    async fn wait_for_deferred_messages(&self, process: ProcessId) {
-        while matches!(self.describe_hold(process).await, Ok(None))
+    async fn wait_for_resumption(&self, scope: Scope) -> Result<()> {
+        match scope {
+            Scope::Process(process) => {
+                self.wait_for_deferred_messages(process, self.get_owner(process).await?).await
+            }
+            Scope::Owner(owner) => {
+                let filter = ProcessFilter { owner: Some(owner), module: None };
+                let mut first = Some(ProcessId([0; 24]));
+                while first.is_some() {
+                    let page = self.find_processes(filter, first).await?;
+                    // One at a time, since each read may load a process.
+                    for (process, _) in page.processes {
+                        self.wait_for_deferred_messages(process, owner).await;
+                    }
+                    first = page.next;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn wait_for_deferred_messages(&self, process: ProcessId, owner: PublicKey) {
+        while !self.registry().policy().is_paused(process, Some(owner))
             && self.read_code(process, None).await.is_ok_and(|code| code.value.deferred_count > 0)
         {
             tokio::time::sleep(POLL_INTERVAL).await;

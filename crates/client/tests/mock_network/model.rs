@@ -359,6 +359,19 @@ impl Model {
             Request::ReadState { process, slot, query } => {
                 Response::State(self.sign_answer(node, (process, slot), query))
             }
+            Request::FindProcesses { first, .. } => {
+                let process = build_process(first.shard().0);
+                let head = self.get_head(process);
+                Response::Processes(Vec::from_iter(head.is_spawned.then_some((process, head))))
+            }
+            Request::ReadCode { process, slot } => {
+                let (module, controller) = (None, None);
+                let code = ProcessCode { module, controller, is_retired: false, deferred_count: 1 };
+                let (log_hash, value) =
+                    (self.results[&(process, slot)].log_hash, StateValue::Code(code));
+                let answer = StateAnswer { process, slot, log_hash, parent: None, value };
+                Response::State(Signed::new(&self.ledger.get_identity(node), answer))
+            }
             Request::RunQueries(queries) => {
                 let sign_answer = |(process, slot, query)| {
                     Some(self.sign_answer(node, (process, slot), Some(query)))
@@ -366,9 +379,9 @@ impl Model {
                 Response::Answers(queries.into_iter().map(sign_answer).collect())
             }
             Request::ReadFeedPage(query) => Response::FeedPage(self.build_page(node, query)),
-            Request::SubmitFraudProof(_) | Request::ChangeConfirmedPolicy(..) => {
-                Response::Registered(0)
-            }
+            Request::SubmitFraudProof(_)
+            | Request::ChangePolicy(_)
+            | Request::ChangeConfirmedPolicy(..) => Response::Registered(0),
             // Every scheduler has the latest registry, which must not confirm a pause.
             Request::GetObservation => {
                 Response::Json(r#"{"report":{"registry_version":0}}"#.into())

@@ -182,6 +182,40 @@ async fn pause_returns_only_once_its_lanes_enforce_it() {
     client.pause(&key, scope).await.unwrap();
 }
 
+/// Every process of the model has a deferred message that never runs.
+#[tokio::test]
+async fn resume_waits_for_deferred_messages_in_both_scopes_and_under_a_limit() {
+    use veract_protocol::policy::{OwnerLimits, PolicyAction, PolicyCommand, Scope};
+
+    let (network, client) = MockNetwork::start();
+    let key = derive_key("owner");
+    let limits = OwnerLimits { bytes_per_second: Some(1 << 30), ..OwnerLimits::default() };
+    let limited_client = network.update(|model| {
+        model.store_message(sign_tree(&client, 1).into());
+        model.alter_response = |_, response| {
+            if let Response::Heads(heads) = response {
+                heads[0].owner = Some(derive_key("owner").public_key());
+            }
+        };
+        let mut ledger = model.ledger.clone();
+        let action = PolicyAction::SetLimits(key.public_key(), limits);
+        ledger.change_policy("administrator", action).unwrap();
+        Client::new(ledger.registry)
+    });
+    for (client, scope) in [
+        (client, Scope::Owner(key.public_key())),
+        (limited_client, Scope::Process(build_process(0))),
+    ] {
+        let start = Instant::now();
+        let (history_id, action) = (client.registry().history_id(), PolicyAction::Resume(scope));
+        client
+            .submit_policy_command(PolicyCommand::sign(history_id, &key, 0, action))
+            .await
+            .unwrap();
+        assert!(start.elapsed() >= Duration::from_millis(1_500), "{scope}");
+    }
+}
+
 /// The client reaches neither the data lanes' new leader nor the scheduler that it has appointed.
 #[tokio::test]
 async fn pause_is_not_confirmed_by_the_holder_that_a_deposed_leader_names() {

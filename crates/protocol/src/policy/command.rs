@@ -34,6 +34,20 @@ pub struct StrangerBounds {
     pub messages_per_second: Option<u32>,
 }
 
+impl StrangerBounds {
+    /// Returns the lower value of each field, or `None` if neither of `bounds` is set.
+    pub(super) fn intersect(bounds: [Option<Self>; 2]) -> Option<Self> {
+        let find_minimum = |values: [Option<u32>; 2]| values.into_iter().flatten().min();
+        bounds.into_iter().flatten().reduce(|left, right| Self {
+            max_payload_bytes: find_minimum([left.max_payload_bytes, right.max_payload_bytes]),
+            messages_per_second: find_minimum([
+                left.messages_per_second,
+                right.messages_per_second,
+            ]),
+        })
+    }
+}
+
 /// The administrator's limits for one owner. `None` is unlimited unless stated otherwise.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,

@@ -54,7 +54,9 @@ pub struct OwnerPolicy {
     pub is_paused_by_owner: bool,
     pub is_paused_by_administrator: bool,
     pub limits: OwnerLimits,
+    /// What this key has set for all of its processes.
     pub stranger_bounds: Option<StrangerBounds>,
+    pub administrator_stranger_bounds: Option<StrangerBounds>,
     pub runaways: OrdSet<Runaway>,
     pub module_count: u64,
     /// From the last [`Usage::Processes`].
@@ -257,16 +259,19 @@ impl Policy {
             .then_some(Pause { scope: Scope::Owner(owner), is_by_administrator })
     }
 
-    /// Returns the bounds that were set for `process`: the administrator's, the owner's for that
-    /// process, or those for all processes of `owner`.
+    /// Returns the intersection of the administrator's and the owner's bounds for `process`. Those of
+    /// one signer are what it has set for that process, or else for all processes of `owner`.
     pub fn find_stranger_bounds(
         &self,
         process: ProcessId,
         owner: PublicKey,
     ) -> Option<StrangerBounds> {
         let find_bounds = |signer| self.processes.get(&(process, signer))?.stranger_bounds;
-        let bounds = [self.administrator, owner].into_iter().find_map(find_bounds);
-        bounds.or_else(|| self.find_owner(&owner)?.stranger_bounds)
+        let rules = self.find_owner(&owner);
+        StrangerBounds::intersect([
+            find_bounds(self.administrator).or_else(|| rules?.administrator_stranger_bounds),
+            find_bounds(owner).or_else(|| rules?.stranger_bounds),
+        ])
     }
 
     /// Returns why the outbox and the timer of `process` may be waiting, if a rule can hold them.

@@ -191,7 +191,15 @@ impl Policy {
                 (policy.is_paused_by_administrator, policy.is_paused_by_owner) = (false, false)
             }),
             PolicyAction::SetStrangerBounds(Scope::Owner(owner), bounds) => {
-                self.update_owner(owner, |policy| policy.stranger_bounds = bounds)
+                self.update_owner(owner, |policy| {
+                    if signer == owner {
+                        policy.stranger_bounds = bounds;
+                    }
+                    // A key that is replaced as the administrator's can still change its own bounds.
+                    if is_administrator {
+                        policy.administrator_stranger_bounds = bounds.filter(|_| signer != owner);
+                    }
+                })
             }
             PolicyAction::Unthrottle(owner) => {
                 self.update_owner(owner, |policy| policy.runaways.clear())
@@ -222,6 +230,7 @@ impl Policy {
             || policy.is_paused_by_owner
             || policy.limits != OwnerLimits::default()
             || policy.stranger_bounds.is_some()
+            || policy.administrator_stranger_bounds.is_some()
             || !policy.runaways.is_empty();
         match is_restricted {
             true => self.restricted_owners.insert(owner),

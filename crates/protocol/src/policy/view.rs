@@ -22,7 +22,9 @@ pub struct OwnerView {
     pub limits: OwnerLimits,
     pub at_process_limit: bool,
     pub module_count: u64,
+    /// The intersection of the owner's bounds and `administrator_stranger_bounds`.
     pub stranger_bounds: Option<StrangerBounds>,
+    pub administrator_stranger_bounds: Option<StrangerBounds>,
     pub runaways: Vec<Runaway>,
     /// Why the owner's processes are held, if they may be.
     pub hold: Option<String>,
@@ -52,7 +54,11 @@ impl Policy {
             limits: policy.limits,
             at_process_limit: policy.is_at_process_limit(),
             module_count: policy.module_count,
-            stranger_bounds: policy.stranger_bounds,
+            stranger_bounds: StrangerBounds::intersect([
+                policy.stranger_bounds,
+                policy.administrator_stranger_bounds,
+            ]),
+            administrator_stranger_bounds: policy.administrator_stranger_bounds,
             runaways: policy.runaways.iter().copied().collect(),
             hold: self.describe_owner_hold(*key),
             next_sequence: policy.command_count,

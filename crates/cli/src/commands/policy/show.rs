@@ -72,6 +72,10 @@ fn list_owner_rules(owner: &OwnerView, is_closed: bool) -> Vec<String> {
         limits.iter().filter_map(|(limit, unit)| Some(format!("limit: {} {unit}", (*limit)?))),
     );
     rules.extend(owner.stranger_bounds.map(format_bounds));
+    let administrator_bounds = owner.administrator_stranger_bounds.map(format_bounds);
+    rules.extend(
+        administrator_bounds.map(|bounds| format!("the administrator's bounds on {bounds}")),
+    );
     rules.extend(owner.runaways.iter().map(|runaway| format!("throttled: {runaway}")));
     rules.extend(owner.hold.as_ref().map(|hold| format!("held: {hold}")));
     rules
