@@ -36,6 +36,8 @@ const TIMER_DECAY_DIVISOR: u64 = 32;
 /// A meter that is large enough to be reported restarts from zero after this many sweeps without a
 /// change. It is dropped after twice as many, so that it outlasts the meters of the answers to it.
 const MAX_IDLE_SWEEPS: u8 = 60;
+/// The most idle cascades of throttled timers that a lane keeps. Their messages may wait for hours.
+const MAX_IDLE_TIMER_CASCADES: usize = 1 << 16;
 /// The meters that are too small to be reported hold at most one in this many bytes of the limit.
 const UNREPORTED_SHARE_DIVISOR: u64 = 8;
 /// A cascade, or an owner's timers, are bulk traffic in a shard once they have sent this much there,
@@ -94,6 +96,8 @@ struct TimerCascade {
     owner: PublicKey,
     /// What other owners may still send in it before that counts as their own timer traffic.
     answer_bytes: u64,
+    /// The number of sweeps at which it would have expired without a throttle, since its last slot.
+    idle_sweep_count: u32,
 }
 
 #[derive(Default)]
@@ -106,7 +110,7 @@ pub struct Meters {
     /// Counts the slots that are not bulk traffic.
     contention: ContentionMeter,
     /// The cascades that a timer of this lane started, and that were active in this sweep interval
-    /// and in the one before.
+    /// and in the one before. The latter also has the idle ones of throttled timers.
     timer_cascades: [HashMap<CascadeId, TimerCascade>; 2],
     pub remote_timers: RemoteTimers,
     /// The owners whose processes are counted.
@@ -208,8 +212,13 @@ impl Meters {
     fn count_timer_bytes(&mut self, owner: PublicKey, slot: &SlotUsage) -> Option<u64> {
         let [current, previous] = &mut self.timer_cascades;
         let known = current.get(&slot.cascade).or_else(|| previous.get(&slot.cascade)).copied();
-        let cascade = known.or(slot.is_timer.then_some(TimerCascade { owner, answer_bytes: 0 }))?;
+        let cascade = known.or(slot.is_timer.then_some(TimerCascade {
+            owner,
+            answer_bytes: 0,
+            idle_sweep_count: 0,
+        }))?;
         let cascade = current.entry(slot.cascade).or_insert(cascade);
+        cascade.idle_sweep_count = 0;
         if cascade.owner == owner {
             cascade.answer_bytes += ANSWER_FACTOR * slot.byte_count;
             return Some(slot.byte_count);
@@ -257,12 +266,31 @@ impl Meters {
         }
     }
 
-    fn remove_idle_meters(&mut self, now: Instant) {
+    fn remove_idle_timer_cascades(&mut self, policy: &Policy) {
+        let [mut current, previous] = std::mem::take(&mut self.timer_cascades);
+        if self.throttled_runaways.contains(&Runaway::Timers) {
+            let mut kept = Vec::from_iter(previous.into_iter().filter(|(id, cascade)| {
+                let rules = policy.find_owner(&cascade.owner);
+                rules.is_some_and(|rules| rules.runaways.contains(&Runaway::Timers))
+                    && !current.contains_key(id)
+            }));
+            if kept.len() > MAX_IDLE_TIMER_CASCADES {
+                kept.select_nth_unstable_by_key(MAX_IDLE_TIMER_CASCADES, |(id, cascade)| {
+                    (cascade.idle_sweep_count, *id)
+                });
+                kept.truncate(MAX_IDLE_TIMER_CASCADES);
+            }
+            kept.iter_mut().for_each(|(_, cascade)| cascade.idle_sweep_count += 1);
+            current.extend(kept);
+        }
+        self.timer_cascades[1] = current;
+    }
+
+    fn remove_idle_meters(&mut self, now: Instant, policy: &Policy) {
         self.next_sweep = now + SWEEP_INTERVAL;
         self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
         self.remote_timers.remove_old_readings();
-        self.timer_cascades.swap(0, 1);
-        self.timer_cascades[0] = HashMap::default();
+        self.remove_idle_timer_cascades(policy);
         self.sent.retain(|key @ (_, runaway, _), meter| {
             if *runaway == Runaway::Timers {
                 meter.byte_count -= meter.byte_count / TIMER_DECAY_DIVISOR;
@@ -368,7 +396,7 @@ impl Executor {
         self.forward_readings(now);
         let meters = &mut self.meters;
         if now >= meters.next_sweep {
-            meters.remove_idle_meters(now);
+            meters.remove_idle_meters(now, &self.policy);
         }
         if meters.get_deadline().is_none_or(|deadline| now < deadline) {
             return;

@@ -235,7 +235,11 @@ impl Reads {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let postponed = self.postponed.front().map(|(deadline, _)| *deadline);
-        postponed.into_iter().chain(self.feed.get_deadline()).min()
+        postponed
+            .into_iter()
+            .chain(self.feed.get_deadline())
+            .chain(self.snapshots.get_deadline())
+            .min()
     }
 
     pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
@@ -244,6 +248,7 @@ impl Reads {
         let mut removed = self
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
+        removed.extend(self.snapshots.remove_oversized(context.now));
         removed.extend(self.unfinished.remove_expired(context.now));
         self.free_snapshots(removed);
         let Self { feed, answers, recent, replayed, snapshots, .. } = self;

@@ -71,6 +71,8 @@ pub struct SnapshotCache {
     superseded: VecDeque<(Instant, u64)>,
     /// The insertion numbers of the forks above [`MAX_FORK_WEIGHT`], in the order of comparison.
     large_forks: VecDeque<u64>,
+    /// The insertion number of the latest state that is larger than its weight.
+    oversized: Option<u64>,
     next_comparison: Instant,
     inserted_count: u64,
     pub byte_count: usize,
@@ -104,6 +106,9 @@ impl SnapshotCache {
         }
         // One oversized state fits beside some others, and two do not.
         let weight = origin.get_weight(&snapshot).min(self.budget / 3 * 2);
+        if weight < origin.get_weight(&snapshot) {
+            self.oversized = Some(self.inserted_count);
+        }
         let cached = CachedSnapshot { origin, snapshot, weight, expires_at: now + MAX_LIFETIME };
         self.snapshots.insert(self.inserted_count, Box::new(cached));
         self.inserted_count += 1;
@@ -145,6 +150,16 @@ impl SnapshotCache {
         }
         self.enforce_budget(&mut removed);
         removed
+    }
+
+    /// Removes an expired state that exceeds the budget. An idle lane has no insertion that would.
+    pub fn remove_oversized(&mut self, now: Instant) -> Option<Snapshot> {
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.remove_snapshot(self.oversized?)
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        Some(self.snapshots.get(&self.oversized?)?.expires_at)
     }
 
     pub fn remove_process(&mut self, process: ProcessId) {

@@ -231,3 +231,52 @@ fn timer_pays_for_small_cascades_in_another_lane() {
         assert_eq!(harness.list_throttled_owners(), expected);
     }
 }
+
+/// Returns a process whose timer has started an endless loop, for which its owner is throttled.
+pub fn start_throttled_timer_loop() -> (Harness, ProcessId) {
+    let mut harness = Harness::new();
+    let [process, _] = harness.spawn_pair([0, 0], 256 << 10);
+    harness.send_command(process, "start-timers 1 1000 fanout 4 self relay 1000000000");
+    harness.run_with_metering(4 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    assert!(is_rate_throttled(&mut harness, process));
+    (harness, process)
+}
+
+/// Whether `process` stays within its shard's part of a throttle, and its burst, for the next 2 s.
+pub fn is_rate_throttled(harness: &mut Harness, process: ProcessId) -> bool {
+    let initial_slot = harness.get_head_slot(process);
+    harness.run_with_metering(2 * SECOND);
+    let slot_count = harness.get_head_slot(process) - initial_slot;
+    assert!(slot_count > 0, "process {process} has stopped");
+    let shard_count = u64::from(harness.registry().parameters().shard_count);
+    slot_count * 256 <= 3 * policy::THROTTLED_BYTES_PER_SECOND / shard_count
+}
+
+#[test]
+fn cascade_of_a_throttled_timer_stays_throttled_after_a_long_wait() {
+    let (mut harness, process) = start_throttled_timer_loop();
+    harness.change_policy("flooder", PolicyAction::Pause(policy::Scope::Process(process)));
+    harness.run_for(45 * SECOND);
+    harness.change_policy("flooder", PolicyAction::Resume(policy::Scope::Process(process)));
+    assert!(is_rate_throttled(&mut harness, process));
+}
+
+#[test]
+fn loop_is_throttled_despite_a_restart_and_waiting_messages_of_a_second_sender() {
+    let mut harness = Harness::new();
+    let [process, _] = harness.spawn_pair([0, 0], 256 << 10);
+    harness.send_command(process, "fanout 4 self relay 1000000000");
+    harness.run_until(SECOND, |harness| harness.get_head_slot(process) > 100);
+    harness.restart_all_units();
+    harness.recorded.clear();
+    for _ in 0..40 {
+        harness.send_command(process, "echo");
+        harness.run_with_metering(100 * MILLISECOND);
+    }
+    assert_eq!(harness.list_throttled_owners(), ["flooder"]);
+    harness.send_commands(process, "echo", 10);
+    assert!(is_rate_throttled(&mut harness, process));
+    harness.restart_all_units();
+    assert!(is_rate_throttled(&mut harness, process));
+}

@@ -104,3 +104,43 @@ fn feed_keeps_no_state_above_the_budget_of_its_lane() {
     let cached_bytes = harness.get_peak_gauge("compute_feed_state_bytes");
     expect_failure!(assert!(cached_bytes <= 32 << 20, "{cached_bytes} bytes"));
 }
+
+#[test]
+fn small_dry_run_does_not_wait_for_two_reads_in_another_lane() {
+    use crate::growth::{LARGE_PAGE_COUNT, spawn_owned_filler};
+
+    let mut harness = Harness::new();
+    let (unit, sender) = (harness.list_units()[0], derive_key("owner").public_key());
+    let fillers = [("stranger", 0, LARGE_PAGE_COUNT), ("stranger", 0, 400), ("owner", 1, 400)];
+    let [(_, large), (_, second), (small_process, small)] =
+        fillers.map(|(owner, shard, page_count)| {
+            let process = spawn_owned_filler(&mut harness, owner, shard, page_count);
+            harness.check_state_root(unit, process, 1);
+            (process, Request::DryRun { process, slot: 1, sender, payload: "fill".into() })
+        });
+    let mut measure_duration = |other_requests, delay| {
+        harness.start_requests(unit, LaneId(0), other_requests);
+        harness.run_for(delay * MILLISECOND);
+        harness.client_responses.clear();
+        harness.start_requests(unit, LaneId(1), vec![small.clone()]);
+        let duration = harness.run_until(SECOND, |harness| {
+            matches!(harness.client_responses.get(&0),
+                Some(Ok(Response::DryRun(answer))) if answer.statement.process == small_process)
+        });
+        harness.run_for(200 * MILLISECOND);
+        duration
+    };
+    let expected = measure_duration(Vec::new(), 0);
+    // The lane runs two of these at a time.
+    let other_requests = [vec![large], vec![second; 6]].concat();
+    // The small one starts at each phase of the others.
+    let durations = (0..12).map(|delay| measure_duration(other_requests.clone(), delay));
+    expect_failure!(assert_eq!(durations.max(), Some(expected)));
+}
+
+#[test]
+fn cascade_of_a_throttled_timer_stays_throttled_after_a_restart() {
+    let (mut harness, process) = crate::attribution::start_throttled_timer_loop();
+    harness.restart_all_units();
+    expect_failure!(assert!(crate::attribution::is_rate_throttled(&mut harness, process)));
+}
