@@ -14,4 +14,4 @@ an immutable process. The current controller would need execution, since `set-co
 **Cost.** Admission snapshots have version 3, so a storage node rebuilds its own from the blocks at its first start. Each named controller
 takes one more item in it.
 
-**Limit.** A former controller is still exempt. `former_controller_cannot_write_to_a_paused_log` is its expected failure.
+**Later.** Former controllers got [their own fix](former-controller-writes-to-paused-log.md).

@@ -378,12 +378,16 @@ fn rate_limit_delays_no_pause_until_a_key_has_thousands() {
 
 #[test]
 fn pause_admits_only_the_operations_of_a_controller() {
-    let mut fixture = Fixture::new();
-    fixture.spawn_controlled_process("controller");
-    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    let create_paused_fixture = || {
+        let mut fixture = Fixture::new();
+        fixture.spawn_controlled_process("controller");
+        fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+        fixture
+    };
+    let mut fixture = create_paused_fixture();
     assert!(fixture.send_bytes("owner", 0).is_err());
     for action in [Action::Upgrade(fixture.module), Action::SetController(None), Action::Retire] {
-        assert_eq!(fixture.send_action("controller", action), Ok(()));
+        assert_eq!(create_paused_fixture().send_action("controller", action), Ok(()));
     }
     let send_upgrade = |fixture: &mut Fixture, size| {
         let message = fixture.network.sign_message(&derive_key("controller"), fixture.process, b"");
@@ -549,9 +553,28 @@ fn former_controller_cannot_write_to_a_paused_log() {
     fixture.spawn_controlled_process("controller");
     let successor = Some(Controller::Key(get_key("successor")));
     fixture.send_action("controller", Action::SetController(successor)).unwrap();
+    // This fails in the VM.
+    let former = Some(Controller::Key(get_key("controller")));
+    fixture.send_action("controller", Action::SetController(former)).unwrap();
     fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
     assert_error(fixture.send_action("stranger", Action::Retire), "is not its controller");
-    expect_failure!(assert!(fixture.send_action("controller", Action::Retire).is_err()));
+    assert_error(fixture.send_action("controller", Action::Retire), "is not its controller");
+
+    fixture.send_action("successor", Action::SetController(former)).unwrap();
+    assert_error(fixture.send_action("successor", Action::Retire), "is not its controller");
+    fixture.send_action("controller", Action::Retire).unwrap();
+    assert_error(fixture.send_action("controller", Action::Retire), "is not its controller");
+}
+
+#[test]
+fn controller_in_a_snapshot_of_version_3_can_act_in_a_pause() {
+    let mut fixture = Fixture::new();
+    fixture.spawn_controlled_process("controller");
+    let items = vec![((fixture.process, Controller::Key(get_key("successor"))), 1_u64)];
+    fixture.state.import_snapshot(decode(&encode(&(3_u8, items))).unwrap());
+    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    fixture.send_action("successor", Action::SetController(None)).unwrap();
+    assert_error(fixture.send_action("successor", Action::Retire), "is not its controller");
 }
 
 #[test]

@@ -23,8 +23,10 @@ use crate::{
 /// A block of this size takes long to reach the replicas. No other block may depend on it, and no cut
 /// covers it before a majority holds it, so it delays only its own lane.
 pub const HEAVY_BLOCK_BYTES: usize = 512 << 10;
-/// Version of [`Snapshot`]. A snapshot of another version is ignored and rebuilt from the blocks.
-const SNAPSHOT_VERSION: u8 = 3;
+/// Version of [`Snapshot`].
+const SNAPSHOT_VERSION: u8 = 4;
+/// A snapshot of another version is ignored and rebuilt from the blocks.
+const READABLE_SNAPSHOT_VERSIONS: [u8; 2] = [3, SNAPSHOT_VERSION];
 /// A snapshot is due after the lane's share of this many canonical block bytes, plus
 /// [`SNAPSHOT_BYTES_PER_ITEM`] per state item. So a restart replays in proportion to the state, and
 /// snapshots add about a tenth to the writes.
@@ -108,7 +110,7 @@ impl Ledger {
         let load_snapshot = || {
             let (height, bytes) = log.read_snapshot().ok()??;
             let Snapshot { version, root, state, registry_records } = decode(&bytes).ok()?;
-            (version == SNAPSHOT_VERSION && log.get_root(height) == Ok(root))
+            (READABLE_SNAPSHOT_VERSIONS.contains(&version) && log.get_root(height) == Ok(root))
                 .then(|| (LaneState::from_snapshot(registry, state), registry_records))
         };
         let (state, registry_records) =

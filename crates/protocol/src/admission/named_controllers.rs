@@ -2,49 +2,103 @@
 
 use imbl::OrdMap;
 
-use crate::{Action, Controller, Entry, Message, ProcessId, Slot};
+use crate::{Action, Controller, Entry, EntryFlags, Message, ProcessId, Slot, Timestamp};
 
-/// A process, a controller, and the first slot that names it.
-pub type NamedController = ((ProcessId, Controller), Slot);
+/// A process, a controller and a slot. The slot either names that controller, and then has its
+/// timestamp here, or ends its control.
+pub type NamedController = ((ProcessId, Controller, Slot), Option<Timestamp>);
 
-/// Each controller that a spawn or an earlier one of them has named, which includes the current one.
-/// Clones are cheap.
+/// It contains the sender that controls each process once its deferred messages have run. After a
+/// change of control has overtaken another one, it may contain former controllers too, and it gains
+/// the overtaken one's successor with that message's copy. Clones are cheap.
 #[derive(Clone, Debug, Default)]
-pub(super) struct NamedControllers(pub OrdMap<(ProcessId, Controller), Slot>);
+pub(super) struct NamedControllers(pub OrdMap<(ProcessId, Controller, Slot), Option<Timestamp>>);
 
 impl NamedControllers {
     pub fn contains(&self, process: ProcessId, controller: Controller) -> bool {
-        self.0.contains_key(&(process, controller))
+        self.iterate_changes(process, controller).next().flatten().is_some()
+    }
+
+    /// Adds each controller of `items` with the first slot that names it, whose timestamp is unknown.
+    pub fn import_first_slots(&mut self, items: Vec<((ProcessId, Controller), Slot)>) {
+        for ((process, controller), slot) in items {
+            self.0.insert((process, controller, slot), Some(Timestamp::MAX));
+        }
     }
 
     pub fn append_entry(&mut self, entry: &Entry) {
-        if let Some(controller) = self.find_named_controller(entry) {
-            self.0.entry((entry.process(), controller)).or_insert(entry.slot);
+        let Some(transfer) = ControlTransfer::from_entry(entry) else { return };
+        let (process, ControlTransfer { sender, successor, deferred_at }) =
+            (entry.process(), transfer);
+        if let Some(sender) = sender {
+            // A copy can succeed if its sender was named after the original had arrived.
+            let named_at = self.iterate_changes(process, sender).flatten().next();
+            let is_overtaken = deferred_at.is_some() && deferred_at <= named_at;
+            if !(self.contains(process, sender) || is_overtaken) || successor == Some(sender) {
+                return;
+            }
+            // Without this flag, the successor's operation can overtake that of a process, and fail.
+            // That process is then named again, so that its copy counts.
+            let is_ordered = entry.flags.contains(EntryFlags::ARRIVAL_ORDER)
+                || matches!(sender, Controller::Key(_));
+            if deferred_at.is_none() {
+                let timestamp = (!is_ordered).then_some(entry.timestamp);
+                self.0.insert((process, sender, entry.slot), timestamp);
+            }
+        }
+        if let Some(successor) = successor {
+            self.0.insert((process, successor, entry.slot), Some(entry.timestamp));
         }
     }
 
     pub fn revert_entry(&mut self, entry: &Entry) {
-        if let Some(controller) = self.find_named_controller(entry)
-            && self.0.get(&(entry.process(), controller)) == Some(&entry.slot)
-        {
-            self.0.remove(&(entry.process(), controller));
+        let Some(transfer) = ControlTransfer::from_entry(entry) else { return };
+        for controller in transfer.sender.into_iter().chain(transfer.successor) {
+            self.0.remove(&(entry.process(), controller, entry.slot));
         }
     }
 
-    fn find_named_controller(&self, entry: &Entry) -> Option<Controller> {
+    /// The latest change comes first.
+    fn iterate_changes(
+        &self,
+        process: ProcessId,
+        controller: Controller,
+    ) -> impl Iterator<Item = Option<Timestamp>> {
+        let keys = (process, controller, 0)..=(process, controller, Slot::MAX);
+        self.0.range(keys).rev().map(|(_, timestamp)| *timestamp)
+    }
+}
+
+/// What a spawn, a change of controller or a retirement does if it succeeds.
+struct ControlTransfer {
+    /// `None` for a spawn.
+    sender: Option<Controller>,
+    successor: Option<Controller>,
+    /// For a copy, the timestamp of its original.
+    deferred_at: Option<Timestamp>,
+}
+
+impl ControlTransfer {
+    fn from_entry(entry: &Entry) -> Option<Self> {
         let (sender, body) = match &entry.message {
             Message::Client(message) => (Controller::Key(message.sender), &message.body),
             Message::Delivery(delivery) => (Controller::Process(delivery.source), &delivery.body),
             Message::Timer(_) => return None,
         };
-        match body.action() {
+        let successor = match body.action() {
             // The process id commits to the controller, so every spawn names the same.
-            Action::Spawn(spawn) => spawn.controller,
-            Action::SetController(next) => {
-                let sender = body.deferral().map_or(sender, |deferral| deferral.sender);
-                next.filter(|_| self.contains(entry.process(), sender))
+            Action::Spawn(spawn) => {
+                return Some(Self { sender: None, successor: spawn.controller, deferred_at: None });
             }
-            _ => None,
-        }
+            Action::SetController(successor) => *successor,
+            Action::Retire => None,
+            _ => return None,
+        };
+        let deferral = body.deferral();
+        Some(Self {
+            sender: Some(deferral.map_or(sender, |deferral| deferral.sender)),
+            successor,
+            deferred_at: deferral.map(|deferral| deferral.timestamp),
+        })
     }
 }

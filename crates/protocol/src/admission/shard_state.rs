@@ -45,6 +45,8 @@ pub enum ShardSnapshot {
     Channels(Vec<(ProcessId, u64)>),
     /// Each client message's slot and expiry time.
     ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
+    /// Only stored snapshots of version 3 have these: each controller, with the first slot that names it.
+    FirstControllerSlots(Vec<((ProcessId, Controller), Slot)>),
     Controllers(Vec<NamedController>),
 }
 
@@ -54,6 +56,7 @@ impl ShardSnapshot {
             Self::Heads(items) => items.len(),
             Self::Channels(items) => items.len(),
             Self::ClientMessages(items) => items.len(),
+            Self::FirstControllerSlots(items) => items.len(),
             Self::Controllers(items) => items.len(),
         }
     }
@@ -453,6 +456,9 @@ impl ShardState {
                 .for_each(|(source, sequence)| self.set_sequence(source, sequence)),
             ShardSnapshot::ClientMessages(messages) => {
                 messages.into_iter().for_each(|(id, value)| self.insert_client_message(id, value));
+            }
+            ShardSnapshot::FirstControllerSlots(items) => {
+                self.controllers.import_first_slots(items)
             }
             ShardSnapshot::Controllers(controllers) => self.controllers.0.extend(controllers),
         }

@@ -1,5 +1,7 @@
 //! Upgrades, changes of controller and retirement.
 
+mod admission;
+
 use veract_protocol::{
     Action, Body, Controller, Entry, Hash, HashedEntry, ReplyRequest, Status, Upgrade,
 };
