@@ -11,6 +11,6 @@ at once.
 30 compressed bytes is refused before any is read. That also covers `verify --file`. A fraud proof's anchor and provenance are at most 16
 MiB. Proofs have one worker of their own, so they no longer occupy those of uploads and membership changes.
 
-**Tests.** `repeated_items_are_refused_before_they_are_decoded`.
+**Tests.** `repeated_items_are_refused_before_they_are_decoded` and `fraud_proofs_run_one_at_a_time_beside_other_validations`.
 
 **Cost.** A node verifies one fraud proof at a time instead of two.

@@ -15,7 +15,8 @@ The two loads then peaked at 3,556 and 2,813 MiB, in one run each.
 instead of 0.5. Reads now have no account; `small_dry_run_does_not_wait_for_a_large_one_in_another_lane` covers that. Two slow reads can still delay such dry runs in all lanes.
 
 **Tests.** In `growth.rs`: `permits_of_a_lane_admit_no_more_memory_than_its_allowance`, `large_messages_of_one_owner_in_all_lanes_leave_memory_for_another_owner`,
-`large_dry_runs_of_all_lanes_run_one_at_a_time` and `feed_pages_fill_memory_only_under_a_permit`. `memory_pool.rs` tests the queue.
+`large_dry_runs_of_all_lanes_run_one_at_a_time` and `feed_pages_fill_memory_only_under_a_permit`. `memory_pool.rs` tests the queue, and
+`large_call_waits_for_the_eviction_of_earlier_states` that wait.
 
 **Cost.** A call can start up to three more times. An owner's calls above 171 MiB run one at a time on a unit, and so do such reads: eight messages of 1,000 MiB
 took 28 s instead of 13, including a pause of 3 s. On a unit with one lane, different owners' calls above 57 MiB take turns with one of 1 GiB.

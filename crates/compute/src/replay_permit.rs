@@ -147,3 +147,45 @@ impl ReplayPermit {
         excess_bytes > RESERVE_BYTES && waited_time < timeout
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use veract_protocol::{LaneId, NodeId, Parameters, testing::TestNetwork};
+
+    use super::*;
+    use crate::{Context, modules::ModuleCache, replay_gate::UnitMemory, tasks::Tasks};
+
+    /// Returns when a call gets `memory_bytes`, if its lane is 1 GiB above its budget until `evicted_at`.
+    fn measure_wait(kind: TaskKind, memory_bytes: usize, evicted_at: u64) -> u64 {
+        let network = TestNetwork::new(Parameters::default());
+        let modules = Arc::new(ModuleCache::new(
+            veract_vm::Vm::new(network.registry.parameters()).unwrap().into(),
+        ));
+        let (identity, gate) =
+            (network.get_identity(NodeId(0)), ReplayGate::new(&UnitMemory::default()));
+        let io = Io::new(identity, LaneId(0), modules, gate, &network.registry, 0);
+        let (mut tasks, mut context) =
+            (Tasks::new(io.clone()), Context::new(0, 0, network.registry.into()));
+        io.start_task(async move |io| {
+            ReplayPermit::default().reserve_memory(&io, kind, memory_bytes).await.unwrap();
+            io.emit_event(());
+        });
+        let is_granted = |now: &u64| {
+            context.now = *now;
+            io.replay_gate.excess_bytes.store(usize::from(*now < evicted_at) << 30, Relaxed);
+            !tasks.poll_tasks(&mut context).is_empty()
+        };
+        (0..60 * SECOND).step_by(POLL_INTERVAL as usize).find(is_granted).unwrap()
+    }
+
+    #[test]
+    fn large_call_waits_for_the_eviction_of_earlier_states() {
+        let kind = TaskKind::Execution(0);
+        assert_eq!(measure_wait(kind, 100 << 20, 5 * SECOND), 5 * SECOND);
+        assert_eq!(measure_wait(kind, 100 << 20, u64::MAX), 30 * SECOND);
+        assert_eq!(measure_wait(kind, 50 << 20, u64::MAX), 0);
+        assert_eq!(measure_wait(TaskKind::ExpensiveRead, 100 << 20, u64::MAX), 0);
+    }
+}

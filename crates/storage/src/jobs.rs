@@ -136,6 +136,31 @@ mod tests {
     use super::*;
 
     #[test]
+    fn fraud_proofs_run_one_at_a_time_beside_other_validations() {
+        let registry = TestNetwork::new(Parameters::default()).registry;
+        let mut context = Context::new(0, 0, registry.into());
+        let mut queues = JobQueues::new(LaneId::CONTROL, TaskKind::Read);
+        let validations = [Validation::FraudProof, Validation::FraudProof, Validation::Change];
+        for (request_id, build_validation) in (0..).zip(validations) {
+            let address = Address { peer: Peer::Client(0), lane: LaneId::CONTROL };
+            let validation = build_validation(Box::new(|| Ok(Response::Done.into())));
+            queues.push_validation(Caller { address, request_id }, 0, validation).unwrap();
+        }
+        for expected_ids in [&[2, 0][..], &[1]] {
+            queues.start_jobs(&mut context);
+            let finish_job = |effect| {
+                let Effect::Spawn(_, job) = effect else { panic!("the effect is not a task") };
+                let Completion::Job { kind, caller, .. } = job() else {
+                    panic!("the task is not a job")
+                };
+                queues.release_worker(kind);
+                caller.request_id
+            };
+            assert_eq!(Vec::from_iter(context.effects.drain(..).map(finish_job)), expected_ids);
+        }
+    }
+
+    #[test]
     fn job_past_its_deadline_is_refused_and_takes_no_worker() {
         let registry = TestNetwork::new(Parameters::default()).registry;
         let mut context = Context::new(100, 0, registry.into());

@@ -203,3 +203,29 @@ impl<R: Role> Lane<R> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use veract_protocol::{LaneId, wire::Request};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn only_large_frames_of_clients_wait_for_the_decoding_budget() {
+        let [small, large] = [1, MAX_UNBUDGETED_FRAME_BYTES].map(|size| {
+            let request = Box::new(Request::SubmitFraudProof(vec![0; size].into()));
+            let (lane, packet) = (LaneId::CONTROL, Packet::Request { id: 0, request });
+            encode(&Envelope { source_lane: lane, target_lane: lane, packet })
+        });
+        let used_bytes = (MAX_FRAME_BYTES - large.len() + 1) as u32;
+        let permit = DECODING_BUDGET.acquire_many(used_bytes).await.unwrap();
+        for (peer, frame) in [(Peer::Client(0), &small), (Peer::Node(NodeId(0)), &large)] {
+            assert!(matches!(decode_within_budget(peer, frame).now_or_never(), Some(Ok(_))));
+        }
+        let mut decoding = Box::pin(decode_within_budget(Peer::Client(0), &large));
+        assert!(decoding.as_mut().now_or_never().is_none());
+        drop(permit);
+        assert!(decoding.await.is_ok());
+    }
+}
