@@ -13,6 +13,6 @@ knows of no removal. The comparison reads up to the update's version.
 
 The keys of a past storage majority still convince a reader that has only the genesis. They can certify any log, and `network.registry` is the remedy.
 
-**Tests.** `registry-comparison.test.ts`, and `registry_that_a_replaced_administrator_key_forged_is_disclosed_or_refused`.
+**Tests.** `registry-comparison.test.ts`, and `one_known_storage_node_does_not_confirm_a_forged_registry`.
 
 **Cost.** More updates of a changed storage tier are compared, at up to 3 s each if a gateway is silent.

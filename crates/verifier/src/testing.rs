@@ -36,6 +36,8 @@ pub struct MemorySource {
     pub reported_heights: BTreeMap<LaneId, Height>,
     /// Whether it refuses a slot beyond the head, as a majority of replicas does.
     pub confirms_heads: bool,
+    /// Whether no majority confirms a head, as on the minority's side of a partition.
+    pub is_isolated: bool,
     /// Whether only [`DataSource::find_registry_update`] returns records, as behind a deposed leader.
     pub has_stale_leader: bool,
     /// The storage nodes that sign denials.
@@ -170,6 +172,11 @@ impl DataSource for MemorySource {
     }
 
     fn confirm_slot(&self, _: ProcessId, slot: Slot, last_slot: Slot) -> Result<Slot> {
+        veract_protocol::ensure!(
+            !self.is_isolated,
+            Unavailable,
+            "no majority confirms slot {slot}"
+        );
         match self.confirms_heads {
             true => Err(veract_protocol::Error::SlotBeyondHead { slot, last_slot }),
             false => Ok(last_slot),

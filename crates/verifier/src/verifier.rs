@@ -1,6 +1,9 @@
 //! The verifier, and its checked reads from a data source.
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use parking_lot::RwLock;
 use veract_protocol::{
@@ -22,6 +25,8 @@ pub struct Verifier<'a> {
     pub(crate) export_limits: ExportLimits,
     /// The latest registry, and the update that leads to it from genesis.
     registry: RwLock<(Registry, Option<RegistryUpdate>)>,
+    /// Whether any data has passed a check since the last recovery in `registry`.
+    has_accepted_data: AtomicBool,
 }
 
 impl<'a> Verifier<'a> {
@@ -33,6 +38,7 @@ impl<'a> Verifier<'a> {
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             export_limits: ExportLimits::default(),
             registry: RwLock::new((Registry::new(genesis)?, None)),
+            has_accepted_data: AtomicBool::new(false),
         };
         verifier.refresh_registry()?;
         Ok(verifier)
@@ -108,6 +114,7 @@ impl<'a> Verifier<'a> {
         fetch_update: impl Fn(RegistryVersion) -> protocol::Result<Option<RegistryUpdate>>,
     ) -> Result<Registry> {
         let (registry, history) = &mut *self.registry.write();
+        let initial_epoch = registry.recovery_epoch();
         while let Some(update) = fetch_update(registry.version()).map_err(Error::Source)? {
             let next = registry.apply_update(&update)?;
             if next.version() == registry.version() {
@@ -119,6 +126,14 @@ impl<'a> Verifier<'a> {
             (*registry, *history) =
                 (next, Some(RegistryUpdate { base_version: 0, records, proof: update.proof }));
         }
+        // Data of two histories may differ without anybody's fault.
+        if registry.recovery_epoch() != initial_epoch && self.has_accepted_data.swap(false, Relaxed)
+        {
+            return Err(Error::Source(protocol::Error::Unavailable(format!(
+                "the data that was read so far precedes the recovery of epoch {}; start again",
+                registry.recovery_epoch()
+            ))));
+        }
         Ok(registry.clone())
     }
 
@@ -129,7 +144,7 @@ impl<'a> Verifier<'a> {
         loop {
             let error = match check(&registry) {
                 Err(Error::Invalid(error @ protocol::Error::StaleRegistry(_))) => error,
-                result => return result,
+                result => return result.inspect(|_| self.has_accepted_data.store(true, Relaxed)),
             };
             let stale_version = registry.version();
             registry = self.update_registry(|version| match version == stale_version {

@@ -76,7 +76,18 @@ fn nodes_move_under_load_after_the_administrator_key_is_rotated() {
 
 #[test]
 fn registry_that_a_replaced_administrator_key_forged_is_disclosed_or_refused() {
-    let mut network = TestNetwork::from_genesis(build_genesis(Parameters::default(), 1, 3, 1));
+    check_forged_registry(1, 1);
+}
+
+#[test]
+fn one_known_storage_node_does_not_confirm_a_forged_registry() {
+    check_forged_registry(3, 2);
+}
+
+/// The forger replaces `replaced_count` of the `storage_count` nodes, and has the keys of the others.
+fn check_forged_registry(storage_count: usize, replaced_count: usize) {
+    let mut network =
+        TestNetwork::from_genesis(build_genesis(Parameters::default(), 1, 3, storage_count));
     let change_membership = |network: &mut TestNetwork, change| {
         let (registry, key) = (&network.registry, derive_key("administrator"));
         let command = AdministratorCommand::sign(
@@ -91,12 +102,14 @@ fn registry_that_a_replaced_administrator_key_forged_is_disclosed_or_refused() {
     let rotation = MembershipChange::SetAdministrator(derive_key("successor").public_key());
     let rotation = change_membership(&mut network, rotation);
 
-    let original = forged.registry.get_replicas(LaneId::CONTROL)[0];
-    let updates = [
-        MembershipChange::Add(build_descriptor(NodeRole::Storage, 1)),
-        MembershipChange::Remove(original),
-    ]
-    .map(|change| change_membership(&mut forged, change));
+    let originals = forged.registry.get_replicas(LaneId::CONTROL)[..replaced_count].to_vec();
+    let changes = (storage_count..).zip(originals).flat_map(|(index, original)| {
+        [
+            MembershipChange::Add(build_descriptor(NodeRole::Storage, index)),
+            MembershipChange::Remove(original),
+        ]
+    });
+    let updates = Vec::from_iter(changes.map(|change| change_membership(&mut forged, change)));
     let module = RegistryChange::Module(Hash::ZERO);
     let last = forged.change_registry(module, None);
     let records = updates.iter().chain([&last]).flat_map(|update| update.records.clone()).collect();

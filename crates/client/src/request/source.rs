@@ -5,9 +5,9 @@ use tokio::runtime::Handle;
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
-    Error, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId, OriginClaim,
-    OriginDenial, ProcessId, Registry, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
-    SlotClaim, SlotDenial, StateAnswer, ensure,
+    Error, ExecutionResult, Hash, Height, LaneId, LaneProof, LogPage, MessageId, NodeId,
+    OriginClaim, OriginDenial, ProcessId, Registry, RegistryUpdate, RegistryVersion, Result,
+    Signed, Slot, SlotClaim, SlotDenial, StateAnswer, ensure, get_term_epoch,
 };
 use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
 
@@ -63,9 +63,8 @@ impl NetworkSource {
         &self,
         lane: LaneId,
         request: Request,
-        extract: impl Fn(Response) -> Result<T>,
+        extract: impl Fn(&Registry, Response) -> Result<T>,
     ) -> Result<T> {
-        let extract = |_: &Registry, response| extract(response);
         self.wait_for(self.requester.request_any_replica(lane, request, extract, |_| false))
     }
 
@@ -91,6 +90,17 @@ impl NetworkSource {
     }
 }
 
+/// Fails retryably for a replica that has missed a recovery. A verifier would call its `proof` invalid.
+fn check_history(registry: &Registry, proof: &LaneProof) -> Result<()> {
+    let known_epoch = registry.recovery_epoch();
+    ensure!(
+        get_term_epoch(proof.certificate.certificate.vote.term) >= known_epoch,
+        Unavailable,
+        "replica has missed the recovery of epoch {known_epoch}"
+    );
+    Ok(())
+}
+
 impl DataSource for NetworkSource {
     fn get_registry_update(
         &self,
@@ -104,8 +114,11 @@ impl DataSource for NetworkSource {
         after_version: RegistryVersion,
     ) -> Result<Option<RegistryUpdate>> {
         let request = Request::GetRegistry { after_version };
-        self.read_from_replicas(LaneId::CONTROL, request, |response| {
+        self.read_from_replicas(LaneId::CONTROL, request, |registry, response| {
             let update = expect_response!(response, Registry)?;
+            update
+                .iter()
+                .try_for_each(|update| check_history(registry, &update.proof.lane_proof))?;
             ensure!(
                 update.is_some(),
                 Unavailable,
@@ -139,10 +152,11 @@ impl DataSource for NetworkSource {
         self.read_from_replicas(
             lane,
             Request::ReadBlocks { first_height, last_height },
-            |response| {
-                expect_response!(response, Blocks)?.ok_or_else(|| {
+            |registry, response| {
+                let range = expect_response!(response, Blocks)?.ok_or_else(|| {
                     Error::Unavailable(format!("replica lacks block {first_height}"))
-                })
+                })?;
+                check_history(registry, &range.proof).map(|()| range)
             },
         )
     }
@@ -167,9 +181,12 @@ impl DataSource for NetworkSource {
         self.read_from_replicas(
             self.requester.registry().get_lane(process.shard()),
             request,
-            |response| {
+            |registry, response| {
                 let page = *expect_response!(response, Log)?;
                 ensure!(!page.entries.is_empty(), Unavailable, "replica lacks slot {first_slot}");
+                page.anchor
+                    .iter()
+                    .try_for_each(|anchor| check_history(registry, &anchor.proof.lane_proof))?;
                 Ok(page)
             },
         )
@@ -209,7 +226,10 @@ impl DataSource for NetworkSource {
     fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint> {
         let lane = self.requester.registry().get_lane(process.shard());
         let request = Request::ProveCheckpoint { process, slot };
-        let extract = |_: &Registry, response| expect_response!(response, CertifiedCheckpoint);
+        let extract = |registry: &Registry, response| {
+            let certified = expect_response!(response, CertifiedCheckpoint)?;
+            check_history(registry, &certified.proof.lane_proof).map(|()| certified)
+        };
         Ok(*self.wait_for(self.requester.request_leader_first(lane, request, extract))?)
     }
 

@@ -61,6 +61,8 @@ pub struct Model {
     pub is_relayed: fn(&ExecutionResult) -> bool,
     /// Whether compute units answer requests for a result.
     pub is_served: fn(&ExecutionResult) -> bool,
+    /// The most results in one response.
+    pub max_result_count: usize,
     /// Changes the responses of storage nodes and compute units.
     pub alter_response: fn(NodeId, &mut Response),
     /// The messages that schedulers received, in order.
@@ -68,7 +70,7 @@ pub struct Model {
     pub requests: Vec<Request>,
     pub watches: HashMap<CascadeId, Route>,
     entries: HashMap<MessageId, Assignment>,
-    results: HashMap<(ProcessId, Slot), ExecutionResult>,
+    pub results: HashMap<(ProcessId, Slot), ExecutionResult>,
 }
 
 pub fn build_process(shard: u16) -> ProcessId {
@@ -96,6 +98,7 @@ impl Model {
             output: Bytes::new(),
             is_relayed: |_| true,
             is_served: |_| true,
+            max_result_count: 1,
             alter_response: |_, _| {},
             submitted: Vec::new(),
             requests: Vec::new(),
@@ -199,7 +202,7 @@ impl Model {
         for unit in
             self.liars.iter().chain(self.ledger.registry.get_committee(result.process.shard()))
         {
-            let attested = self.attest_result(*unit, result.clone());
+            let attested = self.attest_result(*unit, vec![result.clone()]);
             self.outbox.push((*route, Packet::Results(attested)));
         }
     }
@@ -207,12 +210,12 @@ impl Model {
     fn attest_result(
         &self,
         unit: NodeId,
-        mut result: ExecutionResult,
+        mut results: Vec<ExecutionResult>,
     ) -> Attested<ExecutionResult> {
         if self.liars.contains(&unit) {
-            result.outbox.clear();
+            results.iter_mut().for_each(|result| result.outbox.clear());
         }
-        Attested::sign(&self.ledger.get_identity(unit), vec![result])
+        Attested::sign(&self.ledger.get_identity(unit), results)
     }
 
     fn schedule_message(&mut self, route: Route, message: ClientMessage, watch: bool) {
@@ -351,10 +354,11 @@ impl Model {
                 self.ledger.read_log(process, first_slot..=last_slot.min(first_slot + 1)),
             )),
             Request::GetResults(slots) => {
-                let mut results = slots.iter().filter_map(|slot| self.results.get(slot));
-                let result =
-                    results.find(|result| (self.is_served)(result)).ok_or_else(not_found)?;
-                Response::Results(self.attest_result(node, result.clone()))
+                let results = slots.iter().filter_map(|slot| self.results.get(slot));
+                let served = results.filter(|result| (self.is_served)(result));
+                let served = Vec::from_iter(served.take(self.max_result_count).cloned());
+                served.first().ok_or_else(not_found)?;
+                Response::Results(self.attest_result(node, served))
             }
             Request::ReadState { process, slot, query } => {
                 Response::State(self.sign_answer(node, (process, slot), query))

@@ -1,8 +1,11 @@
 //! Reads: replica failover, altered data and committee quorums.
 
-use veract_client::{ClientError, ErrorKind};
+use std::sync::Arc;
+
+use veract_client::{ClientError, ErrorKind, NetworkSource};
 use veract_protocol::wire::Response;
 use veract_protocol::{Error, LaneId, MessageId, NodeId, ShardId, Slot};
+use veract_verifier::{DataSource, LogDetail};
 
 use crate::model::{INITIAL_LEADER, build_process};
 use crate::server::MockNetwork;
@@ -174,5 +177,54 @@ async fn concurrent_queries_share_requests_and_one_liar_changes_no_answer() {
         }
         let request_count = network.update(|model| model.requests.len());
         assert!(liar.is_some() || request_count < 100, "{request_count} requests");
+    }
+}
+
+#[tokio::test]
+async fn verifier_gets_no_page_of_a_replica_that_has_missed_a_recovery() {
+    let (network, client) = MockNetwork::start();
+    let registry = network.update(|model| {
+        model.ledger.record_recovery(1);
+        model.ledger.grant_lane(LaneId(0), NodeId(0));
+        model.store_message(sign_tree(&client, 1).into());
+        model.alter_response = |node, response| match response {
+            Response::Log(page) if node != NodeId(12) => {
+                let certificate = &mut page.anchor.as_mut().unwrap().proof.lane_proof.certificate;
+                Arc::make_mut(&mut Arc::make_mut(certificate).certificate).vote.term = 1;
+            }
+            _ => {}
+        };
+        Arc::new(model.ledger.registry.clone())
+    });
+    client.adopt_registry(registry.clone());
+    let source = NetworkSource::new((*client).clone());
+    let read_pages = move || {
+        for _ in 0..10 {
+            let page = source.read_log(build_process(0), 1, 1, LogDetail::Entries).unwrap();
+            page.verify(&registry, build_process(0), 1, false).unwrap();
+        }
+    };
+    tokio::task::spawn_blocking(read_pages).await.unwrap();
+}
+
+#[tokio::test]
+async fn results_of_another_log_than_the_stored_one_are_refused() {
+    for lost_slot in [None, Some(1), Some(3)] {
+        let (network, client) = MockNetwork::start();
+        network.update(|model| {
+            (0..3).for_each(|_| _ = model.store_message(sign_tree(&client, 1).into()));
+            model.max_result_count = 3;
+            if let Some(slot) = lost_slot {
+                model.results.get_mut(&(build_process(0), slot)).unwrap().log_hash.0[0] ^= 1;
+            }
+        });
+        let page = client.open_results(build_process(0), 1..=3).unwrap().read_page().await;
+        match lost_slot {
+            None => assert_eq!(page.unwrap().unwrap().results.len(), 3),
+            Some(slot) => {
+                let error = page.unwrap_err().to_string();
+                assert!(error.contains(&format!("for slot {slot}, but storage has")), "{error}");
+            }
+        }
     }
 }

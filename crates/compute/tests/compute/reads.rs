@@ -1,4 +1,4 @@
-mod feed;
+pub mod feed;
 
 use veract_protocol::{
     testing::derive_key,

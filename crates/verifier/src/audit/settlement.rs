@@ -103,6 +103,21 @@ impl Partition<'_> {
         self.check_timers(deadlines, &bodies)
     }
 
+    /// Returns the last slot of `process`, and whether a majority of the replicas has confirmed that
+    /// it precedes `slot`. One replica may lag.
+    fn read_head(&self, process: ProcessId, slot: Slot) -> Result<(Slot, bool)> {
+        let last_slot = self.verifier.get_last_slot(process)?;
+        if last_slot >= slot {
+            return Ok((last_slot, false));
+        }
+        match self.verifier.source.confirm_slot(process, slot, last_slot) {
+            Ok(last_slot) => Ok((last_slot, false)),
+            Err(veract_protocol::Error::SlotBeyondHead { last_slot, .. }) => Ok((last_slot, true)),
+            Err(veract_protocol::Error::UnknownProcess(_)) => Ok((0, true)),
+            Err(error) => Err(crate::Error::Source(error)),
+        }
+    }
+
     /// Returns what the common source of `messages` sends after its last audited slot, as far as
     /// `messages` name such slots.
     fn replay_later_outboxes(&self, messages: &[(Unmatched, MessageId)]) -> Result<LaterOutboxes> {
@@ -115,18 +130,8 @@ impl Partition<'_> {
         let mut outbox = BTreeSet::new();
         let mut is_head_confirmed = false;
         if source_slot > state.slot() {
-            let mut last_slot = self.verifier.get_last_slot(source)?;
-            if last_slot < source_slot {
-                (last_slot, is_head_confirmed) =
-                    match self.verifier.source.confirm_slot(source, source_slot, last_slot) {
-                        Ok(last_slot) => (last_slot, false),
-                        Err(veract_protocol::Error::SlotBeyondHead { last_slot, .. }) => {
-                            (last_slot, true)
-                        }
-                        Err(veract_protocol::Error::UnknownProcess(_)) => (0, true),
-                        Err(error) => return Err(crate::Error::Source(error)),
-                    };
-            }
+            let last_slot;
+            (last_slot, is_head_confirmed) = self.read_head(source, source_slot)?;
             let last_slot = source_slot.min(last_slot);
             self.verifier.read_until(&mut state, last_slot, Entries, 1, |state, entries| {
                 for entry in entries {
@@ -236,7 +241,8 @@ impl Partition<'_> {
             if !deadlines.has_expired(audited, audited.state.slot(), due_time, bodies) {
                 let is_held = timer.wake_time <= options.now && self.is_held(*process);
                 self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
-            } else if self.verifier.get_last_slot(*process)? <= audited.state.slot() {
+            } else if self.read_head(*process, audited.state.slot() + 1)?.0 <= audited.state.slot()
+            {
                 let cause = format!(
                     "missing delivery: the timer for time {} has not fired",
                     timer.wake_time

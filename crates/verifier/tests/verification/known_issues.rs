@@ -4,10 +4,11 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_protocol::{Hash, Parent, StateAnswer};
-use veract_verifier::{Error, Promise, ReplayOptions};
+use veract_protocol::{Attestable, Attested, Hash, Parent, StateAnswer};
+use veract_verifier::{ComputeStatement, Cosigned, Error, Promise, ReplayOptions};
 
 use crate::audit::assert_violation;
+use crate::compute_fraud::refute_statement;
 use crate::network::Network;
 use crate::starts::build_recordless_file;
 
@@ -35,4 +36,23 @@ fn false_answer_with_an_invented_parent_is_reported_and_convicts() {
     let [divergence] = &investigation.divergences[..] else { panic!("{investigation:?}") };
     assert!(!investigation.report.valid && divergence.units == [liar]);
     expect_failure!(assert!(divergence.fraud_proof.is_some()));
+}
+
+#[test]
+fn false_result_with_an_old_origin_is_refuted_and_its_proof_is_published() {
+    const SLOT: u64 = 80;
+    let (mut network, process) = Network::with_log(1);
+    // Reading these payloads takes the fuel of over two checkpoint intervals.
+    (1..SLOT).for_each(|_| _ = network.send_message(process, &[0; 30_000]));
+    let ([liar, ..], mut value) =
+        (network.get_committee(process), network.results[&(process, SLOT)].clone());
+    value.outcome.fuel_used += 1;
+    let item = (value.compute_leaf(), (), None);
+    let attestation = Attested::sign_with_origins(&network.chain.get_identity(liar), None, [item]);
+    let statement = ComputeStatement::Result(Cosigned { value, attestations: vec![attestation] });
+    let refutation = refute_statement(&network, statement).unwrap();
+    assert_eq!(refutation.verdict.culprits, [liar]);
+    network.verify_file(&refutation.file).unwrap();
+    let conviction = network.publish_proof(&refutation.file);
+    expect_failure!(assert!(conviction.is_ok(), "{conviction:?}"));
 }

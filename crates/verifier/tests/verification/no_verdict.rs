@@ -47,3 +47,14 @@ fn registry_that_a_deposed_leader_lacks_is_read_from_another_node() {
     assert!(report.unwrap().valid);
     network.open_verifier(&source).export_bundle(process, None, Level::Full).unwrap();
 }
+
+#[test]
+fn timer_that_an_isolated_replica_lacks_is_no_violation() {
+    let (mut network, process) = Network::with_log(3);
+    network.send_message(process, &(network.chain.time + 1).to_le_bytes());
+    let mut source = network.build_source();
+    source.is_isolated = true;
+    let options = veract_verifier::AuditOptions::new(2 * network.chain.time);
+    let report = network.open_verifier(&source).audit(&options, &|_| Ok(()));
+    assert!(matches!(report, Err(Error::Source(_))), "{report:?}");
+}

@@ -150,3 +150,20 @@ fn attestation_of_a_lost_slot_admits_no_delivery() {
     let attested = Attested::sign(&abandoned.chain.get_identity(unit), vec![message]);
     assert_error(admission::verify_deliveries(recovered.registry(), &attested), "did not sign");
 }
+
+#[test]
+fn verifier_does_not_combine_data_from_both_sides_of_a_recovery() {
+    let (mut network, process) = Network::with_log(1);
+    let other = network.spawn_process(1);
+    network.chain.record_recovery(EPOCH);
+    network.send_message(process, b"later");
+    let mut source = network.build_source();
+    source.has_stale_leader = true;
+    let verifier = network.open_verifier(&source);
+    let find_slot = |process, slot| {
+        verifier.find_message(network.results[&(process, slot)].message_id, Some(process))
+    };
+    find_slot(other, 1).unwrap().unwrap();
+    assert!(matches!(find_slot(process, 2), Err(veract_verifier::Error::Source(_))));
+    find_slot(process, 2).unwrap().unwrap();
+}

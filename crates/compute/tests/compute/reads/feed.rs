@@ -7,7 +7,7 @@ use veract_protocol::{testing::derive_key, wire::*, *};
 use crate::harness::Harness;
 
 /// Returns a query for all slots of `owner` in shard 0.
-fn build_query(harness: &Harness, owner: &str, max_bytes: u32) -> PageQuery {
+pub fn build_query(harness: &Harness, owner: &str, max_bytes: u32) -> PageQuery {
     PageQuery {
         shard: ShardId(0),
         after: LanePosition::START,
@@ -20,7 +20,7 @@ fn build_query(harness: &Harness, owner: &str, max_bytes: u32) -> PageQuery {
 }
 
 /// Returns the outcome and the rows of each page up to the end of `query`.
-fn read_pages(
+pub fn read_pages(
     harness: &mut Harness,
     unit: NodeId,
     mut query: PageQuery,
