@@ -19,6 +19,7 @@ use crate::{
 /// The end of a probe.
 pub struct SiteProbed {
     lagging_count: usize,
+    current_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,29 +74,36 @@ impl SiteMonitor {
         self.probe_count += 1;
         io.start_task(async move |io| {
             let outcomes = join_all(local.into_iter().map(|node| is_lagging(&io, node))).await;
+            let count_outcomes =
+                |expected| outcomes.iter().filter(|outcome| **outcome == Some(expected)).count();
             io.emit_event(SiteProbed {
-                lagging_count: outcomes.into_iter().map(usize::from).sum(),
+                lagging_count: count_outcomes(true),
+                current_count: count_outcomes(false),
             });
         });
     }
 
-    /// One replica may lag for reasons of its own.
-    pub fn finish_probe(&mut self, now: Instant, SiteProbed { lagging_count }: SiteProbed) {
+    /// One replica, or a minority of those that answer, may lag for good and for reasons of its own.
+    pub fn finish_probe(
+        &mut self,
+        now: Instant,
+        SiteProbed { lagging_count, current_count }: SiteProbed,
+    ) {
         self.is_probing = false;
-        let until =
-            if lagging_count > 1 { &mut self.lagging_until } else { &mut self.current_until };
+        let is_site_lagging = lagging_count > 1 && lagging_count >= current_count;
+        let until = if is_site_lagging { &mut self.lagging_until } else { &mut self.current_until };
         *until = now + 2 * REQUEST_TIMEOUT;
     }
 }
 
-/// A replica that is catching up refuses the request. One that is silent may never return.
-async fn is_lagging(io: &Io, replica: NodeId) -> bool {
+/// A replica that is catching up refuses the request. `None` stands for a silent one, which may never return.
+async fn is_lagging(io: &Io, replica: NodeId) -> Option<bool> {
     let (address, leader_height) =
         (Address::for_node(replica, io.lane), io.replicas.lock().leader_height);
-    match io.try_request(address, Request::GetStatus, REQUEST_TIMEOUT).await {
-        Some(Ok(Response::Status(status))) => {
-            status.height < leader_height.saturating_sub(MAX_REPLICA_LAG)
+    match io.try_request(address, Request::GetStatus, REQUEST_TIMEOUT).await? {
+        Ok(Response::Status(status)) => {
+            Some(status.height < leader_height.saturating_sub(MAX_REPLICA_LAG))
         }
-        response => response.is_some(),
+        _ => Some(true),
     }
 }

@@ -247,6 +247,55 @@ fn unit_gets_no_seat_back_while_the_storage_of_its_site_is_behind() {
     assert_eq!(traffic.count_suspended_units(), 0);
 }
 
+/// Cuts `lagging_count` of the five storage nodes of a site off from the other storage nodes, and
+/// restarts the site's units after their suspension.
+fn restart_units_beside_lagging_replicas(lagging_count: usize) -> Traffic {
+    let layout =
+        Layout { storage_count: 15, ..Layout::create_standard_size() }.with_three_regions();
+    let site_nodes = layout.list_site_nodes(2);
+    let (mut traffic, _) = Traffic::start(12, layout);
+    let world = &mut traffic.simulation.world;
+    let [units, storage] = [NodeRole::Compute, NodeRole::Storage].map(|role| {
+        Vec::from_iter(world.list_nodes(role).into_iter().filter(|id| site_nodes.contains(id)))
+    });
+    let peers = world.list_nodes(NodeRole::Storage).into_iter().map(Peer::Node);
+    let (sources, targets) =
+        peers.partition(|peer| storage[..lagging_count].iter().any(|id| Peer::Node(*id) == *peer));
+    world.start_fault(Fault::Partition {
+        sources,
+        targets,
+        is_symmetric: true,
+        kind: CutKind::Drop,
+    });
+    world.inject_fault(Fault::Kill(units.clone()), 8 * SECOND);
+    traffic.run_for(8 * SECOND);
+    assert_eq!(traffic.count_suspended_units(), units.len());
+    traffic
+}
+
+#[test]
+fn units_return_to_a_site_in_which_most_storage_nodes_are_current() {
+    let mut traffic = restart_units_beside_lagging_replicas(2);
+    traffic.run_for(12 * SECOND);
+    assert_eq!(traffic.count_suspended_units(), 0);
+}
+
+#[test]
+fn units_of_a_lagging_site_return_when_committees_need_them() {
+    let mut traffic = restart_units_beside_lagging_replicas(5);
+    traffic.run_for(5 * SECOND);
+    let world = &mut traffic.simulation.world;
+    let mut active = world.list_nodes(NodeRole::Compute);
+    let registry = world.oracle.registry();
+    active.retain(|unit| registry.get_node(*unit).unwrap().status == NodeStatus::Active);
+    assert_eq!(active.len(), 3);
+    world.start_fault(Fault::Kill(active));
+    let period = traffic.run_for(2 * SECOND);
+    traffic.run_for(10 * SECOND);
+    let latency = traffic.get_max_latency(period);
+    assert!(latency < 10 * SECOND, "{latency} us");
+}
+
 #[test]
 fn units_that_reach_no_scheduler_are_replaced_until_they_do() {
     let (mut traffic, normal_latency) = Traffic::start(3, build_local_layout());
