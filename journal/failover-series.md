@@ -19,6 +19,6 @@ The same mistake, work that outlasts a timeout and starts again, had four more i
 
 **Cost.** Two new packets, `SnapshotProgress` and `AbsentMessage`. A state above 1 MiB takes a few more round trips. A dishonest new holder can delay its shards by a further second per MiB of their state, once before it is replaced.
 
-**Not changed.** One part or page must still cross the link within 1 s. A part has up to about 2 MB, and a page holds a whole expiry second, up to 9.6 MB.
+One part or page still had to cross the link within 1 s: see [slow links](failover-on-slow-link.md).
 
 **Tests.** `crates/sim/tests/simulation/failover/large_states.rs`, and the scheduler's `message_waits_only_for_its_own_page_and_an_escalated_one_for_none`.

@@ -19,7 +19,7 @@ use crate::{
     FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
     PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
     Timestamp,
-    admission::{Head, MessagePage, ShardSnapshot},
+    admission::{Head, MessagePage, PageKey, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
 };
@@ -99,11 +99,12 @@ pub enum Packet {
         shard: ShardId,
         part: ShardSnapshot,
     },
-    /// Scheduler to lane leader: send the `Page` of omitted client messages that expire just before `end`.
+    /// Scheduler to lane leader: send a `Page` of at most `max_count` omitted client messages just before `end`.
     RequestPage {
         grant: Hash,
         shard: ShardId,
-        end: Timestamp,
+        end: PageKey,
+        max_count: u32,
     },
     Page {
         grant: Hash,

@@ -142,6 +142,57 @@ fn entries_without_a_proof_must_lead_to_the_known_log_hash() {
 }
 
 #[test]
+fn log_parts_have_the_listed_sizes() {
+    let network = TestNetwork::new(Parameters::default());
+    for process_count in [0_u32, 1, 25_000, 30_000] {
+        let mut state = admission::ShardState::new(network.registry.network_id());
+        let processes = (0..process_count)
+            .map(|index| ProcessId::new(ShardId(0), hash_object(&encode(&index))));
+        let controller = veract_protocol::Controller::Key(PublicKey([1; 32]));
+        let heads = processes.clone().map(|id| (id, state.get_head(id))).collect();
+        state.import_snapshot(admission::ShardSnapshot::Heads(heads));
+        let channels = processes.clone().step_by(2).map(|id| (id, 1)).collect();
+        state.import_snapshot(admission::ShardSnapshot::Channels(channels));
+        let controllers = processes.map(|id| ((id, controller, 1), Some(0))).collect();
+        state.import_snapshot(admission::ShardSnapshot::Controllers(controllers));
+        let sizes =
+            (0..state.count_log_parts()).map(|index| state.export_log_part(index).item_count());
+        assert_eq!(Vec::from_iter(state.list_log_part_sizes()), Vec::from_iter(sizes));
+    }
+}
+
+/// The replicas have imported the ids in opposite orders.
+#[test]
+fn bounded_pages_of_alternating_replicas_hold_each_message_once() {
+    let network = TestNetwork::new(Parameters::default());
+    let mut expected = Vec::from_iter((0..9_000_u64).map(|index| {
+        let expires_at = (1 + index.saturating_sub(5_000) / 1_000) * SECOND + index;
+        (MessageId(hash_object(&encode(&index)).0), (index, expires_at))
+    }));
+    let replicas = [(); 2].map(|()| {
+        let mut state = admission::ShardState::new(network.registry.network_id());
+        expected.reverse();
+        state.import_snapshot(admission::ShardSnapshot::ClientMessages(expected.clone()));
+        state
+    });
+    expected.sort_unstable();
+    for max_count in [77, 1_000, 5_000] {
+        let (mut end, mut messages) = (admission::PageKey::from_second(9), Vec::new());
+        for replica in replicas.iter().cycle() {
+            let page = replica.export_page(end, max_count);
+            assert!(page.start < end && page.messages.len() <= max_count);
+            messages.extend(page.messages);
+            end = page.start;
+            if end == admission::PageKey::MIN {
+                break;
+            }
+        }
+        messages.sort_unstable();
+        assert!(messages == expected, "max_count {max_count}");
+    }
+}
+
+#[test]
 fn log_parts_are_small_and_rebuild_the_heads_and_process_counts() {
     let network = TestNetwork::new(Parameters::default());
     let create_state = || admission::ShardState::new(network.registry.network_id());

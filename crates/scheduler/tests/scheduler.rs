@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
-    admission::{MessagePage, ShardSnapshot, ShardState, verify_proposal},
+    admission::{MessagePage, PageKey, ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
     wire::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL},
     *,
@@ -213,20 +213,21 @@ fn message_waits_only_for_its_own_page_and_an_escalated_one_for_none() {
     ];
     assert_eq!(list_proposed_ids(harness.run_round(inputs)), [escalated.compute_id()]);
 
-    let build_page = |end, messages| {
+    let build_key = |time: u64| PageKey::from_second(time / SECOND);
+    let build_page = |end: u64, messages| {
         (
             leader,
             Packet::Page {
                 grant,
                 shard: SHARD,
-                page: MessagePage { start: end - SECOND, end, messages },
+                page: MessagePage { start: build_key(end - SECOND), end: build_key(end), messages },
             },
         )
     };
     let expected_end = (new.expires_at / SECOND + 1) * SECOND;
     let packets = harness.run_round([build_page(first_end, Vec::new())]);
     assert!(
-        matches!(packets[..], [Packet::RequestPage { end, .. }] if end == expected_end),
+        matches!(packets[..], [Packet::RequestPage { end, .. }] if end == build_key(expected_end)),
         "{packets:?}"
     );
     let page = build_page(expected_end, vec![(stored.compute_id(), (1, stored.expires_at))]);

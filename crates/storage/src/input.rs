@@ -6,8 +6,8 @@ use veract_machine::{Address, Peer};
 pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    ProposalHeader, Registry, RegistryVersion, Result, ShardId, Timestamp,
-    admission::{verify_client_messages, verify_deliveries, verify_proposal},
+    ProposalHeader, Registry, RegistryVersion, Result, ShardId,
+    admission::{PageKey, verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{
         MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_ESCALATION_BATCH_ITEMS, MAX_MODULE_BYTES,
@@ -47,7 +47,7 @@ pub enum LaneInput {
 pub enum LeaderInput {
     Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
-    RequestPage { grant: Hash, shard: ShardId, end: Timestamp },
+    RequestPage { grant: Hash, shard: ShardId, end: PageKey, max_count: u32 },
     SnapshotProgress { grant: Hash, part_count: u32 },
     Propose(Proposal),
     ForgedProposal(ProposalHeader),
@@ -128,8 +128,8 @@ impl LeaderInput {
                 nonce,
                 shards,
             },
-            (Packet::RequestPage { grant, shard, end }, Peer::Node(_)) => {
-                Self::RequestPage { grant, shard, end }
+            (Packet::RequestPage { grant, shard, end, max_count }, Peer::Node(_)) => {
+                Self::RequestPage { grant, shard, end, max_count }
             }
             (Packet::SnapshotProgress { grant, part_count }, Peer::Node(_)) => {
                 Self::SnapshotProgress { grant, part_count }

@@ -73,6 +73,13 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         if self.is_empty() { 0 } else { self.partitions.len().div_ceil(partition_count) }
     }
 
+    /// Returns the item count of each of those chunks.
+    pub fn list_chunk_sizes(&self, partition_count: usize) -> impl Iterator<Item = usize> {
+        let chunks =
+            self.partitions.chunks(partition_count).take(self.count_chunks(partition_count));
+        chunks.map(|partitions| partitions.iter().map(ProbingTable::len).sum())
+    }
+
     /// Returns the items of one of those chunks. Together they hold each item once, if no write intervenes.
     pub fn copy_chunk(&self, partition_count: usize, index: usize) -> Vec<(K, V)> {
         let partitions = self.partitions.iter().skip(index * partition_count).take(partition_count);

@@ -1,6 +1,6 @@
 //! The admission rules that depend on a shard's log: continuity, time and deduplication.
 
-use std::{collections::BTreeMap, iter::empty, num::NonZeroU64};
+use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -18,10 +18,10 @@ use crate::{
 const SNAPSHOT_PART_ITEMS: usize = 25_000;
 /// Partitions in one part of [`ShardState::export_log_part`]: about 6,400 items, or a few milliseconds.
 const LOG_PART_PARTITIONS: usize = 16;
-/// A [`MessagePage`] ends with the expiry second in which it reaches this many messages.
+/// A [`MessagePage`] ends at the latest with the expiry second in which it reaches this many messages.
 const MIN_PAGE_ITEMS: usize = 4_096;
-/// More messages than this in one expiry second would make a page too large for a frame.
-const MAX_PAGED_SECOND_ITEMS: usize = 200_000;
+/// The most messages in a [`MessagePage`], which keeps its encoding at 1.5 MiB.
+pub const MAX_PAGE_ITEMS: u32 = 32_768;
 /// Expired messages that one [`ShardState::remove_expired`] forgets if none was added since the last.
 const MIN_EXPIRY_BUDGET: usize = 32;
 
@@ -60,14 +60,42 @@ impl ShardSnapshot {
             Self::Controllers(items) => items.len(),
         }
     }
+
+    /// Removes and returns the last `max_count` items, or all if there are fewer.
+    pub fn take_items(&mut self, max_count: usize) -> Self {
+        let start = self.item_count().saturating_sub(max_count);
+        match self {
+            Self::Heads(items) => Self::Heads(items.split_off(start)),
+            Self::Channels(items) => Self::Channels(items.split_off(start)),
+            Self::ClientMessages(items) => Self::ClientMessages(items.split_off(start)),
+            Self::FirstControllerSlots(items) => Self::FirstControllerSlots(items.split_off(start)),
+            Self::Controllers(items) => Self::Controllers(items.split_off(start)),
+        }
+    }
 }
 
-/// The unexpired client messages of one shard that expire from `start` to just before `end`.
+/// Orders the client messages of a shard in the same way on every replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct PageKey {
+    pub expiry_second: u64,
+    pub message_id: MessageId,
+}
+
+impl PageKey {
+    pub const MIN: Self = Self::from_second(0);
+
+    /// Returns the least key with `expiry_second`.
+    pub const fn from_second(expiry_second: u64) -> Self {
+        Self { expiry_second, message_id: MessageId([0; 32]) }
+    }
+}
+
+/// The unexpired client messages of one shard whose keys are in `start..end`.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct MessagePage {
-    /// Zero in the last page.
-    pub start: Timestamp,
-    pub end: Timestamp,
+    /// [`PageKey::MIN`] in the last page.
+    pub start: PageKey,
+    pub end: PageKey,
     pub messages: Vec<(MessageId, (Slot, Timestamp))>,
 }
 
@@ -381,6 +409,17 @@ impl ShardState {
             + self.controllers.0.len().div_ceil(SNAPSHOT_PART_ITEMS)
     }
 
+    /// Returns the item count of each of those parts.
+    pub fn list_log_part_sizes(&self) -> impl Iterator<Item = usize> {
+        let controller_count = self.controllers.0.len();
+        let controller_sizes = (0..controller_count)
+            .step_by(SNAPSHOT_PART_ITEMS)
+            .map(move |start| SNAPSHOT_PART_ITEMS.min(controller_count - start));
+        (self.heads.list_chunk_sizes(LOG_PART_PARTITIONS))
+            .chain(self.channels.list_chunk_sizes(LOG_PART_PARTITIONS))
+            .chain(controller_sizes)
+    }
+
     /// Returns one of those parts. They fit together only if no entry is appended or reverted meanwhile.
     pub fn export_log_part(&self, index: usize) -> ShardSnapshot {
         let Some(index) = index.checked_sub(self.heads.count_chunks(LOG_PART_PARTITIONS)) else {
@@ -394,30 +433,35 @@ impl ShardState {
         ShardSnapshot::Controllers(controllers.take(SNAPSHOT_PART_ITEMS).map(copy_item).collect())
     }
 
-    /// Returns the parts that hold the client messages, except for those that expire before the
-    /// returned time. [`ShardState::export_page`] supplies those.
-    pub fn export_recent_messages(&self) -> (Vec<ShardSnapshot>, Timestamp) {
-        let build_parts = |messages: &mut dyn Iterator<Item = _>| {
-            build_snapshot(empty(), empty(), messages, empty())
-        };
-        if self.expiry_queue.values().any(|ids| ids.len() > MAX_PAGED_SECOND_ITEMS) {
-            return (build_parts(&mut self.client_messages.iter().map(copy_item)), 0);
-        }
-        let page = self.export_page(Timestamp::MAX);
-        (build_parts(&mut page.messages.into_iter()), page.start)
+    /// Returns the client messages, except for those that expire before the returned time.
+    /// [`ShardState::export_page`] supplies those.
+    pub fn export_recent_messages(&self) -> (ShardSnapshot, Timestamp) {
+        let page = self.export_page(PageKey::from_second(u64::MAX), usize::MAX);
+        (ShardSnapshot::ClientMessages(page.messages), page.start.expiry_second * SECOND)
     }
 
-    /// Returns the page that precedes the one which starts at `end`.
-    pub fn export_page(&self, end: Timestamp) -> MessagePage {
-        let mut messages = Vec::new();
-        for (second, ids) in self.expiry_queue.range(..end / SECOND).rev() {
-            if messages.len() >= MIN_PAGE_ITEMS {
-                return MessagePage { start: (second + 1) * SECOND, end, messages };
+    /// Returns the page that precedes the one which starts at `end`. It has at most `max_count`
+    /// messages, which must be positive.
+    pub fn export_page(&self, end: PageKey, max_count: usize) -> MessagePage {
+        let mut page = MessagePage { start: PageKey::MIN, end, messages: Vec::new() };
+        for (&expiry_second, ids) in self.expiry_queue.range(..=end.expiry_second).rev() {
+            if page.messages.len() >= MIN_PAGE_ITEMS.min(max_count) {
+                page.start = PageKey::from_second(expiry_second + 1);
+                break;
             }
-            messages
-                .extend(ids.iter().filter_map(|id| Some((*id, *self.client_messages.get(id)?))));
+            let keys = ids.iter().map(|&message_id| PageKey { expiry_second, message_id });
+            let mut keys = Vec::from_iter(keys.filter(|key| *key < end));
+            let omitted_count = keys.len().saturating_sub(max_count - page.messages.len());
+            if omitted_count > 0 {
+                page.start = *keys.select_nth_unstable(omitted_count).1;
+            }
+            let ids = keys[omitted_count..].iter().map(|key| key.message_id);
+            page.messages.extend(ids.filter_map(|id| Some((id, *self.client_messages.get(&id)?))));
+            if omitted_count > 0 {
+                break;
+            }
         }
-        MessagePage { start: 0, end, messages }
+        page
     }
 
     pub(super) fn begin_copy(&mut self) {

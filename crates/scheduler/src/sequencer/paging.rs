@@ -1,14 +1,14 @@
 //! Loads the ids of older client messages while the grant is already in use.
 //!
 //! At 3,000 messages/s they are most of a shard's state. An id covers its message's expiry time, so
-//! a message waits only for the page of that time, which is fetched first. An escalated one waits for none.
+//! a message waits only for the pages of that time, which are fetched first. An escalated one waits for none.
 
 use std::{collections::BTreeSet, ops::Range};
 
 use veract_machine::{Address, Instant};
 use veract_protocol::{
     Error, MILLISECOND, Message, MessageId, Result, SECOND, ShardId, Timestamp,
-    admission::{MessagePage, ShardSnapshot},
+    admission::{MAX_PAGE_ITEMS, MessagePage, PageKey, ShardSnapshot},
     wire::Packet,
 };
 
@@ -17,10 +17,14 @@ use crate::Context;
 
 const MIN_REQUEST_TIMEOUT: u64 = 300 * MILLISECOND;
 const MAX_REQUEST_TIMEOUT: u64 = 10 * SECOND;
+/// Statuses and receipts queue behind a page, so its size is chosen for this duration.
+const TARGET_PAGE_DURATION: u64 = 500 * MILLISECOND;
+/// The size of the first request: 49 kB.
+const MIN_REQUESTED_ITEMS: u32 = 1_024;
 
 struct PageRequest {
     leader: Address,
-    end: Timestamp,
+    end: PageKey,
     first_sent_at: Instant,
     resend_at: Instant,
 }
@@ -28,40 +32,66 @@ struct PageRequest {
 /// The message ids of one shard that are not loaded yet.
 #[derive(Default)]
 pub struct MissingPages {
-    /// Of expiry times; ascending, disjoint and not empty.
-    ranges: Vec<Range<Timestamp>>,
+    /// Ascending, disjoint and not empty.
+    ranges: Vec<Range<PageKey>>,
     /// The messages that had no slot as of the grant, according to a leader.
     absent_ids: BTreeSet<MessageId>,
-    /// The expiry time of the first message that was refused since the last request.
+    /// The expiry time of the first refused message, until its second is loaded.
     demanded_time: Option<Timestamp>,
     request: Option<PageRequest>,
     /// The time that the last page took. Copies of a page that is on its way would delay the next.
     last_duration: u64,
+    /// The number of messages in that page.
+    last_item_count: u64,
 }
 
 impl MissingPages {
     pub fn new(end: Timestamp) -> Self {
-        Self { ranges: vec![Range { start: 0, end }], ..Self::default() }
+        let range = Range { start: PageKey::MIN, end: PageKey::from_second(end / SECOND) };
+        Self { ranges: vec![range], ..Self::default() }
     }
 
-    fn has_time(&self, expires_at: Timestamp) -> bool {
-        let index = self.ranges.partition_point(|range| range.end <= expires_at);
-        self.ranges.get(index).is_some_and(|range| range.contains(&expires_at))
+    fn has_message(&self, message_id: MessageId, expires_at: Timestamp) -> bool {
+        let key = PageKey { expiry_second: expires_at / SECOND, message_id };
+        let index = self.ranges.partition_point(|range| range.end <= key);
+        self.ranges.get(index).is_some_and(|range| range.contains(&key))
+            && !self.absent_ids.contains(&message_id)
+    }
+
+    /// Returns the end of the missing keys in the second of `expires_at`, if there are any.
+    fn find_missing_end(&self, expires_at: Timestamp) -> Option<PageKey> {
+        let [start, end] = [0, 1].map(|offset| PageKey::from_second(expires_at / SECOND + offset));
+        let index = self.ranges.partition_point(|range| range.start < end).checked_sub(1)?;
+        Some(self.ranges[index].end.min(end)).filter(|end| *end > start)
     }
 
     /// Returns the end of the next page. All messages that have expired by `time` share one demand.
-    fn select_page_end(&mut self, time: Timestamp) -> Timestamp {
-        let demanded_time = self.demanded_time.take().map(|demanded| demanded.max(time));
-        match demanded_time.filter(|demanded| self.has_time(*demanded)) {
-            Some(demanded) => (demanded / SECOND + 1) * SECOND,
-            None => self.ranges.last().map_or(0, |range| range.end),
-        }
+    fn select_page_end(&mut self, time: Timestamp) -> PageKey {
+        let demanded_time = self.demanded_time.map(|demanded| demanded.max(time));
+        let demanded_end = demanded_time.and_then(|demanded| self.find_missing_end(demanded));
+        self.demanded_time = demanded_end.and(demanded_time);
+        demanded_end.unwrap_or_else(|| self.ranges.last().map_or(PageKey::MIN, |range| range.end))
+    }
+
+    /// Returns the time that a page of `item_count` messages may take.
+    fn estimate_duration(&self, item_count: u32) -> u64 {
+        let scaled = self.last_duration * u64::from(item_count) / self.last_item_count.max(1);
+        scaled.min(TARGET_PAGE_DURATION).max(self.last_duration)
+    }
+
+    fn select_item_count(&self) -> u32 {
+        let item_count = self.last_item_count * TARGET_PAGE_DURATION / self.last_duration.max(1);
+        item_count.clamp(MIN_REQUESTED_ITEMS.into(), MAX_PAGE_ITEMS.into()) as u32
     }
 }
 
 impl Sequencer {
     /// Asks the leader for the next page of each shard, unless a request to it is in flight.
     pub fn request_pages(&mut self, context: &mut Context, view: LaneView) {
+        // A page would queue behind the parts, and its request would be repeated meanwhile.
+        if !self.is_active() {
+            return;
+        }
         let (Some(grant), leader, now) = (&mut self.grant, view.leader, context.now) else {
             return;
         };
@@ -72,10 +102,11 @@ impl Sequencer {
                     Some(request) => (request.end, request.first_sent_at),
                     None => (missing.select_page_end(view.time), now),
                 };
-            let timeout = (2 * missing.last_duration).max(now - first_sent_at);
+            let max_count = missing.select_item_count();
+            let timeout = (2 * missing.estimate_duration(max_count)).max(now - first_sent_at);
             let resend_at = now + timeout.clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
             missing.request = Some(PageRequest { leader, end, first_sent_at, resend_at });
-            context.send(leader, Packet::RequestPage { grant: grant.hash, shard, end });
+            context.send(leader, Packet::RequestPage { grant: grant.hash, shard, end, max_count });
         }
     }
 
@@ -88,11 +119,10 @@ impl Sequencer {
             && let Some(request) = missing.request.take_if(|request| request.end == end)
         {
             missing.last_duration = now - request.first_sent_at;
-            messages.retain(|(id, (_, expires_at))| {
-                missing.has_time(*expires_at) && !missing.absent_ids.contains(id)
-            });
+            missing.last_item_count = messages.len() as u64;
+            messages.retain(|(id, (_, expires_at))| missing.has_message(*id, *expires_at));
             state.import_snapshot(ShardSnapshot::ClientMessages(messages));
-            let split_range = |range: &Range<Timestamp>| {
+            let split_range = |range: &Range<PageKey>| {
                 [range.start..range.end.min(start), range.start.max(end)..range.end]
             };
             missing.ranges = missing
@@ -101,7 +131,7 @@ impl Sequencer {
                 .flat_map(split_range)
                 .filter(|range| !range.is_empty())
                 .collect();
-            if missing.demanded_time.is_some_and(|time| !missing.has_time(time)) {
+            if missing.demanded_time.is_some_and(|time| missing.find_missing_end(time).is_none()) {
                 missing.demanded_time = None;
             }
             if missing.ranges.is_empty() {
@@ -121,8 +151,8 @@ impl Sequencer {
     pub(super) fn check_pages(&mut self, message: &Message) -> Result<()> {
         if let Message::Client(message) = message
             && let Some(missing) = self.find_missing_pages(message.target.shard())
-            && missing.has_time(message.expires_at)
-            && !missing.absent_ids.contains(&message.compute_id())
+            && missing.find_missing_end(message.expires_at).is_some()
+            && missing.has_message(message.compute_id(), message.expires_at)
         {
             missing.demanded_time.get_or_insert(message.expires_at);
             return Err(Error::Unavailable(format!(

@@ -20,6 +20,8 @@ use crate::{Context, clock::Uptime, ledger::Ledger};
 const DEADLINE: u64 = 3 * SECOND;
 /// The lowest rate at which loading the state of a grant stops that time.
 const MIN_LOADING_BYTES_PER_SECOND: u64 = 1 << 20;
+/// That rate halves with each consecutive holder that is replaced during its load, this many times.
+const MAX_HALVING_COUNT: u32 = 3;
 const FORWARD_INTERVAL: u64 = 500 * MILLISECOND;
 /// A delivery is forwarded only once the scheduler has shown that it hears the escalating units.
 /// If it shows nothing for this long, it is cut off from them, and forwarding would only hide that.
@@ -66,6 +68,8 @@ pub struct Escalations {
     pub is_overloaded: bool,
     /// For each shard, its holder and the grant whose loading has delayed an escalation.
     excused_grants: BTreeMap<ShardId, (NodeId, Hash)>,
+    /// For each shard, the number of holders that were replaced during their load since one finished it.
+    failed_load_counts: BTreeMap<ShardId, u32>,
 }
 
 impl Default for Escalations {
@@ -76,6 +80,7 @@ impl Default for Escalations {
             queues: Default::default(),
             is_overloaded: false,
             excused_grants: BTreeMap::new(),
+            failed_load_counts: BTreeMap::new(),
         }
     }
 }
@@ -165,12 +170,35 @@ impl Escalations {
             if shards.contains(&shard)
                 && self.excused_grants.entry(shard).or_insert((scheduler, hash)).1 == hash
             {
-                let duration = (byte_count as u64 * SECOND / MIN_LOADING_BYTES_PER_SECOND)
-                    .min(escalation.elapsed);
+                let halving_count = self.failed_load_counts.get(&shard).copied().unwrap_or(0);
+                let rate = MIN_LOADING_BYTES_PER_SECOND >> halving_count.min(MAX_HALVING_COUNT);
+                let duration = (byte_count as u64 * SECOND / rate).min(escalation.elapsed);
                 escalation.elapsed -= duration;
                 escalation.next_forward = escalation.next_forward.saturating_sub(duration);
                 escalation.created_at += duration;
             }
+        }
+    }
+
+    /// Lowers the required loading rate for those of `loading_shards` that the replaced `scheduler`
+    /// holds. The leader's own link may be slow, and each successor would then start again.
+    pub fn record_replacement(
+        &mut self,
+        state: &LaneState,
+        scheduler: NodeId,
+        loading_shards: &BTreeSet<ShardId>,
+    ) {
+        let held = state.grants().values().filter(|active| active.grant.scheduler == scheduler);
+        let shards = held.flat_map(|active| &active.grant.shards);
+        for shard in shards.filter(|shard| loading_shards.contains(shard)) {
+            *self.failed_load_counts.entry(*shard).or_default() += 1;
+        }
+    }
+
+    /// Requires the full loading rate again for the shards of the grant with `hash`.
+    pub fn reset_loading_rates(&mut self, state: &LaneState, hash: Hash) {
+        if let Some(active) = state.grants().get(&hash) {
+            self.failed_load_counts.retain(|shard, _| !active.grant.shards.contains(shard));
         }
     }
 

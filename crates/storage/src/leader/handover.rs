@@ -4,8 +4,8 @@ use std::collections::{BTreeSet, VecDeque};
 
 use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
-    CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId, Timestamp,
-    admission::ShardSnapshot,
+    CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId,
+    admission::{MAX_PAGE_ITEMS, PageKey, ShardSnapshot},
     get_encoded_size,
     wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT},
 };
@@ -14,8 +14,11 @@ use crate::{Context, ledger::Ledger, reader::Reader};
 
 /// Statuses and receipts queue behind the parts, and a scheduler that misses those loses its grants.
 /// So a grant's unconfirmed bytes are limited to this many, or to those confirmed in the last period.
-const MIN_WINDOW_BYTES: usize = 1 << 20;
-const WINDOW_PERIOD: u64 = SECOND / 2;
+const MIN_WINDOW_BYTES: usize = 128 << 10;
+/// An offer queues behind the parts too, so this is below its timeout.
+const WINDOW_PERIOD: u64 = SECOND * 3 / 10;
+/// Items in one `Snapshot` packet, which keeps it under 60 kB. Each packet shows progress to both sides.
+const PACKET_ITEMS: usize = 512;
 
 enum Part {
     /// Copied at the grant, because client messages expire.
@@ -29,9 +32,9 @@ struct Handover {
     grant: Hash,
     term: u64,
     scheduler: Address,
-    /// Each part with its index and shard.
-    parts: VecDeque<(u32, (ShardId, Part))>,
-    /// The encoded size of each sent part.
+    /// The unsent items. No part is empty.
+    parts: VecDeque<(ShardId, Part)>,
+    /// The encoded size of each sent packet.
     sent_sizes: Vec<usize>,
     confirmed_count: usize,
     /// The time and byte count of each recent confirmation.
@@ -71,6 +74,11 @@ impl Handovers {
         grants.flat_map(|active| active.grant.shards.iter().copied()).collect()
     }
 
+    /// Whether the scheduler has confirmed the whole state of `grant` in this round.
+    pub fn is_loaded(&self, grant: Hash) -> bool {
+        self.0.iter().any(|handover| handover.grant == grant && handover.is_complete())
+    }
+
     /// Records that `scheduler` has loaded `part_count` parts of `grant`, and returns the newly confirmed bytes.
     pub fn record_progress(
         &mut self,
@@ -106,13 +114,18 @@ impl Handovers {
         if !is_unused(ledger, &hash) {
             return Ok(());
         }
-        let (mut parts, mut paged_shards) = (Vec::new(), Vec::new());
+        let (mut parts, mut paged_shards, mut packet_count) = (VecDeque::new(), Vec::new(), 0);
         for &shard in &grant.shards {
             let state = ledger.state.get_shard(shard)?;
             let (messages, end) = state.export_recent_messages();
             paged_shards.extend((end > 0).then_some((shard, end)));
-            parts.extend((0..state.count_log_parts()).map(|index| (shard, Part::Log(index))));
-            parts.extend(messages.into_iter().map(|part| (shard, Part::Copied(part))));
+            let log_parts = (0..).map(Part::Log).zip(state.list_log_part_sizes());
+            let message_count = messages.item_count();
+            let shard_parts = log_parts.chain([(Part::Copied(messages), message_count)]);
+            for (part, item_count) in shard_parts.filter(|(_, item_count)| *item_count > 0) {
+                packet_count += item_count.div_ceil(PACKET_ITEMS);
+                parts.push_back((shard, part));
+            }
         }
         let scheduler = Address::for_node(grant.scheduler, grant.lane);
         let certified = CertifiedGrant {
@@ -124,7 +137,7 @@ impl Handovers {
             Packet::Granted {
                 grant: Box::new(certified),
                 term,
-                part_count: parts.len() as u32,
+                part_count: packet_count as u32,
                 paged_shards,
             },
         );
@@ -132,7 +145,7 @@ impl Handovers {
             grant: hash,
             term,
             scheduler,
-            parts: (0..).zip(parts).collect(),
+            parts,
             sent_sizes: Vec::new(),
             confirmed_count: 0,
             confirmations: VecDeque::new(),
@@ -155,13 +168,18 @@ impl Handovers {
             && let Some(mut handover) = self.0.remove(index)
         {
             let Handover { grant, term, scheduler, .. } = handover;
-            if let Some((part_index, (shard, part))) = handover.parts.pop_front()
+            if let Some((shard, part)) = handover.parts.pop_front()
                 && let Ok(state) = ledger.state.get_shard(shard)
             {
-                let part = match part {
+                let mut remainder = match part {
                     Part::Copied(part) => part,
                     Part::Log(index) => state.export_log_part(index),
                 };
+                let part = remainder.take_items(PACKET_ITEMS);
+                if remainder.item_count() > 0 {
+                    handover.parts.push_front((shard, Part::Copied(remainder)));
+                }
+                let part_index = handover.sent_sizes.len() as u32;
                 item_count += part.item_count();
                 handover.sent_sizes.push(get_encoded_size(&part));
                 context.send(scheduler, Packet::Snapshot { grant, term, part_index, shard, part });
@@ -171,19 +189,21 @@ impl Handovers {
     }
 }
 
-/// Sends the client messages of `shard` that expire just before `end`, if `requester` holds `grant`.
+/// Sends the client messages of `shard` with the keys just before `end`, if `requester` holds `grant`.
 pub fn send_page(
     context: &mut Context,
     ledger: &Ledger,
     requester: Address,
     grant: Hash,
     shard: ShardId,
-    end: Timestamp,
+    end: PageKey,
+    max_count: u32,
 ) {
     if let (Some(active), Ok(state)) =
         (ledger.state.grants().get(&grant), ledger.state.get_shard(shard))
         && requester.peer == Peer::Node(active.grant.scheduler)
     {
-        context.send(requester, Packet::Page { grant, shard, page: state.export_page(end) });
+        let page = state.export_page(end, max_count.clamp(1, MAX_PAGE_ITEMS) as usize);
+        context.send(requester, Packet::Page { grant, shard, page });
     }
 }

@@ -245,13 +245,16 @@ impl Leader {
                     _ = self.builder.push(from.peer, Pending::Grant { scheduler, nonce, shards });
                 }
             }
-            LeaderInput::RequestPage { grant, shard, end } => {
-                send_page(context, ledger, from, grant, shard, end)
+            LeaderInput::RequestPage { grant, shard, end, max_count } => {
+                send_page(context, ledger, from, grant, shard, end, max_count)
             }
             LeaderInput::SnapshotProgress { grant, part_count } => {
                 let byte_count =
                     self.handovers.record_progress(context.now, from, grant, part_count);
                 self.escalations.excuse_loading(&ledger.state, grant, byte_count);
+                if self.handovers.is_loaded(grant) {
+                    self.escalations.reset_loading_rates(&ledger.state, grant);
+                }
             }
             LeaderInput::Propose(proposal) => {
                 self.handle_proposal(context, ledger, reader, has_block, proposal)
@@ -499,6 +502,7 @@ impl Leader {
         if is_lagging {
             self.grants.service.discard_period();
         }
+        self.grants.loading_shards = self.handovers.list_shards(ledger);
         for scheduler in self.escalations.find_negligent_schedulers(
             context,
             ledger,
@@ -507,12 +511,16 @@ impl Leader {
             elapsed,
         ) {
             context.count("storage_schedulers_replaced_by_escalation", 1);
+            self.escalations.record_replacement(
+                &ledger.state,
+                scheduler,
+                &self.grants.loading_shards,
+            );
             penalties.add_fault(context.now, scheduler);
             self.grants.revoke_grants(self.clock.uptime(), &ledger.state, scheduler);
         }
         penalties.announce_penalties(context, self.lane);
         let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
-        self.grants.loading_shards = self.handovers.list_shards(ledger);
         self.grants.send_offers(context, times, &ledger.state, penalties);
     }
 

@@ -1,5 +1,7 @@
 //! A holder keeps its shards while it loads their state, however long that takes.
 
+use std::collections::BTreeSet;
+
 use veract_machine::Address;
 use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
 use veract_sim::{Conditions, Fault, Layout, Lie};
@@ -93,4 +95,47 @@ fn state_that_outlasts_an_escalation_is_loaded_once_and_shields_no_censor() {
     }
     assert!(simulation.world.oracle.find_slot(message_id).is_some());
     assert_eq!(count_replacements(&simulation), 1);
+}
+
+/// Kills the home, and returns the number of grants that the process's shard gets in `duration`.
+fn count_grants_after_failover(simulation: &mut Simulation, duration: u64) -> usize {
+    let shard = simulation.process.shard();
+    simulation.world.start_fault(Fault::Kill(vec![simulation.home]));
+    let epochs = (0..duration / (100 * MILLISECOND)).map(|_| {
+        let epoch = simulation.world.oracle.get_grant(shard).unwrap().epoch;
+        simulation.world.run_for(100 * MILLISECOND);
+        epoch
+    });
+    BTreeSet::from_iter(epochs).len() - 1
+}
+
+/// The ids of one expiry second have 1.6 MB, which take 8 s.
+#[test]
+fn state_on_a_slow_link_is_loaded_under_one_grant() {
+    let mut simulation = build_large_shard(8, 0, 200_000);
+    assert_eq!(count_grants_after_failover(&mut simulation, 12 * SECOND), 1);
+    assert!(simulation.is_assigned_within(SECOND));
+}
+
+/// The same ids are paged, because those of a later second fill the state.
+#[test]
+fn busy_expiry_second_on_a_slow_link_is_paged_under_one_grant() {
+    let mut simulation = build_large_shard(8, 0, 200_000);
+    let later_expiry = simulation.world.get_time() + 550 * SECOND;
+    let sign_message = |index: u64| simulation.sign_with_expiry(100_000 + index, later_expiry);
+    let messages = Vec::from_iter((0..4_096).map(sign_message));
+    simulation.world.submit_messages(messages);
+    simulation.world.wait_until("the assignments", 10 * SECOND, |world| world.client.is_idle());
+    assert_eq!(count_grants_after_failover(&mut simulation, 15 * SECOND), 1);
+    assert!(simulation.is_assigned_within(SECOND));
+    assert_eq!(simulation.world.get_count("storage_escalations_forwarded"), 0);
+}
+
+/// Every scheduler loads at a fifth of the rate that excuses the first from an escalation.
+#[test]
+fn escalations_stop_replacing_holders_that_all_have_slow_links() {
+    let mut simulation = build_large_shard(16, 0, 200_000);
+    simulation.world.start_fault(Fault::Kill(vec![simulation.home]));
+    assert!(simulation.is_assigned_within(50 * SECOND));
+    assert!(simulation.world.get_count("storage_schedulers_replaced_by_escalation") <= 3);
 }
