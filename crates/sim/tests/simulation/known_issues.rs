@@ -4,6 +4,9 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+mod channels;
+mod latency;
+
 use veract_protocol::{NodeRole, SECOND};
 use veract_sim::Fault;
 
