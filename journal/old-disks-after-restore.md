@@ -11,6 +11,8 @@ Separately, hosts that had lost all their files got consent beside stopped nodes
 A returning node learns of the record from its [survey](all-hosts-rolled-back.md). Marking every recovery was rejected: a lane with intact replicas would need a restore after any consent.
 A consent that sees no running data lane counts every recovery more than 10 s before it as an earlier one. An independent model tester showed that this held up the last host of a slow restore,
 so a restored control lane that runs also counts (`late_host_joins_a_restore_that_only_the_control_lane_has_finished`).
+Another tester then showed that one node which had run since an earlier, finished restore passed for that, and a target again kept a delivery from a lost slot. The restore now counts only while
+each data lane of the consenting node still waits on a restored disk (`consent_joins_only_a_restore_that_its_own_lanes_have_not_finished`). A lane whose hosts are all late needs its consent again once they run.
 
 **Tests.** In `mixed_lanes`: `old_disks_that_return_after_an_overridden_restore_supply_no_lane` and `consent_beside_stopped_nodes_takes_no_earlier_recovery_for_its_own`.
 

@@ -9,7 +9,7 @@ use veract_config::{BackupRecord, LaneReport, NodeConfig, format_lane, read_key_
 use veract_protocol::NodeRole;
 
 use super::loss_check::LossCheck;
-use crate::commands::backup::{list_node_lanes, read_node_registry};
+use crate::commands::backup::{list_all_lanes, list_node_lanes, read_node_registry};
 use crate::commands::block_on;
 use crate::commands::restore::{LOSS_DESCRIPTION, accept_restore};
 use crate::failure::{Classify, CommandResult, Failure};
@@ -34,8 +34,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref(), &config.key_file)?;
     if let Some(record) = &backup {
         let key = read_key_file(&config.key_file)?.public_key();
-        check.check_deliveries(&list_node_lanes(&registry, &key).unwrap_or_default())?;
-        accept_restore(&config, record, check.get_known_epoch(), arguments.yes)?;
+        let own_lanes = list_node_lanes(&registry, &key);
+        check.check_deliveries(own_lanes.as_deref().unwrap_or_default())?;
+        let known_epoch = check.get_known_epoch(&own_lanes.unwrap_or(list_all_lanes(&registry)));
+        accept_restore(&config, record, known_epoch, arguments.yes)?;
     }
     if let (Some(record), Err(_)) = (&backup, &report) {
         options.output.print_result(&json!({ "backup": record }), || {

@@ -44,18 +44,34 @@ impl<'a> LossCheck<'a> {
     }
 
     /// Returns the epoch of the last recovery that the files of this host show. Those may be lost, so
-    /// unless a data lane or a restored control lane runs, every recovery before the present counts.
-    pub fn get_known_epoch(&self) -> RecoveryEpoch {
+    /// unless a data lane runs or a restore awaits `own_lanes`, every recovery before the present counts.
+    pub fn get_known_epoch(&self, own_lanes: &[LaneId]) -> RecoveryEpoch {
         let logged_epochs = self.positions.values().map(|(term, _)| get_term_epoch(*term));
         let parameters = self.registry.parameters();
         let is_running = |lane| self.list_replicas(lane).any(|(_, report)| has_intact_disk(report));
-        let is_restore_running =
-            || self.list_replicas(LaneId::CONTROL).any(|(_, report)| was_restored(report));
         let past_epoch = (!parameters.has_cuts()
-            && !is_restore_running()
+            && !self.is_restore_pending(own_lanes)
             && !parameters.lanes().any(is_running))
         .then(|| (get_wall_time() / SECOND).saturating_sub(MAX_CLOCK_SKEW_SECONDS));
         logged_epochs.chain(past_epoch).fold(self.registry.recovery_epoch(), RecoveryEpoch::max)
+    }
+
+    /// Whether the control lane has finished a restore that some data lanes have not, including all
+    /// among `own_lanes`. A lane that has gone on since may have lost slots again.
+    fn is_restore_pending(&self, own_lanes: &[LaneId]) -> bool {
+        let control =
+            self.list_replicas(LaneId::CONTROL).filter(|(_, report)| was_restored(report));
+        let restored_nodes = Vec::from_iter(control.map(|(node, _)| node));
+        let is_pending = |lane: &LaneId| {
+            self.list_replicas(*lane).any(|(node, report)| {
+                restored_nodes.contains(&node)
+                    && self.registry.get_replicas(*lane).contains(&node)
+                    && report.get_gauge("replication_has_old_disk") == 1
+            })
+        };
+        let (pending, others): (Vec<_>, Vec<_>) =
+            self.registry.parameters().lanes().partition(is_pending);
+        !pending.is_empty() && !others.iter().any(|lane| own_lanes.contains(lane))
     }
 
     /// Fails if one of `gated_lanes` may lose slots whose messages another lane keeps.
@@ -189,4 +205,48 @@ fn describe_refusal(cause: String) -> Failure {
          --allow-incomplete` on each storage node that has data, and restore the whole network from \
          all backups together; see \"After a loss\" in docs/operations.md"
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+    use veract_protocol::Parameters;
+    use veract_protocol::testing::build_genesis;
+
+    use super::*;
+
+    #[test]
+    fn consent_joins_only_a_restore_that_its_own_lanes_have_not_finished() {
+        let parameters = Parameters {
+            lane_count: 2,
+            shard_count: 2,
+            replication_factor: Some(3),
+            ..Parameters::default()
+        };
+        let registry = Registry::new(build_genesis(parameters, 2, 3, 3)).unwrap();
+        let get_known_epoch = |pending_lanes: &[LaneId], own_lanes: &[LaneId]| {
+            let mut lanes = Vec::from_iter(pending_lanes.iter().map(|lane| {
+                json!({ "lane": lane, "gauges": { "replication_has_old_disk": 1 }, "counters": {} })
+            }));
+            let counters = json!({ "replication_restores": 1 });
+            lanes.push(json!({ "lane": LaneId::CONTROL, "gauges": {}, "counters": counters }));
+            let report = json!({
+                "name": "", "role": NodeRole::Storage, "node_id": registry.get_replicas(LaneId(0))[0],
+                "network_id": registry.network_id(), "software_version": "", "uptime_ms": 0,
+                "registry_version": 0, "ready": false, "lanes": lanes,
+            });
+            let check = LossCheck {
+                registry: &registry,
+                own_report: None,
+                backup: None,
+                positions: BTreeMap::new(),
+                peer_reports: vec![serde_json::from_value(report).unwrap()].into(),
+            };
+            check.get_known_epoch(own_lanes)
+        };
+        assert_eq!(get_known_epoch(&[LaneId(0)], &[LaneId(0), LaneId::CONTROL]), 0);
+        assert!(get_known_epoch(&[], &[LaneId(0), LaneId::CONTROL]) > 0);
+        assert!(get_known_epoch(&[LaneId(1)], &[LaneId(0), LaneId::CONTROL]) > 0);
+        assert!(get_known_epoch(&[], &[LaneId::CONTROL]) > 0);
+    }
 }
