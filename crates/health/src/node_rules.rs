@@ -35,6 +35,8 @@ pub(crate) const DISK_REMEDY: &str =
 pub(crate) const REPAIR_REMEDY: &str = "Make its volumes writable. It recovers without a restart.";
 const REPLACEMENT_REMEDY: &str =
     "Stop it, and add a node with a new key through `veract network add-node`.";
+const LOST_BLOCKS_REMEDY: &str = "If this lasts, it needs blocks that every other replica has lost. Stop \
+    it, move its data directory aside, and run `veract restore` with new backups of the other storage nodes.";
 const RESTART_REMEDY: &str =
     "Start it, or restore its connectivity. If it is gone for good, replace it.";
 
@@ -52,7 +54,7 @@ fn build_problem(
 /// Returns the problems that `node` finds by itself, the most severe first.
 pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Problem> {
     let is_refilling = observation.is_refilling_objects();
-    let is_copying = observation.object_repair.is_some_and(|repair| repair.is_copying);
+    let is_copying = observation.object_repair.as_ref().is_some_and(|repair| repair.is_copying);
     let problems = [
         describe_exclusion(node, Degraded),
         observation.is_duplicate.then(|| describe_duplicate(node)),
@@ -180,6 +182,24 @@ fn describe_object_repair(node: &Node, severity: Severity) -> Problem {
     build_problem(severity, CopyingCheckpoints, node, predicate, remedy)
 }
 
+/// Whether the storage node `node` is behind in a lane whose longer copies are all damaged.
+fn needs_lost_blocks(survey: &Survey, node: &Node, observation: &Observation) -> bool {
+    const HEIGHT: &str = "replication_certified_height";
+    let mut unready = observation.report.lanes.iter().filter(|own| own.unready_reason.is_some());
+    node.role == NodeRole::Storage
+        && unready.any(|own| {
+            let peers = survey.list_answers().filter(|(peer, _)| peer.role == NodeRole::Storage);
+            let mut longer = peers
+                .flat_map(|(_, answer)| &answer.observation.report.lanes)
+                .filter(|other| {
+                    other.lane == own.lane && other.get_gauge(HEIGHT) > own.get_gauge(HEIGHT)
+                })
+                .peekable();
+            longer.peek().is_some()
+                && longer.all(|other| other.get_gauge("replication_damaged_ranges") > 0)
+        })
+}
+
 pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
     let mut problems = Vec::new();
     // No leader can serve a shard while a whole role is down, so a demotion then blames nobody.
@@ -196,6 +216,11 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
                 if let Some(problem) = describe_displacement(survey, node, &answer.observation) {
                     local_problems.retain(|other| other.kind != NodeUnready);
                     local_problems.push(problem);
+                }
+                if needs_lost_blocks(survey, node, &answer.observation) {
+                    let unready =
+                        local_problems.iter_mut().filter(|problem| problem.kind == NodeUnready);
+                    unready.for_each(|problem| problem.remedy = LOST_BLOCKS_REMEDY.to_owned());
                 }
                 local_problems.extend(describe_feed_lag(survey, node));
                 problems.extend(local_problems.into_iter().map(|problem| Problem {

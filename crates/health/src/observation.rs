@@ -41,7 +41,7 @@ pub struct Observation {
 }
 
 /// The progress of a storage node in fetching the checkpoints of which it is a holder.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ObjectRepair {
     /// It has fetched what it could for its shards in the registry of this version.
     pub checked_version: Option<RegistryVersion>,
@@ -50,6 +50,9 @@ pub struct ObjectRepair {
     /// Whether it has started on a new, restored or damaged disk, and not fetched them yet.
     #[serde(default)]
     pub is_refilling: bool,
+    /// The nodes that may have objects which it lacked at `checked_version`, and have not answered since.
+    #[serde(default)]
+    pub unavailable_sources: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,7 +122,7 @@ impl Disks {
 impl Observation {
     /// Whether only missing checkpoints keep this storage node from being ready.
     pub fn is_refilling_objects(&self) -> bool {
-        self.object_repair.is_some_and(|repair| repair.is_refilling)
+        self.object_repair.as_ref().is_some_and(|repair| repair.is_refilling)
             && self.report.get_lane_unready_reason().is_none()
     }
 

@@ -482,3 +482,20 @@ fn earlier_placement_of_a_quorum_in_a_minority_site_is_a_notice() {
     change_membership(&mut survey, change);
     assert_problems(&survey, &[]);
 }
+
+#[test]
+fn node_that_needs_blocks_which_all_replicas_have_lost_is_told_to_restore_a_backup() {
+    let mut survey = build_survey(3);
+    get_answer(&mut survey, "storage-2").observation.report.lanes[0].unready_reason =
+        Some("catching up".to_owned());
+    for name in ["storage-0", "storage-1"] {
+        let gauges = &mut get_answer(&mut survey, name).observation.report.lanes[0].gauges;
+        gauges.insert("replication_certified_height".to_owned(), 1);
+    }
+    for (name, expected) in [("storage-0", false), ("storage-1", true)] {
+        let gauges = &mut get_answer(&mut survey, name).observation.report.lanes[0].gauges;
+        gauges.insert("replication_damaged_ranges".to_owned(), 1);
+        let problem = assert_problems(&survey, &[(Degraded, NodeUnready)]).problems.remove(0);
+        assert_eq!(problem.remedy.contains("veract restore"), expected);
+    }
+}

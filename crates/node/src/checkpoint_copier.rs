@@ -53,12 +53,18 @@ pub struct CheckpointCopier<'a> {
     /// Those of the current shard.
     sources: Vec<NodeId>,
     outcome: Cell<CopyOutcome>,
+    unavailable_sources: RefCell<BTreeSet<NodeId>>,
 }
 
 impl<'a> CheckpointCopier<'a> {
     pub fn new(client: &'a Client, destination: &'a dyn ObjectRepository) -> Self {
-        let (avoided_until, sources, outcome) = Default::default();
-        Self { client, destination, avoided_until, sources, outcome }
+        let (avoided_until, sources, outcome, unavailable_sources) = Default::default();
+        Self { client, destination, avoided_until, sources, outcome, unavailable_sources }
+    }
+
+    /// Returns the nodes that did not answer for an object which the last copied shard still lacks.
+    pub(crate) fn list_unavailable_sources(&self) -> BTreeSet<NodeId> {
+        self.unavailable_sources.borrow().clone()
     }
 
     /// Copies the kept checkpoints of the processes of `shard`, as if each log ended at the last slot
@@ -80,6 +86,7 @@ impl<'a> CheckpointCopier<'a> {
             }
         }
         self.outcome.take();
+        self.unavailable_sources.take();
         let (client, runtime, mut next) = (self.client, Handle::current(), Some(first));
         while let Some(first) = next.filter(|process| process.shard() == shard) {
             let page = runtime.block_on(client.request_process_page(first, None))?;
@@ -170,14 +177,14 @@ impl<'a> CheckpointCopier<'a> {
 
     /// Asks the sources in turn for those of `hashes` that are `None` in `objects`.
     fn fetch_missing_objects(&self, hashes: &[Hash], objects: &mut [Option<Bytes>]) {
-        let mut has_failed = false;
+        let mut failed_sources = Vec::new();
         for &source in &self.sources {
             let mut indexes =
                 Vec::from_iter((0..hashes.len()).filter(|index| objects[*index].is_none()));
             while !indexes.is_empty() {
                 let missing = indexes.iter().map(|index| hashes[*index]).collect();
                 let Some(prefix) = self.request_objects(source, missing) else {
-                    has_failed = true;
+                    failed_sources.push(source);
                     break;
                 };
                 for (index, object) in indexes.drain(..prefix.len().min(indexes.len())).zip(prefix)
@@ -186,7 +193,8 @@ impl<'a> CheckpointCopier<'a> {
                 }
             }
         }
-        if has_failed && objects.contains(&None) {
+        if !failed_sources.is_empty() && objects.contains(&None) {
+            self.unavailable_sources.borrow_mut().extend(failed_sources);
             self.record_uncertainty();
         }
     }

@@ -1,7 +1,7 @@
 //! Keeps on a storage node the checkpoints of the shards for which it is an object holder. It checks a
 //! shard at its start, when it becomes a holder, and periodically.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -37,9 +37,15 @@ struct ShardCheck {
     sources: CopySources,
     /// The attempts since then.
     attempt_count: u32,
+    /// Those of the last attempt that listed the shard's checkpoints.
+    unavailable_sources: BTreeSet<NodeId>,
 }
 
 impl ShardCheck {
+    fn new(due_at: Instant, sources: CopySources) -> Self {
+        Self { due_at, sources, attempt_count: 0, unavailable_sources: BTreeSet::new() }
+    }
+
     fn is_awaited(&self) -> bool {
         self.sources == CopySources::AllNodes && self.attempt_count < AWAITED_ATTEMPT_COUNT
     }
@@ -87,7 +93,11 @@ pub(crate) fn start_object_repair(
                 update_checks(&mut checks, &registry, node, now);
             }
             if !checks.values().any(ShardCheck::is_awaited) {
+                let sources = BTreeSet::from_iter(
+                    checks.values().flat_map(|check| &check.unavailable_sources),
+                );
                 *status.lock() = ObjectRepair {
+                    unavailable_sources: sources.into_iter().copied().collect(),
                     checked_version: Some(registry.version()),
                     ..ObjectRepair::default()
                 };
@@ -124,9 +134,7 @@ fn update_checks(
 ) {
     for shard in (0..registry.parameters().shard_count).map(ShardId) {
         if registry.get_object_holders(ProcessId::new(shard, Hash::ZERO)).contains(&node) {
-            let check =
-                ShardCheck { due_at: now, sources: CopySources::AllNodes, attempt_count: 0 };
-            checks.entry(shard).or_insert(check);
+            checks.entry(shard).or_insert(ShardCheck::new(now, CopySources::AllNodes));
         } else {
             checks.remove(&shard);
         }
@@ -147,11 +155,7 @@ fn run_check(
     let period = period.max(duration * shard_count * CHECK_TIME_DIVISOR);
     match outcome {
         Ok(CopyOutcome { copied_bytes: 0, is_uncertain: false }) => {
-            *check = ShardCheck {
-                due_at: now + period,
-                sources: CopySources::Holders,
-                attempt_count: 0,
-            };
+            *check = ShardCheck::new(now + period, CopySources::Holders);
             return;
         }
         Ok(CopyOutcome { copied_bytes: 0, .. }) => {}
@@ -170,4 +174,5 @@ fn run_check(
         POLL_INTERVAL.max(duration).saturating_mul(2_u32.saturating_pow(check.attempt_count));
     check.due_at = now + if check.is_awaited() { POLL_INTERVAL } else { delay.min(period) };
     check.attempt_count += 1;
+    check.unavailable_sources = copier.list_unavailable_sources();
 }

@@ -7,7 +7,7 @@ use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
 use veract_protocol::NodeRole;
 
-use crate::rollbacks::list_names;
+use crate::rollbacks::{list_names, list_unready_reasons};
 use crate::support::*;
 use crate::user::{User, wait_for_checkpoint};
 
@@ -38,9 +38,25 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
     assert_checkpoint_is_used(&user, &process);
 }
 
-/// The node that is drained has the only copy, and is a holder until then.
 #[test]
 fn removal_waits_until_the_checkpoints_are_on_other_nodes() {
+    remove_only_holder(|_, _| ());
+}
+
+#[test]
+fn removal_waits_for_the_checkpoints_of_a_node_that_was_briefly_down() {
+    remove_only_holder(|cluster, name| {
+        cluster.kill_node(name).unwrap();
+        run_json(&cluster.directory().0, &format!("network drain-node {name} --timeout 90"));
+        // The outage makes the new holder's retry interval longer than a removal.
+        std::thread::sleep(std::time::Duration::from_secs(7));
+        cluster.start_node(name).unwrap();
+        wait_until("the node answers", || list_unready_reasons(cluster, name).is_some());
+    });
+}
+
+/// The node that is drained has the only copy, and is a holder until then. `disturb_node` gets its name.
+fn remove_only_holder(disturb_node: impl Fn(&Cluster, &str)) {
     let layout = Layout { storage_count: 4, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
     let cluster = start_cluster(layout);
     let (user, registry) = (User::new(&cluster), cluster.registry());
@@ -52,6 +68,7 @@ fn removal_waits_until_the_checkpoints_are_on_other_nodes() {
     // On a loaded machine, a slow holder may have missed the upload.
     names.sort_by_key(|name| Reverse(fs::metadata(get_pack(name)).map_or(0, |pack| pack.len())));
     names[1..].iter().for_each(|name| _ = fs::remove_file(get_pack(name)));
+    disturb_node(&cluster, names[0]);
     run_json(user.directory, &format!("network remove-node {} --timeout 90", names[0]));
     cluster.kill_node(names[0]).unwrap();
     assert_checkpoint_is_used(&user, &process);

@@ -198,7 +198,7 @@ impl Monitor {
             stalled_percent: self.stall_meter.get_stalled_percent(),
             accusations: self.conduct.lock().list_accusations(),
             registry_file_error: self.registry_file_error.lock().clone(),
-            object_repair: self.storage.as_ref().map(|_| *self.object_repair.lock()),
+            object_repair: self.storage.as_ref().map(|_| self.object_repair.lock().clone()),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
         let registry = self.client.registry();

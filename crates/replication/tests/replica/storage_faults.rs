@@ -16,7 +16,7 @@ fn count_unreadable_blocks(cluster: &Cluster, index: usize, intact_index: usize)
     reads.filter(Result::is_err).count()
 }
 
-fn start_with_sealed_blocks() -> Cluster {
+pub fn start_with_sealed_blocks() -> Cluster {
     let mut cluster = Cluster::start(5);
     cluster.commit_blocks(300);
     cluster.wait_until_converged(SECOND);
@@ -147,7 +147,7 @@ fn member_that_loses_its_segments_while_it_runs_is_not_reported_ready() {
     assert_eq!(count_unreadable_blocks(&cluster, 4, 0), 0);
 }
 
-fn accept_data_loss(cluster: &mut Cluster) {
+pub fn accept_data_loss(cluster: &mut Cluster) {
     let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
     processes.for_each(|process| process.replica.accept_data_loss());
     cluster.wait_until_converged(7 * SECOND);

@@ -193,31 +193,43 @@ async fn check_successor(client: &Client, node: &Node) -> CommandResult {
 }
 
 async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
-    let registry = client.registry();
+    let (registry, prober) = (client.registry(), client.with_timeout(PROBE_TIMEOUT));
+    let is_running =
+        async || node.role == NodeRole::Storage && fetch_answer(&prober, node.id).await.is_ok();
+    let was_running = is_running().await;
     for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
         while !has_left_lane(client, &registry, node, lane).await? {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    while node.role == NodeRole::Storage && is_copying_checkpoints(client, &registry).await {
+    // A node that has been down throughout may be gone for good.
+    let source = (was_running || is_running().await).then_some(node.id);
+    while node.role == NodeRole::Storage && is_copying_checkpoints(client, &registry, source).await
+    {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }
 
 /// Whether a running storage node has yet to fetch the checkpoints that `registry` moves to it.
-async fn is_copying_checkpoints(client: &Client, registry: &Registry) -> bool {
+/// Of the nodes that have not answered it, only `source` counts.
+async fn is_copying_checkpoints(
+    client: &Client,
+    registry: &Registry,
+    source: Option<NodeId>,
+) -> bool {
     let prober = client.with_timeout(PROBE_TIMEOUT);
     let holders = (registry.nodes().iter())
         .filter(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Active);
     let answers = join_all(holders.map(|node| fetch_answer(&prober, node.id))).await;
     answers.into_iter().flatten().any(|answer| {
         // A node that is not ready may never get that registry.
-        answer.observation.object_repair.is_some_and(|repair| {
-            repair.checked_version < Some(registry.version())
-                && (repair.is_copying
-                    || answer.observation.is_refilling_objects()
-                    || answer.observation.report.ready)
+        answer.observation.object_repair.as_ref().is_some_and(|repair| {
+            source.is_some_and(|source| repair.unavailable_sources.contains(&source))
+                || repair.checked_version < Some(registry.version())
+                    && (repair.is_copying
+                        || answer.observation.is_refilling_objects()
+                        || answer.observation.report.ready)
         })
     })
 }

@@ -1,0 +1,13 @@
+# A removal ended before the checkpoints were copied
+
+**Found by** an independent model tester of the operator's tools.
+
+**How it showed.** A tier of one moved to a new node, and the old one was down for 5 s. `remove-node` exited 0, and 8 of 24 processes kept a checkpoint.
+
+**Cause.** So that a dead node can be removed, a holder reported its check as done after three attempts.
+
+**Fix.** A holder also reports the sources that did not answer. The command waits for the drained node's objects if that node answered before or after its lanes moved.
+
+**Test.** `removal_waits_for_the_checkpoints_of_a_node_that_was_briefly_down`.
+
+**Cost.** Two probes of up to 2 s for a silent node. After an outage the command waits for the holder's next attempt, which can take as long as the outage did.
