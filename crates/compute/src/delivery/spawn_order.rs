@@ -16,11 +16,11 @@ use super::channel::ChannelId;
 
 /// The unpredictable part of a process id has at least this many bytes.
 const MIN_ID_BYTES: usize = 20;
-/// The stages for which a message waits if its payload has a child's id as bytes or in hexadecimal.
-const MAX_STAGE_COUNT: usize = 64;
+/// The further stages for which a spawn or message waits if its payload has a child's id as bytes or in hexadecimal.
+const NAMED_STAGE_COUNT: usize = 63;
 /// The stages for which a spawn waits in any case, since it may have an id in another encoding.
 const SPAWN_STAGE_COUNT: usize = 1;
-/// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out.
+/// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out or chain.
 const MESSAGE_STAGE_COUNT: usize = 3;
 
 /// Numbers the spawns of all sources from 1, in the order of their addition. 0 is no spawn.
@@ -57,12 +57,13 @@ impl UnconfirmedSpawns {
         }
         let get_last_spawn =
             |stage_count| self.stage_starts.get(stage_count).map_or(last_number, |start| start - 1);
-        let minimum =
-            get_last_spawn(if is_spawn { SPAWN_STAGE_COUNT } else { MESSAGE_STAGE_COUNT });
+        let stage_count = if is_spawn { SPAWN_STAGE_COUNT } else { MESSAGE_STAGE_COUNT };
+        let minimum = get_last_spawn(stage_count);
         if minimum == last_number {
             return minimum;
         }
-        self.find_named_spawn(payload).clamp(minimum, get_last_spawn(MAX_STAGE_COUNT))
+        self.find_named_spawn(payload)
+            .clamp(minimum, get_last_spawn(stage_count + NAMED_STAGE_COUNT))
     }
 
     /// Returns the last spawn whose child's id is in `payload`, as bytes or in hexadecimal.

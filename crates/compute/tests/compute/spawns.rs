@@ -150,12 +150,31 @@ fn child_id_that_a_client_has_read_is_usable_at_once() {
 }
 
 #[test]
-fn child_id_at_the_end_of_a_long_chain_is_usable_at_once() {
+fn child_id_at_the_end_of_a_long_chain_waits_for_its_spawn() {
+    for child_count in [101, 1_000] {
+        let mut harness = Harness::new();
+        let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
+        let child = spawn_chain(&mut harness, parent, child_count).pop().unwrap();
+        drop_spawn_of(&mut harness, child);
+        harness.send_command(parent, &format!("send {directory} echo {child}"));
+        harness.run_for(3 * SECOND);
+        assert_eq!(harness.get_head_slot(directory), 1);
+
+        harness.drop_deliveries(false);
+        harness.run_until(10 * SECOND, |harness| harness.get_head_slot(directory) == 2);
+        harness.send_command(directory, &format!("send {child}; request-reply"));
+        harness.run_until(SECOND, |harness| harness.get_head_slot(directory) == 4);
+        assert_eq!(list_statuses(&harness, child), [Status::Success; 2]);
+        harness.check_exactly_once();
+    }
+}
+
+#[test]
+fn message_of_a_sibling_at_the_end_of_a_long_chain_runs_after_the_spawn() {
     let mut harness = Harness::new();
-    let [parent, directory] = [0, 0].map(|shard| harness.spawn_process("owner", shard));
-    let child = spawn_chain(&mut harness, parent, 101)[100];
+    let parent = harness.spawn_process("owner", 0);
+    let child = spawn_chain(&mut harness, parent, 102)[100];
     drop_spawn_of(&mut harness, child);
-    harness.send_command(parent, &format!("send {directory} send {child}"));
     harness.run_for(3 * SECOND);
     harness.drop_deliveries(false);
     harness.run_until(10 * SECOND, |harness| harness.get_head_slot(child) == 3);
