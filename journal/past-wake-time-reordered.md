@@ -14,8 +14,8 @@ Moving the time by only 1 µs would have taken a million calls for each second t
 With `version_5`, the state records progress: an older timer fires, or the wake time rises. Times are moved only after 16 slots without any. The state remembers that loop, so that only one message waits for its detection.
 
 **Its review.** A model tester found that a cancelled loop was still remembered, and reordered the next chain. A slot that leaves no timer about to fire now forgets it.
-Under a byte limit, a message waited 75 s behind a loop's 17,408 messages, instead of 0.3 s. So messages and bytes count towards the 16 slots. It then waited 12 s, in one run.
+Under a byte limit, a message waited 75 s behind a loop's 17,408 messages, instead of 0.3 s. That has [its own entry](timer-loop-delays-message.md).
 
-**Its cost.** A new loop fires about 17,000 times before it is detected, or 3,000 if each call sends. No host can tell whether a chain ends, so one that stalls for longer counts as a loop, and beside a running loop the first rule applies.
+**Its cost.** A new loop fires about 17,000 times before it is detected. No host can tell whether a chain ends, so one that stalls for longer counts as a loop, and beside a running loop the first rule applies.
 
 **Tests.** `timers_that_a_timer_sets_for_past_times_fire_by_those_times`, `timer_loop_whose_every_call_ends_a_slot_lets_messages_run`, and `crates/vm/tests/vm/version_2/arrival_order/past_timers.rs`.

@@ -68,6 +68,7 @@ pub(crate) fn apply_entry(
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
+    executor.is_timer_entry = input.is_none();
     let outcome = match input {
         Some((sender, body)) if process.guest.is_none() && executor.context.is_version_5 => {
             executor.run_unspawned_slot(process, sender, body)?
@@ -218,6 +219,7 @@ struct Executor<'a> {
     max_growth_bytes: usize,
     /// Those of the slot's entry.
     flags: EntryFlags,
+    is_timer_entry: bool,
     outbox: Vec<(ProcessId, Body)>,
     timers: Vec<FiredTimer>,
     events: Vec<ProcessEvent>,
@@ -253,6 +255,7 @@ impl<'a> Executor<'a> {
             fuel_budget,
             max_growth_bytes: usize::MAX,
             flags: EntryFlags::default(),
+            is_timer_entry: false,
             outbox: Vec::new(),
             timers: Vec::new(),
             events: Vec::new(),

@@ -8,7 +8,7 @@ use crate::HostError;
 use crate::host::{Call, CallKind, Sender};
 use crate::limits::MAX_TIMER_BATCH_BYTES;
 use crate::process::GuestState;
-use crate::timers::{DEFAULT_SEQUENCE, TimerProgress};
+use crate::timers::{DEFAULT_SEQUENCE, LoopDetector, TimerProgress};
 
 /// What a further transaction counts against a node-local budget, besides its fuel.
 const TRANSACTION_COST: u64 = 5_000;
@@ -28,8 +28,11 @@ impl Executor<'_> {
         let last_sequence = guest.timers.get_last_sequence();
         let initial_progress = TimerProgress::new(last_sequence, false);
         let mut progress = guest.timers.progress.as_deref().copied().unwrap_or(initial_progress);
-        let mut has_progress = false;
+        let (mut has_progress, mut detector) = (false, LoopDetector::default());
         let (mut latest_wake_time, mut has_default_fired) = (0, false);
+        // In a punctual wake-up, a chain for its deadline also asks for the slot's time.
+        let may_poll = !self.is_timer_entry
+            || guest.timers.find_earliest_wake_time() != Some(self.context.timestamp);
         while self.timers.len() < MAX_TIMERS_PER_SLOT {
             let next_id = match &mut listed_ids {
                 Some(ids) => ids.next(),
@@ -44,9 +47,12 @@ impl Executor<'_> {
             let is_default = id.sequence == DEFAULT_SEQUENCE;
             let is_new = id.sequence > last_sequence || (is_default && has_default_fired);
             let is_repeated = is_new && id.wake_time <= latest_wake_time;
+            let is_polling = may_poll && is_repeated && id.wake_time == self.context.timestamp;
             // A loop whose every call ends a slot shows only in the length of the wait.
             let is_loop = if self.context.is_version_5 {
-                (is_repeated && progress.has_loop) || progress.is_stalled()
+                (is_repeated && (progress.has_loop || self.has_moved_timer))
+                    || (is_polling && detector.has_loop())
+                    || progress.is_stalled()
             } else {
                 is_repeated || guest.arrival_queue.as_ref().is_some_and(|queue| queue.is_stalled())
             };
@@ -57,13 +63,25 @@ impl Executor<'_> {
                 wake_time: (is_ordered && is_loop).then_some(latest_wake_time),
                 ..Call::new(CallKind::Timer, Sender::None, payload.clone().into())
             };
+            let (start_sequence, start_bytes) = (guest.timers.get_last_sequence(), self.sent_bytes);
             let outcome = self.run_and_commit(guest, call)?;
+            let message_count = self.outbox.len() - first_message;
+            if is_polling {
+                detector.record_call(
+                    id,
+                    start_sequence,
+                    message_count,
+                    self.sent_bytes - start_bytes,
+                );
+            } else {
+                detector = LoopDetector::default();
+            }
             result_bytes += payload.len() + outcome.output.len();
             self.timers.push(FiredTimer {
                 wake_time: id.wake_time,
                 payload,
                 outcome,
-                message_count: (self.outbox.len() - first_message) as u16,
+                message_count: message_count as u16,
                 event_count: (self.events.len() - first_event) as u16,
             });
             if self.total_fuel >= guest.spawn.limits.fuel_per_message
@@ -76,12 +94,7 @@ impl Executor<'_> {
         }
         if self.context.is_version_5 {
             guest.timers.progress = if guest.timers.has_due_timer(cutoff) {
-                progress.record_slot(
-                    has_progress,
-                    self.has_moved_timer,
-                    self.outbox.len(),
-                    self.sent_bytes,
-                );
+                progress.record_slot(has_progress, self.has_moved_timer);
                 Some(progress.into())
             } else {
                 let last_sequence = guest.timers.get_last_sequence();

@@ -6,6 +6,7 @@
 //! A postponed timeout keeps the id that the guest knows, through an alias: an entry with the same
 //! sequence number, the last possible wake time, and both other wake times as its payload.
 
+mod loop_detector;
 mod progress;
 mod queue;
 
@@ -13,6 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+pub use loop_detector::LoopDetector;
 pub use progress::TimerProgress;
 pub use queue::{TimerId, TimerPage, TimerQueue};
 use veract_protocol::limits::MAX_TIMERS_PER_SLOT;

@@ -8,11 +8,6 @@ use super::{DEFAULT_SEQUENCE, TimerId};
 /// After this many consecutive slots without progress, every due timer counts as part of a loop.
 const MAX_STALLED_SLOT_COUNT: u8 = 16;
 
-/// Such a slot counts once more for each this many messages, so that a loop sends few before it is known.
-const MESSAGES_PER_EXTRA_SLOT: usize = 128;
-/// The same for the bytes of messages and events.
-const BYTES_PER_EXTRA_SLOT: usize = 32 << 10;
-
 /// What the timers have done since none was due. Progress is finite, so a loop ends up without any.
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct TimerProgress {
@@ -43,21 +38,10 @@ impl TimerProgress {
     }
 
     /// Records a slot that left a timer due.
-    pub fn record_slot(
-        &mut self,
-        has_progress: bool,
-        has_moved_timer: bool,
-        message_count: usize,
-        sent_bytes: usize,
-    ) {
+    pub fn record_slot(&mut self, has_progress: bool, has_moved_timer: bool) {
         self.has_loop |= has_moved_timer;
         if !self.is_stalled() {
-            let count = usize::from(self.stalled_slot_count)
-                + 1
-                + message_count / MESSAGES_PER_EXTRA_SLOT
-                + sent_bytes / BYTES_PER_EXTRA_SLOT;
-            self.stalled_slot_count =
-                if has_progress { 0 } else { count.min(MAX_STALLED_SLOT_COUNT.into()) as u8 };
+            self.stalled_slot_count = if has_progress { 0 } else { self.stalled_slot_count + 1 };
         }
     }
 }

@@ -43,6 +43,7 @@ import {
   type Transaction,
   TransactionKind,
 } from "./host.js";
+import { LoopDetector } from "./loop-detector.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import { MAX_LISTED_UPGRADE_COUNT, type Upgrade } from "./state.js";
 import { createProgress, isProgressStalled, recordSlot, recordTimer } from "./timer-progress.js";
@@ -116,6 +117,7 @@ export class Executor {
   /** The microseconds by which the entry's timestamp exceeds the one that the guest sees. */
   #delay = 0n;
   #isVersion5 = false;
+  #isTimerEntry = false;
   /** Whether a timer in a loop has got a later wake time than it asked for. */
   #hasMovedTimer = false;
 
@@ -128,6 +130,7 @@ export class Executor {
   async runSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
     const isOrdered = (entry.flags & EntryFlag.arrivalOrder) !== 0;
     this.#isVersion5 = isOrdered && (entry.flags & EntryFlag.version5) !== 0;
+    this.#isTimerEntry = entry.message.kind === "timer";
     if (this.state && isOrdered) {
       const outcome = await this.#runOrderedSlot(this.state, entry);
       // A moved timer is due within 1 µs, unless the guest has cancelled it.
@@ -302,6 +305,10 @@ export class Executor {
     const { lastSequence } = state.timers;
     const progress = { ...(state.timers.progress ?? createProgress(lastSequence, false)) };
     let [latestWakeTime, hasDefaultFired, hasProgress] = [0n, false, false];
+    // In a punctual wake-up, a chain for its deadline also asks for the slot's time.
+    const mayPoll =
+      !this.#isTimerEntry || state.timers.findEarliestWakeTime() !== this.context.timestamp;
+    let detector = new LoopDetector();
     for (const id of ids) {
       const payload = state.timers.takeTimer(id);
       if (!payload) continue;
@@ -310,24 +317,32 @@ export class Executor {
       const isDefault = id.sequence === DEFAULT_SEQUENCE;
       const isNew = id.sequence > lastSequence || (isDefault && hasDefaultFired);
       const isRepeated = isNew && id.wakeTime <= latestWakeTime;
+      const isPolling = mayPoll && isRepeated && id.wakeTime === this.context.timestamp;
       // A loop whose every call ends a slot shows only in the length of the wait.
       const isLoop = this.#isVersion5
-        ? (isRepeated && progress.hasLoop) || isProgressStalled(progress)
+        ? (isRepeated && (progress.hasLoop || this.#hasMovedTimer)) ||
+          (isPolling && detector.hasLoop()) ||
+          isProgressStalled(progress)
         : isRepeated || isStalled(state);
       if (recordTimer(progress, id)) hasProgress = true;
       if (id.wakeTime > latestWakeTime) latestWakeTime = id.wakeTime;
       hasDefaultFired ||= isDefault;
+      const [startSequence, startBytes] = [state.timers.lastSequence, this.#sentBytes];
       const outcome = await this.#runAndCommit(state, TransactionKind.timer, {
         ...NO_SENDER,
         payload,
         wakeTime: isOrdered && isLoop ? latestWakeTime : undefined,
       });
+      const messageCount = this.outbox.length - firstMessage;
+      if (isPolling)
+        detector.recordCall(id.sequence, startSequence, messageCount, this.#sentBytes - startBytes);
+      else detector = new LoopDetector();
       resultBytes += payload.length + outcome.output.length;
       this.timers.push({
         wakeTime: id.wakeTime,
         payload,
         outcome,
-        messageCount: this.outbox.length - firstMessage,
+        messageCount,
         eventCount: this.events.length - firstEvent,
       });
       if (
@@ -341,13 +356,7 @@ export class Executor {
     if (!this.#isVersion5) return;
     const { timers } = state;
     if (timers.findDueTimer(cutoff))
-      timers.progress = recordSlot(
-        progress,
-        hasProgress,
-        this.#hasMovedTimer,
-        this.outbox.length,
-        this.#sentBytes,
-      );
+      timers.progress = recordSlot(progress, hasProgress, this.#hasMovedTimer);
     else timers.progress = this.#hasMovedTimer ? createProgress(timers.lastSequence, true) : null;
   }
 

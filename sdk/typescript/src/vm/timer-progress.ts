@@ -4,10 +4,6 @@ import { bool, type Decoded, defineStruct, u64, u8 } from "../protocol/codec.js"
 
 /** After this many consecutive slots without progress, every due timer counts as part of a loop. */
 const MAX_STALLED_SLOT_COUNT = 16;
-/** Such a slot counts once more for each this many messages, so that a loop sends few before it is known. */
-const MESSAGES_PER_EXTRA_SLOT = 128;
-/** The same for the bytes of messages and events. */
-const BYTES_PER_EXTRA_SLOT = 32 << 10;
 
 export const timerProgressCodec = defineStruct({
   /** Firing a started timer up to this sequence number is progress. */
@@ -44,16 +40,8 @@ export function recordSlot(
   progress: TimerProgress,
   hasProgress: boolean,
   hasMovedTimer: boolean,
-  messageCount: number,
-  sentBytes: number,
 ): TimerProgress {
   let { stalledSlotCount } = progress;
-  const count =
-    stalledSlotCount +
-    1 +
-    Math.floor(messageCount / MESSAGES_PER_EXTRA_SLOT) +
-    Math.floor(sentBytes / BYTES_PER_EXTRA_SLOT);
-  if (!isProgressStalled(progress))
-    stalledSlotCount = hasProgress ? 0 : Math.min(count, MAX_STALLED_SLOT_COUNT);
+  if (!isProgressStalled(progress)) stalledSlotCount = hasProgress ? 0 : stalledSlotCount + 1;
   return { ...progress, stalledSlotCount, hasLoop: progress.hasLoop || hasMovedTimer };
 }

@@ -1,11 +1,13 @@
 //! The order of messages and timers, and the time that a guest sees.
 
-mod early_messages;
 #[macro_use]
 #[path = "../../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
+
+mod early_messages;
 mod older_copies;
 mod past_timers;
+mod sending_timers;
 mod timeouts;
 
 use std::collections::VecDeque;

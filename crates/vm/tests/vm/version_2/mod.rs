@@ -115,6 +115,11 @@ impl TestProcess {
     /// Replays the log, with a restore after each slot, and compares it with the golden log `name`.
     /// The file also holds the objects of the state at `restored_slot`.
     fn check_golden_log_v2(&self, name: &str, restored_slot: u64) {
+        self.check_golden_log_with_modules(name, restored_slot, &*MODULES);
+    }
+
+    /// Like [`Self::check_golden_log_v2`], for a log whose modules are among `modules`.
+    fn check_golden_log_with_modules(&self, name: &str, restored_slot: u64, modules: &[Vec<u8>]) {
         let mut process = Process::new(NETWORK_ID, PARAMETERS.shard_count, self.process.id());
         let (mut objects, mut manifest) = (BTreeMap::new(), None);
         let (mut slots, mut restored_objects) = (Vec::new(), Vec::new());
@@ -146,7 +151,7 @@ impl TestProcess {
             "checkpoint_slots": PARAMETERS.checkpoint_slots,
             "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
             "process": process.id(),
-            "modules": MODULES.iter().filter(is_used).map(hex::encode).collect::<Value>(),
+            "modules": modules.iter().filter(is_used).map(hex::encode).collect::<Value>(),
             "slots": slots,
             "restored_slot": restored_slot,
             "restored_objects": restored_objects,

@@ -92,3 +92,16 @@ fn early_messages_are_bounded_and_one_sender_cannot_exclude_others() {
         assert_eq!(scheduler.outbox.len(), 4 * share);
     }
 }
+
+#[test]
+fn early_message_runs_after_strangers_have_sent_theirs() {
+    let mut scheduler = Scheduler::with_unspawned_process();
+    for sender_index in [1, 1, 2, 2, 3, 3, 4, 4] {
+        scheduler.deliver_payload(sender_index, MAX_PAYLOAD_BYTES - 28);
+    }
+    scheduler.send_from_process(PARENT, build_event(1));
+    scheduler.deliver_spawn(build_event(0));
+    let events = scheduler.run_until_idle();
+    assert_eq!(events[0], 0);
+    expect_failure!(assert_eq!(events, [0, 1]));
+}

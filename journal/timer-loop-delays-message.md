@@ -1,0 +1,20 @@
+# A message waited 12 s behind a loop of timers
+
+Found by an independent model tester of the VM, as a regression of [the fix for past wake times](past-wake-time-reordered.md). No release had it.
+
+**Symptom.** A guest called `set_timer(timestamp_us)` and sent one message per call, under a limit of 100,000 bytes a second. The message that stopped it ran after 75 s instead of 0.3 s.
+
+**Cause.** A loop was detected only after 16 slots, so 17,408 messages had to pass the limit first.
+
+**Failed attempts.** Counting a slot's messages as further slots left 12 s, and [reordered a finite chain](late-message-overtakes-chain.md).
+Counting the messages of all repeated timers within a slot gave 0.4 s, but would have reordered even shorter chains.
+
+**Fix.** A polling loop asks for the slot's time, and the steps of a deadline ask for an earlier one. So only the former is detected within a slot, once 16 generations have sent 512 messages or 128 KiB.
+A wake-up exactly at its wake time is exempt, since both look alike there.
+
+**Still open.** A loop that asks for a fixed past time is the same as a deadline's chain for as long as the chain lasts. Order outranks delay, so it takes 16 slots, and a message waits for what they send.
+The expected failure is `loop_that_sends_messages_is_detected_within_three_slots`.
+
+**Tests.** `crates/vm/tests/vm/version_2/arrival_order/sending_timers.rs`, whose golden logs TypeScript replays. The tester's script measured 0.33 s in each of three runs.
+
+**Cost.** A finite chain of that depth and volume that asks for `timestamp_us` continues 1 µs later, and so lets messages through.
