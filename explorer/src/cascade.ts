@@ -1,12 +1,6 @@
 /** The outcome and the timeline of a cascade. */
 
-import {
-  type ExecutionResult,
-  hasFailed,
-  hasFailure,
-  type HashedEntry,
-  type Hex,
-} from "@veract/sdk";
+import { type ExecutionResult, hasFailure, type HashedEntry, type Hex } from "@veract/sdk";
 import {
   type BidOutcome,
   convertBidOutput,
@@ -88,7 +82,7 @@ export function findBidOutcome(steps: Step[]): BidOutcome | undefined {
   const outcomes = steps
     .flatMap(({ result }) => result?.outcome ?? [])
     .filter(({ status }) => status !== "deferred");
-  const index = outcomes.findIndex(hasFailed);
+  const index = outcomes.findIndex(({ status }) => status !== "success");
   if (index < 0 || index > RESERVE_INDEX) return undefined;
   if (index === 0) return REJECTED;
   const lacksEscrow = index === RESERVE_INDEX && outcomes[index]?.status.startsWith("not_spawned");
@@ -118,25 +112,66 @@ function renderLines(lines: (() => Content[])[], noun: string): Content[] {
   ];
 }
 
+/**
+ * Returns, by message id, the sender of each early message that a spawn has released, and the same for
+ * its descendants. A parent precedes its children in `steps`.
+ */
+function findEarlySenders(steps: Step[]): Map<Hex | null, Hex> {
+  const [spawnIds, senders] = [new Set<Hex | null>(), new Map<Hex | null, Hex>()];
+  for (const { messageId, parent, entry } of steps) {
+    const body = entry?.message.kind === "delivery" ? entry.message.body : undefined;
+    if (body?.spawn) spawnIds.add(messageId);
+    const sender =
+      (spawnIds.has(parent) ? body?.deferral?.sender : undefined) ?? senders.get(parent);
+    if (sender) senders.set(messageId, sender);
+  }
+  return senders;
+}
+
 /** Says what the first message achieved, and names failures anywhere in its cascade. */
 export function renderOutcome(steps: Step[], bid = findBidOutcome(steps)): HTMLElement {
   const failures = steps.flatMap(({ result }) => (result && hasFailure(result) ? result : []));
-  const failureLines = failures.map((result) => () => [
-    renderProcessLink(result.process),
-    ` in slot ${formatCount(result.slot)}: `,
-    renderSlotResult(result),
-  ]);
+  const earlySenders = findEarlySenders(steps);
+  const failureLines = failures.map((result) => () => {
+    const sender = earlySenders.get(result.messageId);
+    return [
+      renderProcessLink(result.process),
+      ` in slot ${formatCount(result.slot)}`,
+      ...(sender
+        ? [
+            ", caused by a message that ",
+            renderProcessLink(sender),
+            " sent before its target's spawn",
+          ]
+        : []),
+      ": ",
+      renderSlotResult(result),
+    ];
+  });
+  const earlyLines = steps
+    .filter(({ result }) => result?.outcome.status === "not_spawned_yet")
+    .map(({ process }) => () => [
+      renderProcessLink(process),
+      " was not spawned yet. Its message is kept, and runs in a later slot if a process spawns that id.",
+    ]);
   const outputLines = listAnswers(steps).map(({ result, entry, code }) => () => [
     `Output in slot ${formatCount(result.slot)}: `,
     renderOutput(result.outcome, selectOutputCode(entry?.message, code)),
   ]);
   const details = bid ? [bid.meaning] : renderLines(outputLines, "outputs");
-  const lines = [...details, ...renderLines(failureLines, "failures"), describeProgress(steps)];
+  const lines = [
+    ...details,
+    ...renderLines(failureLines, "failures"),
+    ...renderLines(earlyLines, "early messages"),
+    describeProgress(steps),
+  ];
   if (failures.length > 0) {
     const title = `${formatCount(failures.length)} of ${formatCount(steps.length)} messages failed`;
     return renderNotice("failure", bid ? `${bid.title}, and ${title}` : title, ...lines);
   }
   if (bid) return renderNotice(bid.tone, bid.title, ...lines);
+  if (earlyLines.length > 0)
+    return renderNotice("warning", "A message reached an id without a process", ...lines);
   return steps.every(({ result }) => result)
     ? renderNotice("neutral", "No message failed", ...lines)
     : renderNotice("warning", "No outcome yet", ...lines);

@@ -53,6 +53,24 @@ test("a process whose spawn follows a message has its owner and its pause", asyn
   await messagePage.getByRole("heading", { name: "held" }).waitFor();
 });
 
+test("an early message is no failure, and its later failure names its sender", async (context) => {
+  const module = await client.uploadModule(await readModule("stress"), key);
+  const parent = (await client.spawnProcess(key, module)).process;
+  const sender = (await client.spawnProcess(key, module)).process;
+  const spawn = `spawn ${module} inherit send self trap own`;
+  const { outcome } = await client.dryRunMessage(key.publicKey, parent, spawn);
+  const child = new TextDecoder().decode(outcome.output).trim();
+  const early = await client.settleMessage(key, sender, `send ${child} send self trap early`);
+  const page = await openPage(context, browser, `${url}#/message/${early.entry.messageId}`);
+  await page.getByText("A message reached an id without a process").waitFor();
+  const { entry } = await client.settleMessage(key, parent, spawn);
+  await page.goto(`${url}#/message/${entry.messageId}`);
+  await page.getByText("2 of 5 messages failed").waitFor();
+  const lines = page.locator(".line", { hasText: "sent before its target's spawn" });
+  await lines.locator(`a[href$="${sender}"]`).waitFor();
+  assert.match(await lines.innerText(), /early/);
+});
+
 test("a process whose initialization failed is not spawned", async (context) => {
   const options = { payload: "trap bad" };
   const { process } = await client.spawnProcess(key, await readModule("stress"), options);

@@ -116,8 +116,14 @@ pub fn format_cascade(cascade: &Cascade) -> String {
         0 => String::new(),
         failure_count => format!(", failure count {failure_count}"),
     };
+    let early_messages = match cascade.count_early_messages() {
+        0 => String::new(),
+        count => {
+            format!(", early message count {count} (each runs only if a process spawns its target)")
+        }
+    };
     format!(
-        "{tree}\n{state}: message count {}, depth {}{failures}",
+        "{tree}\n{state}: message count {}, depth {}{failures}{early_messages}",
         cascade.messages().len(),
         cascade.get_depth()
     )

@@ -135,6 +135,11 @@ impl Cascade {
         self.results().filter(|result| result.has_failure()).count()
     }
 
+    /// Returns the number of attested messages with [`Status::NotSpawnedYet`]. Their target id may be wrong.
+    pub fn count_early_messages(&self) -> usize {
+        self.results().filter(|result| result.outcome.status == Status::NotSpawnedYet).count()
+    }
+
     /// Returns the number of messages on the longest causal chain.
     pub fn get_depth(&self) -> usize {
         self.messages.iter().map(|message| message.depth).max().unwrap_or(0)

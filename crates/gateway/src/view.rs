@@ -301,6 +301,8 @@ pub struct CascadeView {
     message_count: usize,
     /// The slots in which the message or a timer failed. A cascade with failures also settles.
     failure_count: usize,
+    /// The messages with the status `not_spawned_yet`, which run only if a process spawns their target.
+    early_message_count: usize,
     /// The number of messages on the longest causal chain.
     depth: usize,
     /// In depth-first order.
@@ -330,6 +332,7 @@ impl From<&Cascade> for CascadeView {
             settled: cascade.is_settled(),
             message_count: messages.len(),
             failure_count: cascade.count_failures(),
+            early_message_count: cascade.count_early_messages(),
             depth: cascade.get_depth(),
             messages,
         }

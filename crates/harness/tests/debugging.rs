@@ -64,3 +64,15 @@ fn deferral_is_no_trap() {
     let steps = format!("{{send='a', data='{timers} send self echo bid'}}");
     assert_eq!(run_scenario(&steps, &RunOptions::default()).get_failure(), None);
 }
+
+#[test]
+fn early_message_is_a_trap_unless_its_step_runs_it() {
+    let spawn = "spawn ${module:m} inherit";
+    let run_command = |command: &str| {
+        run_scenario(&format!("{{send='a', data='{command}'}}"), &RunOptions::default())
+    };
+    let child = run_command(&format!("send self; {spawn}")).steps[2].output.trim().to_owned();
+    assert_eq!(run_command(&format!("send {child}; {spawn}")).get_failure(), None);
+    let report = run_command(&format!("send {child}"));
+    assert!(report.get_failure().unwrap().contains("NotSpawnedYet"));
+}

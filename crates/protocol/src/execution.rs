@@ -45,8 +45,9 @@ impl Status {
         matches!(self, Self::NotSpawned | Self::NotSpawnedYet)
     }
 
+    /// A deferred or early message has its outcome in a later slot.
     pub fn is_failure(self) -> bool {
-        !matches!(self, Self::Success | Self::Deferred)
+        !matches!(self, Self::Success | Self::Deferred | Self::NotSpawnedYet)
     }
 }
 

@@ -1,14 +1,14 @@
 //! Verification of a whole cascade: every sender and every receiver is replayed.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, ExecutionResult, HashedEntry, Message, MessageId, ProcessId, SentMessages,
-    Slot, Status, Timestamp, ensure, limits::check_limit,
+    self as protocol, Controller, ExecutionResult, HashedEntry, Message, MessageId, ProcessId,
+    SentMessages, Slot, Status, Timestamp, ensure, limits::check_limit,
 };
 use veract_vm::Process;
 
@@ -43,6 +43,11 @@ pub struct VerifiedMessage {
     #[serde(flatten)]
     pub effects: SlotEffects,
     pub state_root: protocol::Hash,
+    #[serde(skip)]
+    pub is_spawn: bool,
+    /// The sender of the original, if this is a deferred copy.
+    #[serde(skip)]
+    pub original_sender: Option<Controller>,
 }
 
 impl VerifiedMessage {
@@ -63,6 +68,8 @@ impl VerifiedMessage {
             raw_output,
             effects: SlotEffects::new(result, Self::MAX_OUTPUT_BYTES),
             state_root: state.get_state_root(),
+            is_spawn: entry.message.spawn().is_some(),
+            original_sender: entry.message.body().and_then(|body| Some(body.deferral()?.sender)),
         }
     }
 }
@@ -81,6 +88,20 @@ impl CascadeReport {
     /// Whether every message of the cascade has its slot.
     pub fn is_settled(&self) -> bool {
         self.pending.is_empty()
+    }
+
+    /// Returns the sender of each early message that a spawn has released, and the same for its
+    /// descendants. Any process can send one, also in another cascade.
+    pub fn find_early_senders(&self) -> BTreeMap<MessageId, Controller> {
+        let (mut spawn_ids, mut senders) = (BTreeSet::new(), BTreeMap::new());
+        for message in &self.messages {
+            spawn_ids.extend(message.is_spawn.then_some(message.message_id));
+            let Some(parent) = message.parent else { continue };
+            let sender = (message.original_sender.filter(|_| spawn_ids.contains(&parent)))
+                .or_else(|| senders.get(&parent).copied());
+            senders.extend(sender.map(|sender| (message.message_id, sender)));
+        }
+        senders
     }
 
     /// The number of messages on the longest causal chain.

@@ -243,8 +243,14 @@ impl Account {
         let (first, messages) = (&evidence.entry, &report.messages);
         let decoder = Decoder::new(&evidence.modules);
         let mut account = Self::new(registry, evidence, &decoder);
-        let outcomes =
-            messages.iter().flat_map(|message| list_outcomes(message, evidence, &decoder));
+        let early_senders = report.find_early_senders();
+        let outcomes = messages.iter().flat_map(|message| {
+            let cause = early_senders.get(&message.message_id).map_or(String::new(), |sender| {
+                format!("caused by a message that {sender} sent before its target's spawn: ")
+            });
+            let outcomes = list_outcomes(message, evidence, &decoder).into_iter();
+            outcomes.map(move |text| format!("{cause}{text}"))
+        });
         account.outcomes = shorten_list(outcomes.collect());
         account.outcomes.extend(explain_bid(report, evidence));
         let own_messages = messages.iter().filter(|message| message.process == first.process());

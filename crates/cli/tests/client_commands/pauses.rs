@@ -129,3 +129,29 @@ fn report_does_not_call_a_kept_message_failed() {
         fixture.run_text(&["verify", "--message", receipt["message_id"].as_str().unwrap()]);
     assert!(report.contains("the message is kept") && !report.contains("failed"), "{report}");
 }
+
+#[test]
+fn early_message_is_no_failure_and_a_report_of_its_run_names_its_sender() {
+    let fixture = Fixture::start();
+    let [parent, sender] = [(); 2].map(|()| {
+        let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
+        spawned["process"].as_str().unwrap().to_owned()
+    });
+    let spawn = format!("spawn {} inherit send self trap own", veract_examples::STRESS.hash());
+    let dry_run = fixture.run_json(&["dry-run", &parent, "--data", &spawn]);
+    let child = dry_run["output"].as_str().unwrap().trim();
+    let command = format!("send {child} trap early; send {child} send self trap early");
+    let receipt = fixture.run_json(&["send", &sender, "--data", &command, "--wait"]);
+    assert_eq!([&receipt["failure_count"], &receipt["early_message_count"]], [0, 2]);
+    let trace = fixture.run_text(&["trace", receipt["message_id"].as_str().unwrap(), "--wait"]);
+    assert!(trace.contains("early message count 2") && !trace.contains("failure"), "{trace}");
+
+    let receipt = fixture.run_json(&["send", &parent, "--data", &spawn, "--wait"]);
+    let report =
+        fixture.run_json(&["verify", "--message", receipt["message_id"].as_str().unwrap()]);
+    let outcomes = report["evidence"]["outcomes"].as_array().unwrap().iter();
+    let failures = outcomes.filter_map(Value::as_str).filter(|text| text.contains("failed"));
+    let mut names_sender = Vec::from_iter(failures.map(|text| text.contains(&sender)));
+    names_sender.sort();
+    assert_eq!(names_sender, [false, true, true], "{report}");
+}

@@ -42,9 +42,9 @@ export const statusCodec = defineEnum([
   "not_spawned_yet",
 ]);
 
-/** A deferred message has its outcome in a later slot. */
+/** A deferred or early message has its outcome in a later slot. */
 export function isFailure(status: Decoded<typeof statusCodec>): boolean {
-  return status !== "success" && status !== "deferred";
+  return status !== "success" && status !== "deferred" && status !== "not_spawned_yet";
 }
 
 /** A public key or a process id, which differ in length. */
