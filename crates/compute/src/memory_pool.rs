@@ -77,7 +77,7 @@ impl Drop for PoolShare {
 pub struct Reservation {
     pool: MemoryPool,
     ticket: u64,
-    account: Option<TaskKind>,
+    pub account: Option<TaskKind>,
 }
 
 impl Reservation {

@@ -114,9 +114,8 @@ impl ReplayPermit {
             true => (&gate.read_memory, None),
             false => (&gate.execution_memory.0, Some(kind)),
         };
-        if (kind, self.level) == (TaskKind::Read, 2) {
-            self.reservation = None;
-        }
+        // A read can change its pool, with its level or its `kind`.
+        self.reservation.take_if(|reservation| reservation.account != account);
         loop {
             if !is_read && self.awaits_eviction(gate, byte_count, waited_time) {
                 waited_time += POLL_INTERVAL;
@@ -157,8 +156,7 @@ mod tests {
     use super::*;
     use crate::{Context, modules::ModuleCache, replay_gate::UnitMemory, tasks::Tasks};
 
-    /// Returns when a call gets `memory_bytes`, if its lane is 1 GiB above its budget until `evicted_at`.
-    fn measure_wait(kind: TaskKind, memory_bytes: usize, evicted_at: u64) -> u64 {
+    fn create_machine() -> (Io, Tasks, Context) {
         let network = TestNetwork::new(Parameters::default());
         let modules = Arc::new(ModuleCache::new(
             veract_vm::Vm::new(network.registry.parameters()).unwrap().into(),
@@ -166,8 +164,12 @@ mod tests {
         let (identity, gate) =
             (network.get_identity(NodeId(0)), ReplayGate::new(&UnitMemory::default()));
         let io = Io::new(identity, LaneId(0), modules, gate, &network.registry, 0);
-        let (mut tasks, mut context) =
-            (Tasks::new(io.clone()), Context::new(0, 0, network.registry.into()));
+        (io.clone(), Tasks::new(io), Context::new(0, 0, network.registry.into()))
+    }
+
+    /// Returns when a call gets `memory_bytes`, if its lane is 1 GiB above its budget until `evicted_at`.
+    fn measure_wait(kind: TaskKind, memory_bytes: usize, evicted_at: u64) -> u64 {
+        let (io, mut tasks, mut context) = create_machine();
         io.start_task(async move |io| {
             ReplayPermit::default().reserve_memory(&io, kind, memory_bytes).await.unwrap();
             io.emit_event(());
@@ -187,5 +189,19 @@ mod tests {
         assert_eq!(measure_wait(kind, 100 << 20, u64::MAX), 30 * SECOND);
         assert_eq!(measure_wait(kind, 50 << 20, u64::MAX), 0);
         assert_eq!(measure_wait(TaskKind::ExpensiveRead, 100 << 20, u64::MAX), 0);
+    }
+
+    /// A feed's page runs its slots as a cheap read, and its replays as an expensive one.
+    #[test]
+    fn read_that_becomes_expensive_leaves_the_pool_of_messages() {
+        let (io, mut tasks, mut context) = create_machine();
+        io.start_task(async move |io| {
+            let (mut read, mut message) = (ReplayPermit::default(), ReplayPermit::default());
+            read.raise_limit(&io, TaskKind::Read).await.unwrap();
+            read.reserve_memory(&io, TaskKind::ExpensiveRead, MAX_GUEST_BYTES).await.unwrap();
+            message.reserve_memory(&io, TaskKind::Execution(0), MAX_GUEST_BYTES).await.unwrap();
+            io.emit_event(());
+        });
+        assert_eq!(tasks.poll_tasks(&mut context).len(), 1);
     }
 }
