@@ -12,6 +12,8 @@ the same age within a factor of two. So keys without a process, or with new ones
 
 **Still open.** Many keys whose processes are as old as the owner's can use up its rate, until the administrator admits that owner. A rate for each
 owner was rejected: spawns are free in an open network, so the registry, which every node holds, would grow without a bound.
+A second analysis found no rule that avoids both. Nothing distinguishes the owner from a key with an equally old process, so a rule that always takes the owner's first pause takes one record from
+each such key. A separate rate for first pauses would cost a flooder only one aged key in 20 s. Neither was built.
 
 **Tests.** `keys_with_no_process_or_a_newer_one_do_not_block_the_pause_of_an_owner`, and the expected failure
 `keys_with_equally_old_processes_do_not_block_the_pause_of_an_owner`.

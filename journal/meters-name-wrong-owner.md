@@ -15,5 +15,7 @@ its other users waited up to 26 s. Separately, timers that sent through a second
 | Blame the owner that sends less | The stranger sends the larger messages instead. In a loop of two processes, the log does not show which one serves. |
 | Charge a timer for other owners' traffic | Any process that a timer calls could then get the timer's owner throttled. |
 | Charge the second owner's timer meter from the timer's committee | It could record the runaway, but the other shard's committee does not know which cascades to hold. That needs a new packet. |
+| The same, and hold only the process whose timer feeds a throttled owner | A bidder could then stop the timers of an auction that notifies it. |
+| Do not hold a throttled slot while another user's message waits behind it | That spares the service's users, but any second key would then lift any throttle. |
 
 **Tests.** `loop_with_one_request_in_flight_does_not_get_its_service_throttled` and `timers_that_send_through_a_second_owner_in_another_lane_are_throttled`, both expected failures.

@@ -12,7 +12,7 @@ A small request overtakes a large one only if it cannot starve it. A large call 
 The two loads then peaked at 3,556 and 2,813 MiB, in one run each.
 
 **First attempt.** All expensive reads shared one account. A model tester's slow query of a large guest filled it, and another owner's small dry run took 15.5 s
-instead of 0.5. Reads now have no account; `small_dry_run_does_not_wait_for_a_large_one_in_another_lane` covers that. Two slow reads can still delay such dry runs in all lanes.
+instead of 0.5. Reads now have no account; `small_dry_run_does_not_wait_for_a_large_one_in_another_lane` covers that.
 
 **Tests.** In `growth.rs`: `permits_of_a_lane_admit_no_more_memory_than_its_allowance`, `large_messages_of_one_owner_in_all_lanes_leave_memory_for_another_owner`,
 `large_dry_runs_of_all_lanes_run_one_at_a_time` and `feed_pages_fill_memory_only_under_a_permit`. `memory_pool.rs` tests the queue, and
@@ -23,3 +23,7 @@ took 28 s instead of 13, including a pause of 3 s. On a unit with one lane, diff
 
 **Still open.** Each lane's caches for reads keep a state that exceeds their budget, outside any permit. Without it, a reader of that process would start
 over at each page or retry. No fix was attempted. `feed_keeps_no_state_above_the_budget_of_its_lane` is its expected failure.
+
+Two slow reads can also delay a small dry run in any lane, and one can delay a read above 57 MiB: a model tester of the clients measured 9 s and over 30 s against 1 s, on busy cores.
+Finer steps would not help, since a stranger's guest can have 1 GiB, which leaves 384 MiB of the pool. A larger pool breaks the bound on memory. A fix has to interrupt the slow read,
+and was not built. `small_dry_run_does_not_wait_for_two_reads_in_another_lane` and `dry_run_above_the_first_step_does_not_wait_for_a_large_read_in_another_lane` are the expected failures.

@@ -124,11 +124,22 @@ fn feed_keeps_no_state_above_the_budget_of_its_lane() {
 
 #[test]
 fn small_dry_run_does_not_wait_for_two_reads_in_another_lane() {
+    expect_failure!(assert_eq!(measure_dry_run_delay(400, 6), 0));
+}
+
+#[test]
+fn dry_run_above_the_first_step_does_not_wait_for_a_large_read_in_another_lane() {
+    expect_failure!(assert_eq!(measure_dry_run_delay(1_200, 0), 0));
+}
+
+/// Returns by how much a large dry run and `small_count` small ones delay one of `page_count` pages.
+fn measure_dry_run_delay(page_count: u64, small_count: usize) -> u64 {
     use crate::growth::{LARGE_PAGE_COUNT, spawn_owned_filler};
 
     let mut harness = Harness::new();
     let (unit, sender) = (harness.list_units()[0], derive_key("owner").public_key());
-    let fillers = [("stranger", 0, LARGE_PAGE_COUNT), ("stranger", 0, 400), ("owner", 1, 400)];
+    let fillers =
+        [("stranger", 0, LARGE_PAGE_COUNT), ("stranger", 0, 400), ("owner", 1, page_count)];
     let [(_, large), (_, second), (small_process, small)] =
         fillers.map(|(owner, shard, page_count)| {
             let process = spawn_owned_filler(&mut harness, owner, shard, page_count);
@@ -149,10 +160,10 @@ fn small_dry_run_does_not_wait_for_two_reads_in_another_lane() {
     };
     let expected = measure_duration(Vec::new(), 0);
     // The lane runs two of these at a time.
-    let other_requests = [vec![large], vec![second; 6]].concat();
+    let other_requests = [vec![large], vec![second; small_count]].concat();
     // The small one starts at each phase of the others.
     let durations = (0..12).map(|delay| measure_duration(other_requests.clone(), delay));
-    expect_failure!(assert_eq!(durations.max(), Some(expected)));
+    durations.max().unwrap().saturating_sub(expected)
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! Overloads that must end by themselves.
 
-mod overload;
+pub mod overload;
 mod senders;
 
 use veract_protocol::{MILLISECOND, SECOND};

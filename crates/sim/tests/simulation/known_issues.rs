@@ -21,3 +21,9 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
     simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
 }
+
+#[test]
+fn flooding_client_delays_another_owner_by_less_than_a_second() {
+    let [_, latency_ms, _] = crate::flow_control::overload::run_flood();
+    expect_failure!(assert!(latency_ms < 1_000, "p99 is {latency_ms} ms"));
+}

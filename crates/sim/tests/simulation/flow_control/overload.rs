@@ -70,8 +70,8 @@ fn lag_that_no_load_causes_holds_no_client_message() {
 }
 
 /// The links carry about 2,000 messages/s in large proposals.
-#[test]
-fn latency_is_normal_soon_after_a_flooding_client_has_exited() {
+/// Returns another owner's p99 in milliseconds before a flood, during it, and 2 s after it.
+pub fn run_flood() -> [u64; 3] {
     const FLOODER: Peer = Peer::Client(9);
     const STEP: u64 = 100 * MILLISECOND;
     let mut layout = Layout { storage_count: 3, ..Layout::default() };
@@ -104,9 +104,15 @@ fn latency_is_normal_soon_after_a_flooding_client_has_exited() {
         is_symmetric: true,
         kind: CutKind::Reset,
     });
-    let [_, after, _] = [(RATE, 2 * SECOND), (RATE, SECOND), (0, SECOND)]
+    let [recovery, after, _] = [(RATE, 2 * SECOND), (RATE, SECOND), (0, SECOND)]
         .map(|(rate, duration)| load.run_load(world, rate, duration));
     println!("p99 by second: {:?} ms", load.list_p99_by_second(world, before.start..after.end));
-    let [before, after] = [before, after].map(|period| load.get_percentile(world, period, 99));
+    let during = before.end..recovery.start;
+    [before, during, after].map(|period| load.get_percentile(world, period, 99))
+}
+
+#[test]
+fn latency_is_normal_soon_after_a_flooding_client_has_exited() {
+    let [before, _, after] = run_flood();
     assert!(after <= before * 3 / 2, "p99 went from {before} to {after} ms");
 }
