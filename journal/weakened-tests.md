@@ -66,7 +66,7 @@ It read them, and ran nothing.
 | --- | --- | --- |
 | `own_timeout_of_a_deferred_message_…` was removed | The timer still fires early. | Restored as an expected failure |
 | `scheduler_can_neither_invent_a_pause_…` | One case lacked two flags at once. | Each flag has a case. |
-| `results_of_lost_slots_…`, `state_of_a_lost_log_…` | The rolled-back tier now needs consent, which restarts the units. No test covers the log hash checks of results any more. | Open |
+| `results_of_lost_slots_…`, `state_of_a_lost_log_…` | The rolled-back tier now needs consent, which restarts the units. No test covers the log hash checks of results any more. | `results_of_another_log_than_the_stored_one_are_refused` and `page_has_no_cached_result_of_a_slot_that_storage_has_lost` do. |
 | `checkpoint_survives_the_replacement_of_each_disk_in_turn` | It also waits for the object check, so it omits a replacement right after readiness. | Restored; see [the fix](ready-without-checkpoints.md) |
 | `child_id_at_the_end_of_a_long_chain_…` | It sends no request. | Open |
 | `backup_of_one_node_of_five_…` | It can pass with a local copy. | The node has no objects, which the test asserts. |

@@ -206,11 +206,13 @@ pub struct FeedDecoder<'a> {
     client: &'a Client,
     output: Output,
     interfaces: HashMap<Hash, Option<Interface>>,
+    /// When each module whose download has failed is requested again.
+    retry_times: HashMap<Hash, Instant>,
 }
 
 impl<'a> FeedDecoder<'a> {
     pub fn new(client: &'a Client, output: Output) -> Self {
-        Self { client, output, interfaces: HashMap::new() }
+        Self { client, output, interfaces: HashMap::new(), retry_times: HashMap::new() }
     }
 
     pub async fn decode_row(&mut self, row: &FeedRow) -> DecodedEffects {
@@ -223,8 +225,14 @@ impl<'a> FeedDecoder<'a> {
     }
 
     async fn get_interface(&mut self, module: Hash) -> Option<&Interface> {
-        if !self.interfaces.contains_key(&module) {
+        let is_retry_due =
+            self.retry_times.get(&module).is_some_and(|time| *time <= Instant::now());
+        if is_retry_due || !self.interfaces.contains_key(&module) {
             let bytes = self.client.get_blob(module).await.map_err(anyhow::Error::from);
+            match bytes {
+                Ok(_) => self.retry_times.remove(&module),
+                Err(_) => self.retry_times.insert(module, Instant::now() + self.client.timeout()),
+            };
             let interface = bytes.and_then(|bytes| Ok(Interface::from_module(&bytes)?));
             let interface = interface.unwrap_or_else(|error| {
                 self.output.print_progress(format_args!(
@@ -266,4 +274,31 @@ fn decode_events(
         (tag.clone(), interface.and_then(|interface| interface.decode(Role::Event(tag), data).ok()))
     };
     events.iter().map(decode_event).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use veract_protocol::{Parameters, Registry, testing::build_genesis};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn feed_decoder_requests_a_module_again_after_a_timeout() {
+        const TIMEOUT: Duration = Duration::from_millis(200);
+        let silent_node = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut genesis = build_genesis(Parameters::default(), 1, 3, 1);
+        for node in &mut genesis.nodes {
+            node.address = silent_node.local_addr().unwrap().to_string();
+        }
+        let client = Client::new(Registry::new(genesis).unwrap()).with_timeout(TIMEOUT);
+        let mut decoder = FeedDecoder::new(&client, Output { json: true });
+        for attempt in 0..2 {
+            let started_at = Instant::now();
+            assert!(decoder.get_interface(Hash::ZERO).await.is_none());
+            assert!(started_at.elapsed() >= TIMEOUT / 2, "attempt {attempt} made no request");
+            tokio::time::sleep(TIMEOUT).await;
+        }
+    }
 }

@@ -237,6 +237,14 @@ impl<'a> Verifier<'a> {
         }
         let registry = self.get_registry();
         checkpoints.retain(|counted| !registry.is_revoked(counted));
+        // A replica that has missed a recovery ends its list with those of lost slots.
+        while let Some(CountedCheckpoint { checkpoint, registry_version, .. }) = checkpoints.last()
+            && *registry_version < registry.recovery_version()
+            && (self.read_entry(process, checkpoint.slot))
+                .is_ok_and(|entry| entry.log_hash() != checkpoint.log_hash)
+        {
+            checkpoints.pop();
+        }
         Ok(checkpoints)
     }
 

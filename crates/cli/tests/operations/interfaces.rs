@@ -54,9 +54,11 @@ fn follower_decodes_payloads_again_after_an_outage_of_the_units() {
     write_modules(&user);
     let process = user.spawn_process("old.wasm --controller self --wait");
     let send = format!("send {process} --wait --data-hex 0005");
-    user.run_lines(&send);
+    let receipt = user.run_lines(&send).remove(0);
     let units = ["compute-0", "compute-1", "compute-2"];
     units.iter().for_each(|unit| cluster.kill_node(unit).unwrap());
+    let trace = format!("trace {} --timeout 3", receipt["message_id"].as_str().unwrap());
+    assert_eq!(user.build_command(&trace).output().unwrap().status.code(), Some(3));
     let mut command = user.build_command(&format!("log {process} --follow --timeout 3"));
     let mut follower = command.stdout(Stdio::piped()).spawn().unwrap();
     let lines = BufReader::new(follower.stdout.take().unwrap()).lines();

@@ -1,7 +1,7 @@
 //! Evidence from both sides of a recovery, whose slots from [`LOST_SLOT`] on differ.
 
 use veract_protocol::*;
-use veract_verifier::{Bundle, ComputeStatement, FraudProof, Level, Proof};
+use veract_verifier::{Bundle, ComputeStatement, FraudProof, Level, Proof, ReplayOptions};
 
 use crate::{
     assert_error,
@@ -166,4 +166,17 @@ fn verifier_does_not_combine_data_from_both_sides_of_a_recovery() {
     find_slot(other, 1).unwrap().unwrap();
     assert!(matches!(find_slot(process, 2), Err(veract_verifier::Error::Source(_))));
     find_slot(process, 2).unwrap().unwrap();
+}
+
+#[test]
+fn listed_checkpoint_of_a_lost_slot_fails_no_verification() {
+    let ([abandoned, mut recovered], process) = build_histories();
+    let signers = &abandoned.get_committee(process)[..2];
+    let lost = abandoned.sign_checkpoint(abandoned.get_state(process, LOST_SLOT), signers);
+    recovered.chain.append_block(LaneId(0), vec![Record::Checkpoint(lost)]);
+    for level in [Level::Full, Level::Segment] {
+        let options = ReplayOptions { slot: Some(LOST_SLOT + 1), level, ..Default::default() };
+        let report = recovered.with_verifier(|verifier| verifier.verify_process(process, &options));
+        assert!(report.unwrap().valid);
+    }
 }

@@ -308,11 +308,22 @@ export class Client {
 
   /** Throws a {@link HistoryChangedError} unless the log of `process` contains `cursor`. */
   async checkCursor(process: Hex, cursor: Cursor | string): Promise<void> {
-    await checkCursor(this.#connection, process, parseCursor(cursor)).catch((error: unknown) => {
-      // Later reads are about the new history.
-      if (error instanceof HistoryChangedError) this.#cursors.delete(process);
-      throw error;
-    });
+    await checkCursor(this.#connection, process, parseCursor(cursor)).catch(
+      async (error: unknown) => {
+        if (error instanceof HistoryChangedError) await this.#forgetLostSlots(process);
+        throw error;
+      },
+    );
+  }
+
+  /** Later reads are about the new history. A foreign cursor shows none, so the highest slot is checked too. */
+  async #forgetLostSlots(process: Hex): Promise<void> {
+    const [highest, { recoveryEpoch }] = [this.#cursors.get(process), this.registry];
+    if (!highest) return;
+    await checkCursor(this.#connection, process, highest).then(
+      () => Object.assign(highest, { recoveryEpoch, unchecked: [] }),
+      (error: unknown) => error instanceof HistoryChangedError && this.#cursors.delete(process),
+    );
   }
 
   /** Returns one page of the log. */

@@ -26,6 +26,9 @@ test("a lagging replica does not end a log", async (context) => {
   assert.equal((await readEntries(reader, process, 1n, 9n)).at(-1)?.logHash, entry.logHash);
   assert.equal((await reader.readLog(process)).lastSlot, 2n);
   await assert.rejects(readEvidence(reader, process, 3n), UnavailableError);
+  const foreignCursor = { slot: 1n, logHash: "00".repeat(32) };
+  await assert.rejects(reader.checkCursor(process, foreignCursor), { name: "HistoryChangedError" });
+  assert.equal((await reader.readLog(process)).lastSlot, 2n);
 });
 
 test("the page after the last cursor of a range is empty", async () => {
