@@ -33,6 +33,11 @@ pub trait DataSource: Sync {
         self.get_registry_update(after_version)
     }
 
+    /// Returns a version with every record that was certified before this call, if the source can be stale.
+    fn confirm_registry_version(&self) -> Result<RegistryVersion> {
+        Ok(0)
+    }
+
     /// Returns a module or a published fraud proof.
     fn get_blob(&self, hash: Hash) -> Result<Bytes>;
 

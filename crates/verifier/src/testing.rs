@@ -130,6 +130,10 @@ impl DataSource for MemorySource {
         }))
     }
 
+    fn confirm_registry_version(&self) -> Result<RegistryVersion> {
+        Ok(self.find_registry_update(0)?.map_or(0, |update| update.records.len() as u64))
+    }
+
     fn get_blob(&self, hash: Hash) -> Result<Bytes> {
         let blob = self.list_records().find_map(|record| match record {
             Record::Blob(bytes) if hash_object(bytes) == hash => Some(bytes.clone()),

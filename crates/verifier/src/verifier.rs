@@ -108,6 +108,14 @@ impl<'a> Verifier<'a> {
         self.update_registry(|version| self.source.get_registry_update(version))
     }
 
+    /// Like [`Self::refresh_registry`], and asks further nodes until it has `minimum_version`.
+    pub(crate) fn refresh_registry_to(&self, minimum_version: RegistryVersion) -> Result<Registry> {
+        self.update_registry(|version| match version < minimum_version {
+            true => self.source.find_registry_update(version),
+            false => self.source.get_registry_update(version),
+        })
+    }
+
     /// Applies the updates that `fetch_update` returns for each version reached.
     fn update_registry(
         &self,

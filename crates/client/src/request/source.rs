@@ -128,6 +128,11 @@ impl DataSource for NetworkSource {
         })
     }
 
+    fn confirm_registry_version(&self) -> Result<RegistryVersion> {
+        let requester = self.requester.with_lookup_timeout(3);
+        Ok(self.wait_for(requester.get_current_registry())?.version())
+    }
+
     fn get_blob(&self, hash: Hash) -> Result<Bytes> {
         self.wait_for(self.requester.get_blob(hash))
     }

@@ -92,7 +92,9 @@ impl Verifier<'_> {
         let lanes = self.get_registry().parameters().lanes().chain([LaneId::CONTROL]);
         let get_height = |lane| Ok((lane, self.source.get_height(lane).map_err(Error::Source)?));
         let heights: Vec<_> = lanes.map(get_height).collect::<Result<_>>()?;
-        let registry = self.refresh_registry()?;
+        // A lagging replica's registry may lack a pause, whose held messages would count as missing.
+        let confirmation = self.source.confirm_registry_version();
+        let registry = self.refresh_registry_to(*confirmation.as_ref().unwrap_or(&0))?;
         let mut partitions: Vec<_> = (0..self.thread_count * PARTITIONS_PER_THREAD)
             .map(|_| Partition::new(self, registry.clone()))
             .collect();
@@ -110,7 +112,11 @@ impl Verifier<'_> {
                 traffic.into_backlogs(registry.policy(), registry.parameters().shard_count);
             let deadlines = Deadlines { options, history, backlogs };
             let finish_partition = |partition: &mut Partition| {
+                let initial_count = partition.report.violation_count;
                 partition.check_settlement(&deadlines)?;
+                if partition.report.violation_count > initial_count {
+                    confirmation.clone().map_err(Error::Source)?;
+                }
                 partition
                     .list_states()
                     .try_for_each(|state| visit_state(&mut FinalState { verifier: self, state }))

@@ -234,3 +234,16 @@ fn pause_holds_the_failure_reply_of_a_process_without_a_state() {
         assert_eq!(case.audit_after(35), MISSING);
     }
 }
+
+#[test]
+fn pause_that_a_lagging_replica_lacks_holds_a_message() {
+    for mut case in Case::with_pending_work() {
+        let height = case.network.chain.get_height(LaneId::CONTROL);
+        case.change_policy("administrator", PolicyAction::Pause(Scope::Process(case.source)));
+        let mut source = case.network.build_source();
+        source.has_stale_leader = true;
+        source.reported_heights.insert(LaneId::CONTROL, height);
+        let report = case.network.audit_source(&source);
+        assert_eq!((report.violation_count, report.held_count), HELD);
+    }
+}
