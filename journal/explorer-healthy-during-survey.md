@@ -8,6 +8,7 @@
 
 **Fix.** An assessment expires four refresh intervals, normally 2 s, after its survey began. Each hop passes the rest on as `ttl_ms`, so no clocks are compared.
 The page then shows "waiting for nodes", also if its own request hangs. A shorter survey timeout was rejected, because it would report distant nodes as down.
+The tester's script then measured 1.6, 1.7 and 2.1 s, its own polling included.
 
 **Test.** "a page is not healthy once its assessment has expired". The test of a frozen node now waits its 5 s for the notice and then checks the badge, which can go first.
 
