@@ -7,8 +7,8 @@ use foldhash::{HashMap, HashMapExt};
 use smallvec::SmallVec;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
-    Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, Registry,
-    RegistryVersion, Result, Status, ensure, prefetch_value,
+    Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, RecoveryEpoch,
+    Registry, RegistryVersion, Result, Status, ensure, prefetch_value,
 };
 
 use crate::attestation::{AttestedResult, find_quorum};
@@ -206,19 +206,26 @@ pub(crate) struct CascadeTracker {
     /// Results that no attested outbox names yet.
     orphans: HashMap<MessageId, Attestations>,
     since_version: RegistryVersion,
+    recovery_epoch: RecoveryEpoch,
 }
 
 impl CascadeTracker {
-    /// Tracks the cascade of `message_id` under the committees from `since_version` on.
-    pub fn new(process: ProcessId, message_id: MessageId, since_version: RegistryVersion) -> Self {
+    /// Tracks the cascade of `message_id` under the committees from `registry` on.
+    pub fn new(process: ProcessId, message_id: MessageId, registry: &Registry) -> Self {
         let cascade = Cascade {
             messages: Vec::with_capacity(INITIAL_CAPACITY),
             attested_count: 0,
             output_bytes: 0,
         };
         let (fingerprints, indexes) = Default::default();
-        let mut tracker =
-            Self { cascade, fingerprints, indexes, orphans: HashMap::new(), since_version };
+        let mut tracker = Self {
+            cascade,
+            fingerprints,
+            indexes,
+            orphans: HashMap::new(),
+            since_version: registry.version(),
+            recovery_epoch: registry.recovery_epoch(),
+        };
         tracker.add_message(process, message_id, None);
         tracker
     }
@@ -226,6 +233,7 @@ impl CascadeTracker {
     /// Continues under the committees from `registry` on. Returns `None` if a conviction since the
     /// start may void a result that was counted, or if its signers are no longer a quorum.
     pub fn resume_at(mut self, registry: &Registry) -> Option<Self> {
+        self.discard_earlier_history(registry);
         let last_conviction = registry.convictions().last();
         if last_conviction.is_some_and(|(version, _)| *version > self.since_version) {
             return None;
@@ -309,7 +317,16 @@ impl CascadeTracker {
 
     /// Counts the stored results again. A later `registry` may put their signers in a committee.
     pub fn apply_registry(&mut self, registry: &Registry) {
+        self.discard_earlier_history(registry);
         self.count_messages_from(registry, 0);
+    }
+
+    /// Starts over if `registry` follows a recovery, which may have lost the slot of any result.
+    pub fn discard_earlier_history(&mut self, registry: &Registry) {
+        if registry.recovery_epoch() != self.recovery_epoch {
+            let root = self.cascade.root();
+            *self = Self::new(root.process, root.message_id, registry);
+        }
     }
 
     fn find_message(&self, message_id: MessageId) -> Option<&CascadeMessage> {
@@ -375,8 +392,8 @@ mod tests {
     use super::*;
     use crate::{attestation::ResultBatch, budget::MemoryBudget};
 
-    #[test]
-    fn tracker_resumes_only_while_its_results_have_a_current_quorum() {
+    /// Returns a tracker whose root the first two of the returned committee members have attested.
+    fn build_settled_tracker(network: &TestNetwork) -> (CascadeTracker, Vec<NodeId>) {
         let (process, message_id) = (ProcessId([0; 24]), MessageId([0; 32]));
         let result = ExecutionResult {
             process,
@@ -389,19 +406,35 @@ mod tests {
             timers: Vec::new(),
             events: Vec::new(),
         };
+        let members = network.registry.get_committee(process.shard()).to_vec();
+        let mut tracker = CascadeTracker::new(process, message_id, &network.registry);
+        for member in &members[..2] {
+            let attested = Attested::sign(&network.get_identity(*member), vec![result.clone()]);
+            let leaves = attested.verify(&network.registry).unwrap();
+            let reservation = MemoryBudget::new(1).reserve_bytes(0).unwrap();
+            for result in ResultBatch::new(attested, leaves, reservation).results() {
+                tracker.add_result(&network.registry, &result);
+            }
+        }
+        assert_eq!(tracker.attested_count(), 1);
+        (tracker, members)
+    }
+
+    #[test]
+    fn tracker_discards_the_results_that_precede_a_recovery() {
+        let mut network = TestNetwork::new(Parameters::default());
+        let [mut running, saved] = [(); 2].map(|()| build_settled_tracker(&network).0);
+        network.record_recovery(1);
+        running.apply_registry(&network.registry);
+        let resumed = saved.resume_at(&network.registry).unwrap();
+        assert_eq!([running.attested_count(), resumed.attested_count()], [0, 0]);
+    }
+
+    #[test]
+    fn tracker_resumes_only_while_its_results_have_a_current_quorum() {
         for (suspended_index, is_resumed) in [(0, false), (2, true)] {
             let mut network = TestNetwork::new(Parameters::default());
-            let members = network.registry.get_committee(process.shard()).to_vec();
-            let mut tracker = CascadeTracker::new(process, message_id, 0);
-            for member in &members[..2] {
-                let attested = Attested::sign(&network.get_identity(*member), vec![result.clone()]);
-                let leaves = attested.verify(&network.registry).unwrap();
-                let reservation = MemoryBudget::new(1).reserve_bytes(0).unwrap();
-                for result in ResultBatch::new(attested, leaves, reservation).results() {
-                    tracker.add_result(&network.registry, &result);
-                }
-            }
-            assert_eq!(tracker.attested_count(), 1);
+            let (tracker, members) = build_settled_tracker(&network);
             let suspended = vec![members[suspended_index]];
             network
                 .change_registry(RegistryChange::Liveness { suspended, resumed: Vec::new() }, None);

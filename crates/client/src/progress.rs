@@ -39,7 +39,7 @@ impl SavedProgress {
     ) -> CascadeTracker {
         let saved = self.cascades.lock().remove(&message_id);
         let tracker = saved.and_then(|saved| saved.tracker.resume_at(registry));
-        tracker.unwrap_or_else(|| CascadeTracker::new(process, message_id, registry.version()))
+        tracker.unwrap_or_else(|| CascadeTracker::new(process, message_id, registry))
     }
 
     /// Keeps `tracker` for [`DEFAULT_TIMEOUT`].

@@ -73,7 +73,7 @@ impl Dispatcher {
 
     pub(super) fn update_registry(&mut self) {
         let registry = self.requester.registry();
-        if registry.version() == self.registry.version() {
+        if !registry.is_later_than(&self.registry) {
             return;
         }
         // The next scan completes the cascades that this settles.

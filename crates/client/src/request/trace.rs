@@ -217,6 +217,7 @@ impl Trace<'_> {
     fn apply_batch(&mut self, batch: &Arc<ResultBatch>) {
         let (requester, registry) = (self.requester, self.requester.registry());
         let tracker = self.tracker();
+        tracker.discard_earlier_history(&registry);
         for result in batch.results() {
             if tracker.find_pending(result.message_id).is_some()
                 && let Some(earlier) = tracker.add_result(&registry, &result)
