@@ -52,8 +52,10 @@ impl RetryArguments {
         let (Some(nonce), Some(expires_at)) = (self.nonce, self.expires_at) else {
             let seed = rand::random();
             let binding = bind_new_message(seed).await?;
-            let expires_at =
-                self.expires_at.unwrap_or_else(|| client.get_network_time() + DEFAULT_TTL);
+            let expires_at = match self.expires_at {
+                Some(expires_at) => expires_at,
+                None => client.fetch_network_time().await? + DEFAULT_TTL,
+            };
             // Without a binding, all 64 bits can tell equal messages with one expiry time apart.
             let nonce = match (self.expires_at, binding) {
                 (Some(_), Binding::None) => seed,

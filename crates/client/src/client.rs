@@ -130,7 +130,7 @@ impl Client {
         payload: impl Into<Bytes>,
     ) -> Result<ProcessId> {
         let shard = self.resolve_shard(scheduler, rand::random()).await?;
-        self.prepare_submission(shard).await;
+        self.prepare_signing(shard).await;
         let message = self.sign_spawn(key, shard, Spawn::new(module, key.public_key()), payload);
         Ok(self.submit(message).await?.entry().process())
     }
@@ -142,7 +142,7 @@ impl Client {
         target: ProcessId,
         payload: impl Into<Bytes>,
     ) -> Result<AssignedMessage> {
-        self.prepare_submission(target.shard()).await;
+        self.prepare_signing(target.shard()).await;
         self.submit(self.sign_message(key, target, payload)).await
     }
 
@@ -172,6 +172,13 @@ impl Client {
             self.prepare_shard(shard);
         }
         self.get_recent_registry().await;
+    }
+
+    /// Like [`Self::prepare_submission`], and also repeats a check of the clock that has failed.
+    pub(crate) async fn prepare_signing(&self, shard: ShardId) {
+        self.prepare_submission(shard).await;
+        // In an outage, the submission reports the failure, with the means of a retry.
+        let _ = self.with_lookup_timeout(4).fetch_network_time().await;
     }
 
     fn prepare_shard(&self, shard: ShardId) {

@@ -148,7 +148,7 @@ impl Client {
         action: Action,
         payload: Bytes,
     ) -> Result<ExecutionResult> {
-        self.prepare_submission(process.shard()).await;
+        self.prepare_signing(process.shard()).await;
         let (_, cascade) =
             self.settle_control(self.sign_action(key, process, action, payload)).await?;
         Ok(cascade.find_final_result().expect("the root has its result").clone())

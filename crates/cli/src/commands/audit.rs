@@ -54,7 +54,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 
 async fn audit_network(client: &Client, delivery_timeout: u64, output: Output) -> CommandResult {
     let print_progress = build_progress_printer(output, "blocks");
-    let time = client.get_network_time();
+    let time = client.fetch_network_time().await?;
     let audit = client.run_verifier(move |verifier| {
         let options = AuditOptions {
             delivery_timeout,

@@ -95,10 +95,14 @@ impl Requester {
         let is_doubtful = match answers {
             Ok((status, (_, update))) => {
                 self.wait_for_registry(status.registry_version).await?;
-                self.check_clock(status.time).await;
+                self.check_clock(Some(status.time)).await;
                 status.registry_version < version || update.is_none()
             }
-            Err(_) => self.refresh_registry().await.map(|_| true)?,
+            Err(_) => {
+                self.refresh_registry().await?;
+                self.check_clock(None).await;
+                true
+            }
         };
         if is_doubtful {
             requester.check_stored_version(version).await?;

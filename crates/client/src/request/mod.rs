@@ -27,7 +27,7 @@ mod shared_calls;
 mod source;
 mod trace;
 
-use std::sync::atomic::AtomicI64;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -91,6 +91,8 @@ struct Shared {
     peers: Peers,
     /// Microseconds from this machine's clock to the network's.
     clock_offset: AtomicI64,
+    /// The last check has confirmed the clock with neither one replica nor a majority.
+    is_clock_unconfirmed: AtomicBool,
     progress: SavedProgress,
     result_verifier: ResultVerifier,
     push_budget: MemoryBudget,
@@ -120,6 +122,7 @@ impl Requester {
             leader_checks: Mutex::default(),
             peers,
             clock_offset: AtomicI64::new(0),
+            is_clock_unconfirmed: AtomicBool::new(false),
             progress: SavedProgress::new([push_budget.clone(), pull_budget.clone()]),
             result_verifier: ResultVerifier::new(),
             push_budget,

@@ -127,6 +127,24 @@ async fn expiry_follows_the_majority_of_the_clocks() {
 }
 
 #[tokio::test]
+async fn failed_check_of_the_clock_is_repeated_before_its_time_is_used() {
+    const CLOCK_ERROR: u64 = 3_600 * SECOND;
+    let (network, client) = MockNetwork::start();
+    let storage_nodes = || (9..14).map(NodeId);
+    network.update(|model| {
+        model.clock_errors = storage_nodes().map(|node| (node, CLOCK_ERROR as i64)).collect();
+        model.paused = storage_nodes().filter(|node| *node != INITIAL_LEADER).take(3).collect();
+    });
+    client.synchronize().await.unwrap();
+    client.with_timeout(SHORT_TIMEOUT).fetch_network_time().await.unwrap_err();
+    network.update(|model| model.paused.clear());
+    let assigned = client.send(&derive_key("sender"), build_process(0), "").await.unwrap();
+    let Message::Client(message) = &assigned.entry().message else { unreachable!() };
+    let signed_at = message.expires_at - DEFAULT_TTL;
+    assert!(signed_at.abs_diff(get_wall_time() + CLOCK_ERROR) < 60 * SECOND);
+}
+
+#[tokio::test]
 async fn requests_that_wait_for_a_paused_node_move_to_another() {
     let (network, client) = MockNetwork::start();
     client.submit(sign_tree(&client, 1)).await.unwrap();
