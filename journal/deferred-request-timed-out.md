@@ -15,6 +15,10 @@ A fix in the SDK would not have reached existing modules. Postponing every timer
 **Plain timers.** The auction built its 10 minutes of closing from its timestamp. A timeout and a deadline make the same host calls, and postponing a deadline would admit late bids, so only the guest can say which it means.
 `Context::compute_wake_time` adds the slot's delay, from the new host function `read_delay`, and the auction uses it. A module that adds to `timestamp_us` keeps getting a deadline until it is rebuilt.
 
+No host rule can serve such a module. Let a message arrive at 2 s, run at 9 s, send a message and start a timer for `timestamp_us` + 0.5 s; another message arrives at 9 s.
+If the timer closes an offer, it must fire before that message. If it is a timeout, it must not. Both guests can have the same bytes and the same log, and replay is deterministic.
+Showing the guest 9 s instead made timely bids [late](late-messages-and-timers.md). The expected failure is `own_timeout_of_a_deferred_message_waits_for_its_answer`.
+
 **A timely reply with `is_late`** was seen once by a model tester, on the release before `arrival_order`. `timely_reply_that_is_deferred_twice_precedes_its_timeout` has the steps that the tester suspected, and needed no further change.
 
 **Tests.** `timeout_of_a_deferred_request_counts_from_the_slot_that_sends_it`, and `crates/vm/tests/vm/version_2/arrival_order/timeouts.rs`.

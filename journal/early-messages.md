@@ -17,12 +17,25 @@ No guest runs before the spawn, so the owner's policy applies to all of them. Th
 | Keep the status `not_spawned` | A client that retried on it would run its message twice. |
 | Release the messages for a key's spawn too | A bid without an escrow would reserve funds whenever its bidder created one. |
 
-**Still open.** A message that requests a reply still gets `NotSpawned`. A missing target must answer, and no slot can tell a missing target from a late one, so one of the two promises has to yield.
-The sender is told, and can retry. The expected failure is `request_to_a_child_id_that_a_client_has_read_runs`. The list is bounded, so four senders that know the id can fill it, and later messages then fail as before.
+**Still open: a request** gets `NotSpawned`. Take two runs with the same request in slot 1: in one the id is wrong, and in the other the spawn is delayed. The target's logs are equal, and its VM sees nothing else.
+The first run must get its failure reply after finitely many slots, so the second gets it too if the delay is longer. No rule of the VM avoids that; only asking all committees could, at the cost above.
+The reply is true, since the request never runs, and the sender can retry. The expected failure is `request_to_a_child_id_that_a_client_has_read_runs`.
 
-**Review.** A model tester found that `verify --message` called a kept message failed, even after it had run. It now says that it is kept; `results --failed` still lists that slot.
-The tester also showed that a stranger's kept message, and so its failure, appears in the cascade of the spawn. That remains, because every message has the cascade of the slot that sends it. The expected failure is `cascade_of_a_spawn_has_no_message_of_a_stranger`.
+**Still open: a full list.** Before the spawn, the state has no owner or parent, and a delivery names only its source, of which a stranger can create any number. So a rule cannot favour the honest sender,
+and with any bound some flood excludes its message. Eviction would lose a message that was reported as kept. Without a bound, a stranger decides a state's memory, and the spawn's outbox overflows.
+The excluded message has the status `not_spawned`. The expected failure is `early_message_runs_after_strangers_have_sent_theirs`.
 
-**Tests.** `crates/vm/tests/vm/version_2/arrival_order/early_messages.rs`, whose golden logs TypeScript replays, and the two tests `child_id_…_is_usable_at_once` in `crates/compute/tests/compute/spawns.rs`.
+**Still open: a stranger's message in the spawn's cascade**, which a model tester showed. `verify` and the explorer now name its sender beside its failure and those of its descendants. `trace` sees only results, and still counts it.
+The expected failure is `cascade_of_a_spawn_has_no_message_of_a_stranger`. A fix is possible, but these were rejected by reading, and none was built:
+
+| Option | Verdict |
+| --- | --- |
+| The copy keeps its original's cascade id | Clients follow outboxes, so it would stay in the spawn's tree, while its result went to the other cascade's watchers. |
+| The spawn's result also omits the copy | Fraud proofs take a delivery outside the result's outbox for a forgery. Both verifiers, the audit and the search for a cascade's start would have to change. |
+| A timer entry releases the copies | A stranger's bytes would count against the owner's timers, and a parent's own early message would leave its cascade. |
+
+The same tester found that [reports called a kept message failed](early-message-counted-as-failure.md).
+
+**Tests.** `crates/vm/tests/vm/version_2/arrival_order/early_messages.rs`, whose golden logs TypeScript replays, and `child_id_that_a_client_has_read_is_usable_at_once` and `message_of_a_sibling_at_the_end_of_a_long_chain_runs_after_the_spawn` in `crates/compute/tests/compute/spawns.rs`.
 
 **Cost.** A new status, and version 5 of the root. A kept message takes a second slot. An id that never gets a process holds up to 8 MiB, once more than its log. Whoever predicts an id can send the child's first message.

@@ -29,4 +29,10 @@ Suspected by a model that read [the state's encoding](state-encoding.md), and re
 ## Cost
 
 Both checks also refuse states that would have migrated correctly, and the new module then has to say so. An export has up to four more bytes per value.
-A project that updates its copy of the SDK must derive `Lossless`. A module that is already built still resets a skipped field, since its export lacks the value.
+A project that updates its copy of the SDK must derive `Lossless`.
+
+## Still open
+
+A module that is already built still resets a skipped field. Its export is byte for byte that of a type without the field, so neither the host nor the new module can recover the value or notice its absence.
+The old memory has no types, and differs from the new one after a correct migration too. Refusing all modules of earlier SDKs would end every upgrade of their processes, including the correct ones.
+The expected failure is `upgrade_of_a_module_of_an_earlier_sdk_keeps_a_skipped_field_or_fails`, with a module that such an SDK built.
