@@ -7,7 +7,7 @@ messages ran after it. A deferred message saw the time of its second slot, and w
 
 **Fix.** With [one queue](messages-out-of-order.md), a message waits while any timer that was due at its arrival is pending, and sees its arrival time. The queue stores the guest's time,
 so that a migration or query in a pause does not see a later one, and every slot can fire timers for the first waiting message. Stored entries lack the flag and replay as before.
-Dry runs on a state without that queue keep the older rules, so an answer that was signed earlier stays true.
+Dry runs on a state without that queue [kept the older rules at first](dry-run-used-older-timer-rules.md).
 
 **Cost.** A message behind more timers than a slot fires takes further slots. A timer that a deferred message starts counts from its arrival, so it can be due at once, unless it is [a request's timeout](deferred-request-timed-out.md).
 

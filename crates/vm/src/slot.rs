@@ -137,12 +137,10 @@ pub(crate) fn run_dry_run(
     let input = (Controller::Key(sender), &Body::from_payload(payload));
     let mut state = process.guest.clone();
     // The message would wait, and the deferred ones decide which timers fire before it.
-    let outcome = if state.as_ref().is_some_and(|guest| guest.arrival_queue.is_some()) {
-        executor.flags = EntryFlags::PAUSED;
-        executor.run_ordered_slot(&mut state, Some(input))?
-    } else {
-        executor.run_slot(&mut state, Some(input))?
-    };
+    let has_queue = state.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
+    executor.flags = if has_queue { EntryFlags::PAUSED } else { EntryFlags::ARRIVAL_ORDER };
+    executor.context.is_version_5 = true;
+    let outcome = executor.run_ordered_slot(&mut state, Some(input))?;
     Ok(DryRun {
         outcome,
         outbox: executor.outbox,

@@ -105,3 +105,20 @@ fn cancelled_loop_does_not_reorder_a_later_chain() {
     assert_eq!(scheduler.run_until_idle(), [0, 1, 2]);
     scheduler.process.check_golden_log_v2("cancelled-loop", 4);
 }
+
+#[test]
+fn dry_run_fires_the_same_timers_as_the_next_slot() {
+    let chain = build_event(1).defer_until(1, SCRATCH).defer_until(1, SCRATCH);
+    let backlog = Script::default().defer_until(1, SCRATCH).repeat_call(1_100, 0);
+    for (script, expected) in [(chain, (Status::Success, 2)), (backlog, (Status::Deferred, 1_024))]
+    {
+        let mut scheduler = Scheduler::new(spawn_controlled());
+        scheduler.send_from_key(script);
+        let message = build_event(2);
+        let dry_run =
+            SHARED_VM.dry_run(&scheduler.process.process, OWNER, &message.encode()).unwrap();
+        scheduler.send_from_key(message);
+        assert_eq!((scheduler.statuses[1], scheduler.fired_count), expected);
+        assert_eq!((dry_run.outcome.status, dry_run.timers.len()), expected);
+    }
+}
