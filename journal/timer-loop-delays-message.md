@@ -18,3 +18,10 @@ The expected failure is `loop_that_sends_messages_is_detected_within_three_slots
 **Tests.** `crates/vm/tests/vm/version_2/arrival_order/sending_timers.rs`, whose golden logs TypeScript replays. The tester's script measured 0.33 s in each of three runs.
 
 **Cost.** A finite chain of that depth and volume that asks for `timestamp_us` continues 1 µs later, and so lets messages through.
+
+**Its review.** A model tester showed two regressions against the first attempt. Both are open. They pull the 16 generations in opposite directions, since a chain and a loop make the same calls until the chain ends.
+
+| Case | Expected failure |
+| --- | --- |
+| A message overtakes 19 steps for `timestamp_us` that each send 40 messages. | `chain_of_nineteen_steps_for_the_current_time_precedes_a_message` |
+| Calls with 300 messages or 70 kB fill a slot before 16 generations, so their loop takes 16 slots. A message waited 179 and 154 s, instead of 19 and 28 s. | `polling_loop_with_large_calls_is_detected_within_four_slots` |

@@ -122,3 +122,16 @@ fn chain_that_fills_twenty_slots_precedes_a_late_message() {
     let chain = Chain { step_count: 20 * 1_024, message_count: 1, ..DEADLINE_CHAIN };
     expect_failure!(assert_eq!(chain.run_until_message(None, 3_000).events, [chain.step_count]));
 }
+
+#[test]
+fn chain_of_nineteen_steps_for_the_current_time_precedes_a_message() {
+    let chain = Chain { step_count: 19, message_count: 40, ..POLLING_LOOP };
+    expect_failure!(assert_eq!(chain.run_until_message(None, 2_000).events, [19]));
+}
+
+#[test]
+fn polling_loop_with_large_calls_is_detected_within_four_slots() {
+    let chain = Chain { message_count: 300, ..POLLING_LOOP };
+    // 14 calls fill a slot.
+    expect_failure!(assert!(chain.run_until_message(None, 3_000).events[0] <= 4 * 14));
+}
