@@ -24,4 +24,4 @@ The expected failure is `loop_that_sends_messages_is_detected_within_three_slots
 | Case | Expected failure |
 | --- | --- |
 | A message overtakes 19 steps for `timestamp_us` that each send 40 messages. | `chain_of_nineteen_steps_for_the_current_time_precedes_a_message` |
-| Calls with 300 messages or 70 kB fill a slot before 16 generations, so their loop takes 16 slots. A message waited 179 and 154 s, instead of 19 and 28 s. | `polling_loop_with_large_calls_is_detected_within_four_slots` |
+| Calls with 300 messages or 70 kB fill a slot before 16 generations, so their loop takes 16 slots. A message waited 179 and 154 s, instead of 19 and 28 s. On `86597d0`, which reordered every such chain, the first took 0.4 s. | `polling_loop_with_large_calls_is_detected_within_four_slots` |
