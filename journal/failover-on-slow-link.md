@@ -3,6 +3,7 @@
 **Found by** the model that fixed [the endless series](failover-series.md), by reading.
 
 **How it showed.** In the simulator, with 200 kB/s from the leader to each scheduler, a shard with 1.6 MB of message ids got one grant after another. One with 3.1 MB took no message in 50 s.
+Real nodes behind a proxy of 400 kB/s moved a shard with 2.9 MB 31 times in 45 s, and took no message. With the fix they moved it twice, and took the message after 13 s.
 
 | Cause | Fix |
 | --- | --- |
@@ -16,7 +17,7 @@ The last row does lengthen a deadline. A load cannot survive that retry, which g
 **Failed attempts.** With the smaller packets and a window of 0.5 s, `state_that_outlasts_an_escalation_…` failed, because an offer expired in the queue.
 A timeout from the last page's duration alone repeated each larger page.
 
-**Cost.** A state above 128 KiB takes a few more round trips, and the first page comes one later. After three colluding holders in a row, a fourth can delay its shards by 8 s per MiB of their state.
+**Cost.** A state above 128 KiB takes a few more round trips, and the first page comes one later. From a round trip of 0.3 s on, the window does not grow. After three colluding holders in a row, a fourth can delay its shards by 8 s per MiB of their state.
 `RequestPage` and `Page` changed within the unreleased wire version. Below about 128 KiB/s, a failover of a large shard can still repeat.
 
 **Tests.** The three with `slow_link` at the end of `crates/sim/tests/simulation/failover/large_states.rs` failed without the fix.
