@@ -13,6 +13,10 @@
 
 **Limit.** After three attempts at a source that does not answer, the node is ready, and keeps trying.
 
-**Test.** `checkpoint_survives_the_replacement_of_each_disk_in_turn` waits only for readiness again.
+**Regression.** An independent model tester found nodes unready for 182 s after an accepted loss of segments, because each listing of a lost checkpoint record ran into its timeout.
+Storage now leaves such records out of a listing.
+
+**Tests.** `checkpoint_survives_the_replacement_of_each_disk_in_turn` waits only for readiness again, but its copy is so quick that it also passed without the fix.
+`node_on_an_empty_disk_is_not_ready_before_it_has_stored_its_checkpoints` blocks the copy. `storage_node_becomes_ready_after_an_accepted_loss_of_a_checkpoint_record` covers the regression.
 
 **Cost.** Such a node is ready later, and so is each node at its first start after an upgrade. That time was not measured.

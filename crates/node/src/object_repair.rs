@@ -134,7 +134,11 @@ fn update_checks(
 ) {
     for shard in (0..registry.parameters().shard_count).map(ShardId) {
         if registry.get_object_holders(ProcessId::new(shard, Hash::ZERO)).contains(&node) {
-            checks.entry(shard).or_insert(ShardCheck::new(now, CopySources::AllNodes));
+            let check = checks.entry(shard).or_insert(ShardCheck::new(now, CopySources::AllNodes));
+            // A drain waits for these sources, which may have returned since.
+            if !check.unavailable_sources.is_empty() {
+                *check = ShardCheck::new(now, CopySources::AllNodes);
+            }
         } else {
             checks.remove(&shard);
         }
@@ -175,4 +179,25 @@ fn run_check(
     check.due_at = now + if check.is_awaited() { POLL_INTERVAL } else { delay.min(period) };
     check.attempt_count += 1;
     check.unavailable_sources = copier.list_unavailable_sources();
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::testing::build_genesis;
+    use veract_protocol::{LaneId, Parameters};
+
+    use super::*;
+
+    #[test]
+    fn membership_change_repeats_only_the_checks_that_lacked_a_source() {
+        let registry = Registry::new(build_genesis(Parameters::default(), 2, 3, 3)).unwrap();
+        let (nodes, now) = (registry.get_replicas(LaneId::CONTROL), Instant::now());
+        let due_at = now + Duration::from_secs(600);
+        let mut checks = BTreeMap::from(
+            [0, 1].map(|shard| (ShardId(shard), ShardCheck::new(due_at, CopySources::Holders))),
+        );
+        checks.get_mut(&ShardId(0)).unwrap().unavailable_sources.insert(nodes[1]);
+        update_checks(&mut checks, &registry, nodes[0], now);
+        assert_eq!([0, 1].map(|shard| checks[&ShardId(shard)].due_at), [now, due_at]);
+    }
 }

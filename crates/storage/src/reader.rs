@@ -183,13 +183,27 @@ impl Reader {
         process: ProcessId,
         slots: RangeInclusive<Slot>,
     ) -> Result<Vec<CountedCheckpoint>> {
-        let keys = RecordKey::for_checkpoint(process, *slots.start(), 0)
+        let mut keys = RecordKey::for_checkpoint(process, *slots.start(), 0)
             ..=RecordKey::for_checkpoint(process, *slots.end(), Height::MAX);
         let mut checkpoints = Vec::new();
-        for (key, height) in self.find_records(keys, MAX_LISTED_CHECKPOINTS)? {
-            checkpoints.extend(self.read_checkpoints(key, height)?);
+        let is_lost = |height| {
+            self.log.read_block(height).is_err_and(|error| self.log.is_accepted_loss(&error))
+        };
+        loop {
+            let first_key = *keys.start();
+            let records = self.find_records(keys.clone(), MAX_LISTED_CHECKPOINTS)?;
+            let is_last_page = records.len() < MAX_LISTED_CHECKPOINTS;
+            for (key, height) in records {
+                match self.read_checkpoints(key, height) {
+                    Err(_) if is_lost(height) => keys = key..=*keys.end(),
+                    found => checkpoints.extend(found?),
+                }
+            }
+            // An empty answer ends a listing, so a page of lost records must not give one.
+            if is_last_page || !checkpoints.is_empty() || keys.start() == &first_key {
+                return Ok(checkpoints);
+            }
         }
-        Ok(checkpoints)
     }
 
     /// Returns the record of the last certified checkpoint at `slot`, revoked or not.

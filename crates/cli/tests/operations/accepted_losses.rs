@@ -2,16 +2,29 @@
 
 use std::fs;
 
+use veract_cluster::Layout;
 use veract_protocol::ProcessId;
 
 use crate::support::*;
-use crate::user::{MINIMAL_LAYOUT, User};
+use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
 
 #[test]
 fn units_become_ready_after_an_accepted_loss_of_segments() {
-    let cluster = start_cluster(MINIMAL_LAYOUT);
+    continue_after_segment_loss(MINIMAL_LAYOUT, |user| {
+        user.spawn_process("example:counter --wait")
+    });
+}
+
+#[test]
+fn storage_node_becomes_ready_after_an_accepted_loss_of_a_checkpoint_record() {
+    let layout = Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT };
+    continue_after_segment_loss(layout, wait_for_checkpoint);
+}
+
+fn continue_after_segment_loss(layout: Layout, create_process: fn(&User) -> String) {
+    let cluster = start_cluster(layout);
     let user = User::new(&cluster);
-    let (path, process) = (user.directory, user.spawn_process("example:counter --wait"));
+    let (path, process) = (user.directory, create_process(&user));
     // No cursor covers the blocks that are lost.
     let units = [0, 1, 2].map(|index| format!("compute-{index}"));
     units.iter().for_each(|name| cluster.kill_node(name).unwrap());
@@ -46,6 +59,8 @@ fn units_become_ready_after_an_accepted_loss_of_segments() {
     run_json(path, "restore saved --config nodes/storage-0/node.toml");
     run_json(path, consent);
     run_json(path, "cluster up --dir . --timeout 90");
+    let marker = path.join("data/storage-0").join(veract_node::REFILL_MARKER_NAME);
+    wait_until("the node has checked all its objects", || marker.exists());
     assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
     run_json(path, "cluster down --dir .");
 }

@@ -12,7 +12,7 @@ use crate::support::*;
 use crate::user::{User, wait_for_checkpoint};
 
 /// Returns a process whose checkpoint at slot 2 no compute unit can store again.
-fn create_idle_process(cluster: &Cluster, user: &User) -> String {
+pub fn create_idle_process(cluster: &Cluster, user: &User) -> String {
     let process = wait_for_checkpoint(user);
     (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
     process

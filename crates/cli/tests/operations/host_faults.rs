@@ -244,3 +244,22 @@ fn client_connects_while_another_server_accepts_at_the_first_address() {
     let output = spawn.output().unwrap();
     assert!(output.status.success(), "{output:?}");
 }
+
+#[test]
+fn node_on_an_empty_disk_is_not_ready_before_it_has_stored_its_checkpoints() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    crate::checkpoint_copies::create_idle_process(&cluster, &user);
+    cluster.kill_node("storage-0").unwrap();
+    fs::remove_dir_all(user.directory.join("data/storage-0")).unwrap();
+    let mut node = restart_with_fault(&cluster, "storage-0", "hung_volume");
+    wait_until("the copy blocks", || user.directory.join("creation.blocked").exists());
+    let url = cluster.find_node("storage-0").unwrap().http_url;
+    wait_until("the node reports a fault", || {
+        veract_cluster::fetch_report(&url, cluster.registry().network_id()).is_ok_and(|report| {
+            assert!(!report.ready);
+            report.fault.is_some()
+        })
+    });
+    node.kill().and_then(|()| node.wait()).unwrap();
+}
