@@ -23,4 +23,4 @@ bound for the time of each data lane. All storage nodes vote in it, so no minori
 
 **Tests.** `control_lane_keeps_the_time_of_data_lanes_with_their_own_logs` and `control_lane_keeps_that_time_under_a_replication_factor`.
 
-**Cost.** Up to 8,640 empty blocks a day, only with a `replication_factor`.
+**Cost.** Up to 8,640 empty blocks a day, only with a `replication_factor`. A restart of such a network no longer undoes a jump of most clocks, even if it was idle.
