@@ -68,6 +68,16 @@ It read them, and ran nothing.
 | `scheduler_can_neither_invent_a_pause_…` | One case lacked two flags at once. | Each flag has a case. |
 | `results_of_lost_slots_…`, `state_of_a_lost_log_…` | The rolled-back tier now needs consent, which restarts the units. No test covers the log hash checks of results any more. | `results_of_another_log_than_the_stored_one_are_refused` and `page_has_no_cached_result_of_a_slot_that_storage_has_lost` do. |
 | `checkpoint_survives_the_replacement_of_each_disk_in_turn` | It also waits for the object check, so it omits a replacement right after readiness. | Restored; see [the fix](ready-without-checkpoints.md) |
-| `child_id_at_the_end_of_a_long_chain_…` | It sends no request. | Open |
+| `child_id_at_the_end_of_a_long_chain_…` | It sends no request. | Restored, with a request. It failed, and the order of spawns was fixed. |
 | `backup_of_one_node_of_five_…` | It can pass with a local copy. | The node has no objects, which the test asserts. |
 | `units_become_ready_…`, `cluster_up_does_not_wait_…` | As expected failures they had timeouts of 15 and 5 s, and now of 90 and 30 s. Both catch the hang. | Unchanged |
+
+## Changes that a third model checker read
+
+It found the three restored tests above stricter than before, and all changes but these as strict or stricter.
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `loop_that_sends_messages_is_detected_within_three_slots`, and the golden log `cancelled-loop` | Weaker: the first became an expected failure, because its fix [reordered finite chains](late-message-overtakes-chain.md) and was undone. | A known issue |
+| `state_of_a_lost_log_…` | Its replacement covered only the head slot. | An earlier slot has a test. |
+| [The limit on concurrent clusters](cluster-tests-starve-each-other.md) | No timeout, seed or assertion changed, but with less accidental load it could hide a race. | Unchanged |

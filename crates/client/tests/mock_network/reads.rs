@@ -228,3 +228,16 @@ async fn results_of_another_log_than_the_stored_one_are_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn state_of_another_log_than_the_stored_one_is_refused_before_the_head() {
+    let (network, client) = MockNetwork::start();
+    let process = build_process(0);
+    network.update(|model| {
+        (0..3).for_each(|_| _ = model.store_message(sign_tree(&client, 1).into()));
+        model.results.get_mut(&(process, 1)).unwrap().log_hash.0[0] ^= 1;
+    });
+    client.read_state(process, Some(2)).await.unwrap();
+    let error = client.read_state(process, Some(1)).await.unwrap_err().to_string();
+    assert!(error.contains("for slot 1, but storage has"), "{error}");
+}
