@@ -6,6 +6,7 @@
 | --- | --- | --- |
 | A bundle verified although the same tab listed the conviction of its signers. | `verifyProofFile` used only the file's registry. | `knownConvictions` apply as in `verify --file`. The explorer passes those of its tab, and verifies its files again after a new one. |
 | An open page kept its state, query, results and verdict after their signers were convicted. | It cached them by slot. | A process or message page is rebuilt after any conviction that it had not seen when it loaded. |
+| A model tester then saw a file from before a recovery verify without the warning of `verify --file`. | The tab passed on only its convictions. | The report warns. The test of a restore in `outages.test.ts` checks it. |
 
 The file page makes no request, so a tab that has shown no other page knows no conviction. Its verdict says that it does not cover later fraud proofs.
 

@@ -3,13 +3,13 @@
 import {
   Client,
   computeNetworkId,
-  type Conviction,
   decodeBase64,
   decodeGenesis,
   type Genesis,
   getSpawn,
   type HashedEntry,
   type Hex,
+  type Registry,
 } from "@veract/sdk";
 import { raceWithTimeout } from "../../sdk/typescript/src/client/gateway-pool.js";
 import { type Code, parseDescription, UNKNOWN_CODE } from "./code.js";
@@ -84,9 +84,9 @@ export function getClient(): Promise<Client> {
   return client;
 }
 
-/** Returns the convictions of the network of `genesis` that this page has verified. It makes no request. */
-export async function listKnownConvictions(genesis: Genesis): Promise<readonly Conviction[]> {
-  return isServedNetwork(genesis) ? (await getClient()).registry.convictions : [];
+/** Returns the registry of the network of `genesis` that this page has verified. It makes no request. */
+export async function findKnownRegistry(genesis: Genesis): Promise<Registry | undefined> {
+  return isServedNetwork(genesis) ? (await getClient()).registry : undefined;
 }
 
 export function connectExportClient(): Promise<Client> {

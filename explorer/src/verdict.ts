@@ -51,7 +51,10 @@ function renderPart(title: string, ...children: Content[]): HTMLElement {
 }
 
 /** Names what was checked, under which genesis and when. */
-function describeInput(task: Task, { fileHash, trustsAdministrators }: TaskResult): Fields {
+function describeInput(
+  task: Task,
+  { fileHash, trustsAdministrators, registryVersion = Infinity }: TaskResult,
+): Fields {
   const subject: Fields =
     task.kind === "file"
       ? {
@@ -68,6 +71,11 @@ function describeInput(task: Task, { fileHash, trustsAdministrators }: TaskResul
       "Also trusts":
         "Every past administrator key, because no majority of the storage nodes of the genesis has certified the file.",
     }),
+    ...(task.kind === "file" &&
+      registryVersion < (task.recoveryVersion ?? 0n) && {
+        Warning:
+          "The file is of a history that has ended: the network has recovered from a loss of data since it was written, and may have bound its slots to other messages.",
+      }),
     Checked: formatTime(Date.now() * 1000),
   };
 }

@@ -6,7 +6,7 @@ import { encodeBid } from "@veract/sdk/market";
 import { SecretKey } from "@veract/sdk";
 import { createMarket, TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
-import { launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import { dropFiles, launchBrowser, openPage, saveScreenshot } from "./browser.js";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -148,11 +148,16 @@ test("every open page says that a restore has changed the history", async (conte
   await pinnedPage.getByText("State at slot 1").waitFor();
   const messagePage = await openPage(context, browser, `${url}#/message/${messageId}`);
   await messagePage.getByText("settled", { exact: true }).first().waitFor();
+  const lostBundle = await client.downloadBundle(process, 2n);
   await restoreNetwork();
   for (const shownPage of [page, pinnedPage, messagePage])
     await shownPage.getByText("The history of this network has changed").waitFor();
   await page.getByRole("button", { name: "Show the current history" }).click();
   await page.getByText("Slots 1 to 1 of 1").waitFor();
+  await page.getByRole("link", { name: "Verify a file" }).click();
+  await page.getByLabel("Network id").fill(client.registry.networkId);
+  await dropFiles(page, { "lost.bundle": lostBundle });
+  await page.getByText("a history that has ended").waitFor();
 });
 
 test("a page says that another network has taken its node's address", async (context) => {

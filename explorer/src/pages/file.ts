@@ -13,12 +13,7 @@ import {
   renderSection,
 } from "../dom.js";
 import { escapeText } from "../format.js";
-import {
-  findEmbeddedGenesis,
-  getGatewayUrl,
-  isSavedCopy,
-  listKnownConvictions,
-} from "../network.js";
+import { findEmbeddedGenesis, getGatewayUrl, isSavedCopy, findKnownRegistry } from "../network.js";
 import { renderNoVerdict } from "../verdict.js";
 import { VerificationPanel } from "../verification-panel.js";
 
@@ -91,6 +86,7 @@ class VerdictList {
     const tasks = files.map((file) => ({ file, panel: new VerificationPanel(true) }));
     const panels = (this.#panels = tasks.map(({ panel }) => panel));
     const genesis = await loadGenesis().catch(describeError);
+    const registry = typeof genesis === "string" ? undefined : await findKnownRegistry(genesis);
     if (this.#panels !== panels) return;
     if (typeof genesis === "string") {
       this.element.append(createElement("div", { role: "status" }, renderNoVerdict([genesis])));
@@ -99,11 +95,12 @@ class VerdictList {
     const unverifiedNames = [];
     for (const { file, panel } of tasks) {
       this.element.append(panel.element);
-      const result = await panel.runTask(async () => ({
+      const result = await panel.runTask(() => ({
         kind: "file",
         genesis,
         file,
-        knownConvictions: await listKnownConvictions(genesis),
+        knownConvictions: registry?.convictions ?? [],
+        recoveryVersion: registry?.recoveryVersion ?? 0n,
       }));
       if (this.#panels !== panels) return;
       if (!result || "reason" in result) unverifiedNames.push(escapeText(file.name));

@@ -16,6 +16,7 @@ use veract_protocol::{
     ProcessId, Registry, ShardId, Slot, ensure,
 };
 
+use super::source::check_history;
 use super::{Requester, expect_response};
 use crate::{AssignedMessage, ClientError, Result};
 
@@ -83,8 +84,12 @@ impl Requester {
             Some(process) => vec![self.get_process_lane(process)?],
             None => self.registry().parameters().lanes().collect(),
         };
-        let verify =
-            |registry: &Registry, response| verify_assignment(registry, response, message_id);
+        let verify = |registry: &Registry, response| {
+            if let Response::Assignment(assignment) = &response {
+                check_history(registry, &assignment.proof.lane_proof)?;
+            }
+            verify_assignment(registry, response, message_id)
+        };
         let search_lane = |lane| {
             self.request_leader_first(lane, Request::FindMessage { message_id, process }, verify)
         };

@@ -91,7 +91,7 @@ impl NetworkSource {
 }
 
 /// Fails retryably for a replica that has missed a recovery. A verifier would call its `proof` invalid.
-fn check_history(registry: &Registry, proof: &LaneProof) -> Result<()> {
+pub(super) fn check_history(registry: &Registry, proof: &LaneProof) -> Result<()> {
     let known_epoch = registry.recovery_epoch();
     ensure!(
         get_term_epoch(proof.certificate.certificate.vote.term) >= known_epoch,
