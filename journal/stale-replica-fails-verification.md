@@ -15,7 +15,7 @@ TypeScript needed no change, by reading: it fails over, and after a failed check
 **Review.** A model tester found that the search for a message lacked the first fix, which it now has.
 
 **Still open.** If the recovery lost registry records, a new client can read the abandoned registry from the stale replica. It then refuses the recovered
-history, and about one check in five exits with 1. The tester found that too late for an attempt, and it has no test.
+history, and about one check in five exits with 1. The tester found that too late for an attempt. The expected failure is `abandoned_registry_of_a_stale_replica_gives_no_verdict`.
 
 **Tests.** `verifier_gets_no_page_of_a_replica_that_has_missed_a_recovery`, `timer_that_an_isolated_replica_lacks_is_no_violation`,
 `listed_checkpoint_of_a_lost_slot_fails_no_verification`, `pause_that_a_lagging_replica_lacks_holds_a_message` and `verifier_does_not_combine_data_from_both_sides_of_a_recovery`.

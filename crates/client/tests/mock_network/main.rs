@@ -2,6 +2,7 @@
 
 mod feed;
 mod former_leader;
+mod known_issues;
 mod model;
 mod objects;
 mod proxy;
