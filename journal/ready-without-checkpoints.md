@@ -20,3 +20,5 @@ Storage now leaves such records out of a listing.
 `node_on_an_empty_disk_is_not_ready_before_it_has_stored_its_checkpoints` blocks the copy. `storage_node_becomes_ready_after_an_accepted_loss_of_a_checkpoint_record` covers the regression.
 
 **Cost.** Such a node is ready later, and so is each node at its first start after an upgrade. That time was not measured.
+
+After that change, `backup` failed on a checkpoint whose slot was in the lost segment. Such a slot now counts as present. Only the tester's script covers this.

@@ -30,8 +30,11 @@ pub fn fetch_checkpoints(
     let copy_lanes = |copier: &mut CheckpointCopier| {
         let mut is_complete = true;
         for lane in lanes {
-            let has_slot =
-                |process, slot| Ok(image.find_slot_height(lane, process, slot)?.is_some());
+            let has_slot = |process, slot| match image.find_slot_height(lane, process, slot) {
+                // A slot in a lost segment precedes the end of the log.
+                Err(error) if image.store().open_lane(lane).is_accepted_loss(&error) => Ok(true),
+                height => Ok(height?.is_some()),
+            };
             for shard in registry.parameters().get_shards(lane) {
                 match copier.copy_shard(shard, CopySources::AllNodes, has_slot) {
                     Ok(outcome) => is_complete &= !outcome.is_uncertain,
