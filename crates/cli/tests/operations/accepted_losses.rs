@@ -1,12 +1,17 @@
 //! A network goes on after an operator has accepted the loss of every copy of a segment.
 
 use std::fs;
+use std::sync::Arc;
 
-use veract_cluster::Layout;
-use veract_protocol::ProcessId;
+use veract_cluster::{Cluster, Layout};
+use veract_protocol::{LaneId, ProcessId};
+use veract_store::{DirectoryDisk, ObjectRepository, OfflineObjects};
 
+use crate::rollbacks::list_unready_reasons;
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
+
+const CONSENT_COMMAND: &str = "network accept-data-loss --config nodes/storage-0/node.toml --yes";
 
 #[test]
 fn units_become_ready_after_an_accepted_loss_of_segments() {
@@ -21,43 +26,94 @@ fn storage_node_becomes_ready_after_an_accepted_loss_of_a_checkpoint_record() {
     continue_after_segment_loss(layout, wait_for_checkpoint);
 }
 
+#[test]
+fn backup_keeps_a_checkpoint_whose_slot_is_in_an_accepted_loss() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT });
+    let user = User::new(&cluster);
+    let process = user.spawn_process("example:counter --wait");
+    let lane = get_lane(&cluster, &process);
+    let neighbor = spawn_in_lane(&cluster, &user, lane);
+    // Slot 2 is in the first segment. Its checkpoint is recorded after that segment is sealed.
+    kill_units(&cluster);
+    (0..2).for_each(|_| drop(user.run_lines(&format!("send {process} --timeout 90"))));
+    seal_first_segment(&cluster, &user, &neighbor);
+    run_json(user.directory, "cluster up --dir . --timeout 90");
+    let arguments = format!("verify {process} --level segment");
+    wait_until("the checkpoint counts", || user.run_lines(&arguments)[0]["start_slot"] == 2);
+    let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
+    let state_root = state["state_root"].as_str().unwrap().parse().unwrap();
+    run_json(user.directory, "cluster down --dir .");
+    accept_loss_of_first_segment(&cluster, &user, lane);
+    wait_until("the lanes are ready", || {
+        list_unready_reasons(&cluster, "storage-0").is_some_and(|reasons| reasons.is_empty())
+    });
+
+    let backup = run_json(user.directory, "backup --config nodes/storage-0/node.toml --out saved");
+    assert_eq!(backup["has_all_checkpoints"], true);
+    let disk = Arc::new(DirectoryDisk::open(&user.directory.join("saved"), &[]).unwrap());
+    let objects = OfflineObjects::open(disk, cluster.registry().network_id()).unwrap();
+    assert!(objects.get_objects(&[state_root]).unwrap()[0].is_some());
+}
+
+fn get_lane(cluster: &Cluster, process: &str) -> LaneId {
+    cluster.registry().get_lane(process.parse::<ProcessId>().unwrap().shard())
+}
+
+fn spawn_in_lane(cluster: &Cluster, user: &User, lane: LaneId) -> String {
+    let mut processes = std::iter::repeat_with(|| user.spawn_process("example:counter --wait"));
+    processes.find(|process| get_lane(cluster, process) == lane).unwrap()
+}
+
+fn kill_units(cluster: &Cluster) {
+    (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
+}
+
+/// Sends messages to `process` until its lane has a sealed segment and a snapshot.
+fn seal_first_segment(cluster: &Cluster, user: &User, process: &str) {
+    let (data, lane) = (user.directory.join("data/storage-0"), get_lane(cluster, process));
+    fs::write(user.directory.join("payload"), vec![0; 1 << 20]).unwrap();
+    let arguments = format!("send {process} --data-file payload --timeout 90");
+    (0..40).for_each(|_| drop(user.run_lines(&arguments)));
+    // The segment's file exists before the manifest commits it. Its removal until then is no loss.
+    let names = [format!("manifests/{lane}.manifest"), format!("lane-{lane}/snapshot")];
+    wait_until("a manifest and a snapshot exist", || {
+        names.iter().all(|name| data.join(name).exists())
+    });
+}
+
+/// Leaves the storage node starting, with the saved consent.
+fn accept_loss_of_first_segment(cluster: &Cluster, user: &User, lane: LaneId) {
+    let directory = user.directory.join(format!("data/storage-0/lane-{lane}"));
+    cluster.kill_node("storage-0").unwrap();
+    fs::remove_file(directory.join("segments/0000000000.segment")).unwrap();
+    cluster.start_node("storage-0").unwrap();
+    wait_until("the node has saved the consent", || {
+        user.build_command(CONSENT_COMMAND).output().unwrap();
+        directory.join("accepted-losses").exists()
+    });
+    cluster.kill_node("storage-0").unwrap();
+    cluster.start_node("storage-0").unwrap();
+}
+
 fn continue_after_segment_loss(layout: Layout, create_process: fn(&User) -> String) {
     let cluster = start_cluster(layout);
     let user = User::new(&cluster);
     let (path, process) = (user.directory, create_process(&user));
     // No cursor covers the blocks that are lost.
-    let units = [0, 1, 2].map(|index| format!("compute-{index}"));
-    units.iter().for_each(|name| cluster.kill_node(name).unwrap());
-    let shard = process.parse::<ProcessId>().unwrap().shard();
-    let lane = cluster.registry().get_lane(shard);
-    let segment = path.join(format!("data/storage-0/lane-{lane}/segments/0000000000.segment"));
-    fs::write(path.join("payload"), vec![0; 1 << 20]).unwrap();
-    (0..40).for_each(|_| drop(user.run_lines(&format!("send {process} --data-file payload"))));
-    let snapshot = path.join(format!("data/storage-0/lane-{lane}/snapshot"));
-    wait_until("a segment and a snapshot exist", || segment.exists() && snapshot.exists());
-    cluster.kill_node("storage-0").unwrap();
-    fs::remove_file(segment).unwrap();
-    cluster.start_node("storage-0").unwrap();
-    let consent = "network accept-data-loss --config nodes/storage-0/node.toml --yes";
-    wait_until("the node has saved the consent", || {
-        user.build_command(consent).output().unwrap();
-        snapshot.with_file_name("accepted-losses").exists()
-    });
-    cluster.kill_node("storage-0").unwrap();
-    cluster.start_node("storage-0").unwrap();
+    kill_units(&cluster);
+    let lane = get_lane(&cluster, &process);
+    seal_first_segment(&cluster, &user, &process);
+    accept_loss_of_first_segment(&cluster, &user, lane);
     user.run_lines(&format!("send {process} --timeout 90"));
 
     run_json(path, "cluster up --dir . --timeout 90");
-    let mut processes = std::iter::repeat_with(|| user.spawn_process("example:counter --wait"));
-    let is_in_lane =
-        |id: &String| cluster.registry().get_lane(id.parse::<ProcessId>().unwrap().shard()) == lane;
-    let neighbor = processes.find(is_in_lane).unwrap();
+    let neighbor = spawn_in_lane(&cluster, &user, lane);
 
     run_json(path, "backup --config nodes/storage-0/node.toml --out saved");
     run_json(path, "cluster down --dir .");
     fs::remove_dir_all(path.join("data/storage-0")).unwrap();
     run_json(path, "restore saved --config nodes/storage-0/node.toml");
-    run_json(path, consent);
+    run_json(path, CONSENT_COMMAND);
     run_json(path, "cluster up --dir . --timeout 90");
     let marker = path.join("data/storage-0").join(veract_node::REFILL_MARKER_NAME);
     wait_until("the node has checked all its objects", || marker.exists());
