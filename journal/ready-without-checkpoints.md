@@ -11,7 +11,13 @@
 
 **Rejected.** Waiting after every start would make each step of a rolling restart read all objects, and would leave intact nodes unready while another lane is down.
 
-**Limit.** After three attempts at a source that does not answer, the node is ready, and keeps trying.
+**A source that is down.** At first the node was ready after three attempts, so the operator could go on and destroy the only copy. Now it stays unready while it lacks
+one of the last two counted checkpoints of a process and a node that may have it does not answer. That ends when the node answers, also with an empty disk, or is removed.
+`refilling_node_is_not_ready_until_the_only_source_of_a_checkpoint_returns` and `..._is_removed` failed without this.
+The cost: `network restart` refuses to start that source, since a peer is not ready. Start it directly.
+
+**Limit.** An older checkpoint, a listing that fails for one process and a disk that refuses objects still get three attempts before the node is ready. It keeps trying.
+Every node may have freed an older checkpoint, so waiting for those would keep each new disk unready while any storage node is down.
 
 **Regression.** An independent model tester found nodes unready for 182 s after an accepted loss of segments, because each listing of a lost checkpoint record ran into its timeout.
 Storage now leaves such records out of a listing.
@@ -21,4 +27,5 @@ Storage now leaves such records out of a listing.
 
 **Cost.** Such a node is ready later, and so is each node at its first start after an upgrade. That time was not measured.
 
-After that change, `backup` failed on a checkpoint whose slot was in the lost segment. Such a slot now counts as present. Only the tester's script covers this.
+After that change, `backup` failed on a checkpoint whose slot was in the lost segment. Such a slot now counts as present.
+`backup_keeps_a_checkpoint_whose_slot_is_in_an_accepted_loss` fails without that.

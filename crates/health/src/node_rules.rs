@@ -178,7 +178,8 @@ fn describe_unsaved_registry(node: &Node, observation: &Observation) -> Option<P
 
 fn describe_object_repair(node: &Node, severity: Severity) -> Problem {
     let predicate = "is copying checkpoints from other storage nodes".to_owned();
-    let remedy = "Replace no other storage node or disk until this ends.";
+    let remedy = "Replace no other storage node or disk until this ends. If a storage node is down, \
+                  start it, or remove it to give up its checkpoints.";
     build_problem(severity, CopyingCheckpoints, node, predicate, remedy)
 }
 

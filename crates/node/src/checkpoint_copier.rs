@@ -13,7 +13,9 @@ use veract_protocol::{
 };
 use veract_store::{ObjectRepository, StoreError};
 
-use crate::retention::{Roots, StateObjects, list_counted_roots, visit_kept_states};
+use crate::retention::{
+    LATEST_CHECKPOINT_COUNT, Roots, StateObjects, list_counted_roots, visit_kept_states,
+};
 
 /// About 1 MiB of memory leaves.
 const OBJECTS_PER_REQUEST: usize = 64;
@@ -54,17 +56,37 @@ pub struct CheckpointCopier<'a> {
     sources: Vec<NodeId>,
     outcome: Cell<CopyOutcome>,
     unavailable_sources: RefCell<BTreeSet<NodeId>>,
+    /// The processes that lacked one of their latest checkpoints at their last listing, each with the
+    /// nodes that did not answer then.
+    required_sources: BTreeMap<ProcessId, BTreeSet<NodeId>>,
 }
 
 impl<'a> CheckpointCopier<'a> {
     pub fn new(client: &'a Client, destination: &'a dyn ObjectRepository) -> Self {
-        let (avoided_until, sources, outcome, unavailable_sources) = Default::default();
-        Self { client, destination, avoided_until, sources, outcome, unavailable_sources }
+        let (avoided_until, sources, outcome, unavailable_sources, required_sources) =
+            Default::default();
+        Self {
+            client,
+            destination,
+            avoided_until,
+            sources,
+            outcome,
+            unavailable_sources,
+            required_sources,
+        }
     }
 
     /// Returns the nodes that did not answer for an object which the last copied shard still lacks.
     pub(crate) fn list_unavailable_sources(&self) -> BTreeSet<NodeId> {
         self.unavailable_sources.borrow().clone()
+    }
+
+    /// Returns the nodes that did not answer and may have one of the latest checkpoints of a process of
+    /// `shard`. An older checkpoint does not count, since every node may have freed it.
+    pub(crate) fn list_required_sources(&self, shard: ShardId) -> BTreeSet<NodeId> {
+        let processes = self.required_sources.range(ProcessId::new(shard, Hash::ZERO)..);
+        let processes = processes.take_while(|(process, _)| process.shard() == shard);
+        processes.flat_map(|(_, sources)| sources).copied().collect()
     }
 
     /// Copies the kept checkpoints of the processes of `shard`, as if each log ended at the last slot
@@ -105,7 +127,13 @@ impl<'a> CheckpointCopier<'a> {
                     {
                         counted.pop_last();
                     }
-                    self.copy_checkpoints(counted)?;
+                    let has_latest = self.copy_checkpoints(counted)?;
+                    let unavailable_sources = self.list_unavailable_sources();
+                    if has_latest || unavailable_sources.is_empty() {
+                        self.required_sources.remove(process);
+                    } else {
+                        self.required_sources.insert(*process, unavailable_sources);
+                    }
                 }
             }
             next = page.next;
@@ -113,7 +141,10 @@ impl<'a> CheckpointCopier<'a> {
         Ok(self.outcome.get())
     }
 
-    fn copy_checkpoints(&self, counted: Roots) -> Result<(), StoreError> {
+    /// Returns whether the destination now has the last [`LATEST_CHECKPOINT_COUNT`] of `counted`.
+    fn copy_checkpoints(&self, counted: Roots) -> Result<bool, StoreError> {
+        let latest = counted.iter().rev().take(LATEST_CHECKPOINT_COUNT);
+        let mut missing_roots = BTreeSet::from_iter(latest.map(|(_, root)| *root));
         let mut available = Vec::new();
         for batch in Vec::from_iter(counted).chunks(OBJECTS_PER_REQUEST) {
             let roots = self.read_objects(&Vec::from_iter(batch.iter().map(|(_, root)| *root)));
@@ -130,10 +161,12 @@ impl<'a> CheckpointCopier<'a> {
                 && self.copy_objects(&[root])?
             {
                 stored = state.hashes.clone();
+                missing_roots.remove(&root);
             }
             Ok(())
         };
-        visit_kept_states(&available, |hashes| Ok(self.read_objects(hashes)), copy_state)
+        visit_kept_states(&available, |hashes| Ok(self.read_objects(hashes)), copy_state)?;
+        Ok(missing_roots.is_empty())
     }
 
     /// Returns whether the destination now has all of `hashes`.

@@ -10,7 +10,9 @@ use tokio::runtime::Handle;
 use veract_client::Client;
 use veract_config::NodeConfig;
 use veract_health::ObjectRepair;
-use veract_protocol::{Bytes, Hash, NodeId, NodeRole, NodeStatus, ProcessId, Registry, ShardId};
+use veract_protocol::{
+    Bytes, Hash, Node, NodeId, NodeRole, NodeStatus, ProcessId, Registry, ShardId,
+};
 use veract_store::{ObjectRepository, Store};
 
 use crate::NodeError;
@@ -26,7 +28,10 @@ const COLLECTION_PERIODS_PER_CHECK: u32 = 40;
 /// Periodic checks take at most about one in this many seconds.
 const CHECK_TIME_DIVISOR: u32 = 20;
 /// A drain or a refill waits for this many attempts, and so not for a node that is down or a full disk.
+/// A refill also waits for the [required sources](ShardCheck::required_sources).
 const AWAITED_ATTEMPT_COUNT: u32 = 3;
+/// The minimum interval between attempts at a required source.
+const REQUIRED_SOURCE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) type RepairStatus = Arc<Mutex<ObjectRepair>>;
 
@@ -39,11 +44,14 @@ struct ShardCheck {
     attempt_count: u32,
     /// Those of the last attempt that listed the shard's checkpoints.
     unavailable_sources: BTreeSet<NodeId>,
+    /// During a refill, the nodes that are down and may have the only copy of a latest checkpoint.
+    required_sources: BTreeSet<NodeId>,
 }
 
 impl ShardCheck {
     fn new(due_at: Instant, sources: CopySources) -> Self {
-        Self { due_at, sources, attempt_count: 0, unavailable_sources: BTreeSet::new() }
+        let (unavailable_sources, required_sources) = Default::default();
+        Self { due_at, sources, attempt_count: 0, unavailable_sources, required_sources }
     }
 
     fn is_awaited(&self) -> bool {
@@ -82,6 +90,7 @@ pub(crate) fn start_object_repair(
         let mut copier = CheckpointCopier::new(&client, &store);
         let (mut checks, mut candidates) = (BTreeMap::new(), Vec::new());
         let mut lacks_markers = status.lock().is_refilling;
+        let mut is_refilling = lacks_markers;
         // Until then, its registry may not show the shards of which it is a holder.
         while lacks_markers && !are_lanes_ready() {
             std::thread::sleep(READINESS_POLL_INTERVAL);
@@ -96,7 +105,11 @@ pub(crate) fn start_object_repair(
                 let sources = BTreeSet::from_iter(
                     checks.values().flat_map(|check| &check.unavailable_sources),
                 );
+                let mut required = checks.values().flat_map(|check| &check.required_sources);
+                let may_return = |id: &NodeId| registry.get_node(*id).is_ok_and(Node::can_connect);
+                is_refilling = is_refilling && required.any(may_return);
                 *status.lock() = ObjectRepair {
+                    is_refilling,
                     unavailable_sources: sources.into_iter().copied().collect(),
                     checked_version: Some(registry.version()),
                     ..ObjectRepair::default()
@@ -109,7 +122,9 @@ pub(crate) fn start_object_repair(
             let shard_count = checks.len() as u32;
             let due = checks.iter_mut().filter(|(_, check)| check.due_at <= now);
             match due.min_by_key(|(_, check)| (!check.is_awaited(), check.due_at)) {
-                Some((shard, check)) => run_check(&mut copier, *shard, check, period, shard_count),
+                Some((shard, check)) => {
+                    run_check(&mut copier, *shard, check, period, shard_count, is_refilling)
+                }
                 None => std::thread::sleep(POLL_INTERVAL),
             }
         }
@@ -152,6 +167,7 @@ fn run_check(
     check: &mut ShardCheck,
     period: Duration,
     shard_count: u32,
+    is_refilling: bool,
 ) {
     let started_at = Instant::now();
     let outcome = copier.copy_shard(shard, check.sources, |_, _| Ok(true));
@@ -174,8 +190,14 @@ fn run_check(
         }
         Err(error) => tracing::warn!(%shard, %error, "cannot copy checkpoint objects"),
     }
-    let delay =
-        POLL_INTERVAL.max(duration).saturating_mul(2_u32.saturating_pow(check.attempt_count));
+    check.required_sources =
+        if is_refilling { copier.list_required_sources(shard) } else { BTreeSet::new() };
+    let delay = match check.required_sources.is_empty() {
+        true => {
+            POLL_INTERVAL.max(duration).saturating_mul(2_u32.saturating_pow(check.attempt_count))
+        }
+        false => REQUIRED_SOURCE_INTERVAL.max(duration),
+    };
     check.due_at = now + if check.is_awaited() { POLL_INTERVAL } else { delay.min(period) };
     check.attempt_count += 1;
     check.unavailable_sources = copier.list_unavailable_sources();

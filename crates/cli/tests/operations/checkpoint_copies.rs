@@ -27,6 +27,13 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
     let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
     let user = User::new(&cluster);
     let process = create_idle_process(&cluster, &user);
+    // A checkpoint counts once one holder has it, which may be `storage-0`. This start copies it.
+    cluster.kill_node("storage-1").unwrap();
+    _ = fs::remove_file(
+        user.directory.join("data/storage-1").join(veract_node::REFILL_MARKER_NAME),
+    );
+    cluster.start_node("storage-1").unwrap();
+    wait_for_storage_nodes(&user, 3);
     for name in ["storage-0", "storage-1", "storage-2"] {
         cluster.kill_node(name).unwrap();
         fs::remove_dir_all(user.directory.join("data").join(name)).unwrap();
@@ -36,6 +43,77 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
         assert!(packs.exists(), "{name} is ready without its checkpoints");
     }
     assert_checkpoint_is_used(&user, &process);
+}
+
+#[test]
+fn refilling_node_is_not_ready_until_the_only_source_of_a_checkpoint_returns() {
+    refill_while_only_source_is_down(|cluster, user, source| {
+        cluster.start_node(source).unwrap();
+        wait_for_storage_nodes(user, 5);
+        true
+    });
+}
+
+#[test]
+fn refilling_node_is_not_ready_until_the_only_source_of_a_checkpoint_is_removed() {
+    refill_while_only_source_is_down(|_, user, source| {
+        run_json(user.directory, &format!("network remove-node {source} --timeout 90"));
+        false
+    });
+}
+
+/// `end_outage` gets the source's name, and returns whether the checkpoint is available afterwards.
+fn refill_while_only_source_is_down(end_outage: impl Fn(&Cluster, &User, &str) -> bool) {
+    let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let (user, registry) = (User::new(&cluster), cluster.registry());
+    let process = create_idle_process(&cluster, &user);
+    let holders = registry.get_object_holders(process.parse().unwrap());
+    let [holder, source] = [0, 1].map(|index| registry.get_node(holders[index]).unwrap());
+    let get_path = |name: &str, file: &str| user.directory.join("data").join(name).join(file);
+    let saved_objects = user.directory.join("saved-objects");
+
+    // No running node ever has the objects, so none can copy them before `source` is down.
+    cluster.kill_all_nodes().unwrap();
+    let mut names = list_names(&cluster, &[NodeRole::Storage]);
+    names.sort_by_key(|name| Reverse(get_pack_size(&user, name)));
+    fs::rename(get_path(&names[0], "objects"), &saved_objects).unwrap();
+    for name in &names {
+        _ = fs::remove_dir_all(get_path(name, "objects"));
+        cluster.start_node(name).unwrap();
+    }
+    wait_for_storage_nodes(&user, 5);
+    cluster.kill_node(&source.name).unwrap();
+    _ = fs::remove_dir_all(get_path(&source.name, "objects"));
+    fs::rename(saved_objects, get_path(&source.name, "objects")).unwrap();
+
+    cluster.kill_node(&holder.name).unwrap();
+    fs::remove_dir_all(user.directory.join("data").join(&holder.name)).unwrap();
+    cluster.start_node(&holder.name).unwrap();
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let client = runtime.block_on(async { Client::new(registry.clone()) });
+    let fetch_observation = || {
+        let answer = runtime.block_on(veract_health::fetch_answer(&client, holder.id));
+        answer.ok().map(|answer| answer.observation)
+    };
+    wait_until("the holder has made its first attempts", || {
+        fetch_observation().is_some_and(|observation| {
+            assert!(!observation.report.ready, "the holder is ready without the checkpoint");
+            let repair = observation.object_repair.unwrap_or_default();
+            repair.is_refilling && repair.unavailable_sources.contains(&source.id)
+        })
+    });
+    let is_available = end_outage(&cluster, &user, &source.name);
+    wait_until("the holder is ready", || {
+        fetch_observation().is_some_and(|observation| observation.report.ready)
+    });
+    assert_eq!(get_pack_size(&user, &holder.name) > 0, is_available);
+}
+
+/// Returns the size of the first pack of the storage node `name`, or 0 if it has none.
+fn get_pack_size(user: &User, name: &str) -> u64 {
+    let path = user.directory.join(format!("data/{name}/objects/packs/0000000000.pack"));
+    fs::metadata(path).map_or(0, |pack| pack.len())
 }
 
 #[test]
