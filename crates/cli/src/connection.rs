@@ -13,17 +13,31 @@ use crate::options::GlobalOptions;
 
 /// Reads the genesis file, and loads the current registry and the network's time.
 pub async fn connect_client(options: &GlobalOptions) -> CommandResult<Client> {
-    connect_client_for(options, None).await
+    connect_client_for(options, None, false).await
 }
 
-/// With a `target`, it also connects to that process's scheduler.
+/// Like [`connect_client`], for a command whose exit code is a verdict on the network.
+pub async fn connect_verifying_client(options: &GlobalOptions) -> CommandResult<Client> {
+    connect_client_for(options, None, true).await
+}
+
+/// With a `target`, it also connects to that process's scheduler. With `checks_history`, it asks a
+/// majority of the storage nodes for a recovery that the first responder has missed.
 async fn connect_client_for(
     options: &GlobalOptions,
     target: Option<ProcessId>,
+    checks_history: bool,
 ) -> CommandResult<Client> {
     let path = options.find_network_file()?;
     let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
-    let state = client.load_network_state(target).await;
+    let base = client.registry();
+    let mut state = client.load_network_state(target).await;
+    if checks_history
+        && matches!(state, Ok(()) | Err(ClientError::InvalidAnswer(_)))
+        && client.adopt_later_history(&base).await.or_unavailable()?
+    {
+        state = client.load_network_state(target).await;
+    }
     if let Err(error @ ClientError::InvalidAnswer(_)) = state {
         return Err(error.into());
     }
@@ -62,7 +76,7 @@ impl TimeoutArguments {
         // One message or read needs no worker threads, and starting them would dominate its time.
         let runtime = Builder::new_current_thread().enable_all().build().or_unavailable()?;
         let result = runtime.block_on(async {
-            let client = connect_client_for(options, target)
+            let client = connect_client_for(options, target, false)
                 .await?
                 .with_timeout(Duration::from_secs(self.timeout.into()));
             let result = command(&client).await;

@@ -30,7 +30,11 @@ impl Client {
     /// Validates `genesis` and loads the current registry and the network's time.
     pub async fn connect(genesis: Genesis) -> Result<Self> {
         let client = Self::new(Registry::new(genesis).map_err(ClientError::Rejected)?);
+        let base = client.registry();
         client.load_network_state(None).await?;
+        if client.adopt_later_history(&base).await == Ok(true) {
+            client.load_network_state(None).await?;
+        }
         Ok(client)
     }
 
@@ -39,6 +43,18 @@ impl Client {
     /// With a `target`, it connects to that process's scheduler meanwhile and accepts the registry
     /// of any replica, which is the quickest way to a first message.
     pub async fn load_network_state(&self, target: Option<ProcessId>) -> Result<()> {
+        let base = self.registry();
+        let result = self.load_registry_and_time(target).await;
+        // The first records may have come from a replica that has missed a recovery.
+        if matches!(result, Err(ClientError::InvalidAnswer(_)))
+            && self.adopt_later_history(&base).await == Ok(true)
+        {
+            return self.load_registry_and_time(target).await;
+        }
+        result
+    }
+
+    async fn load_registry_and_time(&self, target: Option<ProcessId>) -> Result<()> {
         let requester = self.with_lookup_timeout(2);
         target.inspect(|target| self.prepare_shard(target.shard()));
         requester.synchronize().await?;

@@ -12,7 +12,7 @@ use veract_verifier::{
 };
 
 use super::block_on;
-use crate::connection::connect_client;
+use crate::connection::connect_verifying_client;
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
@@ -42,7 +42,7 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     block_on(async {
-        let client = connect_client(options).await?;
+        let client = connect_verifying_client(options).await?;
         if arguments.follow.is_empty() {
             audit_network(&client, u64::from(arguments.delivery_timeout) * SECOND, options.output)
                 .await
@@ -105,8 +105,9 @@ async fn follow_processes(client: &Client, arguments: Arguments, output: Output)
         )));
     }
     let (sender, mut updates) = mpsc::channel(1);
-    let watch =
-        client.run_verifier(move |verifier| poll_watchers(verifier, &processes, &sender, output));
+    let watch = client.run_verifier_across_recoveries(move |verifier| {
+        poll_watchers(verifier, &processes, &sender, output)
+    });
     let publish = async {
         while let Some(update) = updates.recv().await {
             output.print_result(&update, || {

@@ -15,7 +15,7 @@ use veract_verifier::{
 
 use super::block_on;
 use super::network::administrator::{Administrator, AdministratorArguments};
-use crate::connection::connect_client;
+use crate::connection::connect_verifying_client;
 use crate::evidence::{Account, WithEvidence};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
@@ -121,7 +121,7 @@ struct CheckArguments {
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let output = options.output;
     block_on(async {
-        let client = &connect_client(options).await?;
+        let client = &connect_verifying_client(options).await?;
         match arguments.command {
             Command::Export(arguments) => export_bundle(client, arguments, output).await,
             Command::ExportState(arguments) => export_state(client, arguments, output).await,

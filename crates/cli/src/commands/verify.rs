@@ -10,7 +10,7 @@ use veract_verifier::{
 };
 
 use super::block_on;
-use crate::connection::connect_client;
+use crate::connection::connect_verifying_client;
 use crate::display::{
     format_bytes, format_code_history, format_excerpt, format_partial_bytes,
     format_replayed_effects, format_status,
@@ -121,7 +121,7 @@ async fn verify_attested(
     arguments: &Arguments,
     options: &GlobalOptions,
 ) -> CommandResult<Printed> {
-    let client = connect_client(options).await?;
+    let client = connect_verifying_client(options).await?;
     let answer = client.read_state(process, arguments.slot).await?;
     let (slot, log_hash, state_root) = (answer.slot, answer.log_hash, answer.value);
     let signers: Vec<_> = answer.statements.iter().map(|statement| statement.signer).collect();
@@ -146,7 +146,7 @@ async fn verify_process(
     arguments: &Arguments,
     options: &GlobalOptions,
 ) -> CommandResult<Printed> {
-    let client = connect_client(options).await?;
+    let client = connect_verifying_client(options).await?;
     let (slot, first_slot, print_progress) =
         (arguments.slot, arguments.from, build_progress_printer(options.output, "slots"));
     let verification = client.run_verifier(move |verifier| {
@@ -199,7 +199,7 @@ async fn verify_cascade(
     level: Level,
     options: &GlobalOptions,
 ) -> CommandResult<Printed> {
-    let client = connect_client(options).await?;
+    let client = connect_verifying_client(options).await?;
     let verification = client.run_verifier(move |verifier| {
         let (report, trusted_states) = verifier.replay_cascade(message_id, level)?;
         let first = &report.messages[0];

@@ -9,6 +9,7 @@ mod control;
 mod failover;
 mod feed_cursor;
 mod feed_page;
+mod history;
 pub(crate) mod interface;
 mod lane;
 mod leader_check;

@@ -20,7 +20,36 @@ const UNIT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);
 
 impl Requester {
     /// Runs `operation` on a blocking thread, with a verifier that reads from this network.
+    /// It gives no verdict if a recovery has abandoned this client's registry, or if `operation`
+    /// fails across a recovery.
     pub async fn run_verifier<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&Verifier) -> veract_verifier::Result<T> + Send + 'static,
+    ) -> veract_verifier::Result<T> {
+        use veract_verifier::Error::{Invalid, Source};
+
+        self.adopt_later_history(&self.registry()).await.map_err(Source)?;
+        let epoch = self.registry().recovery_epoch();
+        let result = self.run_verifier_across_recoveries(operation).await;
+        // Data of two histories may differ without anybody's fault.
+        if let Err(
+            Invalid(cause) | Source(cause @ (Error::InvalidProof(_) | Error::InvalidSignature(_))),
+        ) = &result
+        {
+            self.adopt_later_history(&self.registry()).await.map_err(Source)?;
+            let current_epoch = self.registry().recovery_epoch();
+            if current_epoch != epoch {
+                return Err(Source(Error::Unavailable(format!(
+                    "the check began before the recovery of epoch {current_epoch} was known; start \
+                     again ({cause})"
+                ))));
+            }
+        }
+        result
+    }
+
+    /// Like [`Self::run_verifier`], for a watcher, which has to fail if a recovery loses its slots.
+    pub async fn run_verifier_across_recoveries<T: Send + 'static>(
         &self,
         operation: impl FnOnce(&Verifier) -> veract_verifier::Result<T> + Send + 'static,
     ) -> veract_verifier::Result<T> {

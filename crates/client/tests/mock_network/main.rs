@@ -2,7 +2,7 @@
 
 mod feed;
 mod former_leader;
-mod known_issues;
+mod histories;
 mod model;
 mod objects;
 mod proxy;

@@ -47,6 +47,8 @@ pub struct Model {
     pub ignored_packet_count: usize,
     /// Storage nodes that have no entries, and believe that they lead.
     pub stale_nodes: HashSet<NodeId>,
+    /// The registry that each listed storage node serves, from genesis on.
+    pub registries: HashMap<NodeId, RegistryUpdate>,
     /// Compute units that attest empty outboxes and a false state root.
     pub liars: HashSet<NodeId>,
     /// What `liars` do to a feed's page before they sign it.
@@ -91,6 +93,7 @@ impl Model {
             overloaded: HashSet::new(),
             ignored_packet_count: 0,
             stale_nodes: HashSet::new(),
+            registries: HashMap::new(),
             liars: HashSet::new(),
             alter_page: |_, _| {},
             get_block_time: |_| 1,
@@ -340,7 +343,10 @@ impl Model {
                 Response::Report(Box::new(Signed::new(&self.ledger.get_identity(node), report)))
             }
             Request::GetObjects(hashes) => Response::Objects(vec![None; hashes.len()]),
-            Request::GetRegistry { .. } => Response::Registry(None),
+            Request::GetRegistry { after_version } => Response::Registry(
+                (self.registries.get(&node).cloned())
+                    .filter(|update| update.records.len() as u64 > after_version),
+            ),
             Request::GetHeads(processes) => Response::Heads(
                 processes.into_iter().map(|process| self.get_head(process)).collect(),
             ),

@@ -1,8 +1,9 @@
 /** Downloads logs and replays them on the local engine. */
 
-import { ensure, ensureEqual, UnavailableError } from "../errors.js";
+import { ensure, ensureEqual, UnavailableError, VerificationError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
+import { RESTORE_REMEDY } from "../protocol/registry.js";
 import { hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
 import { linkMessages, type ReplayedCascade } from "../verifier/cascade-bundle.js";
@@ -101,11 +102,38 @@ function replayFromCheckpoint(
 
 const REPLAY_FUNCTIONS = { full: replayFromStart, segment: replayFromCheckpoint };
 
+/** Runs `check`. Data of two histories may differ without anybody's fault, so that is no verdict. */
+async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): Promise<T> {
+  let epoch: bigint | undefined;
+  try {
+    epoch = (await client.refreshRegistry()).recoveryEpoch;
+    return await check();
+  } catch (cause) {
+    if (!(cause instanceof VerificationError)) throw cause;
+    if (cause.message.includes(RESTORE_REMEDY))
+      throw new UnavailableError(cause.message, { cause });
+    const { recoveryEpoch } = client.registry;
+    if (epoch === undefined || epoch === recoveryEpoch) throw cause;
+    throw new UnavailableError(
+      `the check began before the recovery of epoch ${recoveryEpoch} was known; start again`,
+      { cause },
+    );
+  }
+}
+
 /** Replays `process` to `slot`, by default the latest, and checks the committee's state root. */
-export async function verifyProcess(
+export function verifyProcess(
   client: Client,
   process: Hex,
   options: VerifyOptions & { slot?: bigint } = {},
+): Promise<VerifiedState> {
+  return checkWithinHistory(client, () => checkProcess(client, process, options));
+}
+
+async function checkProcess(
+  client: Client,
+  process: Hex,
+  options: VerifyOptions & { slot?: bigint },
 ): Promise<VerifiedState> {
   const attested = await client.readState(process, options);
   const state = await REPLAY_FUNCTIONS[options.level ?? "full"](
@@ -123,10 +151,18 @@ export async function verifyProcess(
 }
 
 /** Waits for the whole cascade to which a message belongs, and checks every result by replay. */
-export async function verifyCascade(
+export function verifyCascade(
   client: Client,
   messageId: Hex,
   options: VerifyOptions & { process?: Hex } = {},
+): Promise<VerifiedCascade> {
+  return checkWithinHistory(client, () => checkCascade(client, messageId, options));
+}
+
+async function checkCascade(
+  client: Client,
+  messageId: Hex,
+  options: VerifyOptions & { process?: Hex },
 ): Promise<VerifiedCascade> {
   const first = await findFirstEntry(client, await client.findMessage(messageId, options));
   const { messages } = await client.readCascade(first.messageId, {

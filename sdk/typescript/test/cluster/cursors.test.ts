@@ -9,7 +9,10 @@ import {
   HistoryChangedError,
   InvalidInputError,
   SecretKey,
+  UnavailableError,
   VerificationError,
+  verifyCascade,
+  verifyProcess,
 } from "@veract/sdk";
 import { resultsCodec } from "../../src/client/cascade.js";
 import { encodeBase64 } from "../../src/protocol/bytes.js";
@@ -158,6 +161,16 @@ test("a client that has verified a lost slot refuses the state of its replacemen
 test("a client whose registry has lost records reports no upload", async () => {
   for (const [uploader, lostModule] of uploaders)
     await assert.rejects(uploader.uploadModule(lostModule), /restored from a backup/);
+});
+
+test("a client whose registry has lost records gives no verdict", async () => {
+  const { messageId } = await client.sendMessage(key, longer, "x");
+  const isNoVerdict = (error: unknown) =>
+    error instanceof UnavailableError && error.message.includes("restored from a backup");
+  for (const [uploader] of uploaders) {
+    await assert.rejects(verifyProcess(uploader, longer), isNoVerdict);
+    await assert.rejects(verifyCascade(uploader, messageId), isNoVerdict);
+  }
 });
 
 test("a slot that a second restore loses is noticed without a read between the two", async () => {

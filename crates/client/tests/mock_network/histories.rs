@@ -1,0 +1,133 @@
+//! Verification beside a storage node that has missed a recovery which lost registry records.
+
+use std::sync::{Arc, OnceLock};
+
+use veract_client::Client;
+use veract_protocol::wire::{Request, Response};
+use veract_protocol::{Error, NodeId, RegistryChange, RegistryUpdate, hash_object};
+
+use crate::model::{INITIAL_LEADER, Model};
+use crate::server::MockNetwork;
+
+const STALE_NODE: NodeId = NodeId(INITIAL_LEADER.0 + 4);
+
+/// Returns the update from genesis of a history with the upload of `module`, which the ledger lacks.
+fn build_other_history(model: &Model, module: &[u8]) -> RegistryUpdate {
+    model.ledger.clone().change_registry(RegistryChange::Module(hash_object(module)), None)
+}
+
+/// Makes [`STALE_NODE`] serve `stale`, and every other storage node `current`.
+fn serve_registries(model: &mut Model, stale: RegistryUpdate, current: &RegistryUpdate) {
+    let current_nodes = (INITIAL_LEADER.0..STALE_NODE.0).map(|id| (NodeId(id), current.clone()));
+    model.registries = current_nodes.chain([(STALE_NODE, stale)]).collect();
+}
+
+fn start_recovered_network() -> (Arc<MockNetwork>, Client) {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        let (stale, current) =
+            (build_other_history(model, b"lost"), model.ledger.record_recovery(1));
+        serve_registries(model, stale, &current);
+    });
+    (network, client)
+}
+
+/// Gives `client` the registry of [`STALE_NODE`], as if that had responded first.
+fn adopt_stale_registry(network: &MockNetwork, client: &Client) {
+    let update = network.update(|model| model.registries[&STALE_NODE].clone());
+    client.adopt_registry(Arc::new(client.registry().apply_update(&update).unwrap()));
+}
+
+async fn run_failing_check(client: &Client) -> veract_verifier::Result<()> {
+    client.run_verifier(|_| Err(Error::InvalidProof("violation".into()).into())).await
+}
+
+#[tokio::test]
+async fn abandoned_registry_of_a_stale_replica_gives_no_verdict() {
+    static RECOVERY: OnceLock<RegistryUpdate> = OnceLock::new();
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        let mut abandoned = model.ledger.clone();
+        abandoned.upload_module(b"lost");
+        client.adopt_registry(Arc::new(abandoned.registry));
+        RECOVERY.get_or_init(|| model.ledger.record_recovery(1));
+        model.alter_response = |_, response| {
+            if let Response::Registry(update) = response {
+                *update = RECOVERY.get().cloned();
+            }
+        };
+    });
+    let outcome = client.run_verifier(|_| Ok(())).await.map_err(Error::from);
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn new_client_leaves_the_registry_of_a_stale_replica_and_finds_a_violation() {
+    let (network, client) = start_recovered_network();
+    let base = client.registry();
+    adopt_stale_registry(&network, &client);
+    assert_eq!(client.adopt_later_history(&base).await, Ok(true));
+    let epoch = client.run_verifier(|verifier| Ok(verifier.get_registry().recovery_epoch()));
+    assert_eq!(epoch.await, Ok(1));
+    assert!(matches!(run_failing_check(&client).await, Err(veract_verifier::Error::Invalid(_))));
+}
+
+#[tokio::test]
+async fn client_connects_to_the_recovered_history_after_a_stale_first_response() {
+    let (network, client) = start_recovered_network();
+    // Only the stale node responds, until the client asks for the records after its registry.
+    let current_nodes = (INITIAL_LEADER.0..STALE_NODE.0).map(NodeId);
+    network.update(|model| model.overloaded.extend(current_nodes));
+    let resume_nodes = async {
+        let is_later_request =
+            |request: &_| matches!(request, Request::GetRegistry { after_version: 1 });
+        network.wait_until(|model| model.requests.iter().any(is_later_request)).await;
+        network.update(|model| model.overloaded.clear());
+    };
+    let genesis = client.registry().genesis().clone();
+    let client = tokio::join!(Client::connect(genesis), resume_nodes).0.unwrap();
+    assert_eq!(client.registry().recovery_epoch(), 1);
+}
+
+#[tokio::test]
+async fn check_that_fails_across_a_recovery_gives_no_verdict() {
+    let (network, client) = MockNetwork::start();
+    let outcome = client.run_verifier(move |_| {
+        network.update(|model| {
+            let (stale, current) =
+                (build_other_history(model, b"lost"), model.ledger.record_recovery(1));
+            serve_registries(model, stale, &current);
+        });
+        Err::<(), _>(Error::InvalidProof("data of two histories".into()).into())
+    });
+    let outcome = outcome.await.map_err(Error::from);
+    assert!(matches!(outcome, Err(Error::Unavailable(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn fork_of_the_registry_without_a_recovery_is_invalid() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        let [first, second] = [b"a", b"b"].map(|module| build_other_history(model, module));
+        serve_registries(model, first, &second);
+    });
+    adopt_stale_registry(&network, &client);
+    network.update(|model| _ = model.paused.insert(STALE_NODE));
+    let outcome = client.run_verifier(|_| Ok(())).await.map_err(Error::from);
+    assert!(matches!(outcome, Err(Error::InvalidProof(_))), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn uncertified_recovery_hides_no_violation() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        let mut forged = model.ledger.clone().record_recovery(1);
+        let certificate = &mut Arc::make_mut(&mut forged.proof.lane_proof.certificate).certificate;
+        Arc::make_mut(certificate).signatures.truncate(1);
+        let current = build_other_history(model, b"kept");
+        serve_registries(model, forged, &current);
+        // The forger is in every majority that responds.
+        model.paused.extend([1, 2].map(|offset| NodeId(INITIAL_LEADER.0 + offset)));
+    });
+    assert!(matches!(run_failing_check(&client).await, Err(veract_verifier::Error::Invalid(_))));
+}
