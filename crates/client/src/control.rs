@@ -131,7 +131,7 @@ impl Client {
         let (message_id, slot) = (assigned.entry().message_id(), assigned.slot());
         let read_cascade = async {
             self.open_results(assigned.entry().process(), slot..=slot)?.wait_for_page().await?;
-            self.trace(&assigned).await
+            self.trace_partially(&assigned).await.map(|(cascade, _)| cascade)
         };
         let cause = match read_cascade.await {
             Ok(cascade) if cascade.root().result().is_some() => return Ok((assigned, cascade)),

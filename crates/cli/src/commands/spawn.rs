@@ -90,8 +90,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             return check_initialization(cascade).or_check_failed();
         }
         let cascade =
-            tokio::time::timeout(INITIALIZATION_TIMEOUT, client.trace(&receipt.assigned)).await;
-        if let Ok(Ok(cascade)) = cascade
+            tokio::time::timeout(INITIALIZATION_TIMEOUT, client.trace_partially(&receipt.assigned))
+                .await;
+        if let Ok(Ok((cascade, _))) = cascade
             && let Err(error) = check_initialization(&cascade)
         {
             options.output.print_progress(format_args!("warning: {error}"));

@@ -1,8 +1,5 @@
 //! `veract trace`.
 
-use std::time::Instant;
-
-use veract_client::ClientError;
 use veract_protocol::MessageId;
 
 use crate::connection::TimeoutArguments;
@@ -37,21 +34,13 @@ pub fn run(
     timeout.run_client(options, async |client| {
         let assigned = client.find_message(message, None).await?;
         super::policy::warn_of_hold(client, assigned.entry().process(), options).await;
-        let started_at = Instant::now();
-        let cascade = if wait {
-            client.wait_for_settlement(&assigned).await?
+        let (cascade, timeout_error) = if wait {
+            (client.wait_for_settlement(&assigned).await?, None)
         } else {
-            client.trace(&assigned).await?
+            client.trace_partially(&assigned).await?
         };
-        // A trace ends earlier if every message with a slot has its result.
-        let timeout = client.timeout();
-        let has_timed_out = !cascade.is_settled() && started_at.elapsed() >= timeout;
         Receipt { assigned, cascade: Some(cascade), interface: None }
             .print(options.output, format!("message {message}"));
-        if has_timed_out {
-            let cause = "the trace lacks results of stored messages, which may have run".to_owned();
-            return Err(ClientError::Timeout { timeout, cause }.into());
-        }
-        Ok(())
+        timeout_error.map_or(Ok(()), |error| Err(error.into()))
     })
 }

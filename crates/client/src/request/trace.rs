@@ -38,13 +38,28 @@ struct Trace<'a> {
 
 impl Requester {
     /// Returns the cascade of `root` as far as it is scheduled; see [`Cascade::is_settled`].
+    /// It fails if stored messages still lack results at the timeout, since they may have settled.
     pub async fn trace(&self, root: &AssignedMessage) -> Result<Cascade> {
-        self.follow_cascade(root, false).await
+        let (cascade, timeout_error) = self.trace_partially(root).await?;
+        timeout_error.map_or(Ok(cascade), Err)
+    }
+
+    /// Like [`Self::trace`], but returns the results that have arrived beside the error of a timeout.
+    pub async fn trace_partially(
+        &self,
+        root: &AssignedMessage,
+    ) -> Result<(Cascade, Option<ClientError>)> {
+        let (cascade, has_timed_out) = self.follow_cascade(root, false).await?;
+        let timeout_error = has_timed_out.then(|| ClientError::Timeout {
+            timeout: self.timeout,
+            cause: "the trace lacks results of stored messages, which may have run".to_owned(),
+        });
+        Ok((cascade, timeout_error))
     }
 
     /// Waits until the cascade of `root`, which any client may have submitted, is settled.
     pub async fn wait_for_settlement(&self, root: &AssignedMessage) -> Result<Cascade> {
-        let cascade = self.follow_cascade(root, true).await?;
+        let (cascade, _) = self.follow_cascade(root, true).await?;
         if cascade.is_settled() {
             return Ok(cascade);
         }
@@ -107,11 +122,12 @@ impl Requester {
         Ok(ResultBatch::new(attested, leaves, reservation))
     }
 
+    /// Returns the cascade, and whether the timeout has ended the call.
     async fn follow_cascade(
         &self,
         root: &AssignedMessage,
         waits_for_slots: bool,
-    ) -> Result<Cascade> {
+    ) -> Result<(Cascade, bool)> {
         let (entry, started_at) = (root.entry(), Instant::now());
         let registry = self.get_recent_registry().await;
         let tracker =
@@ -123,12 +139,14 @@ impl Requester {
             requested: HashSet::default(),
         };
         let mut progressed_at = started_at;
-        loop {
+        let has_timed_out = loop {
             let tracker = trace.tracker();
             if tracker.cascade().is_settled() || tracker.cascade().check_size().is_err() {
-                break;
+                break false;
             }
-            let Some(remaining) = self.timeout.checked_sub(started_at.elapsed()) else { break };
+            let Some(remaining) = self.timeout.checked_sub(started_at.elapsed()) else {
+                break true;
+            };
             let pending: Vec<_> = tracker
                 .list_pending()
                 .map(|message| (message.process, message.message_id))
@@ -143,7 +161,7 @@ impl Requester {
                 .filter_map(|((_, id), slot)| Some((*id, slot?)))
                 .collect();
             if scheduled.is_empty() && !waits_for_slots {
-                break;
+                break false;
             }
             trace.request_results(&scheduled);
             // A member that has failed is asked again without waiting for a silent one.
@@ -157,12 +175,13 @@ impl Requester {
                     .await;
                 trace.tracker().apply_registry(&*self.get_recent_registry().await);
             }
-        }
+        };
         trace.tracker().cascade().check_root(entry).map_err(ClientError::InvalidAnswer)?;
-        Ok(match trace.tracker.take_if(|tracker| tracker.cascade().is_settled()) {
+        let cascade = match trace.tracker.take_if(|tracker| tracker.cascade().is_settled()) {
             Some(tracker) => tracker.into_cascade(),
             None => trace.tracker().cascade().clone(),
-        })
+        };
+        Ok((cascade, has_timed_out))
     }
 }
 

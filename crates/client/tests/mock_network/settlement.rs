@@ -45,8 +45,20 @@ async fn cascade_with_an_unavailable_branch_is_never_settled() {
         "{error}"
     );
     let root = client.find_message(message.compute_id(), None).await.unwrap();
-    let cascade = client.trace(&root).await.unwrap();
+    let (cascade, timeout_error) = client.trace_partially(&root).await.unwrap();
     assert_eq!((cascade.results().count(), cascade.is_settled()), (2, false));
+    assert!(timeout_error.is_some());
+}
+
+#[tokio::test]
+async fn trace_of_a_settled_message_fails_while_no_unit_answers() {
+    let (network, client) = MockNetwork::start();
+    let assigned = client.submit(sign_tree(&client, 1)).await.unwrap();
+    network.update(|model| model.is_served = |_| false);
+    let trace = client.with_timeout(SHORT_TIMEOUT).trace(&assigned).await;
+    assert!(matches!(trace, Err(ClientError::Timeout { .. })), "{trace:?}");
+    network.update(|model| model.is_served = |_| true);
+    assert!(client.trace(&assigned).await.unwrap().is_settled());
 }
 
 #[tokio::test]

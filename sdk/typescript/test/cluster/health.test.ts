@@ -22,7 +22,10 @@ test("timeouts of the client and the gateway name the outage", { timeout: 90_000
   const cause = /the network has an outage: .*compute-0.* \(down\)\. Start the nodes/;
   const options = { genesis: cluster.genesis, gatewayUrls: [url], timeoutMs: 3000 };
   await assert.rejects((await Client.connect(options)).readState(counter), cause);
-  const response = await fetch(`${url}/v1/messages/${messageId}/cascade?wait=true&timeout_ms=500`);
-  assert.equal(response.status, 503);
-  assert.match(await response.text(), cause);
+  for (const wait of [true, false]) {
+    const query = `wait=${wait}&timeout_ms=500`;
+    const response = await fetch(`${url}/v1/messages/${messageId}/cascade?${query}`);
+    assert.equal(response.status, 503);
+    assert.match(await response.text(), cause);
+  }
 });
