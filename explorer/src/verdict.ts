@@ -103,7 +103,7 @@ function renderLimits(
     task.kind === "file" && level === "segment"
       ? [
           [
-            "Fraud proofs against the trusted states that were published after the file was written.",
+            "Fraud proofs against the trusted states that the file omits, unless this tab has listed them. Its writer can omit any.",
           ],
         ]
       : [];

@@ -211,7 +211,7 @@ impl Account {
             _ => return None,
         };
         account.omissions.extend((level == Level::Segment).then(|| {
-            "fraud proofs against the trusted states that were published after the export"
+            "fraud proofs against the trusted states that the file omits, which may precede the export"
                 .to_owned()
         }));
         Some(account)
