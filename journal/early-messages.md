@@ -26,13 +26,17 @@ and with any bound some flood excludes its message. Eviction would lose a messag
 The excluded message has the status `not_spawned`. The expected failure is `early_message_runs_after_strangers_have_sent_theirs`.
 
 **Still open: a stranger's message in the spawn's cascade**, which a model tester showed. `verify` and the explorer now name its sender beside its failure and those of its descendants. `trace` sees only results, and still counts it.
-The expected failure is `cascade_of_a_spawn_has_no_message_of_a_stranger`. A fix is possible, but these were rejected by reading, and none was built:
+The expected failure is `cascade_of_a_spawn_has_no_message_of_a_stranger`. The spawn's signed result lists the copy, and the kept message does not record its own cascade. A fix therefore needs a new rule of the VM, a new entry flag and another encoding of the state. These were rejected by reading:
 
 | Option | Verdict |
 | --- | --- |
 | The copy keeps its original's cascade id | Clients follow outboxes, so it would stay in the spawn's tree, while its result went to the other cascade's watchers. |
 | The spawn's result also omits the copy | Fraud proofs take a delivery outside the result's outbox for a forgery. Both verifiers, the audit and the search for a cascade's start would have to change. |
 | A timer entry releases the copies | A stranger's bytes would count against the owner's timers, and a parent's own early message would leave its cascade. |
+
+**A failed attempt in the client.** A prototype in TypeScript read the entries of a spawn's children, and dropped each copy whose original was outside the cascade, with its descendants. On a real cluster that removed the stranger's failure.
+It equally removed the failure of the owner's own message, sent after a client had passed the id on. The sender's cascade ends at `not_spawned_yet`, so neither failure was in any cascade: a message that had aborted looked harmless everywhere.
+Comparing owners would still hide the failure of an honest second owner. That is a worse wrong answer, so the prototype was discarded.
 
 The same tester found that [reports called a kept message failed](early-message-counted-as-failure.md).
 
