@@ -267,6 +267,38 @@ async fn failed_spawn_has_all_its_slots_in_feeds_and_is_not_listed_under_its_mod
     );
 }
 
+#[tokio::test]
+async fn slots_before_a_spawn_are_in_feeds_from_any_cursor() {
+    let fixture = Fixture::start();
+    let (client, key) = (&fixture.client, &fixture.key);
+    let sender = fixture.spawn_example(&STRESS, 0).await;
+    let spawn = Spawn::new(STRESS.hash(), key.public_key());
+    let spawn = client.sign_spawn(key, ShardId(1), spawn, "");
+    let (process, owner) = (spawn.target.to_string(), key.public_key().to_string());
+    for _ in 0..2 {
+        client
+            .settle(client.sign_message(key, sender, format!("send {process} echo")))
+            .await
+            .unwrap();
+    }
+    let earlier_lines = read_lines(&fixture, &["--owner", &owner]);
+    let cursor = earlier_lines[2]["cursor"].as_str().unwrap();
+    client.settle(spawn).await.unwrap();
+
+    let lines = read_lines(&fixture, &["--owner", &owner, "--after", cursor]);
+    let statuses = Vec::from_iter(lines.iter().map(|line| json!([line["slot"], line["status"]])));
+    let expected = json!([[1, "not_spawned_yet"], [2, "not_spawned_yet"], [3, "success"]]);
+    assert_eq!(Value::from(statuses), expected);
+    assert_eq!(read_lines(&fixture, &["--module", "example:stress"]).len(), 6);
+    // No unit then has the results in memory.
+    fixture.cluster.restart_all_nodes().unwrap();
+    for (index, line) in lines.iter().enumerate() {
+        let cursor = line["cursor"].as_str().unwrap();
+        let resumed = read_lines(&fixture, &["--owner", &owner, "--after", cursor]);
+        assert_eq!(group_lines(&resumed), group_lines(&lines[index + 1..]));
+    }
+}
+
 /// To the readers and to the last replica, the paused nodes are a majority behind a partition.
 #[tokio::test]
 async fn readers_that_reach_only_a_minority_fail_instead_of_waiting_or_ending() {

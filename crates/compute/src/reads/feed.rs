@@ -2,6 +2,7 @@
 //! in caches.
 
 mod blocks;
+mod early_slots;
 mod failed_spawns;
 mod lookup;
 mod page;

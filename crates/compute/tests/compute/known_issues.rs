@@ -9,7 +9,6 @@ use veract_examples::STRESS;
 use veract_protocol::{testing::derive_key, wire::*, *};
 
 use crate::harness::Harness;
-use crate::reads::feed;
 use crate::spawns;
 
 #[test]
@@ -23,22 +22,6 @@ fn cascade_of_a_spawn_has_no_message_of_a_stranger() {
     harness.run_for(SECOND);
     let (_, slots) = harness.replay_log(child, 3);
     expect_failure!(assert!(slots[2].result.cascade != slots[1].result.cascade));
-}
-
-#[test]
-fn owner_feed_has_the_slots_before_a_spawn() {
-    let mut harness = Harness::new();
-    let sender = harness.spawn_process("other", 2);
-    let spawn =
-        harness.backend.network.sign_spawn(&derive_key("owner"), ShardId(0), STRESS.hash(), b"");
-    harness.send_command(sender, &format!("send {} echo", spawn.target));
-    harness.run_for(SECOND);
-    harness.backend.schedule_messages(vec![spawn.into()]);
-    let (unit, query) = (harness.list_units()[0], feed::build_query(&harness, "owner", 1 << 20));
-    let rows = feed::read_pages(&mut harness, unit, query).1;
-    let slots = Vec::from_iter(rows.iter().map(|row| row.result.slot));
-    assert_eq!(slots.last(), Some(&2));
-    expect_failure!(assert!(slots == [1, 2]));
 }
 
 #[test]

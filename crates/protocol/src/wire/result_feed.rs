@@ -56,6 +56,10 @@ impl LanePosition {
     /// The point before a lane's first block.
     pub const START: Self = Self::after_block(0, 0);
 
+    /// The slots before the first spawn of a selected process are inserted before that spawn. From
+    /// the first such slot of a shard in a block on, `entry_count` counts them too, and has this offset.
+    pub const EARLY_SLOT_OFFSET: u32 = 1 << 31;
+
     pub const fn after_block(height: Height, time: Timestamp) -> Self {
         Self { height, time, shard: ShardId(u16::MAX), entry_count: u32::MAX }
     }
@@ -100,7 +104,7 @@ impl PageQuery {
 pub struct FeedRow {
     /// The point after its entry.
     pub position: LanePosition,
-    /// The module of the process after the slot, or that of a failed spawn.
+    /// The module of the process after the slot, or else that of its first spawn.
     pub module: Hash,
     /// In the slot of a successful upgrade, the replaced module. It ran the slot's timers.
     pub previous_module: Option<Hash>,

@@ -40,15 +40,34 @@ impl Oracle {
                 continue;
             };
             let entries = block.entries().filter(|entry| entry.process().shard() == shard);
-            for (entry, entry_count) in entries.zip(1..) {
-                let position =
-                    LanePosition { height, time: block.metadata.time, shard, entry_count };
-                if query.after < position && position <= end && self.is_spawned(entry) {
-                    slots.push((position, entry.process(), entry.slot));
+            let (time, mut inserted_count) = (block.metadata.time, 0);
+            let build_position = |entry_count| LanePosition { height, time, shard, entry_count };
+            for (entry, index) in entries.zip(1..) {
+                let early_count = self.count_early_slots(entry);
+                inserted_count += early_count;
+                let offset = if inserted_count > 0 { LanePosition::EARLY_SLOT_OFFSET } else { 0 };
+                // The client's positions count only the entries of a block.
+                if build_position(index) <= query.after || !self.is_spawned(entry) {
+                    continue;
+                }
+                for distance in (0..=early_count).rev() {
+                    let position = build_position(offset + inserted_count + index - distance);
+                    if position <= end {
+                        slots.push((position, entry.process(), entry.slot - Slot::from(distance)));
+                    }
                 }
             }
         }
         slots
+    }
+
+    /// Returns the number of slots before `entry` if it is the first spawn of its process, or else 0.
+    fn count_early_slots(&self, entry: &HashedEntry) -> u32 {
+        let history = &self.processes[&entry.process()];
+        let mut earlier = (1..entry.slot).filter_map(|slot| history.get_slot(slot));
+        let is_first_spawn = entry.message.spawn().is_some()
+            && earlier.all(|record| record.entry.message.spawn().is_none());
+        if is_first_spawn { entry.slot as u32 - 1 } else { 0 }
     }
 
     fn is_spawned(&self, entry: &HashedEntry) -> bool {

@@ -39,11 +39,14 @@ export interface FeedOptions extends ProcessFilter {
 }
 
 export interface FeedItem extends AttestedResult {
-  /** The module of the process after the slot, or that of a failed spawn. */
+  /** The module of the process after the slot, or else that of its first spawn. */
   module: Hex;
   /** In the slot of a successful upgrade, the replaced module. It ran the slot's timers. */
   previousModule: Hex | null;
-  /** The time of the slot's block, in microseconds since the Unix epoch. */
+  /**
+   * The time of the slot's block, in microseconds since the Unix epoch. A slot that precedes the
+   * first spawn of its process has that of the spawn's block.
+   */
   blockTime: bigint;
   cursor: string;
 }

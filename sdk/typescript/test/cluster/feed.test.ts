@@ -10,6 +10,7 @@ import {
   HistoryChangedError,
   InvalidInputError,
   SecretKey,
+  signSpawn,
   UnavailableError,
   VerificationError,
 } from "@veract/sdk";
@@ -343,4 +344,45 @@ test("an idle stream between two failures does not end a subscription", async (c
   const entries = client.subscribeLog(process, { signal: AbortSignal.timeout(60_000) });
   assert.deepEqual([(await entries.next()).value?.slot, streamCount], [1n, 3]);
   await entries.return();
+});
+
+test("the slots before a spawn come with it, once from any cursor", async () => {
+  const ownerKey = SecretKey.generate();
+  const options = { owner: ownerKey.publicKey };
+  const sender = (await honestClient.spawnProcess(SecretKey.generate(), module)).process;
+  const spawn = await signSpawn(honestClient.registry, ownerKey, hashObject(module));
+  for (const text of ["a", "b"])
+    await honestClient.settleMessage(ownerKey, sender, `send ${spawn.target} echo ${text}`);
+  const fetchPage = async (cursor = "") => {
+    const query = `owner=${options.owner}${cursor && `&after=${cursor}`}`;
+    const response = await fetch(`${honestUrl}/v1/results?${query}`);
+    return (await response.json()) as {
+      results: { slot: number }[];
+      cursor: string;
+      at_end: boolean;
+    };
+  };
+  const readOverHttp = async (cursor?: string) => {
+    const slots = [];
+    for (;;) {
+      const page = await fetchPage(cursor);
+      slots.push(...page.results.map(({ slot }) => BigInt(slot)));
+      cursor = page.cursor;
+      if (page.at_end) return { slots, cursor };
+    }
+  };
+  const beforeSpawn = await readOverHttp();
+  assert.deepEqual(beforeSpawn.slots, []);
+  await honestClient.settleSigned(spawn);
+
+  const items = await readFeed(honestClient, options);
+  const cursors = [beforeSpawn.cursor, ...items.map(({ cursor }) => cursor)];
+  for (const [index, after] of cursors.entries()) {
+    const slots = [1n, 2n, 3n].slice(index);
+    const resumed = await readFeed(honestClient, { ...options, after });
+    assert.deepEqual(
+      [resumed.map(({ slot }) => slot), (await readOverHttp(after)).slots],
+      [slots, slots],
+    );
+  }
 });

@@ -1,20 +1,25 @@
 //! Reads the entries that a page covers from storage.
 
-use std::{collections::VecDeque, ops::RangeInclusive};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
+use parking_lot::Mutex;
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Error, Feed, HashedEntry, Height, MILLISECOND, Result, ShardId, Timestamp, ensure,
+    Error, Feed, HashedEntry, Height, MILLISECOND, ProcessId, Result, ShardId, Timestamp, ensure,
     wire::{LanePosition, PageQuery, Request, Response},
 };
 
+use super::{early_slots::append_block, slot_code::SlotCode, slots::SlotCache};
 use crate::{
     storage::{self, REQUEST_TIMEOUT, unpack_response},
     tasks::Io,
 };
 
-/// A page ends with the block at which its entries reach this size.
-const MAX_ENTRY_BYTES: usize = 4 << 20;
+/// A page ends with the block, or the slot before a spawn, at which its entries reach this size.
+pub const MAX_ENTRY_BYTES: usize = 4 << 20;
 /// The first wait for a replica or an execution that lags. It doubles with each of the attempts.
 pub const INITIAL_WAIT: u64 = 2 * MILLISECOND;
 pub const MAX_WAIT_COUNT: u32 = 5;
@@ -26,6 +31,10 @@ pub type PositionedEntry = (LanePosition, HashedEntry);
 
 pub struct PageEntries {
     pub entries: VecDeque<PositionedEntry>,
+    /// The size of `entries`, for [`MAX_ENTRY_BYTES`].
+    pub byte_count: usize,
+    /// The code of the first spawn of each process whose earlier slots are in `entries`.
+    pub spawns: BTreeMap<ProcessId, Option<SlotCode>>,
     /// `entries` are all of the shard up to here.
     pub end: LanePosition,
     pub last_time: Timestamp,
@@ -33,7 +42,11 @@ pub struct PageEntries {
 }
 
 /// Returns `None` if the lane does not contain the start of `query`.
-pub async fn read_page_entries(io: &Io, query: &PageQuery) -> Result<Option<PageEntries>> {
+pub async fn read_page_entries(
+    io: &Io,
+    cache: &Mutex<SlotCache>,
+    query: &PageQuery,
+) -> Result<Option<PageEntries>> {
     let &PageQuery { shard, after, last_height, .. } = query;
     let mut certified_height = io.replicas.lock().leader_height;
     // A backfill ends at the signed height, so a unit that has not heard from the leader must ask.
@@ -41,30 +54,32 @@ pub async fn read_page_entries(io: &Io, query: &PageQuery) -> Result<Option<Page
         let response = storage::request_from_replicas(io, io.lane, Request::GetStatus).await?;
         certified_height = unpack_response!(response, Response::Status(status) => status.height)?;
     }
-    let mut page =
-        PageEntries { entries: VecDeque::new(), end: after, last_time: 0, certified_height };
+    let mut page = PageEntries {
+        entries: VecDeque::new(),
+        byte_count: 0,
+        spawns: BTreeMap::new(),
+        end: after,
+        last_time: 0,
+        certified_height,
+    };
     // The block of `after` is read again, because it shows whether the history is the same.
-    let (mut next_height, mut byte_count) = (after.height.max(1), 0);
-    while next_height <= last_height && byte_count < MAX_ENTRY_BYTES {
+    let mut next_height = after.height.max(1);
+    'blocks: while next_height <= last_height && page.byte_count < MAX_ENTRY_BYTES {
         let Some(feed) = read_blocks(io, vec![shard], next_height..=last_height, after).await?
         else {
             return Ok(None);
         };
         page.certified_height = page.certified_height.max(feed.proof.certificate.head().height);
         for block in feed.blocks {
-            if byte_count >= MAX_ENTRY_BYTES {
+            if page.byte_count >= MAX_ENTRY_BYTES {
                 break;
             }
             page.end = LanePosition::from_header(&block.header);
             if page.end.height == after.height && page.end.time != after.time {
                 return Ok(None);
             }
-            for (entry, entry_count) in block.entries.into_iter().zip(1..) {
-                let position = LanePosition { shard, entry_count, ..page.end };
-                if position > after {
-                    byte_count += entry.message.estimate_size();
-                    page.entries.push_back((position, entry));
-                }
+            if !append_block(io, cache, query, block.entries, &mut page).await? {
+                break 'blocks;
             }
         }
         next_height = page.end.height + 1;

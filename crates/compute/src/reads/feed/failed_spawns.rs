@@ -32,7 +32,8 @@ pub async fn load_failed_spawn(
     for ((process, slot), head) in slots.into_iter().zip(heads) {
         if head.owner.map_or(head.slot >= slot, |actual| owner.is_some_and(|owner| owner != actual))
         {
-            writer.failed_spawns.insert(process, None);
+            // A replica that lags may lack a spawn that the page has.
+            writer.failed_spawns.entry(process).or_insert(None);
         }
     }
     if !writer.failed_spawns.contains_key(&process) {
@@ -43,7 +44,7 @@ pub async fn load_failed_spawn(
 }
 
 /// Returns the code of the first spawn before `end_slot`. The id of `process` covers its owner and module.
-async fn find_spawn(io: &Io, process: ProcessId, end_slot: Slot) -> Result<Option<SlotCode>> {
+pub async fn find_spawn(io: &Io, process: ProcessId, end_slot: Slot) -> Result<Option<SlotCode>> {
     let mut slot = 1;
     while slot < end_slot {
         // The ranges double, since a spawn is mostly in the first slot.

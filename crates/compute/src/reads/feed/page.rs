@@ -97,12 +97,13 @@ impl PageTask {
         snapshots: &mut Vec<Snapshot>,
     ) -> Result<Response> {
         self.check_caller(io)?;
-        let Some(PageEntries { entries, end, last_time, certified_height }) =
-            read_page_entries(io, &query).await?
+        let Some(PageEntries { entries, spawns, end, last_time, certified_height, .. }) =
+            read_page_entries(io, &self.slots, &query).await?
         else {
             return Ok(sign_page(io, query, PageOutcome::HistoryChanged, 0, Bytes::new()));
         };
-        let writer = RowWriter::new(query, io.registry().parameters().shard_count);
+        let mut writer = RowWriter::new(query, io.registry().parameters().shard_count);
+        writer.failed_spawns = spawns;
         let (mut writer, outcome) = self.write_rows(io, writer, entries).await;
         if outcome.is_err()
             || self.is_cancelled.load(Relaxed)

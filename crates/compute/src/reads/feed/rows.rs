@@ -49,6 +49,7 @@ pub struct RowWriter {
     pub steps: VecDeque<(PositionedEntry, Step)>,
     pub bases: BTreeMap<ProcessId, Base>,
     /// For processes that are not spawned, the code of any earlier spawn that the query may select.
+    /// For slots that directly precede their first spawn in the page, the code of that spawn.
     pub failed_spawns: BTreeMap<ProcessId, Option<SlotCode>>,
     pub replayed_slot_count: u64,
     /// The slots up to the next step. A retry needs them if the caller does not get this page.

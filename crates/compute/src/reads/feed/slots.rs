@@ -2,10 +2,14 @@
 //! range, size and nonce are.
 
 use foldhash::HashMap;
-use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, wire::ProcessFilter};
+use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot, wire::ProcessFilter};
 
 use super::slot_code::SlotCode;
 use crate::delivery::estimate_result_size;
+
+/// A search of fewer slots is repeated by each page.
+const MIN_CACHED_EARLY_SLOTS: Slot = 16;
+const MAX_CACHED_SPAWNS: usize = 4_096;
 
 /// The log hash tells a slot from one of another history. The flag is whether the result is present,
 /// so that a reader that excludes a slot does not replace the result that another needs.
@@ -42,6 +46,8 @@ struct Generation {
 pub struct SlotCache {
     /// The current generation comes first.
     generations: [Generation; 2],
+    /// The number of slots before each first spawn that took a long search.
+    early_slot_counts: HashMap<(ProcessId, Hash), Slot>,
     pub budget: usize,
     /// Set by each insertion and hit.
     pub is_used: bool,
@@ -61,7 +67,21 @@ impl SlotCache {
         slot
     }
 
-    /// Empties the cache, and returns its contents for the caller to free.
+    pub fn find_early_slot_count(&self, spawn: &HashedEntry) -> Option<Slot> {
+        self.early_slot_counts.get(&(spawn.process(), spawn.log_hash())).copied()
+    }
+
+    pub fn insert_early_slot_count(&mut self, spawn: &HashedEntry, count: Slot) {
+        if count < MIN_CACHED_EARLY_SLOTS {
+            return;
+        }
+        if self.early_slot_counts.len() >= MAX_CACHED_SPAWNS {
+            self.early_slot_counts.clear();
+        }
+        self.early_slot_counts.insert((spawn.process(), spawn.log_hash()), count);
+    }
+
+    /// Removes the executed slots, and returns them for the caller to free.
     pub fn take_slots(&mut self) -> impl Send + use<> {
         std::mem::take(&mut self.generations)
     }

@@ -219,3 +219,134 @@ fn page_has_no_cached_result_of_a_slot_that_storage_has_lost() {
     let rows = read_pages(&mut harness, member, query).1;
     assert_eq!(rows[1].result, harness.replay_log(process, 2).1[1].result);
 }
+
+#[test]
+fn owner_feed_has_the_slots_before_a_spawn() {
+    let mut harness = Harness::new();
+    let sender = harness.spawn_process("other", 2);
+    let spawn = sign_spawn(&mut harness, "");
+    harness.send_command(sender, &format!("send {} echo", spawn.target));
+    harness.run_for(SECOND);
+    harness.backend.schedule_messages(vec![spawn.into()]);
+    let (unit, query) = (harness.list_units()[0], build_query(&harness, "owner", 1 << 20));
+    let rows = read_pages(&mut harness, unit, query).1;
+    assert_eq!(Vec::from_iter(rows.iter().map(|row| row.result.slot)), [1, 2]);
+}
+
+fn sign_spawn(harness: &mut Harness, payload: &str) -> ClientMessage {
+    let (key, module) = (derive_key("owner"), STRESS.hash());
+    harness.backend.network.sign_spawn(&key, ShardId(0), module, payload.as_bytes())
+}
+
+/// Asserts that the results in `rows` are the whole log of each of `processes`, in order.
+fn assert_complete_logs(harness: &Harness, rows: &[FeedRow], processes: &[ProcessId]) {
+    assert!(rows.is_sorted_by(|first, second| first.position < second.position));
+    assert!(rows.iter().all(|row| processes.contains(&row.result.process)));
+    for &process in processes {
+        let results = rows.iter().map(|row| &row.result).filter(|result| result.process == process);
+        let (_, applied) = harness.replay_log(process, harness.get_head_slot(process));
+        assert_eq!(
+            Vec::from_iter(results),
+            Vec::from_iter(applied.iter().map(|slot| &slot.result))
+        );
+    }
+}
+
+#[test]
+fn slots_before_a_spawn_appear_once_from_any_position() {
+    let mut harness = Harness::new();
+    let spawns = ["", "trap", "", ""].map(|payload| sign_spawn(&mut harness, payload));
+    let [first, failed, second, unspawned] = spawns.each_ref().map(|spawn| spawn.target);
+    let [first_spawn, failed_spawn, second_spawn, _] = spawns;
+    let running = harness.spawn_process("owner", 0);
+    let sender = harness.spawn_process("other", 2);
+    for process in [first, failed, first, second, unspawned] {
+        harness.send_command(sender, &format!("send {process} echo"));
+    }
+    harness.run_for(SECOND);
+    // A follower passes those slots while their owner is unknown.
+    let (unit, early_query) = (harness.list_units()[0], build_query(&harness, "owner", 1 << 20));
+    let early_pages = read_pages(&mut harness, unit, early_query.clone());
+    assert_complete_logs(&harness, &early_pages.1, &[running]);
+
+    let (key, network) = (derive_key("owner"), &mut harness.backend.network);
+    let repeated_spawns = [&first_spawn, &failed_spawn].map(|spawn| {
+        let (id, body) = (network.registry.network_id(), spawn.body.clone());
+        ClientMessage::sign(id, &key, spawn.target, spawn.nonce, spawn.expires_at - 1, body)
+    });
+    let mut sign_message = |process| network.sign_message(&key, process, b"echo");
+    let block = [
+        sign_message(running),
+        sign_message(running),
+        first_spawn,
+        sign_message(running),
+        failed_spawn,
+        second_spawn,
+        sign_message(first),
+        sign_message(failed),
+    ];
+    harness.backend.schedule_messages(block.map(Into::into).into());
+    let spawn_block = harness.backend.network.lanes[&LaneId(0)].last().unwrap().header().clone();
+    // Admission accepts a second spawn only after a missing module, so these bypass it.
+    let backend = &mut harness.backend;
+    let entries = repeated_spawns.map(|spawn| backend.network.build_entry(spawn.into()));
+    for entry in &entries {
+        backend.logs.get_mut(&entry.process()).unwrap().push(entry.clone());
+    }
+    let proposal = backend.network.build_proposal(entries.into());
+    backend.network.append_proposal(proposal);
+    harness.run_for(SECOND);
+
+    let query = build_query(&harness, "owner", 1 << 20);
+    let (_, rows) = read_pages(&mut harness, unit, query.clone());
+    assert_complete_logs(&harness, &rows, &[running, first, failed, second]);
+    assert_eq!(rows.len(), 15);
+    let by_module = ProcessFilter { owner: None, module: Some(STRESS.hash()) };
+    for unit in harness.list_units() {
+        assert_eq!(read_pages(&mut harness, unit, early_query.clone()), early_pages);
+        for (processes, max_bytes) in
+            [(query.processes, 1), (query.processes, 500), (by_module, 1 << 20)]
+        {
+            let query = PageQuery { processes, max_bytes, ..query.clone() };
+            assert_eq!(read_pages(&mut harness, unit, query).1, rows);
+        }
+        let mut resume_at =
+            |after| read_pages(&mut harness, unit, PageQuery { after, ..query.clone() }).1;
+        for (index, row) in rows.iter().enumerate() {
+            assert_eq!(resume_at(row.position), rows[index + 1..]);
+        }
+        // The cursors of earlier releases count only the entries of the block.
+        for (entry_count, row_count) in [(2, 3), (3, 6), (4, 7), (5, 9), (6, 11), (8, 13)] {
+            let block_end = LanePosition::from_header(&spawn_block);
+            let after = LanePosition { shard: ShardId(0), entry_count, ..block_end };
+            assert_eq!(resume_at(after), rows[row_count..], "{entry_count}");
+        }
+    }
+    let query = build_query(&harness, "other", 1 << 20);
+    assert_eq!(read_pages(&mut harness, unit, query).1, []);
+}
+
+#[test]
+fn many_slots_before_a_spawn_fill_several_equal_pages_on_every_unit() {
+    let mut harness = Harness::new();
+    let spawn = sign_spawn(&mut harness, "");
+    let process = spawn.target;
+    let sender = harness.spawn_process("other", 2);
+    harness.send_command(sender, &format!("fanout 1500 {process} echo"));
+    harness.send_commands(sender, &format!("send-bytes 1000000 {process}"), 10);
+    harness.run_until(60 * SECOND, |harness| {
+        harness.backend.logs.get(&process).is_some_and(|log| log.len() == 1_510)
+    });
+    let after = LanePosition::from_header(
+        harness.backend.network.lanes[&LaneId(0)].last().unwrap().header(),
+    );
+    harness.backend.schedule_messages(vec![spawn.into()]);
+    harness.run_for(SECOND);
+    let query = PageQuery { after, ..build_query(&harness, "owner", 1 << 20) };
+    let member = harness.list_members(process)[0];
+    let pages = read_pages(&mut harness, member, query.clone());
+    assert_complete_logs(&harness, &pages.1, &[process]);
+    assert_eq!(pages.0.len(), 3);
+    let non_member = harness.list_non_members(process)[0];
+    assert_eq!(read_pages(&mut harness, non_member, query), pages);
+}
