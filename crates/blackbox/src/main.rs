@@ -192,6 +192,6 @@ fn run_node(arguments: NodeArguments) -> Result<()> {
     }
     match arguments.behavior {
         Some(behavior) => run_dishonest_node(&arguments.config, behavior),
-        None => Ok(veract_node::run_node(&arguments.config)?),
+        None => Ok(veract_node::run_node(&arguments.config, veract_node::SignalThread::start()?)?),
     }
 }

@@ -32,6 +32,7 @@ pub use node::Node;
 pub use operator::accept_data_loss;
 pub use refill_markers::REFILL_MARKER_NAME;
 pub use roles::run_node;
+pub use stop_signals::SignalThread;
 
 const _: () = assert!(
     !veract_protocol::HAS_SIGNATURE_CACHE,

@@ -32,7 +32,7 @@ use crate::registry_cache::{
 use crate::resources::Resources;
 use crate::restored_disk::remove_record_when_ready;
 use crate::roles::apply_stored_registry;
-use crate::stop_signals::StopSignals;
+use crate::stop_signals::{SignalThread, StopSignals};
 use crate::{Host, HostOptions, NodeError};
 
 /// A smaller network gains nothing from datagrams, and would notice a dead scheduler later.
@@ -51,6 +51,7 @@ pub struct Node {
     pub(crate) sources: RoleSources,
     pub(crate) disk_origin: DiskOrigin,
     pub(crate) surveyor: Option<Arc<Surveyor>>,
+    pub(crate) signal_thread: Option<SignalThread>,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
     _logger: Logger,
@@ -94,6 +95,7 @@ impl Node {
             sources: RoleSources::default(),
             disk_origin: DiskOrigin::Live,
             surveyor: None,
+            signal_thread: None,
             node_runtimes,
             client_runtime,
             _logger: logger,
@@ -196,7 +198,7 @@ impl Node {
             Some(registry) => {
                 signals.exit_on_signal().map_err(NodeError::Restart)?;
                 let cache_file = self.config.data_directory.join(registry_cache::FILE_NAME);
-                Err(restart_process(registry, &cache_file, self._logger))
+                Err(restart_process(registry, &cache_file, self._logger, self.signal_thread))
             }
             None => result,
         }

@@ -15,6 +15,7 @@ use veract_protocol::{RESTORE_REMEDY, Registry, RegistryUpdate};
 use crate::NodeError;
 use crate::logging::Logger;
 use crate::registry_cache::INHERITED_REGISTRY_VARIABLE;
+use crate::stop_signals::SignalThread;
 
 /// Opens the running program, also if an upgrade has replaced or deleted its file.
 const RUNNING_PROGRAM_PATH: &str = "/proc/self/exe";
@@ -23,7 +24,12 @@ const PROCESS_NAME_VARIABLE: &str = "VERACT_PROCESS_NAME";
 
 /// Tries to write `registry` to `cache_file`, and runs the program again in this process, with that
 /// registry. Returns why not.
-pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Logger) -> NodeError {
+pub(crate) fn restart_process(
+    registry: &Registry,
+    cache_file: &Path,
+    logger: Logger,
+    signal_thread: Option<SignalThread>,
+) -> NodeError {
     let Some(update) = registry.to_update() else {
         return NodeError::Halted(format!(
             "the network's registry has another node in this node's position; {RESTORE_REMEDY}"
@@ -46,6 +52,9 @@ pub(crate) fn restart_process(registry: &Registry, cache_file: &Path, logger: Lo
     command.env(INHERITED_REGISTRY_VARIABLE, registry_path);
     if let Ok(name) = std::fs::read_to_string(PROCESS_NAME_PATH) {
         command.env(PROCESS_NAME_VARIABLE, name.trim_end());
+    }
+    if let Err(error) = signal_thread.map_or(Ok(()), SignalThread::transfer_to_caller) {
+        return NodeError::Restart(error);
     }
     NodeError::Restart(command.exec())
 }

@@ -19,8 +19,9 @@ use crate::restored_disk::read_disk_origin;
 use crate::{Node, NodeError};
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
-pub fn run_node(config_file: &Path) -> Result<(), NodeError> {
+pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Result<(), NodeError> {
     let mut node = Node::open(config_file)?;
+    node.signal_thread = Some(signal_thread);
     let (config, identity) = (&node.config, node.identity.clone());
     // Every role creates and locks its data directory, which also holds the cached registry.
     let disk = open_disk(config)?;

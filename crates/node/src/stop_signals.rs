@@ -1,11 +1,54 @@
 //! Handles SIGTERM and SIGINT from the start of serving until the process exits or restarts.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
 
 use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// The only thread that accepts SIGTERM and SIGINT before a restart. `execve` can end any other thread
+/// than its caller after that thread has accepted a signal and before the handler has run.
+pub struct SignalThread {
+    /// The thread exits when this is dropped.
+    sender: mpsc::Sender<()>,
+    handle: JoinHandle<()>,
+}
+
+impl SignalThread {
+    /// Starts the thread, and blocks both signals in the caller and so in all threads that it starts
+    /// later. The caller must be the only thread of the process that accepts them.
+    pub fn start() -> io::Result<Self> {
+        let (sender, receiver) = mpsc::channel();
+        let builder = std::thread::Builder::new().name("stop-signals".to_owned());
+        let handle = builder.spawn(move || _ = receiver.recv())?;
+        change_signal_mask(libc::SIG_BLOCK)?;
+        Ok(Self { sender, handle })
+    }
+
+    /// Makes the caller the only thread that accepts the signals. On return, every earlier one is handled.
+    /// The caller must start no further thread, which would inherit its mask.
+    pub(crate) fn transfer_to_caller(self) -> io::Result<()> {
+        drop(self.sender);
+        self.handle.join().expect("the thread does not panic");
+        change_signal_mask(libc::SIG_UNBLOCK)
+    }
+}
+
+/// Applies `operation` of `pthread_sigmask` to SIGTERM and SIGINT in the calling thread.
+#[allow(unsafe_code)]
+fn change_signal_mask(operation: libc::c_int) -> io::Result<()> {
+    let mut signals = std::mem::MaybeUninit::<libc::sigset_t>::uninit();
+    // SAFETY: `sigemptyset` initializes `signals`, which outlives the calls. The old mask may be null.
+    let error_code = unsafe {
+        libc::sigemptyset(signals.as_mut_ptr());
+        libc::sigaddset(signals.as_mut_ptr(), SIGTERM);
+        libc::sigaddset(signals.as_mut_ptr(), SIGINT);
+        libc::pthread_sigmask(operation, signals.as_ptr(), std::ptr::null_mut())
+    };
+    if error_code == 0 { Ok(()) } else { Err(io::Error::from_raw_os_error(error_code)) }
+}
 
 pub(crate) struct StopSignals {
     terminate: Signal,

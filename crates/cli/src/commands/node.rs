@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use veract_config::NodeConfig;
+use veract_node::{NodeError, SignalThread};
 
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
@@ -27,6 +28,8 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
+    // Each later thread inherits the signal mask.
+    let signal_thread = SignalThread::start().map_err(NodeError::Runtime)?;
     if arguments.exit_on_stdin_close {
         std::thread::spawn(|| {
             let _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -41,7 +44,7 @@ pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
             std::process::exit(0);
         });
     }
-    Ok(veract_node::run_node(&arguments.config)?)
+    Ok(veract_node::run_node(&arguments.config, signal_thread)?)
 }
 
 /// Returns when the file that is, or first appears, at `path` is no longer there.

@@ -83,8 +83,29 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
   return result;
 }
 
+static void suspend_thread(int signal_number) {
+  for (;;) pause();
+}
+
+// Sends SIGTERM to the process. Any other thread that accepts it is preempted before its handler
+// runs. If none does, the signal stays pending, and the calling thread receives it.
+static void send_sigterm_to_other_threads(void) {
+  sigset_t signals, previous_signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  sigprocmask(SIG_BLOCK, &signals, &previous_signals);
+  struct sigaction suspension = {.sa_handler = suspend_thread}, previous_action;
+  sigaction(SIGTERM, &suspension, &previous_action);
+  kill(getpid(), SIGTERM);
+  // Only a thread that wrongly accepts the signal needs this time.
+  usleep(100000);
+  sigaction(SIGTERM, &previous_action, NULL);
+  sigprocmask(SIG_SETMASK, &previous_signals, NULL);
+}
+
 // SIGTERM arrives just before the process replaces its program.
 int execvp(const char *program, char *const arguments[]) {
   if (has_fault("sigterm_before_exec")) raise(SIGTERM);
+  if (has_fault("sigterm_in_other_thread")) send_sigterm_to_other_threads();
   return execv(program, arguments);
 }

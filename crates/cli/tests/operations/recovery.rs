@@ -161,3 +161,12 @@ fn worker_exits_on_a_sigterm_during_its_restart() {
     worker.wait().unwrap();
     assert_eq!(exit_status.and_then(|status| status.code()), Some(0));
 }
+
+#[test]
+fn worker_exits_on_a_sigterm_that_another_thread_could_accept_during_its_restart() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let mut worker = recover_with_worker_fault(&cluster, "sigterm_in_other_thread");
+    let exit_status = worker.try_wait().unwrap();
+    worker.wait().unwrap();
+    assert_eq!(exit_status.and_then(|status| status.code()), Some(0));
+}
