@@ -8,6 +8,7 @@
 | `--follow --decode` exited with 3 in an outage of storage. | Decoding reads the page's entries outside the loop that retries. | That read is retried, and continues after the results that it has decoded. |
 
 **Tests.** `feed_has_every_slot_once_across_pages_a_restart_and_a_failed_member`, which expected the empty success, and
-`follower_of_decoded_results_outlasts_a_timeout_of_their_entries`.
+`follower_of_decoded_results_outlasts_a_timeout_of_their_entries`. That test first depended on a sleep of 500 ms, and passed without the fix if the follower was slower.
+It now resets each connection that carries a large entry in the middle of the page, which only decoding reads.
 
 **Cost.** A script that reads from far beyond the log gets exit code 2.

@@ -10,6 +10,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <time.h>
@@ -21,6 +22,21 @@ static int has_path_part(int descriptor, const char *part) {
   char link[32], path[PATH_MAX] = {0};
   snprintf(link, sizeof link, "/proc/self/fd/%d", descriptor);
   return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
+}
+
+// Resets each connection that has received 512 KiB and creates the file `link.reset`, until the file
+// `link.repaired` exists. The process must read its sockets on one thread.
+ssize_t recv(int descriptor, void *buffer, size_t size, int flags) {
+  static size_t byte_counts[1024];
+  if (!has_fault("large_responses_lost") || descriptor >= 1024 || access("link.repaired", F_OK) == 0) {
+    return recvfrom(descriptor, buffer, size, flags, NULL, NULL);
+  }
+  ssize_t result = recvfrom(descriptor, buffer, size, flags, NULL, NULL);
+  if (result <= 0 || (byte_counts[descriptor] += result) < 512 << 10) return result;
+  byte_counts[descriptor] = 0;
+  close(creat("link.reset", 0600));
+  errno = ECONNRESET;
+  return -1;
 }
 
 // glibc asks the second name server after 5 s.

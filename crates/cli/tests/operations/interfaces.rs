@@ -79,26 +79,42 @@ fn follower_decodes_payloads_again_after_an_outage_of_the_units() {
     );
 }
 
+/// A page of results needs only its first and last entry, so only decoding reads the large one of slot 2.
 #[test]
 fn follower_of_decoded_results_outlasts_a_timeout_of_their_entries() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     let user = User::new(&cluster);
-    let process = user.spawn_process("example:counter --wait");
+    write_modules(&user);
+    let process = user.spawn_process("old.wasm --wait");
+    fs::write(user.directory.join("payload"), vec![0; 1_000_000]).unwrap();
+    let send = format!("send {process} --wait --data-hex 0005");
+    user.run_lines(&format!("send {process} --wait --data-file payload"));
+    user.run_lines(&send);
+
     let mut command =
-        user.build_command(&format!("results {process} --follow --decode --to 2 --timeout 5"));
-    let mut follower = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut lines = BufReader::new(follower.stdout.take().unwrap()).lines();
-    let mut errors = BufReader::new(follower.stderr.take().unwrap()).lines();
-    lines.next().unwrap().unwrap();
-    let units = ["compute-0", "compute-1", "compute-2"];
-    units.iter().for_each(|unit| cluster.pause_node(unit).unwrap());
-    user.run_lines(&format!("send {process} --data x"));
-    // The follower now lacks only the result. If it is slower, an earlier request times out instead.
-    std::thread::sleep(std::time::Duration::from_millis(500));
-    cluster.pause_node("storage-0").unwrap();
-    units.iter().for_each(|unit| cluster.resume_node(unit).unwrap());
-    let error = errors.next();
-    cluster.resume_node("storage-0").unwrap();
-    assert!(follower.wait().unwrap().success(), "{error:?}");
-    assert_eq!(lines.count(), 1);
+        user.build_command(&format!("results {process} --follow --decode --to 4 --timeout 2"));
+    inject_fault(&mut command, user.directory, "large_responses_lost");
+    let error_path = user.directory.join("follower.log");
+    command.stdout(Stdio::piped()).stderr(fs::File::create(&error_path).unwrap());
+    let mut follower = command.spawn().unwrap();
+    let read_errors = || fs::read_to_string(&error_path).unwrap();
+    let count_timeouts = || read_errors().matches("retrying: no verified answer").count();
+    let mut wait_while_following = |description, condition: &dyn Fn() -> bool| {
+        wait_until(description, || {
+            assert_eq!(follower.try_wait().unwrap(), None, "{}", read_errors());
+            condition()
+        })
+    };
+    wait_while_following("the entry is lost", &|| user.directory.join("link.reset").exists());
+    let initial_count = count_timeouts();
+    wait_while_following("its request times out", &|| count_timeouts() > initial_count);
+    fs::write(user.directory.join("link.repaired"), "").unwrap();
+    user.run_lines(&send);
+
+    wait_until("the follower exits", || follower.try_wait().unwrap().is_some());
+    let output = follower.wait_with_output().unwrap();
+    assert!(output.status.success(), "{}", read_errors());
+    let lines = serde_json::Deserializer::from_slice(&output.stdout).into_iter();
+    let slots = lines.map(|line: Result<serde_json::Value, _>| line.unwrap()["slot"].clone());
+    assert_eq!(Vec::from_iter(slots), [1, 2, 3, 4]);
 }
