@@ -8,6 +8,6 @@
 
 **Fix.** A cascade's tracker starts over when the recovery epoch changes. The dispatcher compares registries by epoch first.
 
-**Test.** `tracker_discards_the_results_that_precede_a_recovery`. The dispatcher's comparison has none.
+**Test.** `tracker_discards_the_results_that_precede_a_recovery`, and for the dispatcher `settlement_has_no_result_of_a_history_with_an_equal_registry_version`.
 
 **Cost.** Eight bytes per cascade in flight. After a recovery, their results are fetched again.

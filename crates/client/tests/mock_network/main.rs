@@ -7,6 +7,7 @@ mod model;
 mod objects;
 mod proxy;
 mod reads;
+mod recovery;
 mod refusals;
 mod server;
 mod settlement;

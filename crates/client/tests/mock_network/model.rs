@@ -71,6 +71,8 @@ pub struct Model {
     pub submitted: Vec<ClientMessage>,
     pub requests: Vec<Request>,
     pub watches: HashMap<CascadeId, Route>,
+    /// The answer to each request for the proof of a checkpoint.
+    pub checkpoint: Option<CertifiedCheckpoint>,
     entries: HashMap<MessageId, Assignment>,
     pub results: HashMap<(ProcessId, Slot), ExecutionResult>,
 }
@@ -106,6 +108,7 @@ impl Model {
             submitted: Vec::new(),
             requests: Vec::new(),
             watches: HashMap::new(),
+            checkpoint: None,
             entries: HashMap::new(),
             results: HashMap::new(),
         }
@@ -359,6 +362,17 @@ impl Model {
             Request::ReadLog { process, first_slot, last_slot, .. } => Response::Log(Box::new(
                 self.ledger.read_log(process, first_slot..=last_slot.min(first_slot + 1)),
             )),
+            Request::ReadBlocks { first_height: height, .. } => {
+                let block =
+                    self.ledger.lanes.get(&lane).and_then(|blocks| blocks.get(height as usize - 1));
+                Response::Blocks(block.map(|block| BlockRange {
+                    blocks: vec![encode::<Block>(block).into()],
+                    proof: self.ledger.prove_blocks(lane, height..=height),
+                }))
+            }
+            Request::ProveCheckpoint { .. } => {
+                Response::CertifiedCheckpoint(self.checkpoint.clone().ok_or_else(not_found)?.into())
+            }
             Request::GetResults(slots) => {
                 let results = slots.iter().filter_map(|slot| self.results.get(slot));
                 let served = results.filter(|result| (self.is_served)(result));
