@@ -19,6 +19,8 @@ pub struct NodeRoles {
     required_epoch: AtomicU64,
     /// The last recovery epoch that the replica of the control lane has started.
     started_epoch: AtomicU64,
+    /// The last recovery epoch in which the log of cuts has a leader; `u64::MAX` if the node is no member.
+    cuts_epoch: AtomicU64,
 }
 
 impl NodeRoles {
@@ -36,6 +38,8 @@ impl NodeRoles {
     pub fn exchange_control_epochs(&self, context: &Context, replica: &mut Replica) {
         replica.start_recovery(context, self.required_epoch.load(Relaxed));
         self.started_epoch.store(replica.get_started_epoch(), Relaxed);
+        let has_cuts = context.registry.parameters().has_cuts();
+        replica.set_cuts_epoch(has_cuts.then(|| self.cuts_epoch.load(Relaxed)));
     }
 
     /// Passes the control lane's recovery to the `replica` of a data log.
@@ -49,6 +53,7 @@ impl NodeRoles {
     /// Publishes the roles of the `replica` of the cuts, and gives it that of the control lane.
     pub fn exchange_for_cuts(&self, replica: &mut Replica, leads_lane: bool) {
         self.exchange_data_epochs(replica);
+        self.cuts_epoch.store(replica.get_active_epoch().unwrap_or(u64::MAX), Relaxed);
         exchange_time(replica, &self.cut_time, &self.control_time);
         self.leads_lane.store(leads_lane, Relaxed);
         self.leads_cuts.store(replica.get_leading_term().is_some(), Relaxed);

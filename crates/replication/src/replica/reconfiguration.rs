@@ -123,6 +123,11 @@ impl Replica {
         {
             return;
         }
+        let removes_voter =
+            self.membership.get_voters().iter().any(|node| !next_set.contains(node));
+        if removes_voter && self.is_cut_log_recovering() {
+            return;
+        }
         let is_voter = |node: &NodeId| self.membership.is_voter(*node);
         let is_lagging_learner = |node: &NodeId| !is_voter(node) && !self.is_caught_up(*node);
         // A leader that leaves first transfers leadership to a voter that stays, if there is one.

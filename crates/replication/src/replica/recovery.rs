@@ -26,6 +26,8 @@ pub(super) struct Epochs {
     pub is_required: bool,
     /// The replica set in which a log from a backup continues, without the steps that lead to it.
     pub forced_membership: Option<u32>,
+    /// On the control lane, the result of [`Replica::get_active_epoch`] for the node's log of cuts.
+    cuts: Option<RecoveryEpoch>,
 }
 
 impl Epochs {
@@ -44,6 +46,24 @@ impl Replica {
     /// On a data log, sets the result of [`Self::get_started_epoch`] for the node's control lane.
     pub fn set_started_epoch(&mut self, epoch: RecoveryEpoch) {
         self.epochs.started = epoch;
+    }
+
+    /// Returns the last epoch in which this log is known to have a leader; `None` if this is no member.
+    pub fn get_active_epoch(&self) -> Option<RecoveryEpoch> {
+        let certified_term = self.get_certificate().map_or(0, |certificate| certificate.vote.term);
+        let term = if self.get_leader().is_some() { self.raft.term } else { certified_term };
+        self.is_member().then(|| get_term_epoch(term))
+    }
+
+    /// On the control lane, sets the result of [`Self::get_active_epoch`] for the node's log of cuts.
+    pub fn set_cuts_epoch(&mut self, epoch: Option<RecoveryEpoch>) {
+        self.epochs.cuts = epoch;
+    }
+
+    /// Whether the log of cuts has yet to elect a leader after the last recovery. Any of its members may
+    /// need another epoch for that, which only a member of the control lane can start.
+    pub(super) fn is_cut_log_recovering(&self) -> bool {
+        self.epochs.cuts.is_some_and(|epoch| epoch < get_term_epoch(self.raft.term))
     }
 
     /// On the control lane, returns the epoch of the backups from which all separate lanes must continue.

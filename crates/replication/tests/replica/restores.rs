@@ -93,6 +93,25 @@ fn restore_tier(cluster: &mut Cluster, backup: &DiskSnapshot, indexes: &[usize])
     }
 }
 
+#[test]
+fn control_lane_keeps_a_drained_voter_until_the_log_of_cuts_has_recovered() {
+    let mut cluster = start_log(3, LaneId::CONTROL);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    restore_tier(&mut cluster, &backup, &[0, 1, 2]);
+    cluster.wait_until_converged(2 * SECOND);
+    let set_cuts_epoch = |cluster: &mut Cluster, epoch| {
+        let processes = cluster.nodes.iter_mut().filter_map(|node| node.process.as_mut());
+        processes.for_each(|process| process.replica.set_cuts_epoch(Some(epoch)));
+    };
+    let epoch = cluster.get_replica(0).get_active_epoch().unwrap();
+    set_cuts_epoch(&mut cluster, epoch - 1);
+    drain_node(&mut cluster, 2);
+    cluster.run_for(10 * SECOND);
+    assert_eq!(cluster.get_count("replication_membership_changes"), 0);
+    set_cuts_epoch(&mut cluster, epoch);
+    wait_for_latest_set(&mut cluster, 2 * SECOND);
+}
+
 /// Raises the term and the incarnations, and commits a block in each term.
 fn restart_leaders(cluster: &mut Cluster, restart_count: usize, delay: u64) {
     for _ in 0..restart_count {
