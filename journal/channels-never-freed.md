@@ -46,6 +46,23 @@ A unit's channels are part of the process states, which its budget bounds. Its g
 **A storage node's 10 bytes per message had not levelled off, so this run does not exclude a leak.** It had no heap profile. The earlier one attributed such growth to index pages
 and the footers of up to 128 open segments, and these nodes had only 40 segments after 3.8 million messages.
 
+## What grows per message
+
+A later heap profile found bounded structures that fill slowly, and no leak. One storage node with 47 segments ran under `heaptrack`, with the system's allocator,
+and was offered `bench chain --processes 1000 --rate 3000` for eight minutes on an overloaded machine. Live MB by allocation site:
+
+| Structure | After 101 s | After 492 s | Bound |
+| --- | --- | --- | --- |
+| Tables of the unsealed blocks, whose capacity doubles | 7.6 | 14.3 | One segment per log, while sealing keeps up |
+| Index pages | 2.8 | 7.4 | 32 MiB |
+| Merkle nodes, whose capacity doubles | 8.4 | 12.6 | 32,768 blocks per log beyond the unsealed ones |
+| Footers and dictionaries of open segments | 5.5 | 6.4 | 128 segments, here about 14 MB |
+| All sites | 205 | 219 | |
+
+Those four grew by 14 bytes per offered message. The other large changes were in the unsealed and cached blocks, which swing with each seal.
+By the code, only 40 bytes per segment, 32 per term and the open index files follow the history. No run was long enough to reach all four bounds,
+and this one cannot show a leak of about a byte per message.
+
 ## Attempts
 
 These were worked through on the code, and none was built.
