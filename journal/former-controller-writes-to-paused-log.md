@@ -18,3 +18,5 @@ the controller in 13, each with an operation that an earlier release had deferre
 cannot rebuild it. A former controller's command in a pause ends at its timeout, as a stranger's does, with the cause.
 
 **Limit.** A former controller stays exempt if a snapshot of version 3 lists it, or if its transfer took part in such an overtaking.
+Neither is fixed. Version 3 does not record where a key's control ended, and only execution shows whether an overtaken transfer succeeds. A wrong guess would lock the real controller out of a paused process.
+The expected failures are `former_controller_in_a_snapshot_of_version_3_cannot_write_to_a_paused_log` and `key_whose_transfer_was_overtaken_in_a_pause_is_no_longer_named`.

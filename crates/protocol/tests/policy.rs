@@ -3,7 +3,7 @@
 mod expect_failure;
 
 use veract_protocol::{
-    admission::ShardState,
+    admission::{ShardSnapshot, ShardState},
     policy::{PolicyAction::*, *},
     testing::{TestNetwork, build_genesis, derive_key},
     *,
@@ -575,6 +575,28 @@ fn controller_in_a_snapshot_of_version_3_can_act_in_a_pause() {
     fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
     fixture.send_action("successor", Action::SetController(None)).unwrap();
     assert_error(fixture.send_action("successor", Action::Retire), "is not its controller");
+}
+
+/// A snapshot of version 3 lists every key that was ever named, with the first slot that names it.
+#[test]
+fn former_controller_in_a_snapshot_of_version_3_cannot_write_to_a_paused_log() {
+    let mut fixture = Fixture::new();
+    fixture.spawn_controlled_process("controller");
+    let [former, successor] =
+        ["controller", "successor"].map(|name| Controller::Key(get_key(name)));
+    fixture.send_action("controller", Action::SetController(Some(successor))).unwrap();
+    fixture.network.change_policy("owner", Pause(Scope::Process(fixture.process))).unwrap();
+    assert_error(fixture.send_action("controller", Action::Retire), "is not its controller");
+
+    let mut parts = fixture.state.export_snapshot();
+    parts.retain(|part| !matches!(part, ShardSnapshot::Controllers(_)));
+    let items = vec![((fixture.process, former), 1), ((fixture.process, successor), 2)];
+    parts.push(ShardSnapshot::FirstControllerSlots(items));
+    fixture.state = ShardState::new(fixture.network.registry.network_id());
+    parts.into_iter().for_each(|part| fixture.state.import_snapshot(part));
+    assert_error(fixture.send_action("stranger", Action::Retire), "is not its controller");
+    let result = fixture.send_action("controller", Action::Upgrade(fixture.module));
+    expect_failure!(assert!(result.is_err()));
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod expect_failure;
 
 mod early_messages;
+mod former_controllers;
 mod older_copies;
 mod past_timers;
 mod sending_timers;
