@@ -25,3 +25,12 @@ The expected failure is `loop_that_sends_messages_is_detected_within_three_slots
 | --- | --- |
 | A message overtakes 19 steps for `timestamp_us` that each send 40 messages. | `chain_of_nineteen_steps_for_the_current_time_precedes_a_message` |
 | Calls with 300 messages or 70 kB fill a slot before 16 generations, so their loop takes 16 slots. A message waited 179 and 154 s, instead of 19 and 28 s. On `86597d0`, which reordered every such chain, the first took 0.4 s. | `polling_loop_with_large_calls_is_detected_within_four_slots` |
+
+**Why metering cannot fix the wait.** This is from reading the code; no change was tried. The VM's rules decide that 16 slots of the loop precede the message, and each slot's copy of the message is the last item of its outbox.
+A byte limit holds a process before its next slot, so the wait is those slots' bytes divided by the limit.
+
+| Change outside the VM | Why not |
+| --- | --- |
+| Release the slots of a waiting copy on credit | All 16 outboxes leave at once, which is 180 s of the limit in the measured case, against a burst of one second. An owner gets that credit by sending one message behind its own loop. Its other processes then wait for the debt, and a restart of the units forgets it. |
+| Send only the copy, and hold the rest | The copy shares its channel with the loop's messages to the same shard, and a channel is delivered in sequence. |
+| Run the message earlier | That is a rule of the VM. It needs a new entry flag, and lets messages overtake finite chains again. |
