@@ -15,6 +15,12 @@ fn main() -> Result<()> {
     let options =
         StoreOptions { segment_bytes: 16 << 10, max_wal_bytes: 0, ..StoreOptions::default() };
     let store = Store::open(Arc::new(disk), network_id, options)?;
+    // Under cuts, only its snapshot shows the store that a lane's blocks are committed.
+    for log in store.list_lane_ids().into_iter().map(|lane| store.open_lane(lane)) {
+        if let Some((height, _)) = log.read_snapshot()? {
+            log.set_committed_height(height);
+        }
+    }
     // A full pack is sealed and indexed by the next put.
     store.put_objects(&["unreferenced".into()])?;
     while store.needs_maintenance() {

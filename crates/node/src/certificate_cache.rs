@@ -69,3 +69,16 @@ fn write_certificates(
     file.write_all_at(&bytes, 0)?;
     file.set_len(bytes.len() as u64)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn certificates_of_a_released_file_are_decoded() {
+        let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures/v5");
+        let registry = veract_config::read_registry(&fixture.join("network.toml")).unwrap();
+        let bytes = std::fs::read(fixture.join("data/scheduler-0").join(FILE_NAME)).unwrap();
+        assert!(!decode_certificates(registry.network_id(), &bytes).unwrap().is_empty());
+    }
+}

@@ -1,6 +1,8 @@
 //! The files that earlier releases wrote. Every release must pass these tests with the fixtures
 //! unchanged; see docs/formats.md.
 
+mod stored_files;
+
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -8,7 +10,7 @@ use std::time::UNIX_EPOCH;
 
 use serde::Deserialize;
 use serde_json::{Value, json};
-use veract_protocol::{Hash, MessageId, ProcessId, SECOND, Slot, limits::DEFAULT_TTL};
+use veract_protocol::{Hash, MessageId, ProcessId, PublicKey, SECOND, Slot, limits::DEFAULT_TTL};
 
 use crate::support::{ClusterDirectory, assert_failure, run_json};
 
@@ -26,6 +28,17 @@ struct Expected {
     paused_process: Option<ProcessId>,
     /// The first message of a cascade during which the storage nodes were killed.
     open_cascade: Option<MessageId>,
+    /// Processes whose checkpoints hold deferred messages, or messages that precede a spawn.
+    #[serde(default)]
+    waiting_states: Vec<State>,
+    snapshot: Option<ControlledProcess>,
+}
+
+/// A process whose lane has an admission snapshot from after a change of its controller.
+#[derive(Deserialize)]
+struct ControlledProcess {
+    process: ProcessId,
+    controller: PublicKey,
 }
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -35,12 +48,18 @@ struct State {
     state_root: Hash,
 }
 
-fn list_fixtures() -> [(PathBuf, Expected); 3] {
-    ["v1", "v2", "v3"].map(|name| {
-        let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name);
-        let expected = serde_json::from_slice(&fs::read(directory.join("expected.json")).unwrap());
-        (directory, expected.unwrap())
-    })
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name)
+}
+
+fn read_fixture(name: &str) -> (PathBuf, Expected) {
+    let directory = get_fixture_path(name);
+    let expected = serde_json::from_slice(&fs::read(directory.join("expected.json")).unwrap());
+    (directory, expected.unwrap())
+}
+
+fn list_fixtures() -> [(PathBuf, Expected); 5] {
+    ["v1", "v2", "v3", "v4", "v5"].map(read_fixture)
 }
 
 /// Git does not keep the mode that key files need, so every copy is private.
@@ -93,7 +112,8 @@ fn stored_network_starts_replays_to_its_state_roots_and_continues() {
         let directory = cluster_directory.path();
         copy_directory(&fixture, directory);
         run_json(directory, "cluster up --dir .");
-        for state @ State { process, .. } in &expected.states {
+        for state @ State { process, .. } in expected.states.iter().chain(&expected.waiting_states)
+        {
             // Without readable checkpoint objects, `segment` would fall back to `full`.
             for level in ["full", "segment", "attested"] {
                 let result =
