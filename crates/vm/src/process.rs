@@ -238,6 +238,11 @@ impl Process {
         self.guest.as_ref().is_some_and(|guest| guest.is_retired)
     }
 
+    /// Whether the process is not spawned, although an entry with `VERSION_5` was its spawn.
+    pub fn has_failed_spawn(&self) -> bool {
+        self.has_failed_spawn
+    }
+
     pub(crate) fn timer_queue(&self) -> Option<&TimerQueue> {
         self.guest.as_ref()?.timers.queue.as_deref()
     }

@@ -14,14 +14,25 @@ use crate::{
     tasks::Io,
 };
 
-/// Adds `process` to the `failed_spawns` of `writer`, as it is before `slot`. One request also settles
-/// all other processes of the remaining steps that have no spawn, or another owner's.
+/// Adds `process` to the `failed_spawns` of `writer`, as it is before `slot`, unless it has no spawn.
 pub async fn load_failed_spawn(
     io: &Io,
     writer: &mut RowWriter,
     process: ProcessId,
     slot: Slot,
 ) -> Result<()> {
+    if !writer.ownerless_processes.contains(&process) {
+        load_owners(io, writer).await?;
+    }
+    if !writer.failed_spawns.contains_key(&process) && !writer.has_no_spawn(process) {
+        let code = find_spawn(io, process, slot).await?;
+        writer.failed_spawns.extend([(process, code)]);
+    }
+    Ok(())
+}
+
+/// Finds with one request the processes of the remaining steps that have no owner, or another one.
+async fn load_owners(io: &Io, writer: &mut RowWriter) -> Result<()> {
     let slots = BTreeMap::from_iter(
         writer.steps.iter().map(|((_, entry), _)| (entry.process(), entry.slot)),
     );
@@ -30,15 +41,11 @@ pub async fn load_failed_spawn(
     let heads = unpack_response!(response, Response::Heads(heads) => heads)?;
     let owner = writer.query.processes.owner;
     for ((process, slot), head) in slots.into_iter().zip(heads) {
-        if head.owner.map_or(head.slot >= slot, |actual| owner.is_some_and(|owner| owner != actual))
-        {
-            // A replica that lags may lack a spawn that the page has.
-            writer.failed_spawns.entry(process).or_insert(None);
+        if head.owner.is_none() && head.slot >= slot {
+            writer.ownerless_processes.insert(process);
+        } else if head.owner.zip(owner).is_some_and(|(actual, expected)| actual != expected) {
+            writer.failed_spawns.insert(process, None);
         }
-    }
-    if !writer.failed_spawns.contains_key(&process) {
-        let code = find_spawn(io, process, slot).await?;
-        writer.failed_spawns.extend([(process, code)]);
     }
     Ok(())
 }

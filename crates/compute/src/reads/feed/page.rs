@@ -145,10 +145,11 @@ impl PageTask {
                     sender,
                 },
             ));
-            let Chunk { steps, bases, postponed, excluded } =
+            let Chunk { steps, bases, postponed, excluded, spawn_targets } =
                 receiver.await.expect("the machine answers each look-up");
             (writer.steps, writer.bases) = (steps.into(), bases);
             writer.passed_slots.extend(excluded);
+            writer.spawn_targets.extend(spawn_targets);
             let stop;
             (writer, stop) = self.run_chunk(io, writer).await;
             match stop {

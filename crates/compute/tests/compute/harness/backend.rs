@@ -160,6 +160,22 @@ impl Backend {
         }
     }
 
+    /// Schedules `message` with `flags` in its own block, without admission. Its target must get no
+    /// message in another way.
+    pub fn schedule_with_flags(&mut self, message: Message, flags: EntryFlags) {
+        let (target, timestamp) = (message.target(), self.network.time);
+        // This advances the last slot that `network` reports in a page of the log.
+        self.network.build_entry(message.clone());
+        let shard = &mut self.shards[usize::from(target.shard().0)];
+        let head = shard.get_head(target);
+        let (previous, slot) = (head.log_hash, head.slot + 1);
+        let entry = HashedEntry::new(Entry { previous, slot, timestamp, flags, message });
+        shard.append_entry(&entry, head);
+        self.logs.entry(target).or_default().push(entry.clone());
+        let proposal = self.network.build_proposal(vec![entry]);
+        self.network.append_proposal(proposal);
+    }
+
     pub fn answer_request(&mut self, lane: LaneId, request: Request) -> Response {
         let get_shard = |shard: ShardId| &self.shards[usize::from(shard.0)];
         match request {

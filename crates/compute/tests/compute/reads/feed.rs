@@ -350,3 +350,54 @@ fn many_slots_before_a_spawn_fill_several_equal_pages_on_every_unit() {
     let non_member = harness.list_non_members(process)[0];
     assert_eq!(read_pages(&mut harness, non_member, query), pages);
 }
+
+#[test]
+fn slots_after_a_spawn_without_its_module_appear_once_from_any_position() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 2);
+    let creator = Creator::Process { process: parent, slot: 2, outbox_index: 0 };
+    let module = hash_object(b"missing");
+    let spawn = Spawn::new(module, derive_key("owner").public_key());
+    let child = spawn.derive_process_id(ShardId(0), creator, b"");
+    let message = format!("send {child} echo");
+    for command in [&format!("spawn {module} 0"), &message, &message] {
+        harness.send_command(parent, command);
+        harness.run_for(SECOND);
+    }
+    let query = build_query(&harness, "owner", 1 << 20);
+    for unit in harness.list_units() {
+        let (_, rows) = read_pages(&mut harness, unit, query.clone());
+        assert_complete_logs(&harness, &rows, &[child]);
+        assert_eq!((rows.len(), rows[0].result.outcome.status), (3, Status::ModuleMissing));
+        for (index, row) in rows.iter().enumerate() {
+            let query = PageQuery { after: row.position, ..query.clone() };
+            assert_eq!(read_pages(&mut harness, unit, query).1, rows[index + 1..]);
+        }
+    }
+}
+
+/// Schedules an earlier release's spawn without its module, and then a message. Returns the slots in
+/// the owner's feed after the cursor of that spawn.
+pub fn read_slots_after_old_spawn(is_message_old: bool) -> Vec<Slot> {
+    let mut harness = Harness::new();
+    let (key, backend) = (derive_key("owner"), &mut harness.backend);
+    let spawn = backend.network.sign_spawn(&key, ShardId(0), hash_object(b"missing"), b"");
+    let message = backend.network.sign_message(&key, spawn.target, b"echo").into();
+    let flags = match is_message_old {
+        true => EntryFlags::default(),
+        false => EntryFlags::new(&message, false, false),
+    };
+    backend.schedule_with_flags(spawn.into(), EntryFlags::MODULE_MISSING);
+    backend.schedule_with_flags(message, flags);
+    harness.run_for(SECOND);
+    let (unit, query) = (harness.list_units()[0], build_query(&harness, "owner", 1 << 20));
+    let (_, rows) = read_pages(&mut harness, unit, query.clone());
+    assert_eq!(rows.len(), 2);
+    let (_, rows) = read_pages(&mut harness, unit, PageQuery { after: rows[0].position, ..query });
+    rows.iter().map(|row| row.result.slot).collect()
+}
+
+#[test]
+fn resumed_feed_has_an_old_slot_after_a_spawn_without_its_module() {
+    assert_eq!(read_slots_after_old_spawn(true), [2]);
+}
