@@ -166,6 +166,12 @@ impl Executor {
         owner.flatten().is_some_and(|owner| self.policy.has_output_rules(&owner))
     }
 
+    /// Whether a slice of `record` ends after one slot, so that its owner's bucket is checked before each.
+    pub(super) fn has_byte_limit(&self, record: &ProcessRecord) -> bool {
+        self.policy.has_restrictions()
+            && HoldRules::new(&self.policy, self.owners.get_public_key(record.owner)).has_byte_limit
+    }
+
     /// Holds the process if it may not execute its next entry now, and returns whether it did.
     pub(super) fn hold_if_restricted(&mut self, now: Instant, key: ProcessKey) -> bool {
         let Some(record) = self.records.get(key).filter(|_| self.may_hold()) else {

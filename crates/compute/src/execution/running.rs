@@ -133,6 +133,7 @@ impl Executor {
         }
         // Only a worker's fork can be discarded if the slot turns out to spawn or upgrade.
         let needs_fork = self.has_output_rules(&self.records[key]);
+        let has_byte_limit = self.has_byte_limit(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = Activity::Waiting;
         if record.needs_load() {
@@ -160,6 +161,7 @@ impl Executor {
             self.start_worker(key);
             return 0;
         }
+        let last_slot = if has_byte_limit { record.next_slot } else { Slot::MAX };
         let mut effects = SliceEffects::new(key, record, now);
         let sink = |entry, applied, _| {
             let tentative = &mut record.tentative;
@@ -169,7 +171,7 @@ impl Executor {
             self.io.vm(),
             &mut record.snapshot.as_mut().expect("the state needs no load").state,
             &mut record.queue,
-            Slot::MAX,
+            last_slot,
             &INLINE_SLICE,
             sink,
         );
@@ -192,7 +194,8 @@ impl Executor {
 
     /// Runs the next entries of a process on a fork of its state.
     fn start_worker(&mut self, key: ProcessKey) {
-        let is_limited = self.has_output_rules(&self.records[key]);
+        let record = &self.records[key];
+        let is_limited = self.has_output_rules(record) || self.has_byte_limit(record);
         let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
         let record = &mut self.records[key];
         let access = self.owners.get_worker_access(record.owner);

@@ -74,6 +74,23 @@ fn byte_limit_applies_to_a_throttled_runaway() {
     assert!(byte_count <= 12 * BYTES_PER_SECOND, "{byte_count} bytes in 10 s");
 }
 
+/// The commands with `spin` run on a worker, and the others on the lane's thread.
+#[test]
+fn byte_limit_applies_before_each_slot_of_a_backlog() {
+    for prefix in ["", "spin 200000; "] {
+        let mut harness = Harness::new();
+        let [source, target] = [0, 1].map(|shard| harness.spawn_process("owner", shard));
+        let limits = OwnerLimits { bytes_per_second: Some(4_000), ..Default::default() };
+        harness.change_policy("administrator", PolicyAction::SetLimits(get_owner(), limits));
+        harness.run_for(SECOND);
+        harness.send_commands(source, &format!("{prefix}send-bytes 8000 {target}"), 40);
+        harness.run_for(3 * SECOND);
+        // The rate, a burst of one second and one more slot allow 24,000 bytes.
+        let message_count = harness.get_head_slot(target) - 1;
+        assert!((1..=3).contains(&message_count), "{message_count} messages with {prefix:?}");
+    }
+}
+
 #[test]
 fn spawn_that_ran_ahead_of_the_process_limit_is_held() {
     let mut harness = Harness::new();
