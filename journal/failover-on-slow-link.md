@@ -22,3 +22,6 @@ A timeout from the last page's duration alone repeated each larger page.
 
 **Tests.** The three with `slow_link` at the end of `crates/sim/tests/simulation/failover/large_states.rs` failed without the fix.
 `bounded_pages_of_alternating_replicas_hold_each_message_once` and `log_parts_have_the_listed_sizes` check that no item is omitted.
+
+**Still open.** Below the lowest required rate, the escalation of a waiting message replaces each holder during its load. In the simulator, a shard with 2.4 MB took no message in 200 s at 100 kB/s. One with 3.1 MB took one within 50 s at 140 kB/s.
+The expected failure is `failover_of_a_large_shard_ends_on_links_of_100_kb_per_second`. It passes with a fourth halving, which was not adopted: that only moves the limit, and doubles the delay that a censor can cause. Five halvings did not help at 60 kB/s.

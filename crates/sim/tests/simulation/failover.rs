@@ -1,6 +1,6 @@
 //! Scheduler failover, failback and escalation.
 
-mod large_states;
+pub mod large_states;
 mod results;
 mod timeouts;
 

@@ -27,3 +27,15 @@ fn flooding_client_delays_another_owner_by_less_than_a_second() {
     let [_, latency_ms, _] = crate::flow_control::overload::run_flood();
     expect_failure!(assert!(latency_ms < 1_000, "p99 is {latency_ms} ms"));
 }
+
+/// The state has 2.4 MB, which a new holder could load in 24 s. A waiting message is escalated.
+#[test]
+fn failover_of_a_large_shard_ends_on_links_of_100_kb_per_second() {
+    let mut simulation = crate::failover::large_states::build_large_shard(12, 0, 100_000);
+    assert!(simulation.is_assigned_within(SECOND));
+    simulation.world.start_fault(Fault::Kill(vec![simulation.home]));
+    // Each message expires after 60 s.
+    let is_assigned = (0..4).any(|_| simulation.is_assigned_within(50 * SECOND));
+    assert!(simulation.world.get_count("storage_schedulers_replaced_by_escalation") > 0);
+    expect_failure!(assert!(is_assigned));
+}

@@ -39,7 +39,7 @@ fn shard_with_many_unexpired_messages_takes_messages_after_a_failover() {
 
 /// Stores `batch_count` times 4,096 messages, whose expiry times are `expiry_step` apart between
 /// batches. Each link from the leader to a scheduler then has `bytes_per_second`.
-fn build_large_shard(batch_count: u64, expiry_step: u64, bytes_per_second: u64) -> Simulation {
+pub fn build_large_shard(batch_count: u64, expiry_step: u64, bytes_per_second: u64) -> Simulation {
     let layout = Layout { compute_count: 3, storage_count: 1, ..Layout::default() };
     let mut simulation = Simulation::with_layout(1, layout);
     let first_expiry = simulation.world.get_time() + 500 * SECOND;
