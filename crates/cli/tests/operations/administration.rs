@@ -148,3 +148,49 @@ fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
         run_json(&client_directory, &format!("send {process} --key ../user.key"));
     }
 }
+
+#[test]
+fn policy_commands_of_the_administrator_create_the_registry_file() {
+    let directory = start_in_directory();
+    let path = directory.path();
+    let registry_file = path.join("network.registry");
+    run_json(path, "key generate --out user.key");
+    let user = read_key_file(&path.join("user.key")).unwrap().public_key();
+    assert!(!registry_file.exists());
+    for arguments in
+        ["policy close".to_owned(), format!("policy admit {user}"), format!("policy revoke {user}")]
+    {
+        let result = run_json(path, &format!("{arguments} --key administrator.key"));
+        let saved_version = read_registry(&path.join("network.toml")).unwrap().version();
+        assert!(saved_version >= result["registry_version"].as_u64().unwrap(), "{arguments}");
+        fs::remove_file(&registry_file).unwrap();
+    }
+}
+
+#[test]
+fn unwritable_registry_file_fails_no_command_and_no_repetition() {
+    let directory = start_in_directory();
+    let path = directory.path();
+    let add_node = "network add-node --role compute --host 127.0.0.1 --name extra";
+    run_json(path, add_node);
+    run_json(path, "key generate --out new.key");
+    let rotate_key = "network rotate-administrator new.key";
+    for arguments in [
+        "policy open --key administrator.key",
+        add_node,
+        "network set-address extra --host 127.0.0.1",
+        "network drain-node extra --no-wait",
+        "network remove-node extra --no-wait",
+        rotate_key,
+        rotate_key,
+    ] {
+        // Unlike file permissions, a file size limit also applies to root.
+        let script = format!(r#"trap '' XFSZ; ulimit -f 0; exec "$0" {arguments}"#);
+        let mut command = std::process::Command::new("/bin/sh");
+        command.args(["-c", &script, EXECUTABLE]).current_dir(path);
+        let output = command.env("VERACT_NETWORK", "network.toml").output().unwrap();
+        let stderr = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "{arguments}: {stderr}");
+        assert!(stderr.contains("the registry file is not updated"), "{arguments}: {stderr}");
+    }
+}

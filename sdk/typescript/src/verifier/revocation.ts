@@ -76,12 +76,17 @@ function findLastRevocation(
   );
 }
 
-/** Returns the convictions of `registry`, followed by the later ones that the reader knows. */
+/** Returns the convictions of `registry`, followed by the others that the reader knows. */
 export function listConvictions(
   registry: Registry,
   { knownConvictions = [] }: ReplayOptions,
 ): Conviction[] {
-  const later = knownConvictions.filter(({ version }) => version > registry.version);
+  const proofs = new Set(registry.convictions.map(({ proof }) => proof));
+  const later = knownConvictions.flatMap((conviction) => {
+    if (conviction.version > registry.version) return [conviction];
+    // The version of another history is not comparable, so no record of `registry` counts as later.
+    return proofs.has(conviction.proof) ? [] : [{ ...conviction, version: registry.version + 1n }];
+  });
   return [...registry.convictions, ...later];
 }
 

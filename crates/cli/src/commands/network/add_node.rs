@@ -58,7 +58,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     let group = build_group(&arguments, directory, &registry)?;
     let (descriptor, registry_version) = match find_registered_node(&group, &registry)? {
         Some(descriptor) => {
-            administrator.save_registry(registry.version()).await?;
+            administrator.save_registry(registry.version()).await;
             (descriptor, registry.version())
         }
         None => register_node(&arguments, group, &administrator).await?,

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use veract_client::Client;
 use veract_config::{
-    ConfigError, NetworkDirectory, get_node_registry_path, get_registry_path, read_key_file,
-    read_registry, read_site_command, write_registry_file, write_registry_updates,
+    ConfigError, NetworkDirectory, get_node_registry_path, read_key_file, read_registry,
+    read_site_command, write_registry_file, write_registry_updates,
 };
 use veract_protocol::{
     AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion, SecretKey,
@@ -92,13 +92,15 @@ impl Administrator {
         command: AdministratorCommand,
     ) -> CommandResult<RegistryVersion> {
         let version = self.client.change_membership(command).await?;
-        warn_if_unsaved(&self.output, self.save_registry(version).await);
+        self.save_registry(version).await;
         Ok(version)
     }
 
-    /// Updates the registry file beside the genesis file.
-    pub async fn save_registry(&self, minimum_version: RegistryVersion) -> CommandResult {
-        save_registry_file(&self.client, &self.network_file, minimum_version).await
+    /// Updates the registry file beside the genesis file. A failure only prints a warning, because
+    /// the change is already certified.
+    pub async fn save_registry(&self, minimum_version: RegistryVersion) {
+        let result = save_registry_file(&self.client, &self.network_file, minimum_version).await;
+        warn_if_unsaved(&self.output, result);
     }
 
     /// Writes the registry beside the key of the added storage node `name`, which can then start
@@ -130,7 +132,7 @@ fn find_site_command(
 }
 
 /// Adds the policy command of `key` at `version` to the registry file beside the genesis file, if
-/// there is one and `key` is the administrator's. A restore applies the policy of that file.
+/// `key` is the administrator's. It creates a missing file, because a restore applies its policy.
 pub async fn save_policy_command(
     client: &Client,
     options: &GlobalOptions,
@@ -139,7 +141,6 @@ pub async fn save_policy_command(
 ) {
     if key.public_key() == client.registry().administrator()
         && let Ok(network_file) = options.find_network_file()
-        && get_registry_path(&network_file).exists()
     {
         warn_if_unsaved(&options.output, save_registry_file(client, &network_file, version).await);
     }

@@ -154,7 +154,7 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
     }
     if node.status >= NodeStatus::Draining {
         // An earlier attempt may have ended before it wrote the file.
-        administrator.save_registry(administrator.client.registry().version()).await?;
+        administrator.save_registry(administrator.client.registry().version()).await;
     }
     // After a restore, a leftover marker would let `add-node` reuse the key.
     let marker = get_pending_marker(&administrator.directory, &node.name);

@@ -31,7 +31,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     let administrator = Administrator::connect_unchecked(&arguments.administrator, options).await?;
     let registry = administrator.client.registry();
     let registry_version = if registry.administrator() == new_key {
-        administrator.save_registry(registry.version()).await?;
+        administrator.save_registry(registry.version()).await;
         registry.version()
     } else {
         administrator.check_key()?;

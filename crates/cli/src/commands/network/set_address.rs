@@ -37,7 +37,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     let NodeDescriptor { address, http_url, .. } = &planned.descriptor;
 
     let registry_version = if (address, http_url) == (&node.address, &node.http_url) {
-        administrator.save_registry(registry.version()).await?;
+        administrator.save_registry(registry.version()).await;
         registry.version()
     } else {
         let (node, address, http_url) = (node.id, address.clone(), http_url.clone());
