@@ -247,6 +247,13 @@ async fn check_state(
     });
     let investigation = investigation.await?;
     let Investigation { report, agreeing_units, unchecked_units, divergences } = &investigation;
+    if agreeing_units.is_empty() && divergences.is_empty() {
+        return Err(Failure::unavailable(anyhow!(
+            "no verdict: none of the compute units [{}] gave a valid answer for slot {}",
+            format_nodes(&registry, unchecked_units),
+            report.slot
+        )));
+    }
     output.print_result(&investigation, || {
         let mut summary = format!(
             "replay at level {} gives state root {} at slot {}\nagreeing units: [{}]",

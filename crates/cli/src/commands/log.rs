@@ -58,8 +58,15 @@ pub fn run(
             client.check_cursor(process, cursor).await?;
         }
         let head_slot = client.get_head(process).await?.slot;
-        if !follow && from > head_slot {
-            client.pin_slot(process, Some(from)).await?;
+        // A poll may start right after the last slot.
+        if !follow && from - 1 > head_slot {
+            match client.pin_slot(process, Some(from - 1)).await {
+                // The error must name `from`, not its predecessor.
+                Err(error) if error.kind() != ErrorKind::Unavailable => {
+                    client.pin_slot(process, Some(from)).await?
+                }
+                result => result?,
+            };
         }
         let mut reader = client.open_log(
             process,

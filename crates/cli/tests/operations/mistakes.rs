@@ -138,3 +138,29 @@ fn add_node_is_repeatable_after_a_failed_write() {
     std::fs::remove_dir(node_directory.join("node.toml")).unwrap();
     assert_eq!(run_json(path, add_node)["public_key"], key.public_key().to_string());
 }
+
+#[test]
+fn log_from_the_slot_after_the_last_is_empty() {
+    let directory = crate::backup::start_network();
+    let path = directory.path();
+    let spawned = run_json(path, "spawn example:counter --key user.key");
+    let read_log = format!("log {} --from", spawned["process"].as_str().unwrap());
+    for arguments in [format!("{read_log} 2"), format!("{read_log} 2 --to 9")] {
+        let output = build_command(path, &arguments).output().unwrap();
+        assert!(output.status.success() && output.stdout.is_empty(), "{output:?}");
+    }
+    assert_failure(path, &format!("{read_log} 3"), 2, "slot 3 is beyond the last slot, 1");
+}
+
+#[test]
+fn dispute_check_without_any_answer_gives_no_verdict() {
+    let directory = crate::backup::start_network();
+    let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
+    let spawned = run_json(path, "spawn example:counter --key user.key --wait");
+    let check = format!("dispute check {}", spawned["process"].as_str().unwrap());
+    cluster.kill_node("compute-0").unwrap();
+    assert_eq!(run_json(path, &check)["unchecked_units"].as_array().unwrap().len(), 1);
+    cluster.kill_node("compute-1").unwrap();
+    cluster.kill_node("compute-2").unwrap();
+    assert_failure(path, &check, 3, "no verdict: none of the compute units");
+}
