@@ -53,7 +53,7 @@ function renderPart(title: string, ...children: Content[]): HTMLElement {
 /** Names what was checked, under which genesis and when. */
 function describeInput(
   task: Task,
-  { fileHash, trustsAdministrators, registryVersion = Infinity }: TaskResult,
+  { fileHash, trustsAdministrators, recoveryEpoch }: TaskResult,
 ): Fields {
   const subject: Fields =
     task.kind === "file"
@@ -71,8 +71,10 @@ function describeInput(
       "Also trusts":
         "Every past administrator key, because no majority of the storage nodes of the genesis has certified the file.",
     }),
+    // Epochs order histories. Versions do not, because a restore can lose records.
     ...(task.kind === "file" &&
-      registryVersion < (task.recoveryVersion ?? 0n) && {
+      recoveryEpoch !== undefined &&
+      recoveryEpoch < (task.recoveryEpoch ?? 0n) && {
         Warning:
           "The file is of a history that has ended: the network has recovered from a loss of data since it was written, and may have bound its slots to other messages.",
       }),

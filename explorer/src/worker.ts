@@ -30,7 +30,7 @@ export type OnlineTarget =
   | { kind: "process"; process: Hex; slot: bigint }
   | { kind: "cascade"; process: Hex; messageId: Hex };
 export type Task = { genesis: Genesis } & (
-  | { kind: "file"; file: File; knownConvictions?: readonly Conviction[]; recoveryVersion?: bigint }
+  | { kind: "file"; file: File; knownConvictions?: readonly Conviction[]; recoveryEpoch?: bigint }
   | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
 type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; reason: string };
@@ -39,8 +39,8 @@ export type TaskResult = Conclusion & {
   fileHash?: Hex;
   /** Whether no majority of the storage nodes of the genesis has certified the file's registry. */
   trustsAdministrators?: boolean;
-  /** The version of the file's registry, if the file is valid. */
-  registryVersion?: number | undefined;
+  /** The recovery epoch of the file's registry, if the file is valid. */
+  recoveryEpoch?: bigint | undefined;
   /** Each module that was loaded, with its interface description if it has one. */
   descriptions?: Map<Hex, JsonValue | undefined>;
 };
@@ -63,11 +63,14 @@ async function verifyFile(
   const update = "nodeNames" in conclusion ? decode(proofFileCodec, bytes).registryUpdate : null;
   const trustsAdministrators =
     update !== null && !new Registry(genesis).hasCurrentQuorum(update.proof);
+  const epochs = (update?.records ?? []).flatMap(({ change }) =>
+    change.kind === "recovery" || change.kind === "restore" ? [change.epoch] : [],
+  );
   return {
     ...conclusion,
     fileHash: encodeHex(sha256(bytes)),
     trustsAdministrators,
-    registryVersion: "nodeNames" in conclusion ? (update?.records.length ?? 0) : undefined,
+    recoveryEpoch: "nodeNames" in conclusion ? (epochs.at(-1) ?? 0n) : undefined,
   };
 }
 

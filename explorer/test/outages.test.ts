@@ -160,6 +160,32 @@ test("every open page says that a restore has changed the history", async (conte
   await page.getByText("a history that has ended").waitFor();
 });
 
+test("a file is of an ended history although its registry is as long as the current one", async (context) => {
+  const [key, writer] = [SecretKey.generate(), await cluster.connectClient()];
+  const { process } = await writer.spawnProcess(key, await readModule("counter"));
+  const restoreNetwork = await cluster.backUp();
+  // Each module is one registry record.
+  for (let index = 0; index < 8; index++) {
+    const customSection = Uint8Array.of(0, 3, 1, 0x61, index);
+    await writer.uploadModule(Buffer.concat([await readModule("counter"), customSection]));
+  }
+  await writer.settleMessage(key, process, "");
+  const lostBundle = await writer.downloadBundle(process, 2n);
+  await restoreNetwork({ losesRegistryFiles: true });
+  const reader = await cluster.connectClient();
+  await reader.settleMessage(key, process, "");
+  assert((await reader.refreshRegistry()).recoveryVersion <= writer.registry.version);
+  const page = await openPage(context, browser, `${url}#/process/${process}`);
+  await page.getByText("Attested by").waitFor();
+  await page.getByRole("link", { name: "Verify a file" }).click();
+  await page.getByLabel("Network id").fill(client.registry.networkId);
+  await dropFiles(page, { "lost.bundle": lostBundle });
+  await page.getByText("a history that has ended").waitFor();
+  await dropFiles(page, { "current.bundle": await reader.downloadBundle(process, 2n) });
+  await page.locator(".report", { hasText: "current.bundle" }).waitFor();
+  assert.equal(await page.getByText("a history that has ended").count(), 0);
+});
+
 test("a page says that another network has taken its node's address", async (context) => {
   const page = await openPage(context, browser, url);
   await page.route("**/v1/registry*", async (route) => {

@@ -100,7 +100,7 @@ class VerdictList {
         genesis,
         file,
         knownConvictions: registry?.convictions ?? [],
-        recoveryVersion: registry?.recoveryVersion ?? 0n,
+        recoveryEpoch: registry?.recoveryEpoch ?? 0n,
       }));
       if (this.#panels !== panels) return;
       if (!result || "reason" in result) unverifiedNames.push(escapeText(file.name));

@@ -27,7 +27,7 @@ export interface ReplayedSlot {
 export interface ReplayOptions {
   /** The fuel after which the replay of a process ends with a `ResourceError`. Default: 10^11. */
   maxFuel?: bigint;
-  /** The `convictions` of the reader's registry. Those after a file's own apply to the states that it trusts. */
+  /** The `convictions` of the reader's registry. Those that a file lacks apply to the states that it trusts. */
   knownConvictions?: readonly Conviction[];
   onProgress?: (progress: Progress) => void;
   /** Receives each slot's result. It is verified only once the whole verification succeeds. */

@@ -115,17 +115,19 @@ export class TestCluster {
   }
 
   /** Backs up one storage node, and returns the function that restores the whole network from it. */
-  async backUp(): Promise<() => Promise<void>> {
+  async backUp(): Promise<(options?: { losesRegistryFiles?: boolean }) => Promise<void>> {
     const backup = join(this.directory, `backup-${crypto.randomUUID()}`);
     // A node that lags would lack the last slots, so the backup follows a restart.
     for (const command of ["down", "up"]) await runClusterCommand(this.directory, command);
     const source = this.getNode("storage-0").config;
     await this.#runCheckedCommand("backup", "--config", source, "--out", backup);
-    return async () => {
+    return async ({ losesRegistryFiles = false } = {}) => {
       await runClusterCommand(this.directory, "down");
       for (const name of ["data", "network.registry"])
         await rm(join(this.directory, name), { recursive: true, force: true });
       for (const { config } of this.nodes.filter(({ name }) => name.startsWith("storage"))) {
+        for (const name of losesRegistryFiles ? ["network.registry", "node.key.positions"] : [])
+          await rm(join(config, "..", name), { force: true });
         await this.#runCheckedCommand("restore", backup, "--config", config);
         await this.#runCheckedCommand("network", "accept-data-loss", "--config", config, "--yes");
       }

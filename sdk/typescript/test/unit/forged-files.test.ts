@@ -46,6 +46,23 @@ test("later convictions that the reader knows apply to the start of a file", asy
   assert.equal((await verifyAfter(signers.slice(1), slot + 1n)).kind, "bundle");
 });
 
+test("a known conviction applies to a file whose history has another record at its version", async () => {
+  const genesis = parseGenesis(JSON.stringify(starts.genesis));
+  const file = decodeHex(
+    starts.files.find(({ name }) => name === "rebuilt checkpoint")?.file ?? "",
+  );
+  const verdict = await verifyProofFile(genesis, file);
+  assert(verdict.kind === "bundle" && verdict.trustedState);
+  assert(decode(proofFileCodec, file).registryUpdate?.records.length);
+  const { process, slot, signers: culprits } = verdict.trustedState;
+  const revokedCheckpoint = { process, slot, requiresRecords: true };
+  const conviction = { version: 1n, proof: "ab".repeat(32), culprits, revokedCheckpoint };
+  await assert.rejects(
+    verifyProofFile(genesis, file, { knownConvictions: [conviction] }),
+    /revoked the checkpoint at slot 30/,
+  );
+});
+
 function mutateSegment(bytes: Uint8Array, offset: number, byte: number): Uint8Array {
   const file = decode(proofFileCodec, bytes);
   const proof = file.proof.kind === "fraud_proof" ? file.proof.fraud : file.proof;
