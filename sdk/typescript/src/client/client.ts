@@ -48,7 +48,7 @@ import {
   type SubscribeOptions,
 } from "./log.js";
 import { restoreProof } from "./published-proof.js";
-import { getMessagePath, getProcessPath, validateId } from "./paths.js";
+import { getMessagePath, getProcessPath, validateId, validateSlot } from "./paths.js";
 import { defineMessageRule, defineReadRule } from "./refusals.js";
 import { changePolicy } from "./policy.js";
 import { type FeedItem, type FeedOptions, readProcessFeed } from "./process-feed.js";
@@ -337,7 +337,7 @@ export class Client {
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
   subscribeLog(process: Hex, options: SubscribeOptions = {}): AsyncGenerator<HashedEntry, void> {
-    return this.#recordSlots(subscribeLog(this.#connection, process, options));
+    return this.#recordSlots(subscribeLog(this.#connection, process, options), options.signal);
   }
 
   /** Returns the attested results of a prefix of `range`, which is empty beyond the end of the log. */
@@ -354,7 +354,7 @@ export class Client {
     process: Hex,
     options: ResultSubscription = {},
   ): AsyncGenerator<AttestedResult, void> {
-    return this.#recordSlots(subscribeResults(this.#connection, process, options));
+    return this.#recordSlots(subscribeResults(this.#connection, process, options), options.signal);
   }
 
   /**
@@ -362,7 +362,7 @@ export class Client {
    * order. The committees sign that none is missing.
    */
   readProcessFeed(options: FeedOptions): AsyncGenerator<FeedItem, void> {
-    return this.#recordSlots(readProcessFeed(this.#connection, options));
+    return this.#recordSlots(readProcessFeed(this.#connection, options), options.signal);
   }
 
   /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */
@@ -535,6 +535,7 @@ export class Client {
     { path, query, body, maxJsonBytes }: GatewayRequest,
     extractValue: (statement: Statement) => Value,
   ): Promise<Answer & Value> {
+    validateSlot("slot", slot);
     const request = {
       path: `${getProcessPath(process)}/${path}`,
       query: { ...query, slot },
@@ -618,10 +619,16 @@ export class Client {
 
   async *#recordSlots<T extends Cursor & { process: Hex }>(
     positions: AsyncIterable<T>,
+    signal: AbortSignal | undefined,
   ): AsyncGenerator<T, void> {
-    for await (const position of positions) {
-      await this.#checkEarlierEpochs(position.process);
-      yield this.#recordSlot(position);
+    try {
+      for await (const position of positions) {
+        await this.#checkEarlierEpochs(position.process);
+        yield this.#recordSlot(position);
+      }
+    } catch (error) {
+      // An abort fails the request that is in progress.
+      if (!signal?.aborted || !(error instanceof UnavailableError)) throw error;
     }
   }
 }

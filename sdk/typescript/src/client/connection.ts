@@ -13,7 +13,12 @@ import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesi
 import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/registry.js";
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
-import { GatewayPool, isGatewayFailure, UnprovenRefusalError } from "./gateway-pool.js";
+import {
+  GatewayPool,
+  isGatewayFailure,
+  type OperationOptions,
+  UnprovenRefusalError,
+} from "./gateway-pool.js";
 import { decodeField, type Gateway, type GatewayRequest, getField, readNumber } from "./gateway.js";
 import { generateNonce } from "./signing.js";
 
@@ -203,19 +208,25 @@ export class Connection {
     request: GatewayRequest,
     rule: RefusalRule,
     check: ResponseCheck<T>,
+    options?: OperationOptions,
   ): Promise<T> {
-    return this.runOperation(rule, async (gateway) => {
-      const sinceVersion = await this.refreshOldRegistry(gateway);
-      rule.recordAttempt?.();
-      const json = await gateway.fetchJson(request);
-      return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));
-    });
+    return this.runOperation(
+      rule,
+      async (gateway) => {
+        const sinceVersion = await this.refreshOldRegistry(gateway);
+        rule.recordAttempt?.();
+        const json = await gateway.fetchJson(request);
+        return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));
+      },
+      options,
+    );
   }
 
   /** Like {@link GatewayPool.runOperation}, but only a refusal that `rule` proves is invalid input. */
   async runOperation<T>(
     rule: RefusalRule,
     operation: (gateway: Gateway) => Promise<T>,
+    options?: OperationOptions,
   ): Promise<T> {
     const outcome = await this.pool.runOperation(async (gateway) => {
       try {
@@ -230,7 +241,7 @@ export class Connection {
         if (!error) throw new UnprovenRefusalError(text);
         return { error };
       }
-    });
+    }, options);
     if (outcome.error) throw outcome.error;
     return outcome.value;
   }

@@ -80,18 +80,22 @@ export async function checkCursor(
   connection: Connection,
   process: Hex,
   cursor: Cursor,
+  signal?: AbortSignal,
 ): Promise<void> {
   // The path is validated here, where its error is not taken for a gateway's refusal.
   getProcessPath(process);
-  const divergence = await connection.pool.runOperation(async (gateway) => {
-    const logHash = (await fetchCursor(connection, gateway, process, cursor.slot))?.logHash;
-    if (logHash)
-      return logHash === cursor.logHash ? undefined : `has log hash ${logHash} at that slot`;
-    const quorum = await connection.fetchReports(gateway, process);
-    const lastSlot = quorum.getMaximum(({ lastSlot }) => lastSlot);
-    if (lastSlot < cursor.slot) return `ends at slot ${lastSlot}`;
-    throw new UnavailableError(`gateway ${gateway.url} lacks slot ${cursor.slot}`);
-  });
+  const divergence = await connection.pool.runOperation(
+    async (gateway) => {
+      const logHash = (await fetchCursor(connection, gateway, process, cursor.slot))?.logHash;
+      if (logHash)
+        return logHash === cursor.logHash ? undefined : `has log hash ${logHash} at that slot`;
+      const quorum = await connection.fetchReports(gateway, process);
+      const lastSlot = quorum.getMaximum(({ lastSlot }) => lastSlot);
+      if (lastSlot < cursor.slot) return `ends at slot ${lastSlot}`;
+      throw new UnavailableError(`gateway ${gateway.url} lacks slot ${cursor.slot}`);
+    },
+    { signal },
+  );
   if (divergence) {
     throw new HistoryChangedError(
       `cursor ${formatCursor(cursor)} is not in the log of process ${process}, which ${divergence}. The network was restored from a backup, or the cursor belongs to another process or network. Discard what was read, and start again from slot 1`,

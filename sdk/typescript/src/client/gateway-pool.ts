@@ -23,6 +23,13 @@ const REQUIRED_REFUSAL_COUNT = 2;
 const COMPARED_GATEWAY_COUNT = 8;
 const COMPARISON_TIMEOUT_MS = 3000;
 
+export interface OperationOptions {
+  /** Ends the operation with an `UnavailableError`. */
+  signal?: AbortSignal | undefined;
+  /** The response is a page that a retry cannot shrink, so its download extends the timeout. */
+  isPage?: boolean;
+}
+
 type Attempt<T> = { url: string } & ({ value: T } | { error: unknown });
 
 /** A gateway called the request invalid, and could not prove it. */
@@ -57,6 +64,8 @@ export class GatewayPool {
   /** The gateway that answered last comes first. */
   #urls: string[];
   readonly #diagnosis = new OutageDiagnosis();
+  /** Bounds the extension for a page, in timeouts. It doubles whenever it ends one, so any link suffices. */
+  #pageExtensionFactor = 2;
 
   constructor(
     urls: readonly string[],
@@ -76,8 +85,13 @@ export class GatewayPool {
    * A slow attempt is not cancelled: the next gateway is tried beside it, after a delay that
    * doubles once. A paused gateway therefore costs one delay, and a slow operation still completes.
    */
-  async runOperation<T>(operation: (gateway: Gateway) => Promise<T>): Promise<T> {
+  async runOperation<T>(
+    operation: (gateway: Gateway) => Promise<T>,
+    options: OperationOptions = {},
+  ): Promise<T> {
     const controller = new AbortController();
+    const abortAttempts = () => controller.abort();
+    options.signal?.addEventListener("abort", abortAttempts);
     const gateways = new Map<string, Gateway>();
     const startAttempt = (url: string) => {
       const gateway = new Gateway(url, controller.signal);
@@ -91,9 +105,12 @@ export class GatewayPool {
       [...gateways.values()].some(
         ({ lastChunkTime }) => performance.now() - lastChunkTime < MAX_CHUNK_INTERVAL_MS,
       );
+    const isUploading = () =>
+      [...gateways.values()].some(({ uploadEndTime }) => performance.now() < uploadEndTime);
     const startDiagnosis = () => this.#diagnosis.startLookup(this.#urls, controller.signal);
     const diagnosisTimer = setTimeout(startDiagnosis, this.timeoutMs / 2);
-    return this.#runAttempts(startAttempt, isDownloading).finally(() => {
+    return this.#runAttempts(startAttempt, isDownloading, isUploading, options).finally(() => {
+      options.signal?.removeEventListener("abort", abortAttempts);
       clearTimeout(diagnosisTimer);
       controller.abort();
     });
@@ -114,16 +131,21 @@ export class GatewayPool {
   async #runAttempts<T>(
     startAttempt: (url: string) => Promise<Attempt<T>>,
     isDownloading: () => boolean,
+    isUploading: () => boolean,
+    { signal, isPage = false }: OperationOptions,
   ): Promise<T> {
-    const deadline = performance.now() + this.timeoutMs;
+    let deadline = performance.now() + this.timeoutMs;
+    const extensionFactor = this.#pageExtensionFactor;
+    const maxDeadline = isPage ? deadline + extensionFactor * this.timeoutMs : deadline;
     const idleUrls = [...this.#urls];
     const attempts = new Map<string, Promise<Attempt<T>>>();
     const failures = new Map<string, Error>();
     let backoffMs = INITIAL_BACKOFF_MS;
-    while (performance.now() < deadline) {
-      // A second download would share a slow link with the first.
+    while (performance.now() < deadline && !signal?.aborted) {
+      const waitStartTime = performance.now();
+      // A second transfer would share a slow link with the first.
       const hasSpareTime = deadline - performance.now() > this.timeoutMs * RESERVED_TIMEOUT_SHARE;
-      const url = hasSpareTime && isDownloading() ? undefined : idleUrls.shift();
+      const url = hasSpareTime && (isDownloading() || isUploading()) ? undefined : idleUrls.shift();
       if (url) attempts.set(url, startAttempt(url));
       const hedgeDelayMs = Math.min(
         INITIAL_HEDGE_DELAY_MS * 2 ** (attempts.size - 1),
@@ -133,6 +155,8 @@ export class GatewayPool {
         attempts.values(),
         Math.min(hedgeDelayMs, deadline - performance.now()),
       );
+      if (isDownloading())
+        deadline = Math.min(deadline + performance.now() - waitStartTime, maxDeadline);
       if (!attempt) continue;
       if ("value" in attempt) {
         this.#urls = [...new Set([attempt.url, ...this.#urls])];
@@ -149,6 +173,7 @@ export class GatewayPool {
         backoffMs = Math.min(backoffMs * 2, MAX_BACKOFF_MS);
       }
     }
+    if (isPage && deadline === maxDeadline) this.#pageExtensionFactor = 2 * extensionFactor;
     const cause = [...failures.values()].at(-1);
     throw new UnavailableError(
       `no verified answer within ${this.timeoutMs} ms${cause ? `: ${cause.message}` : ""}${this.#diagnosis.describeOutage()}`,

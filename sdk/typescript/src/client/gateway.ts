@@ -18,6 +18,8 @@ const MAX_RESPONSE_BYTES = 128 << 20;
  * smallest events up to 5.5 times their size, and 100,000 messages add under 100 MiB.
  */
 export const MAX_CASCADE_JSON_BYTES = 448 << 20;
+/** In bytes per millisecond. A gateway refuses a request body that is slower than 32 KiB/s. */
+const MIN_UPLOAD_RATE = 32.768;
 const MAX_ERROR_CHARACTERS = 500;
 /** Client errors that a proxy reports for a transient condition. */
 const RETRYABLE_STATUSES = [408, 429];
@@ -77,6 +79,8 @@ export class Gateway {
   hasOpenedStream = false;
   /** The time of the last chunk of a response that has not ended yet. */
   lastChunkTime = -Infinity;
+  /** Until when the body of an unanswered request may be in transmission. `fetch` reports no progress. */
+  uploadEndTime = -Infinity;
 
   constructor(
     readonly url: string,
@@ -120,10 +124,11 @@ export class Gateway {
       headers: { "content-type": isBinary ? "application/octet-stream" : "application/json" },
       body: isBinary ? new Uint8Array(body) : JSON.stringify(body),
     };
+    if (post) this.uploadEndTime = performance.now() + post.body.length / MIN_UPLOAD_RATE;
     // A gateway must not direct the client to other hosts.
-    const response = await fetch(url, { ...post, signal: this.signal, redirect: "error" }).catch(
-      this.#throwUnavailable,
-    );
+    const response = await fetch(url, { ...post, signal: this.signal, redirect: "error" })
+      .catch(this.#throwUnavailable)
+      .finally(() => (this.uploadEndTime = -Infinity));
     if (response.ok) return response;
     if (
       response.headers.get("content-type") === "application/json" &&

@@ -27,7 +27,7 @@ import {
 } from "./cursor.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, Gateway } from "./gateway.js";
-import { getProcessPath } from "./paths.js";
+import { getProcessPath, validateSlot } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 
 /** Gateways send a keep-alive comment every 15 s. */
@@ -60,6 +60,8 @@ export interface SubscribeOptions extends Start {
 }
 
 export function checkRange(from: bigint, to: bigint | undefined): void {
+  validateSlot("from", from);
+  validateSlot("to", to);
   if (from < 1n || from > (to ?? from)) {
     throw new InvalidInputError(
       `slot range ${from} to ${to ?? "the end"} must be ascending and start at 1 or later`,
@@ -92,22 +94,27 @@ export async function readLog(
     },
   };
   const rule = defineReadRule(connection, { process, slot: 1n });
-  return connection.fetchVerified(request, rule, (context, json) => {
-    const page = decodeField(logPageCodec, json);
-    const entries = checkLogPage(context, page, process, from);
-    checkContinuation(entries[0]?.previous, cursor);
-    if (entries.length === 0 && from <= knownSlot && from <= (to ?? from)) {
-      throw new StaleAnswerError(`the gateway has no entry for the known slot ${from}`);
-    }
-    if (provenance) checkProvenance(context, page, entries);
-    const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
-    const schedulers = provenance ? listSchedulers(page).slice(0, requested.length) : [];
-    const lastSlot = [knownSlot, entries.at(-1)?.slot ?? 0n].reduce(
-      (highest, slot) => (slot > highest ? slot : highest),
-      page.lastSlot,
-    );
-    return { entries: requested, lastSlot, schedulers };
-  });
+  return connection.fetchVerified(
+    request,
+    rule,
+    (context, json) => {
+      const page = decodeField(logPageCodec, json);
+      const entries = checkLogPage(context, page, process, from);
+      checkContinuation(entries[0]?.previous, cursor);
+      if (entries.length === 0 && from <= knownSlot && from <= (to ?? from)) {
+        throw new StaleAnswerError(`the gateway has no entry for the known slot ${from}`);
+      }
+      if (provenance) checkProvenance(context, page, entries);
+      const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
+      const schedulers = provenance ? listSchedulers(page).slice(0, requested.length) : [];
+      const lastSlot = [knownSlot, entries.at(-1)?.slot ?? 0n].reduce(
+        (highest, slot) => (slot > highest ? slot : highest),
+        page.lastSlot,
+      );
+      return { entries: requested, lastSlot, schedulers };
+    },
+    { isPage: true },
+  );
 }
 
 /** The next slot of a subscription, and the history before it once that is known. */
@@ -200,16 +207,20 @@ export async function* subscribePages<T extends Cursor>(
   let firstFailureTime: number | undefined;
   while (!signal?.aborted) {
     // A stream of another history fails like any invalid one, and this check then names the cause.
-    if (position.cursor) await checkCursor(connection, process, position.cursor);
-    const url = await connection.runOperation(rule, async (gateway) => {
-      await gateway.fetchJson({ path });
-      // A subscription that starts at a slot adopts the history that it finds there.
-      if (position.from > 1n && !position.cursor) {
-        const cursor = await fetchCursor(connection, gateway, process, position.from - 1n);
-        position.cursor ??= cursor;
-      }
-      return gateway.url;
-    });
+    if (position.cursor) await checkCursor(connection, process, position.cursor, signal);
+    const url = await connection.runOperation(
+      rule,
+      async (gateway) => {
+        await gateway.fetchJson({ path });
+        // A subscription that starts at a slot adopts the history that it finds there.
+        if (position.from > 1n && !position.cursor) {
+          const cursor = await fetchCursor(connection, gateway, process, position.from - 1n);
+          position.cursor ??= cursor;
+        }
+        return gateway.url;
+      },
+      { signal },
+    );
     const cause = yield* streamPages(
       connection,
       url,

@@ -82,6 +82,7 @@ async function fetchProgress(
   filter: FeedFilter,
   lanes: LaneState[],
   after: string,
+  signal: AbortSignal | undefined,
 ): Promise<{ progress: LaneProgress[]; claimedHeights: bigint[] }> {
   const nonce = generateNonce();
   const query = {
@@ -124,6 +125,7 @@ async function fetchProgress(
       }
       return { progress, claimedHeights };
     },
+    { isPage: true, signal },
   );
   if (outcome.progress) return outcome;
   throw new HistoryChangedError(
@@ -144,7 +146,7 @@ export async function* readProcessFeed(
   let signedHeights: bigint[] | undefined;
   let claimedHeights: bigint[] = [];
   while (!signal?.aborted) {
-    const response = await fetchProgress(connection, filter, lanes, cursorParts.join("."));
+    const response = await fetchProgress(connection, filter, lanes, cursorParts.join("."), signal);
     for (const [lane, { rows, end, certifiedHeight = 0n }] of response.progress.entries()) {
       for (const { row, signers } of rows) {
         if (signal?.aborted) return;

@@ -86,12 +86,17 @@ export async function readResults(
     query: { from, to, proof_only: true },
   };
   const rule = defineReadRule(connection, { process, slot: 1n });
-  return connection.fetchVerified(request, rule, (context, json, sinceVersion) => {
-    const results = checkPage(context, json, sinceVersion, process, { from, cursor });
-    if (results.length === 0 && from <= knownSlot)
-      throw new StaleAnswerError(`the gateway has no result for the known slot ${from}`);
-    return results.filter(({ slot }) => slot <= (to ?? slot));
-  });
+  return connection.fetchVerified(
+    request,
+    rule,
+    (context, json, sinceVersion) => {
+      const results = checkPage(context, json, sinceVersion, process, { from, cursor });
+      if (results.length === 0 && from <= knownSlot)
+        throw new StaleAnswerError(`the gateway has no result for the known slot ${from}`);
+      return results.filter(({ slot }) => slot <= (to ?? slot));
+    },
+    { isPage: true },
+  );
 }
 
 export async function* subscribeResults(
@@ -100,7 +105,7 @@ export async function* subscribeResults(
   { to, tags = [], failed = false, ...options }: ResultSubscription,
 ): AsyncGenerator<AttestedResult, void> {
   const { from, cursor } = resolveStart(options);
-  if (cursor && cursor.slot === to) return checkCursor(connection, process, cursor);
+  if (cursor && cursor.slot === to) return checkCursor(connection, process, cursor, options.signal);
   checkRange(from, to);
   const pages = subscribePages(
     connection,

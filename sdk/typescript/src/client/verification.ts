@@ -17,6 +17,7 @@ import {
 import { Process } from "../vm/process.js";
 import type { Client } from "./client.js";
 import { findFirstEntry } from "./evidence.js";
+import { validateSlot } from "./paths.js";
 
 export interface VerifyOptions extends ReplayOptions {
   /** Default: `full` for a process, and `segment` for a cascade. */
@@ -122,11 +123,12 @@ async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): P
 }
 
 /** Replays `process` to `slot`, by default the latest, and checks the committee's state root. */
-export function verifyProcess(
+export async function verifyProcess(
   client: Client,
   process: Hex,
   options: VerifyOptions & { slot?: bigint } = {},
 ): Promise<VerifiedState> {
+  validateSlot("slot", options.slot);
   return checkWithinHistory(client, () => checkProcess(client, process, options));
 }
 

@@ -59,3 +59,48 @@ test(
     await assert.rejects(events.next(), /aborted/);
   },
 );
+
+test("a request is not hedged while its body may be in transmission", async (context) => {
+  let requestCount = 0;
+  const startGateway = () =>
+    startServer(context, (request, response) => {
+      if (request.method !== "POST") return void response.destroy();
+      requestCount++;
+      // The body is read after more than the initial hedge delay.
+      setTimeout(() => request.resume().on("end", () => response.end("1")), 3000);
+    });
+  const pool = new GatewayPool(await Promise.all([1, 2].map(startGateway)), 300_000);
+  const request = { path: "modules", body: new Uint8Array(4 << 20) };
+  assert.equal(await pool.runOperation((gateway) => gateway.fetchJson(request)), 1);
+  assert.equal(requestCount, 1);
+});
+
+test("a large request passes a silent gateway", async (context) => {
+  const silentUrl = await startServer(context, () => undefined);
+  const honestUrl = await startServer(context, (request, response) =>
+    request.resume().on("end", () => response.end("1")),
+  );
+  const pool = new GatewayPool([silentUrl, honestUrl], 18_000);
+  const request = { path: "modules", body: new Uint8Array(1 << 20) };
+  assert.equal(await pool.runOperation((gateway) => gateway.fetchJson(request)), 1);
+});
+
+test("a page that keeps arriving gets more time at each retry", async (context) => {
+  // The page takes at least 4 s, and the first call has at most 3 s.
+  const url = await startServer(context, (_, response) => {
+    let chunkCount = 0;
+    const timer = setInterval(
+      () => (++chunkCount < 40 ? response.write(" ") : response.end("1")),
+      100,
+    );
+    response.on("close", () => clearInterval(timer));
+  });
+  const pool = new GatewayPool([url], 1000);
+  let outcome: unknown;
+  for (let retryCount = 0; retryCount < 10 && outcome !== 1; retryCount++) {
+    outcome = await pool
+      .runOperation((gateway) => gateway.fetchJson({ path: "results" }), { isPage: true })
+      .catch(String);
+  }
+  assert.equal(outcome, 1);
+});
