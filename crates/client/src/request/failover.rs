@@ -16,6 +16,8 @@ use crate::{ClientError, Result};
 
 /// Time beyond the hedge delay for reading and transmitting a page or blob.
 const BULK_ALLOWANCE: Duration = Duration::from_secs(1);
+/// The slowest uplink, in bytes per second, on which a request is not hedged against its own upload.
+const MIN_UPLOAD_RATE: f64 = 32_768.0;
 
 type NodeResponse = (NodeId, Result<Response, Error>);
 type NodeStep = (NodeId, Result<Step, Error>);
@@ -182,13 +184,20 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
         }
         let mut delay = self.requester.peers().get_estimator(Some(attempt.node)).get_hedge_delay();
         let mut progressed_at = attempt.stage_started_at;
-        if TrafficClass::from_request(&self.request) != TrafficClass::Interactive {
+        let get_chunk_time =
+            || attempt.connection.as_ref().and_then(|connection| connection.get_last_chunk_time());
+        let is_bulk = match &self.request {
+            // Results use the interactive connection for the sake of settlement, but may be large.
+            Request::GetResults(slots) => slots.len() > 1 || get_chunk_time().is_some(),
+            request => TrafficClass::from_request(request) != TrafficClass::Interactive,
+        };
+        if is_bulk {
             delay += BULK_ALLOWANCE;
-            // A second download would share a slow link with the first. The slow link may be the
+            // A second transfer would share a slow link with the first. The slow link may be the
             // node's, so the last third of the timeout remains for the others.
-            let chunk_time =
-                attempt.connection.as_ref().and_then(|connection| connection.get_last_chunk_time());
-            if let Some(time) = chunk_time {
+            let upload_end = (attempt.stage == Stage::Sent)
+                .then(|| attempt.stage_started_at + get_max_upload_time(&self.request));
+            if let Some(time) = get_chunk_time().max(upload_end) {
                 let duration = (time - self.started_at).min(self.requester.timeout / 3 * 2);
                 progressed_at = progressed_at.max(self.started_at + duration);
             }
@@ -310,5 +319,17 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             timeout: self.requester.timeout,
             cause: failed.chain(silent).collect::<Vec<_>>().join("; "),
         }
+    }
+}
+
+/// Returns the transmission time of the blob in `request` at [`MIN_UPLOAD_RATE`].
+fn get_max_upload_time(request: &Request) -> Duration {
+    match request {
+        Request::UploadModule(blob)
+        | Request::UploadSignedModule(blob, _)
+        | Request::SubmitFraudProof(blob) => {
+            Duration::from_secs_f64(blob.len() as f64 / MIN_UPLOAD_RATE)
+        }
+        _ => Duration::ZERO,
     }
 }

@@ -1,5 +1,9 @@
 //! The client against mock nodes that fail, stall and lie.
 
+#[macro_use]
+#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 mod feed;
 mod former_leader;
 mod histories;
@@ -11,6 +15,7 @@ mod recovery;
 mod refusals;
 mod server;
 mod settlement;
+mod slow_links;
 mod submission;
 mod timing;
 

@@ -404,6 +404,7 @@ impl Model {
             }
             Request::ReadFeedPage(query) => Response::FeedPage(self.build_page(node, query)),
             Request::SubmitFraudProof(_)
+            | Request::UploadModule(_)
             | Request::ChangePolicy(_)
             | Request::ChangeConfirmedPolicy(..) => Response::Registered(0),
             // Every scheduler has the latest registry, which must not confirm a pause.

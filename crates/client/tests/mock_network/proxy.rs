@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -13,15 +14,28 @@ use tokio::time::{Instant, sleep, sleep_until};
 /// The transmission time of one byte on a link, which is locked while it transmits.
 pub type Link = Arc<Mutex<Duration>>;
 
+/// The link from the client to all nodes.
+#[derive(Clone, Default)]
+pub struct Uplink {
+    pub link: Link,
+    /// The bytes that the client has written, including those that `link` has not transmitted yet.
+    pub byte_count: Arc<AtomicUsize>,
+}
+
 /// Returns an address that leads to `target`, with `round_trip` for the handshake and each exchange.
-pub fn start_proxy(target: SocketAddr, round_trip: Duration, downlink: Link) -> SocketAddr {
+pub fn start_proxy(
+    target: SocketAddr,
+    round_trip: Duration,
+    uplink: Uplink,
+    downlink: Link,
+) -> SocketAddr {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
     let address = listener.local_addr().unwrap();
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            let downlink = downlink.clone();
+            let (Uplink { link, byte_count }, downlink) = (uplink.clone(), downlink.clone());
             tokio::spawn(async move {
                 sleep(round_trip).await;
                 let server = TcpStream::connect(target).await.unwrap();
@@ -30,8 +44,8 @@ pub fn start_proxy(target: SocketAddr, round_trip: Duration, downlink: Link) -> 
                     stream.into_split()
                 });
                 tokio::join!(
-                    forward_bytes(client.0, server.1, round_trip / 2, Link::default()),
-                    forward_bytes(server.0, client.1, round_trip / 2, downlink)
+                    forward_bytes(client.0, server.1, round_trip / 2, link, byte_count),
+                    forward_bytes(server.0, client.1, round_trip / 2, downlink, Arc::default())
                 );
             });
         }
@@ -44,6 +58,7 @@ async fn forward_bytes(
     mut target: OwnedWriteHalf,
     delay: Duration,
     link: Link,
+    byte_count: Arc<AtomicUsize>,
 ) {
     let (sender, mut receiver) = mpsc::unbounded_channel::<(Instant, Vec<u8>)>();
     tokio::spawn(async move {
@@ -61,6 +76,7 @@ async fn forward_bytes(
     });
     let mut buffer = vec![0; 64 << 10];
     while let Ok(length @ 1..) = source.read(&mut buffer).await {
+        byte_count.fetch_add(length, Ordering::Relaxed);
         let _ = sender.send((Instant::now() + delay, buffer[..length].to_vec()));
     }
 }

@@ -14,7 +14,7 @@ use veract_protocol::{Bytes, NodeId, Parameters, PublicKey, decode, encode};
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::model::Model;
-use crate::proxy::{Link, start_proxy};
+use crate::proxy::{Link, Uplink, start_proxy};
 
 pub struct MockNetwork {
     model: Mutex<Model>,
@@ -34,6 +34,15 @@ impl MockNetwork {
 
     /// Like [`Self::start_with_round_trip`], and the responses of all nodes share `downlink`.
     pub fn start_with_downlink(round_trip: Duration, downlink: Link) -> (Arc<Self>, Client) {
+        Self::start_with_links(round_trip, Uplink::default(), downlink)
+    }
+
+    /// Like [`Self::start_with_downlink`], and the requests to all nodes share `uplink`.
+    pub fn start_with_links(
+        round_trip: Duration,
+        uplink: Uplink,
+        downlink: Link,
+    ) -> (Arc<Self>, Client) {
         let mut genesis = build_genesis(Parameters::default(), 4, 5, 5);
         let mut listeners = Vec::new();
         for node in &mut genesis.nodes {
@@ -45,7 +54,7 @@ impl MockNetwork {
             node.address = if round_trip.is_zero() {
                 address
             } else {
-                start_proxy(address, round_trip, downlink.clone())
+                start_proxy(address, round_trip, uplink.clone(), downlink.clone())
             }
             .to_string();
         }
