@@ -29,3 +29,6 @@ Storage now leaves such records out of a listing.
 
 After that change, `backup` failed on a checkpoint whose slot was in the lost segment. Such a slot now counts as present.
 `backup_keeps_a_checkpoint_whose_slot_is_in_an_accepted_loss` fails without that.
+
+**Replacing a dead node.** An independent model tester showed that an added node waits for the dead one if no running node has some latest checkpoint, as after a restore from a stopped node's backup.
+The documented steps waited for `/ready` before `remove-node`, and so never ended. Only the operator knows that the node will not return, so the steps now say to remove it then, as `network status` does.

@@ -40,3 +40,6 @@ and so is a failure after the epoch has changed.
 **Tests.** `crates/client/tests/mock_network/histories.rs`, and "a client whose registry has lost records gives no verdict".
 
 **Cost.** One more round trip to a majority for `Client::connect` and each check, and two for a verifying command. Without a majority, each waits about 1.5 s. TypeScript refreshes its registry before each check.
+
+**`debug`.** An independent model tester showed that the check for a later history made `debug` exit with 3 beside a stale first responder, since it did not adopt that history when it connected.
+It now connects as `verify` does. Only the tester's script covers this, because the order of the responders is a race. `trace` still times out there, with exit code 3.

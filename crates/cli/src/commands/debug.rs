@@ -6,7 +6,7 @@ use veract_protocol::{self as protocol, MessageId, ProcessId, Slot};
 use veract_verifier::{DebugReport, Error, Verifier};
 
 use super::block_on;
-use crate::connection::connect_client;
+use crate::connection::connect_verifying_client;
 use crate::display::{format_replayed_effects, format_status};
 use crate::failure::{CommandResult, Failure};
 use crate::input::PayloadArguments;
@@ -46,7 +46,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         return Err(Failure::invalid_input(anyhow!("a payload needs --query")));
     }
     block_on(async {
-        let client = connect_client(options).await?;
+        let client = connect_verifying_client(options).await?;
         let is_query = arguments.query;
         let (process, slot) =
             client.run_verifier(move |verifier| locate_slot(verifier, &arguments)).await?;

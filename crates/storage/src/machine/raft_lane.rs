@@ -57,7 +57,8 @@ impl RaftLaneMachine {
                 || registry.is_compatible_with(shared.ledger.read().registry_log.registry()),
             Inadmissible,
             "the backup and a network.registry of this node are of different histories; to go on \
-             with the backup's, rename that file beside the genesis file and beside the node's key"
+             with the backup's, rename that file beside the genesis file and beside the node's key, \
+             which gives up its later removals, convictions and revocations"
         );
         Ok(Self {
             replica: node.open_replica(registry, id, seed),

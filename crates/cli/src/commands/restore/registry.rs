@@ -39,7 +39,8 @@ impl LatestRegistry {
             {
                 return Err(Failure::check_failed(anyhow!(
                     "{} and the backup are of different histories. To restore one node, use a later \
-                     backup or none. To return the whole network to this backup, rename that file",
+                     backup or none. To return the whole network to this backup, rename that file, \
+                     which gives up its later removals, convictions and revocations",
                     path.display()
                 )));
             }
