@@ -4,8 +4,9 @@
 //! was, so a segment that depends on such a checkpoint holds its certified record.
 
 use veract_protocol::{
-    self as protocol, Bytes, CertifiedCheckpoint, Checkpoint, Conviction, CountedCheckpoint,
-    NodeId, NodeStatus, Parent, ProcessId, Registry, RegistryVersion, Slot, decode, encode, ensure,
+    self as protocol, BlockMetadata, Bytes, CertifiedCheckpoint, Checkpoint, Conviction,
+    CountedCheckpoint, Height, NodeId, NodeStatus, Parent, ProcessId, Record, Registry,
+    RegistryVersion, Slot, decode, encode, ensure,
 };
 
 use super::{ComputeStatement, Context, FraudProof, Segment};
@@ -181,6 +182,54 @@ impl Verifier<'_> {
     pub(crate) fn prove_accused(&self, statement: &ComputeStatement) -> Option<Bytes> {
         let counted = find_convicted_checkpoint(&self.get_registry(), statement)?;
         let Checkpoint { process, slot, .. } = counted.checkpoint;
-        self.source.prove_checkpoint(process, slot).ok().map(encode_record)
+        let last = self.source.prove_checkpoint(process, slot).ok()?;
+        // Honest units may have recorded the same slot since.
+        if last.counted.checkpoint != counted.checkpoint
+            && let Ok(Some(earlier)) =
+                self.find_earlier_record(&counted.checkpoint, last.proof.header.metadata.height)
+        {
+            return Some(encode_record(earlier));
+        }
+        Some(encode_record(last))
+    }
+
+    /// Returns an unrevoked record of `checkpoint` in the blocks up to `last_height`.
+    fn find_earlier_record(
+        &self,
+        checkpoint: &Checkpoint,
+        last_height: Height,
+    ) -> Result<Option<CertifiedCheckpoint>> {
+        let Checkpoint { process, slot, .. } = *checkpoint;
+        let listed = self.list_checkpoints(process, slot..slot + 1)?;
+        let Some(counted) = listed.into_iter().find(|other| other.checkpoint == *checkpoint) else {
+            return Ok(None);
+        };
+        let message_id = self.read_entry(process, slot)?.message_id();
+        let BlockMetadata { lane, height: slot_height, .. } =
+            self.require_message(message_id, Some(process))?.proof.header.metadata;
+        let read_blocks = |first, last| {
+            let range = self.source.read_blocks(lane, first, last).map_err(Error::Source)?;
+            let blocks =
+                self.with_registry(|registry| Ok(range.clone().verify(registry, lane, first)?))?;
+            Ok::<_, Error>((blocks, range.proof))
+        };
+        let is_match =
+            |record: &Record| matches!(record, Record::Checkpoint(other) if *other == counted);
+        // The record normally follows the block of its slot closely.
+        for (mut height, end) in [(slot_height, last_height), (1, slot_height.saturating_sub(1))] {
+            while height <= end {
+                let (blocks, _) = read_blocks(height, end)?;
+                for block in &blocks {
+                    if let Some(index) = block.records.iter().position(is_match) {
+                        let (_, lane_proof) = read_blocks(block.height(), block.height())?;
+                        let proof = block.prove_record(index as u16, lane_proof);
+                        return Ok(Some(CertifiedCheckpoint { counted, proof }));
+                    }
+                }
+                let Some(block) = blocks.last() else { break };
+                height = block.height() + 1;
+            }
+        }
+        Ok(None)
     }
 }

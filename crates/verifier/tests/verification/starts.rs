@@ -401,3 +401,18 @@ fn convicted_units_revoke_only_a_checkpoint_that_is_recorded() {
     let recorded = Network::with_false_checkpoints(25, 20).0.checkpoints[&(process, 20)].clone();
     assert_eq!(publish_proof(recorded).unwrap().revoked_checkpoint, Some((process, 20)));
 }
+
+#[test]
+fn false_checkpoint_is_revoked_after_honest_units_have_recorded_its_slot() {
+    let (mut network, process) = Network::with_false_checkpoints(25, 20);
+    let culprits = network.get_committee(process)[..2].to_vec();
+    let statement = ComputeStatement::Checkpoint(network.checkpoints[&(process, 20)].clone());
+    record_conviction(&mut network, &culprits, None);
+    network.record_checkpoint(&network.get_state(process, 20).fork());
+    let refutation = network.with_verifier(|verifier| verifier.refute_statement(statement));
+    let file = refutation.unwrap().file;
+    assert_eq!(network.publish_proof(&file).unwrap().revoked_checkpoint, Some((process, 20)));
+    let options = ReplayOptions::default();
+    let report = network.with_verifier(|verifier| verifier.verify_process(process, &options));
+    assert!(report.unwrap().false_checkpoints.is_empty());
+}
