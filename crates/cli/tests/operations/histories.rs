@@ -362,3 +362,25 @@ async fn rollback_of_all_data_directories_binds_no_slot_without_consent() {
     assert_eq!(state.log_hash, page.entries[0].log_hash());
     assert!(client.registry().recovery_epoch() > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn later_backup_keeps_a_module_that_the_restore_of_an_earlier_one_has_lost() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    create_backup(path, "monday");
+    let process = spawn_process(path);
+    // The module returns although its owner may upload nothing now.
+    run_json(path, "policy close --key administrator.key");
+    run_json(path, "network drain-node scheduler-1");
+    create_backup(path, "tuesday");
+    let spawn = run_json(path, &format!("log {process} --to 1"));
+    let module: Hash = spawn["module"].as_str().unwrap().parse().unwrap();
+    for backup in ["monday", "tuesday", "monday", "tuesday"] {
+        restore_network(path, backup, &ALL_STORAGE, true);
+        run_json(path, "cluster up --dir . --timeout 90");
+        let registry = Client::new(cluster.registry().clone()).refresh_registry().await.unwrap();
+        assert_eq!(registry.has_module(module), backup == "tuesday", "restored from {backup}");
+    }
+    run_json(path, &format!("dispute export {process} --out process.bundle"));
+    assert_eq!(run_json(path, "audit")["violations"], Value::Array(Vec::new()));
+}

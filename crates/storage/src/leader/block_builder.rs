@@ -16,7 +16,7 @@ use veract_protocol::{
 
 use super::{
     credits::Credits,
-    recovery::{is_recovery_due, list_recovery_changes},
+    recovery::{get_added_module, is_recovery_due, list_recovery_changes, list_surviving_uploads},
 };
 use crate::{Context, ledger::Ledger, step::Caller};
 
@@ -138,6 +138,7 @@ impl BlockBuilder {
             true => list_recovery_changes(ledger, &context.registry, block.metadata.term),
             false => Vec::new(),
         };
+        let uploads = list_surviving_uploads(ledger, &recovery_changes);
         let undo = ledger
             .state
             .begin_block(block.metadata)
@@ -158,6 +159,11 @@ impl BlockBuilder {
             if let Err(error) = draft.add_recovery_change(change) {
                 context.halt(format!("cannot record the recovery: {error}"));
                 break;
+            }
+        }
+        for upload in uploads.into_iter().take(MAX_BATCH_ITEMS - draft.block.records.len()) {
+            if let Err(error) = draft.add_surviving_upload(upload) {
+                tracing::warn!(%error, "a restored module is absent until its next upload");
             }
         }
         // A registry change takes up to two records.
@@ -303,6 +309,15 @@ impl Draft<'_> {
         let record = self.registry.build_record(change);
         self.registry = Arc::new(self.registry.apply_record(&record)?);
         self.add_record(Record::Registry(record))
+    }
+
+    /// Records `upload` again, for the administrator if the policy no longer admits it.
+    fn add_surviving_upload(&mut self, upload: RegistryChange) -> Result<()> {
+        let module = get_added_module(&upload).expect("the change is an upload");
+        self.add_recovery_change(upload).or_else(|_| {
+            let administrator = self.registry.administrator();
+            self.add_recovery_change(RegistryChange::OwnedModule(module, administrator))
+        })
     }
 
     fn add_registry_change(

@@ -3,6 +3,8 @@
 //! A node's registry can be ahead of a control lane that has lost blocks. Those records return
 //! unchanged, so that removals, revocations and rotations stay in force and registry files stay valid.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use veract_protocol::{
     Hash, LaneId, Recovery, Registry, RegistryChange, get_term_epoch, limits::MAX_BATCH_ITEMS,
 };
@@ -25,12 +27,7 @@ pub fn list_recovery_changes(ledger: &Ledger, known: &Registry, term: u64) -> Ve
     let lost = lost.take(if is_continuation { MAX_BATCH_ITEMS } else { 0 });
     let mut changes = Vec::from_iter(lost.map(|record| record.change.clone()));
     if changes.len() < MAX_BATCH_ITEMS {
-        let committed = ledger.registry_log.get_records_after(0).iter().rev();
-        let restored = committed.take_while(|located| {
-            let term = ledger.log.get_term(located.location.height());
-            term.is_some_and(|term| get_term_epoch(term) > stored.recovery_epoch())
-        });
-        let restored = restored.map(|located| &located.record.change).chain(&changes);
+        let restored = list_restored_changes(ledger).chain(&changes);
         let missing_modules = restored.filter_map(get_added_module).collect();
         let recovery = Recovery { epoch, missing_modules };
         // Only the first recovery after a restore says so, because lanes go on after it.
@@ -44,7 +41,39 @@ pub fn list_recovery_changes(ledger: &Ledger, known: &Registry, term: u64) -> Ve
     changes
 }
 
-fn get_added_module(change: &RegistryChange) -> Option<Hash> {
+/// Returns the last upload of each module whose blob is in `ledger`, and which a recovery among
+/// `changes` declares missing, because it followed the restore of an earlier backup.
+pub fn list_surviving_uploads(ledger: &Ledger, changes: &[RegistryChange]) -> Vec<RegistryChange> {
+    // A full block continues in the next one, whose records must keep their versions.
+    if changes.is_empty() || changes.len() >= MAX_BATCH_ITEMS {
+        return Vec::new();
+    }
+    let stored = ledger.registry_log.registry();
+    let recoveries = changes.iter().filter_map(RegistryChange::as_recovery);
+    let mut modules =
+        BTreeSet::from_iter(recoveries.flat_map(|recovery| &recovery.missing_modules));
+    for module in list_restored_changes(ledger).filter_map(get_added_module) {
+        modules.remove(&module);
+    }
+    let uploads = stored.get_records_after(0).filter_map(|record| {
+        let module = get_added_module(&record.change)?;
+        (modules.contains(&module) && stored.has_module(module)).then_some((module, &record.change))
+    });
+    BTreeMap::from_iter(uploads).into_values().cloned().collect()
+}
+
+/// Returns, latest first, the changes that earlier blocks of the unfinished recovery have restored.
+fn list_restored_changes(ledger: &Ledger) -> impl Iterator<Item = &RegistryChange> {
+    let stored_epoch = ledger.registry_log.registry().recovery_epoch();
+    let committed = ledger.registry_log.get_records_after(0).iter().rev();
+    let restored = committed.take_while(move |located| {
+        let term = ledger.log.get_term(located.location.height());
+        term.is_some_and(|term| get_term_epoch(term) > stored_epoch)
+    });
+    restored.map(|located| &located.record.change)
+}
+
+pub fn get_added_module(change: &RegistryChange) -> Option<Hash> {
     match change {
         RegistryChange::Module(hash) | RegistryChange::OwnedModule(hash, _) => Some(*hash),
         _ => None,
