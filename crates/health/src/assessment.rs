@@ -30,6 +30,7 @@ pub enum ProblemKind {
     LaneStalled,
     NoScheduler,
     NoCommittee,
+    BlocksLost,
     DiskFull,
     DiskFailed,
     DiskStalled,

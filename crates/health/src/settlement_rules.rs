@@ -81,7 +81,45 @@ pub(crate) fn list_problems(survey: &Survey) -> (Vec<Problem>, usize) {
     let working_lanes = findings.check_lanes();
     findings.check_schedulers(&working_lanes);
     findings.check_committees(&working_lanes);
+    findings
+        .problems
+        .extend(working_lanes.iter().filter_map(|lane| describe_lost_blocks(survey, *lane)));
     (findings.problems, findings.blocked_shards.len())
+}
+
+/// Reports units that cannot load processes of `lane` while all its replicas lack blocks. The other
+/// processes still settle, so it blocks no shard and takes no node out of service.
+fn describe_lost_blocks(survey: &Survey, lane: LaneId) -> Option<Problem> {
+    let find_report = |node: NodeId| {
+        survey.find_answer(node)?.observation.report.lanes.iter().find(|report| report.lane == lane)
+    };
+    let mut replicas =
+        survey.get_active_replicas(lane).iter().filter_map(|node| find_report(*node));
+    if replicas.any(|report| report.get_gauge("replication_damaged_ranges") == 0) {
+        return None;
+    }
+    let units = survey.list_answers().filter(|(node, _)| {
+        node.role == NodeRole::Compute
+            && find_report(node.id).is_some_and(|report| {
+                report.get_gauge("compute_pending_loads") > 0
+                    && report.counters.get("compute_load_failures") > Some(&0)
+            })
+    });
+    let names = Vec::from_iter(units.map(|(node, _)| &node.name));
+    (!names.is_empty()).then(|| Problem {
+        severity: Severity::Degraded,
+        kind: BlocksLost,
+        nodes: Vec::new(),
+        cause: format!(
+            "every running replica of lane {lane} lacks blocks, and {} cannot load some of its \
+             processes, whose messages do not settle",
+            format_list(names)
+        ),
+        remedy:
+            "Mount the volume or start the node that has those segments, or restore a backup with \
+                 them. Without any copy, spawn new processes in place of those."
+                .to_owned(),
+    })
 }
 
 impl Findings<'_> {

@@ -499,3 +499,25 @@ fn node_that_needs_blocks_which_all_replicas_have_lost_is_told_to_restore_a_back
         assert_eq!(problem.remedy.contains("veract restore"), expected);
     }
 }
+
+#[test]
+fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
+    let mut survey = build_survey(3);
+    let set_gauge = |survey: &mut Survey, node: &str, gauge: &str, value| {
+        get_answer(survey, node).observation.report.lanes[0].gauges.insert(gauge.to_owned(), value);
+    };
+    set_gauge(&mut survey, "compute-0", "compute_pending_loads", 1);
+    let counters = &mut get_answer(&mut survey, "compute-0").observation.report.lanes[0].counters;
+    counters.insert("compute_load_failures".to_owned(), 1);
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        assert_problems(&survey, &[]);
+        set_gauge(&mut survey, name, "replication_damaged_ranges", 1);
+    }
+    let assessment = survey.assess();
+    assert!(!assessment.healthy);
+    assert_eq!(assessment.problems[0].kind.to_string(), "blocks_lost");
+    // The other processes of the lane still settle, so load balancers keep the nodes.
+    assert!(assessment.can_settle && assessment.find_outage().is_none());
+    set_gauge(&mut survey, "compute-0", "compute_pending_loads", 0);
+    assert_problems(&survey, &[]);
+}

@@ -156,6 +156,14 @@ fn format_health(
         {
             "unknown: the nodes run another release".to_owned()
         }
+        (_, true)
+            if assessment
+                .problems
+                .iter()
+                .any(|problem| problem.kind == ProblemKind::BlocksLost) =>
+        {
+            "degraded: the messages of some processes cannot settle".to_owned()
+        }
         (_, true) => "degraded: messages still settle".to_owned(),
         _ => format!(
             "outage: messages cannot settle in {blocked_shard_count} of {shard_count} shards"
