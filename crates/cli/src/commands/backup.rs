@@ -4,6 +4,7 @@ mod base;
 mod checkpoints;
 mod completeness;
 mod former_lanes;
+mod lost_heights;
 mod node_files;
 
 use std::fs;
@@ -28,6 +29,7 @@ use self::base::read_base_ends;
 use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};
 use self::completeness::Requirements;
 use self::former_lanes::list_unreplicated_lanes;
+pub(super) use self::lost_heights::LostHeights;
 pub(super) use self::node_files::read_node_registry;
 use self::node_files::{find_node_key, read_cached_updates};
 use crate::failure::{Classify, CommandResult, Failure};
@@ -126,6 +128,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     if let Some(key) = find_node_key(&config)? {
         BackupRecord::write_node_key(&output_directory, &key)?;
     }
+    let logs =
+        heights.iter().map(|(lane, height)| (*lane, image.store().open_lane(*lane), *height));
+    let lost_heights = LostHeights::from_logs(logs);
     let record = BackupRecord::new(network_id, created_at, heights);
     record.write(&output_directory)?;
 
@@ -134,6 +139,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     result["written_bytes"] = written_bytes.into();
     result["is_current"] = is_current.into();
     result["has_all_checkpoints"] = checkpoints.is_complete.into();
+    result["lost_heights"] = serde_json::json!(lost_heights);
     options.output.print_result(&result, || {
         let note = match is_current {
             true if checkpoints.is_complete => "",
@@ -141,7 +147,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             false => "\nIt was not compared with the network, so other nodes may hold later blocks.",
         };
         format!(
-            "Wrote {written_bytes} bytes to {}: {record}.{note}\nA backup holds no key; keep a copy of {}.",
+            "Wrote {written_bytes} bytes to {}: {record}.{note}{lost_heights}\nA backup holds no key; keep a copy of {}.",
             output_directory.display(),
             config.key_file.display()
         )

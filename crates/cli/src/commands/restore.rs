@@ -19,8 +19,8 @@ use veract_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 
 use self::registry::LatestRegistry;
 use super::backup::{
-    create_client, describe_copy_error, list_all_lanes, list_node_lanes, lock_empty_directories,
-    open_backup,
+    LostHeights, create_client, describe_copy_error, list_all_lanes, list_node_lanes,
+    lock_empty_directories, open_backup,
 };
 use super::block_on;
 use crate::failure::{Classify, CommandResult, Failure};
@@ -115,13 +115,18 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let excluded_count = prefix.count_excluded_blocks();
     let mut result = serde_json::json!(record);
     result["excluded_block_count"] = excluded_count.into();
+    let lanes = prefix.lanes.iter().filter(|(lane, _)| own_lanes.contains(lane));
+    let lost_heights = LostHeights::from_logs(
+        lanes.map(|(lane, selected)| (*lane, selected.log.clone(), selected.height)),
+    );
+    result["lost_heights"] = serde_json::json!(lost_heights);
     options.output.print_result(&result, || {
         let exclusion_note = match excluded_count {
             0 => String::new(),
             _ => format!(" {excluded_count} later blocks depend on missing ones, and stay only in the backups."),
         };
         format!(
-            "Restored {record}.{exclusion_note}{registry_note}\nStart the node. It loses nothing if enough \
+            "Restored {record}.{exclusion_note}{registry_note}{lost_heights}\nStart the node. It loses nothing if enough \
              other storage nodes are ready to refill it, and otherwise waits for them.\n{}",
             describe_consent(&arguments.config)
         )
