@@ -250,7 +250,8 @@ impl Reader {
         unit: NodeId,
         after_height: Height,
     ) -> Result<Vec<(Height, Signed<Cursor>)>> {
-        if after_height >= self.height() {
+        // Without cursors, a unit only repeats more work.
+        if after_height >= self.height() || self.log.is_index_lost() {
             return Ok(Vec::new());
         }
         let get_keys = |is_full, first| {

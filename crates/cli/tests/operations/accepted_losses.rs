@@ -55,6 +55,61 @@ fn backup_keeps_a_checkpoint_whose_slot_is_in_an_accepted_loss() {
     assert!(objects.get_objects(&[state_root]).unwrap()[0].is_some());
 }
 
+#[test]
+fn backup_and_restore_report_the_heights_of_an_accepted_loss() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let (path, process) = (user.directory, user.spawn_process("example:counter --wait"));
+    let (lane, config) = (get_lane(&cluster, &process), "--config nodes/storage-0/node.toml");
+    kill_units(&cluster);
+    seal_first_segment(&cluster, &user, &process);
+    let intact = run_json(path, &format!("backup {config} --out monday"));
+    accept_loss_of_first_segment(&cluster, &user, lane);
+    user.run_lines(&format!("send {process} --timeout 90"));
+    let backup = run_json(path, &format!("backup {config} --out tuesday"));
+    assert_eq!(backup["lost_heights"][lane.to_string()][0][0], 1, "{backup}");
+    assert_eq!(intact["lost_heights"], serde_json::json!({}));
+
+    run_json(path, "cluster down --dir .");
+    let arguments = format!("restore monday tuesday {config}");
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    assert_eq!(run_json(path, &arguments)["lost_heights"], backup["lost_heights"]);
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    let text = String::from_utf8(build_command(path, &arguments).output().unwrap().stdout).unwrap();
+    assert!(text.contains(&format!("lane {lane}, heights 1 to ")), "{text}");
+}
+
+#[test]
+fn units_become_ready_after_an_accepted_loss_of_a_segment_and_its_index() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let (path, process) = (user.directory, user.spawn_process("example:counter --wait"));
+    let lane = get_lane(&cluster, &process);
+    kill_units(&cluster);
+    seal_first_segment(&cluster, &user, &process);
+    cluster.kill_node("storage-0").unwrap();
+    fs::remove_dir_all(path.join(format!("data/storage-0/lane-{lane}/index"))).unwrap();
+    accept_loss_of_first_segment(&cluster, &user, lane);
+    run_json(path, "cluster up --dir . --timeout 90");
+
+    // No slot of this process is in the lost segment.
+    let neighbor = spawn_in_lane(&cluster, &user, lane);
+    assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
+
+    // Known issue: no later segment is indexed either, so its slots are unreadable once sealed.
+    (0..2).for_each(|_| seal_first_segment(&cluster, &user, &process));
+    let third_segment =
+        path.join(format!("data/storage-0/lane-{lane}/segments/0000000002.segment"));
+    wait_until("the second segment is committed", || third_segment.exists());
+    let log = user.build_command(&format!("log {neighbor} --timeout 5")).output().unwrap();
+    assert!(matches!(log.status.code(), Some(0 | 3)), "{log:?}");
+    expect_failure!(assert!(log.status.success(), "{log:?}"));
+    wait_until("the status names the lost blocks", || {
+        let status = user.build_command("network status").output().unwrap();
+        String::from_utf8_lossy(&status.stdout).contains("blocks_lost")
+    });
+}
+
 fn get_lane(cluster: &Cluster, process: &str) -> LaneId {
     cluster.registry().get_lane(process.parse::<ProcessId>().unwrap().shard())
 }

@@ -48,6 +48,15 @@ impl LaneLog {
         self.0.damaged_segments.lock().get(&number).is_some_and(|damage| damage.is_loss_accepted)
     }
 
+    /// Whether no lookup can succeed, because the index needs a segment that was given up.
+    pub fn is_index_lost(&self) -> bool {
+        let unindexed = self.0.index.find_unindexed_source(self.get_manifest().get_segment_count());
+        let segments = self.0.damaged_segments.lock();
+        unindexed
+            .and_then(|number| segments.get(&number))
+            .is_some_and(|damage| damage.is_loss_accepted)
+    }
+
     /// Excludes the segments that are lost now from [`Self::count_lost_segments`]. They are still
     /// repaired if possible. Does no I/O: the next maintenance call makes it durable.
     pub fn accept_lost_segments(&self) {
