@@ -110,13 +110,18 @@ fn released_closed_genesis_and_its_site_command_apply() {
 #[test]
 fn released_consent_to_the_loss_of_a_segment_applies() {
     for (fixture, expected) in ["v4", "v5"].map(read_fixture) {
-        let node = StoredNode::new(&fixture);
-        let lane = node.registry.get_lane(expected.snapshot.unwrap().process.shard());
-        fs::remove_file(node.get_lane_file(lane, "segments/0000000000.segment")).unwrap();
-        assert_eq!(node.open_store().open_lane(lane).count_lost_segments(), 1);
-        let name = "accepted-losses";
-        fs::copy(fixture.join(name), node.get_lane_file(lane, name)).unwrap();
-        assert_eq!(node.open_store().open_lane(lane).count_lost_segments(), 0);
+        let shard = expected.snapshot.unwrap().process.shard();
+        // Each copy is opened once, because another test's fork can inherit its lock for a moment.
+        let lost_counts = [false, true].map(|has_consent| {
+            let (node, name) = (StoredNode::new(&fixture), "accepted-losses");
+            let lane = node.registry.get_lane(shard);
+            fs::remove_file(node.get_lane_file(lane, "segments/0000000000.segment")).unwrap();
+            if has_consent {
+                fs::copy(fixture.join(name), node.get_lane_file(lane, name)).unwrap();
+            }
+            node.open_store().open_lane(lane).count_lost_segments()
+        });
+        assert_eq!(lost_counts, [1, 0]);
     }
 }
 
