@@ -8,9 +8,7 @@ Every backup succeeded, none listed lane 1, and the advised `restore --allow-inc
 **Fix.** A lane also belongs to the set that its last stored block or the network's certificate names, whichever is later. `--allow-incomplete` uses the
 same rule, so a former replica's copy no longer passes for the lane. `restore --allow-incomplete` prefers such a copy to an empty lane.
 
-**Open.** Clients, schedulers and units ask only the latest set. A lane whose latest replicas are all down is unreachable although its active set works,
-and its backup has `is_current: false`. No fix was tried: it changes the routing of every role. The expected failure is
-`lane_is_reachable_while_all_hosts_of_its_next_replicas_are_down`.
+Such a lane was also [unreachable](lane-unreachable-in-earlier-set.md), which was fixed later.
 
 **Test.** `backup_during_a_pending_addition_has_every_lane_that_the_node_serves`.
 

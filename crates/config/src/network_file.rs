@@ -52,7 +52,12 @@ pub fn read_registry_updates(path: &Path) -> Result<Vec<RegistryUpdate>> {
 }
 
 fn describe_damage(path: &Path, error: veract_protocol::Error) -> ConfigError {
-    ConfigError::invalid_file(path, format_args!("{error}; rename the file to go on without it"))
+    ConfigError::invalid_file(
+        path,
+        format_args!(
+            "{error}; replace the file with another host's copy, or rename it to go on without its removals and revocations"
+        ),
+    )
 }
 
 /// Replaces the registry file beside `network_file` with `updates`, which start at version 0.

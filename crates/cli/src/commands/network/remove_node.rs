@@ -32,7 +32,7 @@ pub struct Arguments {
     /// How long to wait for other nodes to take over; the command can be repeated
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
-    /// Wait only until every lane has a quorum without the node, for example when its key is compromised
+    /// Do not wait for the drain; remove-node still waits until every lane has a quorum without the node
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
