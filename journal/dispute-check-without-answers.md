@@ -6,7 +6,7 @@
 
 **Cause.** Only a divergence decided the exit code.
 
-**Fix.** If no unit gives a valid answer and no checkpoint is false, it names the units and exits with 3.
+**Fix.** If no unit gives a valid answer and no checkpoint is false, it prints its result and exits with 3. A first attempt printed only the error, which broke the test of `unchecked_units` in the JSON.
 
 **Tests.** `dispute_check_without_any_answer_gives_no_verdict`.
 

@@ -246,7 +246,8 @@ test("the repository's copy and verify decode any module through its description
 test("dispute check names the units that it could not check", async () => {
   const units = cluster.nodes.filter(({ name }) => name.startsWith("compute"));
   for (const { pid } of units) process.kill(pid, "SIGKILL");
-  const { stdout } = await cluster.runCommand("dispute", "check", auction);
+  const { exitCode, stdout } = await cluster.runCommand("dispute", "check", auction);
+  assert.equal(exitCode, 3);
   const result = JSON.parse(stdout) as { agreeing_units: number[]; unchecked_units: number[] };
   assert.deepEqual([result.agreeing_units.length, result.unchecked_units.length], [0, 3]);
 });

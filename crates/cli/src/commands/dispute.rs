@@ -247,13 +247,6 @@ async fn check_state(
     });
     let investigation = investigation.await?;
     let Investigation { report, agreeing_units, unchecked_units, divergences } = &investigation;
-    if agreeing_units.is_empty() && divergences.is_empty() {
-        return Err(Failure::unavailable(anyhow!(
-            "no verdict: none of the compute units [{}] gave a valid answer for slot {}",
-            format_nodes(&registry, unchecked_units),
-            report.slot
-        )));
-    }
     output.print_result(&investigation, || {
         let mut summary = format!(
             "replay at level {} gives state root {} at slot {}\nagreeing units: [{}]",
@@ -277,6 +270,11 @@ async fn check_state(
         output.print_text(format_args!("wrote       {}", path.display()));
     }
     match divergences.iter().map(|divergence| divergence.first_wrong_slot).min() {
+        None if agreeing_units.is_empty() => Err(Failure::unavailable(anyhow!(
+            "no verdict: none of the compute units [{}] gave a valid answer for slot {}",
+            format_nodes(&registry, unchecked_units),
+            report.slot
+        ))),
         None => Ok(()),
         Some(slot) => {
             Err(Failure::check_failed(anyhow!("a signed state differs from replay at slot {slot}")))
