@@ -10,6 +10,7 @@ have run on with such orphans for months, and a restore must not drop those mont
 
 **Rejected.** A bound from the backups' creation times misses a lane that is behind, and a stale copy.
 
-**Tests.** `consistent_prefix` in `veract-storage`.
+**Tests.** `consistent_prefix` in `veract-storage`. There, `old_delivery_of_an_earlier_release_is_excluded_if_the_backup_lacks_its_source_slot` is the expected failure
+for an earlier release. The case of lost segments has no test.
 
 **Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. The time was not measured.

@@ -20,6 +20,7 @@ processes out of 8. `send --data-json` ran twice after an upgrade. A stored `set
 A first version generated a plain random nonce beside `--expires-at`, and an independent model tester of the fix ran such a message twice. It now does so only for a message without a binding.
 
 **What is left.** With a caller's own nonce, a first copy that has no slot yet cannot be seen, so a change of the network in those seconds still gives other bytes. Nothing in such a command names the first binding.
+`retry_with_an_own_nonce_takes_the_slot_of_a_first_copy_in_flight_across_an_upgrade` is the expected failure.
 
 **Tests.** `client_commands/retries.rs`, each case with printed and with own options.
 

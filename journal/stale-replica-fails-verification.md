@@ -43,3 +43,4 @@ and so is a failure after the epoch has changed.
 
 **`debug`.** An independent model tester showed that the check for a later history made `debug` exit with 3 beside a stale first responder, since it did not adopt that history when it connected.
 It now connects as `verify` does. Only the tester's script covers this, because the order of the responders is a race. `trace` still times out there, with exit code 3.
+`trace_succeeds_after_a_stale_first_response` is the expected failure. It makes the command's calls with the Rust client, against the mock network.

@@ -30,3 +30,4 @@ in `scripts/test-interface.sh`.
 ## Cost
 
 A state with a `RangeInclusive` no longer compiles. The fix is in the new module, so an upgrade to a module of an earlier SDK still has both faults.
+`upgrade_to_a_module_of_an_earlier_sdk_keeps_every_map_entry_or_fails` in `crates/harness/tests/known_issues.rs` is the expected failure for the keys.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::json;
 use veract_client::{ClientError, get_wall_time};
 use veract_examples::COUNTER;
-use veract_protocol::{Action, SECOND, hash_object};
+use veract_protocol::{Action, Body, ClientMessage, SECOND, hash_object};
 
 use crate::Fixture;
 use crate::interfaces::build_echo_module;
@@ -163,4 +163,31 @@ fn printed_nonce_names_the_encoding_of_a_message_with_an_own_expiry_and_no_slot(
     fixture.run_text(&["upgrade", &process, "renamed", "--allow-incompatible"]);
     let options = ["--nonce", nonce, "--expires-at", &expires_at];
     assert_eq!(fixture.run_json(&[send, options].concat())["slot"], 3);
+}
+
+/// The test signs the first copy and submits it after the retry, as if the network had delayed it.
+#[tokio::test]
+async fn retry_with_an_own_nonce_takes_the_slot_of_a_first_copy_in_flight_across_an_upgrade() {
+    const NONCE: u64 = 7;
+    let fixture = Fixture::start();
+    write_modules(&fixture);
+    let key_file = fixture.home_directory.path().join("sender.key");
+    veract_config::create_key_file(&key_file, &fixture.key).unwrap();
+    let get_slots_after_upgrade = async |module| {
+        let process = spawn_controlled(&fixture, "original");
+        let expires_at = get_wall_time() + 500 * SECOND;
+        // `{"Deposit":50}` under the interface of "original".
+        let body = Body::from_payload(vec![0, 50]);
+        let (network_id, target) =
+            (fixture.client.registry().network_id(), process.parse().unwrap());
+        let first_copy =
+            ClientMessage::sign(network_id, &fixture.key, target, NONCE, expires_at, body);
+        fixture.run_text(&["upgrade", &process, module, "--allow-incompatible"]);
+        let send = ["send", &process, "--data-json", r#"{"Deposit":50}"#, "--key", "sender.key"];
+        let options = ["--nonce", &NONCE.to_string(), "--expires-at", &expires_at.to_string()];
+        let retry = fixture.run_json(&[&send[..], &options].concat());
+        [retry["slot"].as_u64().unwrap(), fixture.client.submit(first_copy).await.unwrap().slot()]
+    };
+    assert_eq!(get_slots_after_upgrade("original").await, [3, 3]);
+    expect_failure!(assert_eq!(get_slots_after_upgrade("swapped").await, [3, 3]));
 }

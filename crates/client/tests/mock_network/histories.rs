@@ -8,6 +8,7 @@ use veract_protocol::{Error, NodeId, RegistryChange, RegistryUpdate, hash_object
 
 use crate::model::{INITIAL_LEADER, Model};
 use crate::server::MockNetwork;
+use crate::{SHORT_TIMEOUT, sign_tree};
 
 const STALE_NODE: NodeId = NodeId(INITIAL_LEADER.0 + 4);
 
@@ -130,4 +131,23 @@ async fn uncertified_recovery_hides_no_violation() {
         model.paused.extend([1, 2].map(|offset| NodeId(INITIAL_LEADER.0 + offset)));
     });
     assert!(matches!(run_failing_check(&client).await, Err(veract_verifier::Error::Invalid(_))));
+}
+
+/// Makes the calls of `veract trace`, which does not check for a later history when it connects.
+#[tokio::test]
+async fn trace_succeeds_after_a_stale_first_response() {
+    let (network, client) = start_recovered_network();
+    let message = sign_tree(&client, 2);
+    let message_id = message.compute_id();
+    network.update(|model| model.store_message(message.into()));
+    let count_results = async |client: &Client| {
+        let assigned = client.find_message(message_id, None).await?;
+        client.trace(&assigned).await.map(|cascade| cascade.results().count())
+    };
+    let recovered_client = Client::new(network.update(|model| model.ledger.registry.clone()));
+    assert_eq!(count_results(&recovered_client).await, Ok(3));
+
+    adopt_stale_registry(&network, &client);
+    let result_count = count_results(&client.with_timeout(SHORT_TIMEOUT)).await;
+    expect_failure!(assert_eq!(result_count, Ok(3)));
 }

@@ -66,3 +66,11 @@ fn delivery_from_a_lost_slot_is_excluded_although_its_source_lane_is_hours_ahead
 fn old_orphaned_delivery_of_an_earlier_release_costs_no_later_block() {
     assert_eq!(count_excluded_blocks(2, true), 0);
 }
+
+/// Here it is the backup that lacks the source slot. Its blocks equal those of the test above, so a fix
+/// needs another input that distinguishes the two cases.
+#[test]
+fn old_delivery_of_an_earlier_release_is_excluded_if_the_backup_lacks_its_source_slot() {
+    assert_eq!(count_excluded_blocks(1, true), 0);
+    expect_failure!(assert_eq!(count_excluded_blocks(2, true), 2));
+}
