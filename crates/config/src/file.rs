@@ -23,6 +23,8 @@ pub(crate) enum WriteMode {
     CreatePrivate,
     Create,
     Replace,
+    /// Like `Replace`, and anyone may read the file, whatever the umask.
+    ReplacePublic,
 }
 
 /// Parses a TOML file. An error names the line and the cause, and never quotes the file, which may
@@ -116,10 +118,15 @@ fn write_atomically(
     mode: WriteMode,
 ) -> io::Result<()> {
     let mut file =
-        tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path))?;
+        tempfile::Builder::new().permissions(permissions.clone()).tempfile_in(get_parent(path))?;
+    if mode == WriteMode::ReplacePublic {
+        // Best effort: some file systems have no permissions.
+        _ = file.as_file().set_permissions(permissions);
+    }
     file.as_file_mut().write_all(bytes)?;
     file.as_file().sync_all()?;
-    if mode == WriteMode::Replace { file.persist(path) } else { file.persist_noclobber(path) }?;
+    let replaces = matches!(mode, WriteMode::Replace | WriteMode::ReplacePublic);
+    if replaces { file.persist(path) } else { file.persist_noclobber(path) }?;
     sync_parent(path)
 }
 

@@ -69,7 +69,7 @@ pub fn write_registry_updates(network_file: &Path, updates: &[RegistryUpdate]) -
 
 /// Like [`write_registry_updates`], for a registry file at any `path`.
 pub fn write_registry_file(path: &Path, updates: &[RegistryUpdate]) -> Result<()> {
-    write_file(path, &encode_registry_file(updates), WriteMode::Replace)
+    write_file(path, &encode_registry_file(updates), WriteMode::ReplacePublic)
 }
 
 /// Returns the contents of a registry file with `updates`.
