@@ -26,9 +26,24 @@ pub fn check_registry(
     );
     let Some(update) = update else { return Ok(lost_history) };
     let registry_file = veract_config::get_registry_path(network_file);
+    // One known signer is not enough: it may have been removed since, and its key leaked.
+    let certificate = &update.proof.lane_proof.certificate.certificate;
+    let replicas = known.get_replicas(certificate.vote.lane);
+    let known_signers =
+        certificate.signatures.iter().filter(|(signer, _)| replicas.contains(signer));
+    let has_known_majority = known_signers.count() * 2 > replicas.len();
+    let last_recovery = update.records.iter().rev().find_map(|record| record.change.as_recovery());
+    let is_later_history = last_recovery.is_some_and(|last| last.epoch > known.recovery_epoch());
     for known_update in veract_config::read_registry_updates(&registry_file).or_invalid_input()? {
         let records = update.records.iter().skip(known_update.base_version as usize);
         if records.zip(&known_update.records).any(|(record, expected)| record != expected) {
+            if is_later_history && has_known_majority {
+                return Err(Failure::unavailable(anyhow!(
+                    "no verdict: the file follows a restore that has lost records of {}; rename that \
+                     registry file to go on without it",
+                    registry_file.display()
+                )));
+            }
             return Err(Failure::check_failed(anyhow!(
                 "the file's registry contradicts {}: it was forged with an administrator key, or a \
                  restore has lost its records",
@@ -36,12 +51,7 @@ pub fn check_registry(
             )));
         }
     }
-    // One known signer is not enough: it may have been removed since, and its key leaked.
-    let certificate = &update.proof.lane_proof.certificate.certificate;
-    let replicas = known.get_replicas(certificate.vote.lane);
-    let known_signers =
-        certificate.signatures.iter().filter(|(signer, _)| replicas.contains(signer));
-    let is_confirmed = version <= known.version() || known_signers.count() * 2 > replicas.len();
+    let is_confirmed = version <= known.version() || has_known_majority;
     Ok((!is_confirmed).then_some(
         "every past administrator key, because no majority of the storage nodes that you know has \
          certified the file's registry; a current network.registry beside the genesis file avoids that",

@@ -194,3 +194,33 @@ fn unwritable_registry_file_fails_no_command_and_no_repetition() {
         assert!(stderr.contains("the registry file is not updated"), "{arguments}: {stderr}");
     }
 }
+
+#[test]
+fn registry_file_is_readable_by_anyone_under_any_umask() {
+    use std::os::unix::fs::PermissionsExt;
+    let directory = start_in_directory();
+    let script = r#"umask 077; exec "$0" policy close --key administrator.key"#;
+    let mut command = std::process::Command::new("/bin/sh");
+    command.args(["-c", script, EXECUTABLE]).current_dir(directory.path());
+    assert!(command.env("VERACT_NETWORK", "network.toml").output().unwrap().status.success());
+    let metadata = directory.path().join("network.registry").metadata().unwrap();
+    assert_eq!(metadata.permissions().mode() & 0o777, 0o644);
+}
+
+#[test]
+fn reader_whose_registry_records_were_lost_gives_no_verdict_on_a_later_file() {
+    let directory = crate::backup::start_network();
+    let path = directory.path();
+    let spawned = run_json(path, "spawn example:counter --key user.key --wait");
+    crate::backup::run_documented_commands(path, "## Backups");
+    run_json(path, "policy close --key administrator.key");
+    let lost_registry = fs::read(path.join("network.registry")).unwrap();
+    run_json(path, "cluster down --dir .");
+    crate::restore_inputs::remove_registry_files(path);
+    crate::backup::run_documented_commands(path, "### Restoring the whole network");
+    let process = spawned["process"].as_str().unwrap();
+    run_json(path, &format!("send {process} --key user.key --out later.assignment"));
+    run_json(path, "verify --file later.assignment");
+    fs::write(path.join("network.registry"), lost_registry).unwrap();
+    assert_failure(path, "verify --file later.assignment", 3, "rename that registry file");
+}
