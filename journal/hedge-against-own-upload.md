@@ -8,6 +8,11 @@
 
 **Fix.** A hedge waits for the transmission time at 32 KiB/s, up to the last third of the timeout. That covers every request body in TypeScript, and modules and fraud proofs in Rust.
 
-**Tests.** `module_is_sent_once_over_a_slow_uplink`, and "a request is not hedged while its body may be in transmission".
+**Regression.** The first fix also waited for a paused node: a model reviewer measured 20 s instead of 2 s for 1 MiB, and a timeout with three paused gateways. Now only a node that answers a probe
+gets the transmission time. TypeScript sends a `HEAD` request beside the body. Rust asks for the lane's status first, which also spares an upload to a follower.
 
-**Cost.** A node that goes silent delays such a request by 1 s per 32 KiB, and by at most two thirds of the timeout (20 s). An upload that is still running then is hedged, and needs a higher timeout. That includes the second upload after a node has answered that it does not lead.
+**Tests.** `module_is_sent_once_over_a_slow_uplink` and "a request is not hedged while its body may be in transmission". For the regression,
+`large_module_passes_a_paused_leader_before_its_transmission_time` and "a silent gateway does not get the transmission time".
+
+**Cost.** One small request for each large body, and in Rust its round trip. A node that goes silent after the probe delays the request by 1 s per 32 KiB, and by at most two thirds of the timeout (20 s).
+An upload that is still running then is hedged, and needs a higher timeout.

@@ -294,7 +294,16 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
             });
             let dial =
                 self.requester.get_connection(node, TrafficClass::from_request(&self.request));
-            self.steps.push(dial.map(move |result| (node, result.map(Step::Connected))).boxed());
+            let needs_probe = get_max_upload_time(&self.request) > BULK_ALLOWANCE;
+            let lane = self.lane;
+            let connect = async move {
+                let connection = dial.await?;
+                if needs_probe {
+                    probe_leader(connection.clone(), node, lane).await?;
+                }
+                Ok(Step::Connected(connection))
+            };
+            self.steps.push(connect.map(move |step| (node, step)).boxed());
         }
     }
 
@@ -331,5 +340,21 @@ fn get_max_upload_time(request: &Request) -> Duration {
             Duration::from_secs_f64(blob.len() as f64 / MIN_UPLOAD_RATE)
         }
         _ => Duration::ZERO,
+    }
+}
+
+/// Waits for a status from `node`, and fails unless it leads `lane`. It precedes a large upload, which
+/// is hedged late and so must not go to a silent node or a follower.
+async fn probe_leader(
+    connection: Arc<Connection>,
+    node: NodeId,
+    lane: LaneId,
+) -> Result<(), Error> {
+    match connection.reserve_window().await?.send_request(lane, Request::GetStatus).await {
+        Ok(Response::Status(status)) if status.leader != Some(node) => {
+            Err(Error::NotLeader { leader: status.leader })
+        }
+        // Any other failure recurs in the upload, whose caller classifies it.
+        _ => Ok(()),
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use veract_protocol::testing::derive_key;
 use veract_protocol::wire::Request;
 
-use crate::model::build_process;
+use crate::model::{INITIAL_LEADER, build_process};
 use crate::proxy::{Link, Uplink};
 use crate::server::MockNetwork;
 use crate::sign_tree;
@@ -41,6 +41,30 @@ async fn module_is_sent_once_over_a_slow_uplink() {
         byte_counts.push(byte_count);
     }
     panic!("a module of {MODULE_BYTES} bytes was sent as {byte_counts:?} bytes");
+}
+
+#[tokio::test]
+async fn large_module_passes_a_paused_leader_before_its_transmission_time() {
+    let (network, client) = MockNetwork::start();
+    // The transmission time of the second module is 256 s, and `wait_until` allows 20 s.
+    let client = client.with_timeout(5 * TIMEOUT);
+    let replicas = client.registry().get_replicas(veract_protocol::LaneId::CONTROL).to_vec();
+    let successor = replicas.into_iter().find(|node| *node != INITIAL_LEADER).unwrap();
+    // The first upload opens the connection.
+    for size in [1, 8 << 20] {
+        let is_upload =
+            |request: &_| matches!(request, Request::UploadModule(blob) if blob.len() == size);
+        tokio::select! {
+            biased;
+            () = network.wait_until(|model| model.requests.iter().any(is_upload)) => {}
+            _ = client.upload_module(vec![0; size]) => {}
+        }
+        network.update(|model| {
+            assert!(model.requests.iter().any(is_upload));
+            model.paused.insert(INITIAL_LEADER);
+            model.leader = successor;
+        });
+    }
 }
 
 #[tokio::test]

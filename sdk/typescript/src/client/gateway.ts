@@ -20,6 +20,8 @@ const MAX_RESPONSE_BYTES = 128 << 20;
 export const MAX_CASCADE_JSON_BYTES = 448 << 20;
 /** In bytes per millisecond. A gateway refuses a request body that is slower than 32 KiB/s. */
 const MIN_UPLOAD_RATE = 32.768;
+/** A smaller body is transmitted within the first hedge delay. */
+const MIN_PROBED_BODY_BYTES = 64 << 10;
 const MAX_ERROR_CHARACTERS = 500;
 /** Client errors that a proxy reports for a transient condition. */
 const RETRYABLE_STATUSES = [408, 429];
@@ -124,11 +126,22 @@ export class Gateway {
       headers: { "content-type": isBinary ? "application/octet-stream" : "application/json" },
       body: isBinary ? new Uint8Array(body) : JSON.stringify(body),
     };
-    if (post) this.uploadEndTime = performance.now() + post.body.length / MIN_UPLOAD_RATE;
+    let isAnswered = false;
+    if (post && post.body.length >= MIN_PROBED_BODY_BYTES) {
+      // Only a gateway that responds gets the transmission time. The probe precedes the body on the link.
+      const endTime = performance.now() + post.body.length / MIN_UPLOAD_RATE;
+      const options = { method: "HEAD", signal: this.signal, redirect: "error" } as const;
+      fetch(`${this.url.replace(/\/$/, "")}/v1/genesis`, options).then(
+        () => {
+          if (!isAnswered) this.uploadEndTime = endTime;
+        },
+        () => undefined,
+      );
+    }
     // A gateway must not direct the client to other hosts.
     const response = await fetch(url, { ...post, signal: this.signal, redirect: "error" })
       .catch(this.#throwUnavailable)
-      .finally(() => (this.uploadEndTime = -Infinity));
+      .finally(() => ([isAnswered, this.uploadEndTime] = [true, -Infinity]));
     if (response.ok) return response;
     if (
       response.headers.get("content-type") === "application/json" &&

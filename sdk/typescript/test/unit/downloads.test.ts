@@ -64,7 +64,7 @@ test("a request is not hedged while its body may be in transmission", async (con
   let requestCount = 0;
   const startGateway = () =>
     startServer(context, (request, response) => {
-      if (request.method !== "POST") return void response.destroy();
+      if (request.method !== "POST") return void response.end();
       requestCount++;
       // The body is read after more than the initial hedge delay.
       setTimeout(() => request.resume().on("end", () => response.end("1")), 3000);
@@ -75,8 +75,11 @@ test("a request is not hedged while its body may be in transmission", async (con
   assert.equal(requestCount, 1);
 });
 
-test("a large request passes a silent gateway", async (context) => {
-  const silentUrl = await startServer(context, () => undefined);
+test("a large request passes a gateway that answers only the probe", async (context) => {
+  const silentUrl = await startServer(
+    context,
+    ({ method }, response) => method === "HEAD" && response.end(),
+  );
   const honestUrl = await startServer(context, (request, response) =>
     request.resume().on("end", () => response.end("1")),
   );
@@ -84,6 +87,21 @@ test("a large request passes a silent gateway", async (context) => {
   const request = { path: "modules", body: new Uint8Array(1 << 20) };
   assert.equal(await pool.runOperation((gateway) => gateway.fetchJson(request)), 1);
 });
+
+test(
+  "a silent gateway does not get the transmission time",
+  { timeout: 60_000 },
+  async (context) => {
+    const silentUrl = await startServer(context, () => undefined);
+    const honestUrl = await startServer(context, (request, response) =>
+      request.resume().on("end", () => response.end("1")),
+    );
+    // The transmission time is 128 s.
+    const request = { path: "modules", body: new Uint8Array(4 << 20) };
+    const pool = new GatewayPool([silentUrl, honestUrl], 300_000);
+    assert.equal(await pool.runOperation((gateway) => gateway.fetchJson(request)), 1);
+  },
+);
 
 test("a page that keeps arriving gets more time at each retry", async (context) => {
   // The page takes at least 4 s, and the first call has at most 3 s.
