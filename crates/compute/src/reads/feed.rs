@@ -6,6 +6,7 @@ mod early_slots;
 mod failed_spawns;
 mod lookup;
 mod page;
+mod page_entries;
 mod rows;
 mod slot_code;
 mod slots;

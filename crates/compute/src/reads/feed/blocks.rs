@@ -8,38 +8,25 @@ use std::{
 use parking_lot::Mutex;
 use veract_machine::TaskKind;
 use veract_protocol::{
-    Error, Feed, HashedEntry, Height, MILLISECOND, ProcessId, Result, ShardId, Timestamp, ensure,
+    Error, Feed, Height, MILLISECOND, Result, ShardId, ensure,
     wire::{LanePosition, PageQuery, Request, Response},
 };
 
-use super::{early_slots::append_block, slot_code::SlotCode, slots::SlotCache};
+use super::{
+    early_slots::append_block,
+    page_entries::{MAX_ENTRY_BYTES, PageEntries},
+    slots::SlotCache,
+};
 use crate::{
     storage::{self, REQUEST_TIMEOUT, unpack_response},
     tasks::Io,
 };
 
-/// A page ends with the block, or the slot before a spawn, at which its entries reach this size.
-pub const MAX_ENTRY_BYTES: usize = 4 << 20;
 /// The first wait for a replica or an execution that lags. It doubles with each of the attempts.
 pub const INITIAL_WAIT: u64 = 2 * MILLISECOND;
 pub const MAX_WAIT_COUNT: u32 = 5;
 /// The attempts to read a block that precede those at the leader.
 const REPLICA_ATTEMPT_COUNT: u32 = 3;
-
-/// An entry, and the point after it.
-pub type PositionedEntry = (LanePosition, HashedEntry);
-
-pub struct PageEntries {
-    pub entries: VecDeque<PositionedEntry>,
-    /// The size of `entries`, for [`MAX_ENTRY_BYTES`].
-    pub byte_count: usize,
-    /// The code of the first spawn of each process whose earlier slots are in `entries`.
-    pub spawns: BTreeMap<ProcessId, Option<SlotCode>>,
-    /// `entries` are all of the shard up to here.
-    pub end: LanePosition,
-    pub last_time: Timestamp,
-    pub certified_height: Height,
-}
 
 /// Returns `None` if the lane does not contain the start of `query`.
 pub async fn read_page_entries(

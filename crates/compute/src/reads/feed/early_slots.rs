@@ -10,8 +10,8 @@ use veract_protocol::{
 };
 
 use super::{
-    blocks::{MAX_ENTRY_BYTES, PageEntries},
     failed_spawns::find_spawn,
+    page_entries::{MAX_ENTRY_BYTES, PageEntries},
     slot_code::SlotCode,
     slots::SlotCache,
 };

@@ -11,7 +11,7 @@ use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot, wire:
 use veract_vm::{Process, limits::MAX_LISTED_UPGRADE_COUNT};
 
 use super::{
-    blocks::PositionedEntry,
+    page_entries::PositionedEntry,
     slot_code::SlotCode,
     slots::{ExecutedSlot, SlotCache},
     states::StateCache,

@@ -21,9 +21,10 @@ use veract_protocol::{
 use veract_vm::HostError;
 
 use super::{
-    blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, PageEntries, PositionedEntry, read_page_entries},
+    blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, read_page_entries},
     failed_spawns::load_failed_spawn,
     lookup::{Base, Chunk, Lookup},
+    page_entries::{PageEntries, PositionedEntry},
     rows::{RowWriter, Stop},
     slots::{ExecutedSlot, SlotCache},
     states::StateCache,

@@ -12,8 +12,8 @@ use veract_protocol::{
 use veract_vm::{Applied, HostError, Vm};
 
 use super::{
-    blocks::PositionedEntry,
     lookup::{Base, Step},
+    page_entries::PositionedEntry,
     slot_code::SlotCode,
     slots::ExecutedSlot,
     states::StateCache,
