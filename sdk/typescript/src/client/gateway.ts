@@ -22,6 +22,8 @@ export const MAX_CASCADE_JSON_BYTES = 448 << 20;
 const MIN_UPLOAD_RATE = 32.768;
 /** A smaller body is transmitted within the first hedge delay. */
 const MIN_PROBED_BODY_BYTES = 64 << 10;
+/** The head of the process with the zero id, which a gateway has to read from a storage node. */
+const PROBE_PATH = `processes/${"0".repeat(48)}`;
 const MAX_ERROR_CHARACTERS = 500;
 /** Client errors that a proxy reports for a transient condition. */
 const RETRYABLE_STATUSES = [408, 429];
@@ -128,12 +130,12 @@ export class Gateway {
     };
     let isAnswered = false;
     if (post && post.body.length >= MIN_PROBED_BODY_BYTES) {
-      // Only a gateway that responds gets the transmission time. The probe precedes the body on the link.
+      // Only a gateway that reaches storage gets the transmission time. The probe precedes the body on the link.
       const endTime = performance.now() + post.body.length / MIN_UPLOAD_RATE;
       const options = { method: "HEAD", signal: this.signal, redirect: "error" } as const;
-      fetch(`${this.url.replace(/\/$/, "")}/v1/genesis`, options).then(
-        () => {
-          if (!isAnswered) this.uploadEndTime = endTime;
+      fetch(`${this.url.replace(/\/$/, "")}/v1/${PROBE_PATH}`, options).then(
+        ({ status }) => {
+          if (!isAnswered && status < 500) this.uploadEndTime = endTime;
         },
         () => undefined,
       );

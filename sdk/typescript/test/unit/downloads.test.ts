@@ -89,6 +89,23 @@ test("a large request passes a gateway that answers only the probe", async (cont
 });
 
 test(
+  "a gateway that reaches no storage node does not get the transmission time",
+  { timeout: 60_000 },
+  async (context) => {
+    const isolatedUrl = await startServer(context, ({ method, url }, response) => {
+      if (method === "HEAD") response.writeHead(url === "/v1/genesis" ? 200 : 503).end();
+    });
+    const honestUrl = await startServer(context, (request, response) =>
+      request.resume().on("end", () => response.end("1")),
+    );
+    // The transmission time is 128 s.
+    const request = { path: "modules", body: new Uint8Array(4 << 20) };
+    const pool = new GatewayPool([isolatedUrl, honestUrl], 300_000);
+    assert.equal(await pool.runOperation((gateway) => gateway.fetchJson(request)), 1);
+  },
+);
+
+test(
   "a silent gateway does not get the transmission time",
   { timeout: 60_000 },
   async (context) => {
