@@ -81,3 +81,14 @@ It found the three restored tests above stricter than before, and all changes bu
 | `loop_that_sends_messages_is_detected_within_three_slots`, and the golden log `cancelled-loop` | Weaker: the first became an expected failure, because its fix [reordered finite chains](late-message-overtakes-chain.md) and was undone. | A known issue |
 | `state_of_a_lost_log_…` | Its replacement covered only the head slot. | An earlier slot has a test. |
 | [The limit on concurrent clusters](cluster-tests-starve-each-other.md) | No timeout, seed or assertion changed, but with less accidental load it could hide a race. | Unchanged |
+
+## Changes that a fourth model checker read
+
+It ran nothing, and found all other changes as strict or stricter.
+
+| Test | Verdict | Action |
+| --- | --- | --- |
+| `checkpoint_survives_the_replacement_of_each_disk_in_turn` | Its set-up now forces a second copy, so it misses an upload that reached one holder. That is allowed, so the old set-up was a race. | `node_on_an_empty_disk_is_not_ready_before_…` had the same race, and has the same set-up now. |
+| `follower_of_decoded_results_outlasts_…` | Stricter, with reset connections instead of paused storage | None |
+| `cascade_with_an_unavailable_branch_is_never_settled` | Stricter: it also requires the new error. | None |
+| `units_become_ready_after_an_accepted_loss_of_segments` | The sends of its set-up have a longer timeout, which is harmless. | None |

@@ -18,6 +18,16 @@ pub fn create_idle_process(cluster: &Cluster, user: &User) -> String {
     process
 }
 
+/// A checkpoint counts once one holder has it, which may be `storage-0`. This copies it to `storage-1`.
+pub fn copy_checkpoints_to_second_node(cluster: &Cluster, user: &User) {
+    cluster.kill_node("storage-1").unwrap();
+    _ = fs::remove_file(
+        user.directory.join("data/storage-1").join(veract_node::REFILL_MARKER_NAME),
+    );
+    cluster.start_node("storage-1").unwrap();
+    wait_for_storage_nodes(user, 3);
+}
+
 fn assert_checkpoint_is_used(user: &User, process: &str) {
     assert_eq!(user.run_lines(&format!("verify {process} --level segment"))[0]["start_slot"], 2);
 }
@@ -27,13 +37,7 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
     let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
     let user = User::new(&cluster);
     let process = create_idle_process(&cluster, &user);
-    // A checkpoint counts once one holder has it, which may be `storage-0`. This start copies it.
-    cluster.kill_node("storage-1").unwrap();
-    _ = fs::remove_file(
-        user.directory.join("data/storage-1").join(veract_node::REFILL_MARKER_NAME),
-    );
-    cluster.start_node("storage-1").unwrap();
-    wait_for_storage_nodes(&user, 3);
+    copy_checkpoints_to_second_node(&cluster, &user);
     for name in ["storage-0", "storage-1", "storage-2"] {
         cluster.kill_node(name).unwrap();
         fs::remove_dir_all(user.directory.join("data").join(name)).unwrap();

@@ -250,6 +250,7 @@ fn node_on_an_empty_disk_is_not_ready_before_it_has_stored_its_checkpoints() {
     let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..SMALL_LAYOUT });
     let user = User::new(&cluster);
     crate::checkpoint_copies::create_idle_process(&cluster, &user);
+    crate::checkpoint_copies::copy_checkpoints_to_second_node(&cluster, &user);
     cluster.kill_node("storage-0").unwrap();
     fs::remove_dir_all(user.directory.join("data/storage-0")).unwrap();
     let mut node = restart_with_fault(&cluster, "storage-0", "hung_volume");
