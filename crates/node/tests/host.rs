@@ -13,13 +13,17 @@ use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Tasks and rounds that block do so until the flag is set.
 #[derive(Clone, Default)]
-struct CommandRole(Arc<AtomicBool>);
+struct CommandRole {
+    /// Tasks and rounds that block do so until this is set.
+    is_released: Arc<AtomicBool>,
+    has_blocked: Arc<AtomicBool>,
+}
 
 impl CommandRole {
     fn wait_for_release(&self) {
-        while !self.0.load(Ordering::Relaxed) {
+        self.has_blocked.store(true, Ordering::Relaxed);
+        while !self.is_released.load(Ordering::Relaxed) {
             std::thread::sleep(Duration::from_millis(1));
         }
     }
@@ -29,6 +33,8 @@ struct CommandMachine {
     role: CommandRole,
     /// The flag selects the reply: "fired", or else `ignored_count`.
     timer: Option<(Instant, Address, bool)>,
+    /// A timer starts the round that blocks, so that it never runs on the thread of a connection.
+    block_time: Option<Instant>,
     ignored_count: usize,
 }
 
@@ -40,7 +46,7 @@ impl Role for CommandRole {
     }
 
     fn create_machine(&self, _: LaneId, _: &Registry, _: u64) -> Result<CommandMachine> {
-        Ok(CommandMachine { role: self.clone(), timer: None, ignored_count: 0 })
+        Ok(CommandMachine { role: self.clone(), timer: None, block_time: None, ignored_count: 0 })
     }
 }
 
@@ -69,7 +75,7 @@ impl Machine for CommandMachine {
             b"timer" | b"count after timer" => {
                 self.timer = Some((context.now + 2 * MILLISECOND, from, command == "timer"))
             }
-            b"block" => role.wait_for_release(),
+            b"block" => self.block_time = Some(context.now + 1),
             b"slow" => {
                 std::thread::sleep(Duration::from_millis(2));
                 self.ignored_count += 1;
@@ -95,6 +101,9 @@ impl Machine for CommandMachine {
     fn handle_disconnect(&mut self, _: &mut Context<Address>, _: Peer) {}
 
     fn flush(&mut self, context: &mut Context<Address>) {
+        if self.block_time.take_if(|time| *time <= context.now).is_some() {
+            self.role.wait_for_release();
+        }
         if let Some((_, requester, is_plain)) =
             self.timer.take_if(|(deadline, ..)| *deadline <= context.now)
         {
@@ -104,7 +113,7 @@ impl Machine for CommandMachine {
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        self.timer.map(|(deadline, ..)| deadline)
+        self.block_time.or(self.timer.map(|(deadline, ..)| deadline))
     }
 
     fn get_status(&self) -> MachineStatus {
@@ -168,8 +177,18 @@ impl Fixture {
         Connection { sender, receiver }
     }
 
+    /// Packets that arrive earlier would share the round that blocks.
+    async fn wait_until_blocked(&self) {
+        let poll = async {
+            while !self.role.has_blocked.load(Ordering::Relaxed) {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::time::timeout(TEST_TIMEOUT, poll).await.expect("no round has blocked");
+    }
+
     fn release_blocked_work(&self) {
-        self.role.0.store(true, Ordering::Relaxed);
+        self.role.is_released.store(true, Ordering::Relaxed);
     }
 }
 
@@ -233,8 +252,8 @@ async fn sync_tasks_do_not_wait_for_reads() {
 async fn flooding_client_is_slowed_and_does_not_delay_nodes_or_other_lanes() {
     let fixture = Fixture::start();
     let (mut client, mut node) = (fixture.connect(None).await, fixture.connect(Some(1)).await);
-    // A new lane's first round runs on its own thread.
     node.send_command(0, "block");
+    fixture.wait_until_blocked().await;
     assert_eq!(node.run_command(1, "timer").await, "fired");
     let padding = " ".repeat(1 << 20);
     let mut sent_count = 0;
@@ -259,6 +278,7 @@ async fn short_packets_that_cost_much_time_do_not_share_a_round() {
     let fixture = Fixture::start();
     let (mut client, mut node) = (fixture.connect(None).await, fixture.connect(Some(1)).await);
     node.send_command(0, "block");
+    fixture.wait_until_blocked().await;
     assert_eq!(node.run_command(1, "timer").await, "fired");
     (0..200).for_each(|_| client.send_command(0, "slow"));
     assert_eq!(client.run_command(1, "count").await, "0");
