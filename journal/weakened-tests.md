@@ -92,3 +92,5 @@ It ran nothing, and found all other changes as strict or stricter.
 | `follower_of_decoded_results_outlasts_…` | Stricter, with reset connections instead of paused storage | None |
 | `cascade_with_an_unavailable_branch_is_never_settled` | Stricter: it also requires the new error. | None |
 | `units_become_ready_after_an_accepted_loss_of_segments` | The sends of its set-up have a longer timeout, which is harmless. | None |
+
+A fifth checker found the [host's tests](host-test-races.md) as strict, and a retry in `dispute_check_without_any_answer_gives_no_verdict` weaker. That test now waits in its set-up, and asserts once.

@@ -158,11 +158,12 @@ fn dispute_check_without_any_answer_gives_no_verdict() {
     let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
     let spawned = run_json(path, "spawn example:counter --key user.key --wait");
     let check = format!("dispute check {}", spawned["process"].as_str().unwrap());
-    cluster.kill_node("compute-0").unwrap();
     // The third unit may lag behind the two that have settled the spawn.
-    wait_until("only the killed unit is unchecked", || {
-        run_json(path, &check)["unchecked_units"].as_array().unwrap().len() == 1
+    wait_until("all units agree", || {
+        run_json(path, &check)["agreeing_units"].as_array().unwrap().len() == 3
     });
+    cluster.kill_node("compute-0").unwrap();
+    assert_eq!(run_json(path, &check)["unchecked_units"].as_array().unwrap().len(), 1);
     cluster.kill_node("compute-1").unwrap();
     cluster.kill_node("compute-2").unwrap();
     assert_failure(path, &check, 3, "no verdict: none of the compute units");
