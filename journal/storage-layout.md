@@ -9,7 +9,7 @@ fifth of its lane.
 
 ## Order, frame size and codec
 
-`crates/store/benches/layouts.rs` in commit 8cb3e8d lays out one segment (141,000 synthetic market
+`crates/log-store/benches/layouts.rs` in commit 8cb3e8d lays out one segment (141,000 synthetic market
 entries of 211 bytes, blocks of 300) each way and checks the bytes that it reads back. It is an
 in-memory prototype: the times are decompression and copying, without system calls, decoding or
 indexes. One run on a busy 32-core EPYC VM, so only large ratios count.

@@ -10,7 +10,7 @@ use veract_fuzz::{
     frames::{FIRST_READ_HEIGHT, encode_input, start_network},
     proofs::{VECTORS, find_segment},
 };
-use veract_machine::{Address, Peer};
+use veract_state_machine::{Address, Peer};
 use veract_protocol::{
     AdministratorCommand, Hash, LaneId, MembershipChange, NodeRole, SECOND, Signature, encode,
     hash_object,

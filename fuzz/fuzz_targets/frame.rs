@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock};
 
 use veract_compute::ComputeMachine;
 use veract_fuzz::frames::{FIRST_READ_HEIGHT, decode_input, start_network};
-use veract_machine::Machine;
+use veract_state_machine::Machine;
 use veract_protocol::{
     LaneId, Registry,
     wire::{Packet, Response},

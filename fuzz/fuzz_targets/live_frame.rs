@@ -8,7 +8,7 @@
 use std::cell::RefCell;
 
 use veract_fuzz::frames::{decode_input, start_network};
-use veract_machine::Peer;
+use veract_state_machine::Peer;
 use veract_protocol::{
     MILLISECOND, NodeRole, SECOND,
     wire::{Packet, Request},

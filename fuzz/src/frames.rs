@@ -1,6 +1,6 @@
 //! Frames of a simulated network. An input is a sender byte, a receiver byte and an envelope.
 
-use veract_machine::{Address, Peer};
+use veract_state_machine::{Address, Peer};
 use veract_protocol::{
     LaneId, NodeId, Registry, SECOND, decode, encode,
     wire::{Envelope, Packet},

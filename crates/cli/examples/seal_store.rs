@@ -5,7 +5,7 @@ use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use veract_config::{NodeConfig, read_registry};
-use veract_store::{DirectoryDisk, Store, StoreOptions};
+use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 
 fn main() -> Result<()> {
     let config_file = std::env::args_os().nth(1).context("usage: seal_store NODE_CONFIG")?;

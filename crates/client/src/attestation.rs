@@ -156,7 +156,7 @@ fn hash_batch(
 
 /// Returns threshold or more members of one committee of `shard` for which `has_signed` holds.
 ///
-/// Only committees that were current at `since_version` or later count, so that liars from
+/// Only committees that were current at `since_version` or later count, so that Byzantine nodes from
 /// different committees never add up. Convicted units never count.
 pub(crate) fn find_quorum(
     registry: &Registry,

@@ -5,10 +5,12 @@ mod shards;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicBool};
 
-use veract_machine::{Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram};
 use veract_protocol::{
     HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
     wire::{Packet, Request},
+};
+use veract_state_machine::{
+    Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram,
 };
 
 use crate::{
@@ -39,11 +41,11 @@ pub struct LaneUnit {
     /// The shards in recovery, with the value of `join_count` when each was joined.
     recovering: BTreeMap<ShardId, u64>,
     join_count: u64,
-    /// Whether the next recovery is the first, and its seats are from the registry of the node's start.
+    /// Whether the next recovery is the first, and its committee memberships are from the registry of the node's start.
     is_registry_cached: bool,
     /// Whether any lane of this node has compared its registry with that of another site.
     has_asked_other_site: Arc<AtomicBool>,
-    /// Finished recoveries whose obligations the executor takes over in steps.
+    /// Finished recoveries whose pending work items the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
     /// The joined shards whose recovery waits for the site's storage.
     unstarted: Vec<ShardId>,

@@ -3,6 +3,7 @@
 //! A unit keeps nothing on disk. `docs/compute.md` describes its behaviour and limits.
 
 mod checkpoint;
+mod committee_memberships;
 mod cursor;
 mod delivery;
 mod execution;
@@ -17,7 +18,6 @@ mod replay_gate;
 mod replay_permit;
 mod replicas;
 mod role;
-mod seats;
 mod site;
 mod standby;
 mod storage;
@@ -31,4 +31,4 @@ pub use role::{ComputeMachine, ComputeRole};
 pub use tasks::Completion;
 pub use workload::{Busiest, WorkloadTracker};
 
-type Context = veract_machine::Context<Completion>;
+type Context = veract_state_machine::Context<Completion>;

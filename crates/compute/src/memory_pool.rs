@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::Mutex;
-use veract_machine::TaskKind;
+use veract_state_machine::TaskKind;
 
 /// A guest of the maximum size: its instance, the copy in its state, and that copy's overhead.
 pub const MAX_ACCOUNT_BYTES: usize = 2_176 << 20;

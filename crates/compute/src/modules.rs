@@ -6,11 +6,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
     Error, Hash, LaneId, Result, SECOND, ensure, hash_object,
     wire::{Request, Response},
 };
+use veract_state_machine::{Instant, TaskKind};
 use veract_vm::{CompileClass, Vm, classify_module};
 
 use crate::{

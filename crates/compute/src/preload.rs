@@ -5,12 +5,12 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, future::join_all, stream};
-use veract_machine::{Address, TaskKind};
 use veract_protocol::{
     Hash, HashedEntry, NodeId, ProcessId, Result, ShardId, Slot,
     limits::MAX_BATCH_ITEMS,
     wire::{EntryRange, Request, Response},
 };
+use veract_state_machine::{Address, TaskKind};
 
 use crate::{
     checkpoint::ChainLink,

@@ -9,11 +9,11 @@ use std::{
     },
 };
 
-use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
     Delivery, Error, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId, Registry,
     Result, SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES, wire::ChannelRange,
 };
+use veract_state_machine::{Instant, TaskKind};
 use veract_vm::{Applied, HostError, Process};
 
 use crate::{

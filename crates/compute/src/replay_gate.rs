@@ -7,7 +7,7 @@
 use std::sync::{Arc, atomic::AtomicUsize};
 
 use async_lock::{Semaphore, SemaphoreGuardArc};
-use veract_machine::TaskKind;
+use veract_state_machine::TaskKind;
 
 use crate::memory_pool::{MemoryPool, PoolShare};
 

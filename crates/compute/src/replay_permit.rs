@@ -5,8 +5,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use veract_machine::TaskKind;
 use veract_protocol::{MILLISECOND, Result, SECOND, ensure};
+use veract_state_machine::TaskKind;
 
 use crate::{
     memory_pool::{MAX_ACCOUNT_BYTES, RESERVE_BYTES, Reservation},

@@ -6,8 +6,8 @@ use std::{
 };
 
 use foldhash::quality::FixedState;
-use veract_machine::Instant;
 use veract_protocol::{Height, LaneId, NodeId, NodeStatus, ProcessId, Registry, SECOND};
+use veract_state_machine::Instant;
 
 /// Time for which other replicas are preferred to one that failed.
 const AVOIDANCE_PERIOD: u64 = 10 * SECOND;

@@ -2,18 +2,20 @@
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
-use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
 use veract_protocol::{
     Error, Identity, LaneId, NodeRole, Registry, RegistryVersion, Result, wire::Packet,
+};
+use veract_state_machine::{
+    Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };
 use veract_vm::Vm;
 
 use crate::{
     Completion, ComputeOptions, Context,
+    committee_memberships::list_served_lanes,
     lane::LaneUnit,
     modules::ModuleCache,
     replay_gate::{ReplayGate, UnitMemory},
-    seats::list_served_lanes,
     tasks::Io,
 };
 

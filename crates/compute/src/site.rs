@@ -1,17 +1,17 @@
 //! Keeps a suspended unit idle until the storage nodes of its site have caught up.
 //!
 //! After a site's isolation they need its capacity to catch up. The unit's reads would go to the other
-//! sites instead, and the lane's leader and schedulers would follow its seats into the site.
+//! sites instead, and the lane's leader and schedulers would follow its committee memberships into the site.
 
 use futures::future::join_all;
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     NodeId, NodeStatus, Registry,
     wire::{Request, Response},
 };
+use veract_state_machine::{Address, Instant};
 
 use crate::{
-    seats::list_served_lanes,
+    committee_memberships::list_served_lanes,
     storage::{LOAD_REPLICA_COUNT, MAX_REPLICA_LAG, REQUEST_TIMEOUT},
     tasks::Io,
 };
@@ -41,7 +41,7 @@ pub struct SiteMonitor {
 
 impl SiteMonitor {
     /// Returns `Current` for a unit that need not wait: one that is not suspended, has no site, or
-    /// keeps a seat for lack of substitutes.
+    /// keeps a committee membership for lack of substitutes.
     pub fn get_state(&self, registry: &Registry, unit: NodeId, now: Instant) -> SiteState {
         let is_suspended =
             registry.get_node(unit).is_ok_and(|node| node.status == NodeStatus::Suspended);

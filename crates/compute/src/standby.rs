@@ -1,10 +1,10 @@
-//! The shards that a unit follows without a seat: those that it is about to get, and for a moment
+//! The shards that a unit follows without a committee membership: those that it is about to get, and for a moment
 //! those that it has lost. It does a member's work for them, but sends no attestation.
 
 use std::collections::BTreeMap;
 
-use veract_machine::Instant;
 use veract_protocol::{Height, MILLISECOND, NodeId, SECOND, ShardId};
+use veract_state_machine::Instant;
 
 /// Outlasts an election in the control lane, and the time for which a suspended unit's heartbeats
 /// must arrive before its return is planned.
@@ -17,8 +17,8 @@ const LEAVE_GROUP_COUNT: u64 = 7;
 const MAX_CATCH_UP_BLOCKS: Height = 32_768;
 
 struct Lease {
-    /// Whether the unit had the seat before, and may thus have been away for any time.
-    is_former_seat: bool,
+    /// Whether the unit had the committee membership before, and may thus have been away for any time.
+    is_former_committee_membership: bool,
     expires_at: Instant,
     /// The lane's certified height at the last request to prepare.
     requested_height: Option<Height>,
@@ -45,10 +45,19 @@ impl Standby {
         self.leases.contains_key(&shard)
     }
 
-    /// `is_former_seat` matters only if `shard` has no lease yet.
-    pub fn renew_lease(&mut self, now: Instant, shard: ShardId, is_former_seat: bool) {
-        let lease =
-            Lease { is_former_seat, expires_at: 0, requested_height: None, is_prepared: false };
+    /// `is_former_committee_membership` matters only if `shard` has no lease yet.
+    pub fn renew_lease(
+        &mut self,
+        now: Instant,
+        shard: ShardId,
+        is_former_committee_membership: bool,
+    ) {
+        let lease = Lease {
+            is_former_committee_membership,
+            expires_at: 0,
+            requested_height: None,
+            is_prepared: false,
+        };
         self.leases.entry(shard).or_insert(lease).expires_at = now + self.duration;
     }
 
@@ -82,7 +91,7 @@ impl Standby {
     ) -> Option<ShardId> {
         let is_due = |shard: &ShardId, lease: &mut Lease| {
             lease.expires_at.max(self.next_leave) <= now
-                || (lease.is_former_seat && get_lag(*shard) > MAX_CATCH_UP_BLOCKS)
+                || (lease.is_former_committee_membership && get_lag(*shard) > MAX_CATCH_UP_BLOCKS)
         };
         let (shard, _) = self.leases.extract_if(.., is_due).next()?;
         self.next_leave = now + LEAVE_INTERVAL;
@@ -95,7 +104,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn shards_are_left_one_at_a_time_and_a_former_seat_far_behind_at_once() {
+    fn shards_are_left_one_at_a_time_and_a_former_committee_membership_far_behind_at_once() {
         let mut standby = Standby::new(NodeId(0));
         (0..3).for_each(|shard| standby.renew_lease(0, ShardId(shard), shard == 1));
         let mut pop_shard = |now, lag| standby.pop_expired_shard(now, |_| lag).map(|shard| shard.0);

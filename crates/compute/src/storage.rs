@@ -3,12 +3,12 @@
 use std::ops::RangeInclusive;
 
 use futures::future::join_all;
-use veract_machine::{Address, TaskKind};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
     ShardId, Slot, ensure, verify_entries,
     wire::{EntryRange, LaneStatus, Request, Response},
 };
+use veract_state_machine::{Address, TaskKind};
 
 use crate::tasks::Io;
 
@@ -147,7 +147,7 @@ pub async fn fetch_height(io: &Io, replica: NodeId, required_height: Height) -> 
 }
 
 /// Waits a moment for the registry version that the replicas have. A unit starts with its cached
-/// registry, in which it may have seats that it has since lost. The replicas of its own site may have
+/// registry, in which it may have committee memberships that it has since lost. The replicas of its own site may have
 /// missed the same records, so it also asks one of another site.
 pub async fn wait_for_registry(io: &Io) {
     let registry = io.registry();

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::{Address, Instant, LeaderTracker, Peer};
 use veract_protocol::{
     Feed, FeedBlock, HashedEntry, Height, MILLISECOND, NodeId, ShardId, Timestamp,
     wire::{LaneStatus, Packet},
 };
+use veract_state_machine::{Address, Instant, LeaderTracker, Peer};
 
 use crate::{Context, storage, tasks::Io, tentative_blocks::TentativeBlocks};
 

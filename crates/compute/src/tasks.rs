@@ -16,11 +16,11 @@ use std::{
 
 use futures::{StreamExt, channel::oneshot, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use veract_machine::{Address, Effect, Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, Identity, LaneId, Registry, Result,
     wire::{Packet, Request, Response},
 };
+use veract_state_machine::{Address, Effect, Instant, Peer, TaskKind};
 use veract_vm::{HostError, Vm};
 
 use crate::{
@@ -101,7 +101,7 @@ pub struct Environment {
     pub module_locks: ModuleLocks,
     pub replay_gate: ReplayGate,
     pub replicas: Mutex<ReplicaSelector>,
-    /// The shards that the machine follows without a seat.
+    /// The shards that the machine follows without a committee membership.
     pub standby_shards: Mutex<BTreeSet<veract_protocol::ShardId>>,
     mailbox: Mutex<Mailbox>,
 }
@@ -314,7 +314,7 @@ impl Tasks {
         {
             return Some(0);
         }
-        // A lane without a seat has no other deadline that would advance `mailbox.now`.
+        // A lane without a committee membership has no other deadline that would advance `mailbox.now`.
         let failure_expiry = (mailbox.last_engine_failure.as_ref())
             .map(|(time, _)| time + ENGINE_FAILURE_RETENTION)
             .filter(|expiry| *expiry > mailbox.now);

@@ -14,9 +14,9 @@ use crate::{ConfigError, Result, format_lane};
 
 const BACKUP_RECORD_VERSION: u32 = 1;
 const FILE_NAME: &str = "backup.toml";
-const CONSENT_VERSION: u32 = 1;
+const DATA_LOSS_OVERRIDE_VERSION: u32 = 1;
 /// Present once an operator has accepted the loss of the blocks after the backup.
-const CONSENT_FILE_NAME: &str = "backup.accepted";
+const DATA_LOSS_OVERRIDE_FILE_NAME: &str = "backup.accepted";
 /// The public key of the node that was copied. Backups of earlier releases lack it.
 const NODE_FILE_NAME: &str = "backup.node";
 
@@ -35,14 +35,14 @@ pub struct BackupRecord {
 /// Earlier releases wrote an empty file, which reads as the default.
 #[derive(Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-struct Consent {
+struct DataLossOverride {
     version: u32,
     known_epoch: RecoveryEpoch,
 }
 
-impl Default for Consent {
+impl Default for DataLossOverride {
     fn default() -> Self {
-        Self { version: CONSENT_VERSION, known_epoch: 0 }
+        Self { version: DATA_LOSS_OVERRIDE_VERSION, known_epoch: 0 }
     }
 }
 
@@ -93,25 +93,31 @@ impl BackupRecord {
     }
 
     /// Records in the restored `directory` that the blocks after the backup may be lost.
-    /// `known_epoch` is that of the last recovery so far. An earlier consent is kept.
-    pub fn write_consent(directory: &Path, known_epoch: RecoveryEpoch) -> Result<()> {
-        if let Ok(Some(_)) = Self::read_consent(directory) {
+    /// `known_epoch` is that of the last recovery so far. An earlier data loss override is kept.
+    pub fn write_data_loss_override(directory: &Path, known_epoch: RecoveryEpoch) -> Result<()> {
+        if let Ok(Some(_)) = Self::read_data_loss_override(directory) {
             return Ok(());
         }
         let comment = "Written by `veract network accept-data-loss`.";
-        let consent = Consent { version: CONSENT_VERSION, known_epoch };
-        write_toml(&directory.join(CONSENT_FILE_NAME), comment, &consent, WriteMode::Replace)
+        let data_loss_override =
+            DataLossOverride { version: DATA_LOSS_OVERRIDE_VERSION, known_epoch };
+        write_toml(
+            &directory.join(DATA_LOSS_OVERRIDE_FILE_NAME),
+            comment,
+            &data_loss_override,
+            WriteMode::Replace,
+        )
     }
 
-    /// Returns the `known_epoch` of [`Self::write_consent`], or `None` without a consent.
-    pub fn read_consent(directory: &Path) -> Result<Option<RecoveryEpoch>> {
-        let path = directory.join(CONSENT_FILE_NAME);
+    /// Returns the `known_epoch` of [`Self::write_data_loss_override`], or `None` without a data loss override.
+    pub fn read_data_loss_override(directory: &Path) -> Result<Option<RecoveryEpoch>> {
+        let path = directory.join(DATA_LOSS_OVERRIDE_FILE_NAME);
         if !path.try_exists().map_err(ConfigError::from_io("read", &path))? {
             return Ok(None);
         }
-        let consent: Consent = read_toml(&path)?;
-        check_version(&path, consent.version, CONSENT_VERSION)?;
-        Ok(Some(consent.known_epoch))
+        let data_loss_override: DataLossOverride = read_toml(&path)?;
+        check_version(&path, data_loss_override.version, DATA_LOSS_OVERRIDE_VERSION)?;
+        Ok(Some(data_loss_override.known_epoch))
     }
 
     pub fn write(&self, directory: &Path) -> Result<()> {
@@ -119,9 +125,9 @@ impl BackupRecord {
         write_toml(&directory.join(FILE_NAME), comment, self, WriteMode::Create)
     }
 
-    /// Removes the record and its consent.
+    /// Removes the record and its data loss override.
     pub fn remove(directory: &Path) -> Result<()> {
-        for path in [FILE_NAME, CONSENT_FILE_NAME].map(|name| directory.join(name)) {
+        for path in [FILE_NAME, DATA_LOSS_OVERRIDE_FILE_NAME].map(|name| directory.join(name)) {
             match crate::remove_file_durably(&path) {
                 Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
                 result => result.map_err(ConfigError::from_io("remove", &path))?,

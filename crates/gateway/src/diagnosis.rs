@@ -8,7 +8,7 @@ use axum::middleware::Next;
 use axum::response::Response;
 use veract_health::Assessor;
 
-/// A quicker refusal is no timeout, and must not wait for a survey.
+/// A quicker refusal is no timeout, and must not wait for a status scan.
 const MIN_DIAGNOSED_WAIT: Duration = Duration::from_millis(200);
 const MAX_ERROR_BYTES: usize = 64 << 10;
 

@@ -1,7 +1,7 @@
 //! A recent assessment for any number of callers, at a cost that grows linearly with the network.
 //!
-//! If every node surveyed every other, one scrape of 1,000 nodes would cost a million requests. So a
-//! few storage nodes survey, and the other nodes ask them.
+//! If every node scanned every other, one scrape of 1,000 nodes would cost a million requests. So a
+//! few storage nodes scan, and the other nodes ask them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,23 +16,23 @@ use veract_client::Client;
 use veract_protocol::wire::Request;
 use veract_protocol::{NodeId, NodeRole, NodeStatus, Registry};
 
-use crate::survey::{ANSWER_TIMEOUT, fetch_json};
-use crate::{Assessment, Problem, ProblemKind, Severity, Survey};
+use crate::status_scan::{ANSWER_TIMEOUT, fetch_json};
+use crate::{Assessment, Problem, ProblemKind, Severity, StatusScan};
 
-const SURVEYOR_COUNT: usize = 3;
+const STATUS_SCANNER_COUNT: usize = 3;
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(500);
 const REFRESH_INTERVAL_PER_NODE: Duration = Duration::from_millis(3);
 /// Refreshes continue for this long after a request, so that regular scrapes and probes never wait.
 const DEMAND_PERIOD: Duration = Duration::from_secs(65);
-/// A surveyor that was idle runs a survey before it answers.
-const SURVEYOR_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_millis(500));
-/// The wait for the other surveyors once a majority has answered. The answers age meanwhile.
+/// A status scanner that was idle runs a status scan before it answers.
+const STATUS_SCANNER_TIMEOUT: Duration = ANSWER_TIMEOUT.saturating_add(Duration::from_millis(500));
+/// The wait for the other status scanners once a majority has answered. The answers age meanwhile.
 const MINORITY_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// An assessment is current for this many refresh intervals from the start of its survey.
+/// An assessment is current for this many refresh intervals from the start of its status scan.
 const LIFETIME_INTERVAL_COUNT: u32 = 4;
 
-/// A survey waits for silent nodes, so an assessment that has expired may hide a new outage.
+/// A status scan waits for silent nodes, so an assessment that has expired may hide a new outage.
 #[derive(Serialize, Deserialize)]
 pub struct TimedAssessment {
     #[serde(flatten)]
@@ -46,41 +46,42 @@ fn get_refresh_interval(registry: &Registry) -> Duration {
     MIN_REFRESH_INTERVAL.max(REFRESH_INTERVAL_PER_NODE * registry.nodes().len() as u32)
 }
 
-/// Returns the assessment of a new survey, and its expiry.
-async fn run_survey(client: &Client) -> (Assessment, Instant) {
+/// Returns the assessment of a new status scan, and its expiry.
+async fn run_status_scan(client: &Client) -> (Assessment, Instant) {
     let lifetime = get_refresh_interval(&client.registry()) * LIFETIME_INTERVAL_COUNT;
     let expires_at = Instant::now() + lifetime;
-    (Survey::collect(client).await.assess(), expires_at)
+    (StatusScan::collect(client).await.assess(), expires_at)
 }
 
-fn list_surveyors(registry: &Registry) -> Vec<NodeId> {
+fn list_status_scanners(registry: &Registry) -> Vec<NodeId> {
     let nodes = registry.nodes().iter();
     let nodes =
         nodes.filter(|node| (node.role, node.status) == (NodeRole::Storage, NodeStatus::Active));
-    nodes.take(SURVEYOR_COUNT).map(|node| node.id).collect()
+    nodes.take(STATUS_SCANNER_COUNT).map(|node| node.id).collect()
 }
 
-/// Returns the assessment of the surveyor that reaches the most nodes. If none answers, the caller
-/// surveys the network itself.
+/// Returns the assessment of the status scanner that reaches the most nodes. If none answers, the caller
+/// scans the network itself.
 pub async fn fetch_assessment(client: &Client) -> Assessment {
     fetch_with_expiry(client).await.0
 }
 
 async fn fetch_with_expiry(client: &Client) -> (Assessment, Instant) {
     client.resolve_node_addresses().await;
-    let client = &client.with_timeout(SURVEYOR_TIMEOUT);
-    let ask_surveyor = |node| async move {
+    let client = &client.with_timeout(STATUS_SCANNER_TIMEOUT);
+    let ask_status_scanner = |node| async move {
         let answer = fetch_json::<TimedAssessment>(client, node, Request::GetAssessment).await;
         answer.map(|TimedAssessment { assessment, ttl_ms }| {
             (assessment, Instant::now() + Duration::from_millis(ttl_ms.into()))
         })
     };
-    let answers =
-        collect_answers(list_surveyors(&client.registry()).into_iter().map(ask_surveyor).collect())
-            .await;
+    let answers = collect_answers(
+        list_status_scanners(&client.registry()).into_iter().map(ask_status_scanner).collect(),
+    )
+    .await;
     match answers.into_iter().rev().max_by_key(|(answer, _)| answer.answering_node_count) {
         Some(answer) => answer,
-        None => run_survey(client).await,
+        None => run_status_scan(client).await,
     }
 }
 
@@ -124,8 +125,8 @@ impl Assessor {
     }
 
     /// Whether this node answers other nodes' requests for its assessment.
-    pub fn is_surveyor(&self) -> bool {
-        list_surveyors(&self.client.registry()).contains(&self.node)
+    pub fn is_status_scanner(&self) -> bool {
+        list_status_scanners(&self.client.registry()).contains(&self.node)
     }
 
     /// Returns the latest assessment. Only the first call after a minute without any waits.
@@ -165,8 +166,8 @@ impl Assessor {
     }
 
     async fn build_assessment(&self) -> (Assessment, Instant) {
-        let (assessment, expires_at) = match self.is_surveyor() {
-            true => run_survey(&self.client).await,
+        let (assessment, expires_at) = match self.is_status_scanner() {
+            true => run_status_scan(&self.client).await,
             false => fetch_with_expiry(&self.client).await,
         };
         if assessment.answering_node_count > 1 {
@@ -197,7 +198,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn silent_surveyor_is_awaited_only_without_a_majority() {
+    async fn silent_status_scanner_is_awaited_only_without_a_majority() {
         for (delay, second_answer, expected) in
             [(DEMAND_PERIOD, Ok(2), [2, 3]), (2 * MINORITY_TIMEOUT, Err(()), [1, 3])]
         {

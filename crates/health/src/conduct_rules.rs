@@ -5,25 +5,25 @@ use std::collections::{BTreeMap, BTreeSet};
 use veract_protocol::{NodeId, NodeRole};
 
 use crate::assessment::format_list;
-use crate::{Misconduct, Problem, ProblemKind, Severity, Survey};
+use crate::{Misconduct, Problem, ProblemKind, Severity, StatusScan};
 
-pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
+pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
     let mut reporters = BTreeMap::<(Misconduct, NodeId), BTreeSet<&str>>::new();
-    for (reporter, answer) in survey.list_answers() {
+    for (reporter, answer) in status_scan.list_answers() {
         for &(misconduct, accused) in &answer.observation.accusations {
             let (reporter_role, accused_role) = match misconduct {
                 Misconduct::InvalidProposals => (NodeRole::Storage, NodeRole::Scheduler),
                 Misconduct::OmittedPremises => (NodeRole::Scheduler, NodeRole::Compute),
             };
             if reporter.role == reporter_role
-                && survey.registry.get_key(accused, accused_role).is_ok()
+                && status_scan.registry.get_key(accused, accused_role).is_ok()
             {
                 reporters.entry((misconduct, accused)).or_default().insert(&reporter.name);
             }
         }
     }
     let describe_accusation = |((misconduct, accused), reporters)| {
-        let (name, reporters) = (survey.get_name(accused), format_list(reporters));
+        let (name, reporters) = (status_scan.get_name(accused), format_list(reporters));
         let (kind, cause, remedy) = match misconduct {
             Misconduct::InvalidProposals => (
                 ProblemKind::InvalidProposals,

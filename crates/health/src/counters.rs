@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Survey;
+use crate::StatusScan;
 
 /// The storage nodes' counters of the events in which the network corrects itself, with their meanings.
 pub const DISTURBANCE_COUNTERS: [(&str, &str); 8] = [
@@ -16,7 +16,7 @@ pub const DISTURBANCE_COUNTERS: [(&str, &str); 8] = [
     ("storage_client_credit_reductions", "overloads that held client messages back"),
 ];
 
-impl Survey {
+impl StatusScan {
     /// Returns the sum of each counter over the nodes that answered.
     pub fn sum_counters(&self) -> BTreeMap<&str, u64> {
         let lanes = self.list_answers().flat_map(|(_, answer)| &answer.observation.report.lanes);

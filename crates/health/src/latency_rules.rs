@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use veract_protocol::{LaneId, NodeId};
 
 use crate::assessment::format_list;
-use crate::{LaneLatencies, Latency, Problem, ProblemKind, Severity, Survey};
+use crate::{LaneLatencies, Latency, Problem, ProblemKind, Severity, StatusScan};
 
 /// A commit is slow at this multiple of its usual time, within the bounds below. So a network that
 /// spans continents is not slow, and neither is a local one at a few times its idle latency.
@@ -23,8 +23,8 @@ fn is_slow((_, LaneLatencies { commit, .. }): &Measurement) -> bool {
     commit.recent_ms > limit.clamp(MIN_SLOW_COMMIT_MS, MAX_NORMAL_COMMIT_MS)
 }
 
-fn list_measurements(survey: &Survey, lane: LaneId) -> Vec<Measurement<'_>> {
-    let holders = survey.list_holders(lane).into_iter();
+fn list_measurements(status_scan: &StatusScan, lane: LaneId) -> Vec<Measurement<'_>> {
+    let holders = status_scan.list_holders(lane).into_iter();
     holders
         .filter_map(|(node, holder)| {
             Some((node, holder.latencies.iter().find(|other| other.lane == lane)?))
@@ -49,13 +49,19 @@ fn build_problem(
 }
 
 /// Returns the replicas of `lane` whose fsyncs explain `commit_ms`, if no quorum avoids them.
-fn blame_disks(survey: &Survey, lane: LaneId, commit_ms: u64) -> Option<(Vec<String>, String)> {
-    let replicas = survey.get_active_replicas(lane);
-    let get_sync_ms =
-        |node: &NodeId| Some(survey.find_answer(*node)?.observation.disks.volumes.first()?.sync_ms);
+fn blame_disks(
+    status_scan: &StatusScan,
+    lane: LaneId,
+    commit_ms: u64,
+) -> Option<(Vec<String>, String)> {
+    let replicas = status_scan.get_active_replicas(lane);
+    let get_sync_ms = |node: &NodeId| {
+        Some(status_scan.find_answer(*node)?.observation.disks.volumes.first()?.sync_ms)
+    };
     // A commit waits for the fsync in progress, and then for its own.
     let is_slow = |node: &&NodeId| get_sync_ms(node).is_some_and(|time| time > commit_ms / 4);
-    let nodes = Vec::from_iter(replicas.iter().filter(is_slow).map(|node| survey.get_name(*node)));
+    let nodes =
+        Vec::from_iter(replicas.iter().filter(is_slow).map(|node| status_scan.get_name(*node)));
     let fast_count = replicas.iter().filter_map(get_sync_ms).count() - nodes.len();
     let remedy = format!(
         "Every quorum waits for the slow fsyncs of {}. Check those disks.",
@@ -72,19 +78,19 @@ fn blame_leader(name: String, role: &str) -> (Vec<String>, String) {
 }
 
 /// A node is blamed if all the slow paths pass it: a scheduler, a lane's leader, or that of the cuts.
-pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
+pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
     let (mut problems, mut slow_lanes, mut measured_count) = (Vec::new(), Vec::new(), 0);
     let mut fast_measurements = Vec::new();
-    for lane in survey.registry.parameters().lanes() {
+    for lane in status_scan.registry.parameters().lanes() {
         let (slow, fast): (Vec<_>, Vec<_>) =
-            list_measurements(survey, lane).into_iter().partition(is_slow);
-        let leader = survey.find_responsible_leader(lane);
+            list_measurements(status_scan, lane).into_iter().partition(is_slow);
+        let leader = status_scan.find_responsible_leader(lane);
         let Some(leader) = leader.filter(|_| slow.len() + fast.len() > 0) else { continue };
         measured_count += 1;
         if slow.len() > fast.len() {
             slow_lanes.push((lane, leader, slow));
         } else if !slow.is_empty() {
-            let nodes = Vec::from_iter(slow.iter().map(|(node, _)| survey.get_name(*node)));
+            let nodes = Vec::from_iter(slow.iter().map(|(node, _)| status_scan.get_name(*node)));
             let names = format_list(&nodes);
             let remedy = format!(
                 "Other schedulers are fast. Check the load of {names}, and the network from there to {leader}."
@@ -97,10 +103,11 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
         }
         fast_measurements.extend(fast);
     }
-    let cut_leader =
-        survey.find_responsible_leader(LaneId::CUTS).filter(|_| slow_lanes.len() == measured_count);
+    let cut_leader = status_scan
+        .find_responsible_leader(LaneId::CUTS)
+        .filter(|_| slow_lanes.len() == measured_count);
     let find_disks =
-        |lane, slow: &[_]| blame_disks(survey, lane, get_median_commit(slow).recent_ms);
+        |lane, slow: &[_]| blame_disks(status_scan, lane, get_median_commit(slow).recent_ms);
     match (cut_leader, &slow_lanes[..]) {
         (Some(name), [(lane, ..), _, ..]) => {
             let slow = Vec::from_iter(slow_lanes.iter().flat_map(|(.., slow)| slow).copied());
@@ -121,12 +128,15 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             build_problem(format!("in lane {lane}"), slow, blame)
         })),
     }
-    problems.extend(describe_slow_clients(survey, &fast_measurements));
+    problems.extend(describe_slow_clients(status_scan, &fast_measurements));
     problems
 }
 
 /// A user's own slow handlers or flood have this effect too, so it is only a notice.
-fn describe_slow_clients(survey: &Survey, measurements: &[Measurement]) -> Option<Problem> {
+fn describe_slow_clients(
+    status_scan: &StatusScan,
+    measurements: &[Measurement],
+) -> Option<Problem> {
     let get_delay = |(node, latencies): &Measurement| {
         let times = [latencies.assignment, latencies.settlement]
             .map(|time| time.map_or(0, |time| time.recent_ms));
@@ -136,7 +146,7 @@ fn describe_slow_clients(survey: &Survey, measurements: &[Measurement]) -> Optio
     };
     let delays = BTreeMap::from_iter(measurements.iter().filter_map(get_delay));
     let [assignment_ms, settlement_ms] = delays.values().max()?;
-    let nodes = Vec::from_iter(delays.keys().map(|node| survey.get_name(*node)));
+    let nodes = Vec::from_iter(delays.keys().map(|node| status_scan.get_name(*node)));
     Some(Problem {
         severity: Severity::Notice,
         kind: ProblemKind::SlowSettlement,

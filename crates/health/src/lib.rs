@@ -1,7 +1,7 @@
 //! Whether a message can settle, and if not, the cause and the remedy.
 //!
-//! Each node describes itself in an [`Observation`]. [`Survey::collect`] gathers those and the
-//! lanes' statuses, and [`Survey::assess`] turns them into the one [`Assessment`] that `/ready`,
+//! Each node describes itself in an [`Observation`]. [`StatusScan::collect`] gathers those and the
+//! lanes' statuses, and [`StatusScan::assess`] turns them into the one [`Assessment`] that `/ready`,
 //! `network status`, the metrics, the explorer and clients' errors show. None of it is signed.
 
 mod assessment;
@@ -15,7 +15,7 @@ mod policy_rules;
 mod rules;
 mod settlement_rules;
 mod site_rules;
-mod survey;
+mod status_scan;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
@@ -24,4 +24,4 @@ pub use node_rules::list_local_problems;
 pub use observation::{
     Disks, LaneLatencies, Latency, Misconduct, ObjectRepair, Observation, Volume,
 };
-pub use survey::{Answer, Survey, fetch_answer, is_version_mismatch};
+pub use status_scan::{Answer, StatusScan, fetch_answer, is_version_mismatch};

@@ -10,8 +10,8 @@ use veract_protocol::{Node, NodeId, NodeRole, NodeStatus, SECOND};
 use crate::ProblemKind::*;
 use crate::Severity::{Degraded, Notice, Outage};
 use crate::assessment::{format_list, sanitize_text};
-use crate::survey::is_version_mismatch;
-use crate::{Disks, Observation, Problem, ProblemKind, Severity, Survey};
+use crate::status_scan::is_version_mismatch;
+use crate::{Disks, Observation, Problem, ProblemKind, Severity, StatusScan};
 
 const MIB: u64 = 1 << 20;
 /// A disk is low when it has less than this beyond its reserve, or will be full within the time.
@@ -184,12 +184,13 @@ fn describe_object_repair(node: &Node, severity: Severity) -> Problem {
 }
 
 /// Whether the storage node `node` is behind in a lane whose longer copies are all damaged.
-fn needs_lost_blocks(survey: &Survey, node: &Node, observation: &Observation) -> bool {
+fn needs_lost_blocks(status_scan: &StatusScan, node: &Node, observation: &Observation) -> bool {
     const HEIGHT: &str = "replication_certified_height";
     let mut unready = observation.report.lanes.iter().filter(|own| own.unready_reason.is_some());
     node.role == NodeRole::Storage
         && unready.any(|own| {
-            let peers = survey.list_answers().filter(|(peer, _)| peer.role == NodeRole::Storage);
+            let peers =
+                status_scan.list_answers().filter(|(peer, _)| peer.role == NodeRole::Storage);
             let mut longer = peers
                 .flat_map(|(_, answer)| &answer.observation.report.lanes)
                 .filter(|other| {
@@ -201,29 +202,30 @@ fn needs_lost_blocks(survey: &Survey, node: &Node, observation: &Observation) ->
         })
 }
 
-pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
+pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
     let mut problems = Vec::new();
     // No leader can serve a shard while a whole role is down, so a demotion then blames nobody.
-    let is_role_running = |role| survey.list_answers().any(|(node, _)| node.role == role);
+    let is_role_running = |role| status_scan.list_answers().any(|(node, _)| node.role == role);
     let has_workers = is_role_running(NodeRole::Scheduler) && is_role_running(NodeRole::Compute);
-    for node in survey.registry.nodes() {
+    for node in status_scan.registry.nodes() {
         // A drained node has no work, so its failure costs nothing.
         let severity = if node.status == NodeStatus::Draining { Notice } else { Degraded };
-        match survey.answers.get(&node.id) {
+        match status_scan.answers.get(&node.id) {
             Some(Ok(answer)) => {
                 let mut local_problems = list_local_problems(node, &answer.observation);
                 local_problems.retain(|problem| has_workers || problem.kind != Demoted);
                 local_problems.extend(describe_suspension(node));
-                if let Some(problem) = describe_displacement(survey, node, &answer.observation) {
+                if let Some(problem) = describe_displacement(status_scan, node, &answer.observation)
+                {
                     local_problems.retain(|other| other.kind != NodeUnready);
                     local_problems.push(problem);
                 }
-                if needs_lost_blocks(survey, node, &answer.observation) {
+                if needs_lost_blocks(status_scan, node, &answer.observation) {
                     let unready =
                         local_problems.iter_mut().filter(|problem| problem.kind == NodeUnready);
                     unready.for_each(|problem| problem.remedy = LOST_BLOCKS_REMEDY.to_owned());
                 }
-                local_problems.extend(describe_feed_lag(survey, node));
+                local_problems.extend(describe_feed_lag(status_scan, node));
                 problems.extend(local_problems.into_iter().map(|problem| Problem {
                     severity: problem.severity.min(severity),
                     ..problem
@@ -245,26 +247,28 @@ pub(crate) fn list_problems(survey: &Survey) -> Vec<Problem> {
             }
             None if node.status == NodeStatus::Convicted => {
                 let severity =
-                    if is_role_replenished(survey, node.role) { Notice } else { Degraded };
+                    if is_role_replenished(status_scan, node.role) { Notice } else { Degraded };
                 problems.extend(describe_exclusion(node, severity));
             }
             None => {}
         }
     }
-    problems.extend(list_partitions(survey));
-    problems.extend(list_duplicates(survey));
-    problems.extend(describe_lost_registry(survey));
-    problems.extend(list_clock_problems(survey));
+    problems.extend(list_partitions(status_scan));
+    problems.extend(list_duplicates(status_scan));
+    problems.extend(describe_lost_registry(status_scan));
+    problems.extend(list_clock_problems(status_scan));
     problems
 }
 
 /// If every node that runs has another release, this program knows nothing else about the network.
-pub(crate) fn describe_foreign_release(survey: &Survey) -> Option<Problem> {
-    let failures =
-        survey.answers.iter().filter_map(|(node, answer)| Some((*node, answer.as_ref().err()?)));
+pub(crate) fn describe_foreign_release(status_scan: &StatusScan) -> Option<Problem> {
+    let failures = status_scan
+        .answers
+        .iter()
+        .filter_map(|(node, answer)| Some((*node, answer.as_ref().err()?)));
     let mismatches = Vec::from_iter(failures.filter(|(_, reason)| is_version_mismatch(reason)));
-    let (_, reason) = mismatches.first().filter(|_| survey.list_answers().next().is_none())?;
-    let nodes = Vec::from_iter(mismatches.iter().map(|(node, _)| survey.get_name(*node)));
+    let (_, reason) = mismatches.first().filter(|_| status_scan.list_answers().next().is_none())?;
+    let nodes = Vec::from_iter(mismatches.iter().map(|(node, _)| status_scan.get_name(*node)));
     let cause = format!(
         "this program cannot use the network, because {} run another release: {reason}",
         format_list(&nodes)
@@ -280,16 +284,17 @@ pub(crate) fn describe_foreign_release(survey: &Survey) -> Option<Problem> {
 
 /// Lane leaders take the shards of a scheduler that serves badly, and return them after a while.
 fn describe_displacement(
-    survey: &Survey,
+    status_scan: &StatusScan,
     node: &Node,
     observation: &Observation,
 ) -> Option<Problem> {
-    let (registry, is_scheduler) = (&survey.registry, node.role == NodeRole::Scheduler);
+    let (registry, is_scheduler) = (&status_scan.registry, node.role == NodeRole::Scheduler);
     if !is_scheduler || observation.report.uptime_ms < FAILBACK_MILLISECONDS {
         return None;
     }
     let find_substitute = |report: &LaneReport| {
-        let status = survey.lanes.get(&report.lane).filter(|_| report.unready_reason.is_some())?;
+        let status =
+            status_scan.lanes.get(&report.lane).filter(|_| report.unready_reason.is_some())?;
         let mut holders = registry.parameters().get_shards(report.lane).zip(&status.holders);
         holders.find_map(|(shard, holder)| {
             let substitute = holder.as_ref()?.scheduler;
@@ -301,10 +306,10 @@ fn describe_displacement(
         })
     };
     let (leader, shard, substitute) = observation.report.lanes.iter().find_map(find_substitute)?;
-    let leader = survey.get_name(leader);
+    let leader = status_scan.get_name(leader);
     let predicate = format!(
         "runs, but {leader} has moved its shard {shard} to {}: it was slow or silent, or ignored or falsified messages",
-        survey.get_name(substitute)
+        status_scan.get_name(substitute)
     );
     let remedy = format!(
         "The shards return by themselves. If this repeats, the log of {leader} gives the reason: check {}'s host and links, or remove it.",
@@ -313,18 +318,18 @@ fn describe_displacement(
     Some(build_problem(Degraded, Displaced, node, predicate, &remedy))
 }
 
-fn describe_feed_lag(survey: &Survey, node: &Node) -> Option<Problem> {
+fn describe_feed_lag(status_scan: &StatusScan, node: &Node) -> Option<Problem> {
     // A unit that is starting or suspended has a problem of its own.
-    let report = &survey
+    let report = &status_scan
         .find_answer(node.id)
         .filter(|_| node.status == NodeStatus::Active)?
         .observation
         .report;
     let mut lanes = report.lanes.iter().filter(|report| report.unready_reason.is_none());
     let (lane, leader) = lanes
-        .find_map(|report| Some((report.lane, survey.find_feed_lag(node.id, report.lane)?)))?;
+        .find_map(|report| Some((report.lane, status_scan.find_feed_lag(node.id, report.lane)?)))?;
     let predicate =
-        format!("is seconds behind lane {lane}, whose leader is {}", survey.get_name(leader));
+        format!("is seconds behind lane {lane}, whose leader is {}", status_scan.get_name(leader));
     Some(build_problem(Degraded, FeedLagging, node, predicate, FEED_REMEDY))
 }
 
@@ -337,8 +342,8 @@ fn describe_suspension(node: &Node) -> Option<Problem> {
 }
 
 /// A conviction is permanent. It stops degrading the network once a node has been added in its place.
-fn is_role_replenished(survey: &Survey, role: NodeRole) -> bool {
-    let registry = &survey.registry;
+fn is_role_replenished(status_scan: &StatusScan, role: NodeRole) -> bool {
+    let registry = &status_scan.registry;
     let nodes = || registry.nodes().iter().filter(|node| node.role == role);
     let added_count =
         nodes().filter(|node| usize::from(node.id.0) >= registry.genesis().nodes.len());
@@ -350,14 +355,14 @@ fn is_role_replenished(survey: &Survey, role: NodeRole) -> bool {
         && nodes().filter(|node| node.status < NodeStatus::Draining).count() >= minimum_count
 }
 
-/// Names the nodes that answer the survey and cannot connect to each other. The node with the most
+/// Names the nodes that answer the status scan and cannot connect to each other. The node with the most
 /// broken links comes first, whichever side dialed, and accounts for all of its links.
-fn list_partitions(survey: &Survey) -> Vec<Problem> {
+fn list_partitions(status_scan: &StatusScan) -> Vec<Problem> {
     let mut peers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
-    for (node, answer) in survey.list_answers() {
+    for (node, answer) in status_scan.list_answers() {
         for &(peer, age_ms) in &answer.observation.unreachable_peers {
             let uptime_ms =
-                survey.find_answer(peer).map_or(0, |peer| peer.observation.report.uptime_ms);
+                status_scan.find_answer(peer).map_or(0, |peer| peer.observation.report.uptime_ms);
             if uptime_ms > age_ms.saturating_add(STARTUP_MILLISECONDS) {
                 peers.entry(node.id).or_default().insert(peer);
                 peers.entry(peer).or_default().insert(node.id);
@@ -365,20 +370,21 @@ fn list_partitions(survey: &Survey) -> Vec<Problem> {
         }
     }
     let has_failed_dials = |node| {
-        survey
+        status_scan
             .find_answer(node)
             .is_some_and(|answer| !answer.observation.unreachable_peers.is_empty())
     };
     let mut nodes = Vec::from_iter(peers.keys().copied());
     nodes.sort_by_key(|node| Reverse((peers[node].len(), has_failed_dials(*node))));
-    let is_drained =
-        |node| survey.registry.get_node(node).is_ok_and(|node| node.status == NodeStatus::Draining);
+    let is_drained = |node| {
+        status_scan.registry.get_node(node).is_ok_and(|node| node.status == NodeStatus::Draining)
+    };
     let describe_node = |node: NodeId| {
         let mut others = peers.remove(&node)?;
         others.retain(|other| peers.contains_key(other));
         let (name, others) = (
-            survey.get_name(node),
-            Vec::from_iter(others.into_iter().map(|other| survey.get_name(other))),
+            status_scan.get_name(node),
+            Vec::from_iter(others.into_iter().map(|other| status_scan.get_name(other))),
         );
         let predicate = match has_failed_dials(node) {
             true => "cannot connect to running nodes:",
@@ -401,17 +407,18 @@ fn list_partitions(survey: &Survey) -> Vec<Problem> {
 }
 
 /// Every node connects to storage nodes, which are trusted not to accuse a peer falsely.
-fn list_duplicates(survey: &Survey) -> Vec<Problem> {
-    let storage_answers = survey.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
+fn list_duplicates(status_scan: &StatusScan) -> Vec<Problem> {
+    let storage_answers =
+        status_scan.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
     let peers = storage_answers.flat_map(|(_, answer)| &answer.observation.duplicated_peers);
     let nodes: BTreeMap<_, _> =
-        peers.filter_map(|id| Some((*id, survey.registry.get_node(*id).ok()?))).collect();
+        peers.filter_map(|id| Some((*id, status_scan.registry.get_node(*id).ok()?))).collect();
     nodes.into_values().map(describe_duplicate).collect()
 }
 
-fn describe_lost_registry(survey: &Survey) -> Option<Problem> {
-    let version = survey.truncated_version?;
-    let answers = survey.list_answers();
+fn describe_lost_registry(status_scan: &StatusScan) -> Option<Problem> {
+    let version = status_scan.truncated_version?;
+    let answers = status_scan.list_answers();
     let ahead = answers.filter(|(_, answer)| answer.observation.report.registry_version > version);
     let nodes = Vec::from_iter(ahead.map(|(node, _)| node.name.clone()));
     let holders = if nodes.is_empty() { "this program".to_owned() } else { format_list(&nodes) };
@@ -431,15 +438,16 @@ fn describe_lost_registry(survey: &Survey) -> Option<Problem> {
 }
 
 /// Compares clocks and block times with the median clock of the storage nodes.
-fn list_clock_problems(survey: &Survey) -> Vec<Problem> {
-    let storage_answers = survey.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
+fn list_clock_problems(status_scan: &StatusScan) -> Vec<Problem> {
+    let storage_answers =
+        status_scan.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
     let mut offsets = Vec::from_iter(storage_answers.map(|(_, answer)| &answer.clock_offset));
     offsets.sort_by_key(|offset| offset.start().midpoint(*offset.end()));
     let Some(reference) = offsets.get(offsets.len() / 2) else { return Vec::new() };
     let format_seconds =
         |microseconds: i64| format!("{:.1} s", microseconds as f64 / SECOND as f64);
     let mut problems = Vec::new();
-    for (node, answer) in survey.list_answers() {
+    for (node, answer) in status_scan.list_answers() {
         let lead = answer.clock_offset.start().saturating_sub(*reference.end());
         let lag = reference.start().saturating_sub(*answer.clock_offset.end());
         let (skew, direction) = if lead > lag { (lead, "ahead of") } else { (lag, "behind") };
@@ -451,8 +459,8 @@ fn list_clock_problems(survey: &Survey) -> Vec<Problem> {
             problems.push(build_problem(severity, ClockSkew, node, predicate, remedy));
         }
     }
-    let storage_time = (survey.time as i64).saturating_add(*reference.end());
-    let leads = survey.lanes.iter().map(|(lane, status)| {
+    let storage_time = (status_scan.time as i64).saturating_add(*reference.end());
+    let leads = status_scan.lanes.iter().map(|(lane, status)| {
         (format_lane(*lane), (status.certified_time as i64).saturating_sub(storage_time))
     });
     let (lanes, leads): (Vec<_>, Vec<_>) =

@@ -1,11 +1,11 @@
-//! Applies all rules to a survey.
+//! Applies all rules to a status scan.
 
 use crate::{
-    Assessment, Survey, conduct_rules, latency_rules, node_rules, policy_rules, settlement_rules,
-    site_rules,
+    Assessment, StatusScan, conduct_rules, latency_rules, node_rules, policy_rules,
+    settlement_rules, site_rules,
 };
 
-impl Survey {
+impl StatusScan {
     pub fn assess(&self) -> Assessment {
         let shard_count = self.registry.parameters().shard_count.into();
         if let Some(problem) = node_rules::describe_foreign_release(self) {

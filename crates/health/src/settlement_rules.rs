@@ -9,8 +9,8 @@ use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus, ShardId};
 use crate::ProblemKind::*;
 use crate::assessment::{format_list, sanitize_text};
 use crate::node_rules::{DISK_REMEDY, FEED_REMEDY, REPAIR_REMEDY, STALL_REMEDY, VERSION_REMEDY};
-use crate::survey::is_version_mismatch;
-use crate::{Problem, ProblemKind, Severity, Survey, Volume};
+use crate::status_scan::is_version_mismatch;
+use crate::{Problem, ProblemKind, Severity, StatusScan, Volume};
 
 /// Why a node does no work in a lane.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,16 +28,16 @@ enum Inability {
 
 type Inabilities = BTreeMap<NodeId, Inability>;
 
-fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inability> {
-    let Some(answer) = survey.find_answer(node) else {
-        if survey
+fn find_inability(status_scan: &StatusScan, node: NodeId, lane: LaneId) -> Option<Inability> {
+    let Some(answer) = status_scan.find_answer(node) else {
+        if status_scan
             .answers
             .get(&node)
             .is_some_and(|answer| answer.as_ref().is_err_and(|reason| is_version_mismatch(reason)))
         {
             return Some(Inability::OtherRelease);
         }
-        let status = survey.registry.get_node(node).ok()?.status;
+        let status = status_scan.registry.get_node(node).ok()?.status;
         let is_convicted = status == NodeStatus::Convicted;
         return Some(if is_convicted { Inability::Convicted } else { Inability::Down });
     };
@@ -53,7 +53,8 @@ fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inabili
     }
     // A machine that belongs to no single lane works for all data lanes.
     let is_shared = |id: LaneId| {
-        ![id, lane].contains(&LaneId::CONTROL) && id.0 >= survey.registry.parameters().lane_count
+        ![id, lane].contains(&LaneId::CONTROL)
+            && id.0 >= status_scan.registry.parameters().lane_count
     };
     let reports = answer.observation.report.lanes.iter();
     let reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
@@ -61,44 +62,56 @@ fn find_inability(survey: &Survey, node: NodeId, lane: LaneId) -> Option<Inabili
         // A replica that is behind still votes, and is not the cause if its lane has no leader.
         .filter(|report| report.get_gauge("replication_is_behind") == 0)
         .find_map(|report| Some(Inability::Unready(sanitize_text(report.unready_reason.as_ref()?))))
-        .or_else(|| Some(Inability::Lagging(survey.get_name(survey.find_feed_lag(node, lane)?))))
+        .or_else(|| {
+            Some(Inability::Lagging(status_scan.get_name(status_scan.find_feed_lag(node, lane)?)))
+        })
 }
 
-fn list_inabilities(survey: &Survey, nodes: &[NodeId], lane: LaneId) -> Inabilities {
-    nodes.iter().filter_map(|node| Some((*node, find_inability(survey, *node, lane)?))).collect()
+fn list_inabilities(status_scan: &StatusScan, nodes: &[NodeId], lane: LaneId) -> Inabilities {
+    nodes
+        .iter()
+        .filter_map(|node| Some((*node, find_inability(status_scan, *node, lane)?)))
+        .collect()
 }
 
 /// Collects the problems, and the shards that they block.
 struct Findings<'a> {
-    survey: &'a Survey,
+    status_scan: &'a StatusScan,
     problems: Vec<Problem>,
     blocked_shards: BTreeSet<ShardId>,
 }
 
 /// Returns the problems, and the number of shards that they block.
-pub(crate) fn list_problems(survey: &Survey) -> (Vec<Problem>, usize) {
-    let mut findings = Findings { survey, problems: Vec::new(), blocked_shards: BTreeSet::new() };
+pub(crate) fn list_problems(status_scan: &StatusScan) -> (Vec<Problem>, usize) {
+    let mut findings =
+        Findings { status_scan, problems: Vec::new(), blocked_shards: BTreeSet::new() };
     let working_lanes = findings.check_lanes();
     findings.check_schedulers(&working_lanes);
     findings.check_committees(&working_lanes);
     findings
         .problems
-        .extend(working_lanes.iter().filter_map(|lane| describe_lost_blocks(survey, *lane)));
+        .extend(working_lanes.iter().filter_map(|lane| describe_lost_blocks(status_scan, *lane)));
     (findings.problems, findings.blocked_shards.len())
 }
 
 /// Reports units that cannot load processes of `lane` while all its replicas lack blocks. The other
 /// processes still settle, so it blocks no shard and takes no node out of service.
-fn describe_lost_blocks(survey: &Survey, lane: LaneId) -> Option<Problem> {
+fn describe_lost_blocks(status_scan: &StatusScan, lane: LaneId) -> Option<Problem> {
     let find_report = |node: NodeId| {
-        survey.find_answer(node)?.observation.report.lanes.iter().find(|report| report.lane == lane)
+        status_scan
+            .find_answer(node)?
+            .observation
+            .report
+            .lanes
+            .iter()
+            .find(|report| report.lane == lane)
     };
     let mut replicas =
-        survey.get_active_replicas(lane).iter().filter_map(|node| find_report(*node));
+        status_scan.get_active_replicas(lane).iter().filter_map(|node| find_report(*node));
     if replicas.any(|report| report.get_gauge("replication_damaged_ranges") == 0) {
         return None;
     }
-    let units = survey.list_answers().filter(|(node, _)| {
+    let units = status_scan.list_answers().filter(|(node, _)| {
         node.role == NodeRole::Compute
             && find_report(node.id).is_some_and(|report| {
                 report.get_gauge("compute_pending_loads") > 0
@@ -125,12 +138,12 @@ fn describe_lost_blocks(survey: &Survey, lane: LaneId) -> Option<Problem> {
 impl Findings<'_> {
     /// Returns the data lanes that can certify blocks.
     fn check_lanes(&mut self) -> Vec<LaneId> {
-        let (survey, registry) = (self.survey, &self.survey.registry);
+        let (status_scan, registry) = (self.status_scan, &self.status_scan.registry);
         let mut failures = BTreeMap::<(ProblemKind, String, Inabilities), Vec<LaneId>>::new();
         let (mut working_lanes, mut stalled_lanes) = (Vec::new(), Vec::new());
         for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
-            let replicas = survey.get_active_replicas(lane);
-            let inabilities = list_inabilities(survey, replicas, lane);
+            let replicas = status_scan.get_active_replicas(lane);
+            let inabilities = list_inabilities(status_scan, replicas, lane);
             let (working_count, quorum) =
                 (replicas.len() - inabilities.len(), replicas.len() / 2 + 1);
             let (kind, condition) = if working_count < quorum {
@@ -138,7 +151,7 @@ impl Findings<'_> {
                 let counts =
                     format!("{working_count} of {count} storage nodes work, and {quorum} must");
                 (NoQuorum, format!("no quorum ({counts})"))
-            } else if !survey.lanes.contains_key(&lane) {
+            } else if !status_scan.lanes.contains_key(&lane) {
                 (NoLeader, "no leader".to_owned())
             } else if self.is_stalled(lane) {
                 stalled_lanes.push(lane);
@@ -168,14 +181,17 @@ impl Findings<'_> {
 
     /// Whether a scheduler that holds a shard of `lane` gets no receipts.
     fn is_stalled(&self, lane: LaneId) -> bool {
-        self.survey.list_holders(lane).values().any(|holder| holder.stalled_lanes.contains(&lane))
+        self.status_scan
+            .list_holders(lane)
+            .values()
+            .any(|holder| holder.stalled_lanes.contains(&lane))
     }
 
     /// Blames the stalled schedulers if others get receipts, and else the lane's leader. If no lane
     /// works, the stall `is_total`, and the leader of the cuts is the likelier cause.
     fn add_stall(&mut self, lane: LaneId, is_total: bool) {
-        let (survey, registry) = (self.survey, &self.survey.registry);
-        let (stalled, others): (BTreeMap<_, _>, BTreeMap<_, _>) = survey
+        let (status_scan, registry) = (self.status_scan, &self.status_scan.registry);
+        let (stalled, others): (BTreeMap<_, _>, BTreeMap<_, _>) = status_scan
             .list_holders(lane)
             .into_iter()
             .partition(|(_, holder)| holder.stalled_lanes.contains(&lane));
@@ -183,7 +199,7 @@ impl Findings<'_> {
             others.values().any(|holder| holder.latencies.iter().any(|other| other.lane == lane));
         let is_blocked = |shard: &ShardId| {
             let holder =
-                survey.lanes[&lane].holders.get(registry.parameters().get_shard_index(*shard));
+                status_scan.lanes[&lane].holders.get(registry.parameters().get_shard_index(*shard));
             !has_commits
                 || holder
                     .copied()
@@ -191,13 +207,13 @@ impl Findings<'_> {
                     .is_some_and(|holder| stalled.contains_key(&holder.scheduler))
         };
         let shards = registry.parameters().get_shards(lane).filter(is_blocked).collect();
-        let schedulers = Vec::from_iter(stalled.keys().map(|node| survey.get_name(*node)));
+        let schedulers = Vec::from_iter(stalled.keys().map(|node| status_scan.get_name(*node)));
         let names = format_list(&schedulers);
-        let leader = survey.find_responsible_leader(lane).unwrap_or_default();
+        let leader = status_scan.find_responsible_leader(lane).unwrap_or_default();
         let cause = format!(
             "the proposals of {names} get no receipts in lane {lane}, whose leader was {leader} meanwhile"
         );
-        let (suspects, remedy) = match survey
+        let (suspects, remedy) = match status_scan
             .find_responsible_leader(LaneId::CUTS)
             .filter(|_| is_total)
         {
@@ -225,11 +241,13 @@ impl Findings<'_> {
     }
 
     fn check_schedulers(&mut self, lanes: &[LaneId]) {
-        let (survey, registry) = (self.survey, &self.survey.registry);
+        let (status_scan, registry) = (self.status_scan, &self.status_scan.registry);
         let is_unheld = |lane: LaneId, shard: &ShardId| {
-            let holders = &survey.lanes[&lane].holders;
+            let holders = &status_scan.lanes[&lane].holders;
             let holder = holders.get(registry.parameters().get_shard_index(*shard)).copied();
-            holder.flatten().is_none_or(|holder| survey.find_answer(holder.scheduler).is_none())
+            holder
+                .flatten()
+                .is_none_or(|holder| status_scan.find_answer(holder.scheduler).is_none())
         };
         let list_unheld = |&lane: &LaneId| {
             registry.parameters().get_shards(lane).filter(move |shard| is_unheld(lane, shard))
@@ -237,7 +255,7 @@ impl Findings<'_> {
         let shards = Vec::from_iter(lanes.iter().flat_map(list_unheld));
         let Some(shard) = shards.first() else { return };
         let schedulers = self.list_nodes(NodeRole::Scheduler);
-        let inabilities = list_inabilities(survey, &schedulers, registry.get_lane(*shard));
+        let inabilities = list_inabilities(status_scan, &schedulers, registry.get_lane(*shard));
         let cause = format!("no running scheduler holds {}", self.format_shard_count(&shards));
         let remedy = "Check that the schedulers reach the storage nodes.";
         self.add_problem(NoScheduler, cause, &inabilities, remedy, shards);
@@ -245,20 +263,20 @@ impl Findings<'_> {
 
     /// Units of a lane without a leader are unready for that reason, so `lanes` leaves them out.
     fn check_committees(&mut self, lanes: &[LaneId]) {
-        let (survey, registry) = (self.survey, &self.survey.registry);
+        let (status_scan, registry) = (self.status_scan, &self.status_scan.registry);
         let (mut shards, mut inabilities) = (Vec::new(), Inabilities::new());
         for &lane in lanes {
             for shard in registry.parameters().get_shards(lane) {
                 let committee = registry.get_committee(shard);
-                let failed_members = list_inabilities(survey, committee, lane);
+                let failed_members = list_inabilities(status_scan, committee, lane);
                 if committee.len() - failed_members.len() < registry.threshold() {
                     shards.push(shard);
                     inabilities.extend(failed_members);
                 }
-                // A conviction leaves a seat empty if there is no unit to take it.
+                // A conviction leaves a committee membership empty if there is no unit to take it.
                 if committee.len() < registry.parameters().committee_size.into() {
                     let units = self.list_nodes(NodeRole::Compute);
-                    let excluded = list_inabilities(survey, &units, lane).into_iter();
+                    let excluded = list_inabilities(status_scan, &units, lane).into_iter();
                     inabilities
                         .extend(excluded.filter(|(_, cause)| *cause == Inability::Convicted));
                 }
@@ -276,14 +294,14 @@ impl Findings<'_> {
 
     /// Returns the nodes of `role` that the administrator has not drained or removed.
     fn list_nodes(&self, role: NodeRole) -> Vec<NodeId> {
-        let nodes = self.survey.registry.nodes().iter().filter(|node| {
+        let nodes = self.status_scan.registry.nodes().iter().filter(|node| {
             node.role == role && ![NodeStatus::Draining, NodeStatus::Removed].contains(&node.status)
         });
         nodes.map(|node| node.id).collect()
     }
 
     fn format_shard_count(&self, shards: &[ShardId]) -> String {
-        format!("{} of {} shards", shards.len(), self.survey.registry.parameters().shard_count)
+        format!("{} of {} shards", shards.len(), self.status_scan.registry.parameters().shard_count)
     }
 
     /// Appends the failed nodes to `cause`, and prefers their remedies to `default_remedy`.
@@ -297,7 +315,7 @@ impl Findings<'_> {
     ) {
         let mut groups = BTreeMap::<&Inability, Vec<String>>::new();
         for (id, inability) in inabilities {
-            let name = self.survey.registry.get_node(*id).map(|node| node.name.clone());
+            let name = self.status_scan.registry.get_node(*id).map(|node| node.name.clone());
             groups.entry(inability).or_default().extend(name);
         }
         let (mut details, mut remedies) = (Vec::new(), Vec::new());

@@ -1,11 +1,11 @@
-//! The rules, on surveys that are built by hand.
+//! The rules, on status scans that are built by hand.
 
 use veract_config::{LaneReport, NodeReport};
 use veract_health::ProblemKind::*;
 use veract_health::Severity::*;
 use veract_health::{
     Answer, Assessment, LaneLatencies, Latency, Misconduct, Observation, ProblemKind, Severity,
-    Survey, Volume,
+    StatusScan, Volume,
 };
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::wire::{Holder, LaneStatus};
@@ -30,12 +30,12 @@ fn build_answer(registry: &Registry, node: &Node) -> Answer {
     Answer { observation: Observation::from_report(report, 0, TIME), clock_offset: -100..=100 }
 }
 
-/// Returns the survey of a healthy network with two schedulers and three storage nodes.
-fn build_survey(compute_count: usize) -> Survey {
-    build_healthy_survey(build_genesis(Parameters::default(), 2, compute_count, 3))
+/// Returns the status scan of a healthy network with two schedulers and three storage nodes.
+fn build_status_scan(compute_count: usize) -> StatusScan {
+    build_healthy_status_scan(build_genesis(Parameters::default(), 2, compute_count, 3))
 }
 
-fn build_healthy_survey(genesis: Genesis) -> Survey {
+fn build_healthy_status_scan(genesis: Genesis) -> StatusScan {
     let registry = Registry::new(genesis).unwrap();
     let build_status = |lane| {
         let holder = Some(Holder { scheduler: NodeId(0), epoch: 1 });
@@ -50,7 +50,7 @@ fn build_healthy_survey(genesis: Genesis) -> Survey {
         (lane, status)
     };
     let answers = registry.nodes().iter().map(|node| (node.id, Ok(build_answer(&registry, node))));
-    Survey {
+    StatusScan {
         answers: answers.collect(),
         lanes: registry.parameters().lanes().chain([LaneId::CONTROL]).map(build_status).collect(),
         registry: registry.into(),
@@ -59,38 +59,38 @@ fn build_healthy_survey(genesis: Genesis) -> Survey {
     }
 }
 
-fn find_id(survey: &Survey, name: &str) -> NodeId {
-    survey.registry.find_node_by_name(name).unwrap().id
+fn find_id(status_scan: &StatusScan, name: &str) -> NodeId {
+    status_scan.registry.find_node_by_name(name).unwrap().id
 }
 
-fn get_answer<'a>(survey: &'a mut Survey, name: &str) -> &'a mut Answer {
-    survey.answers.get_mut(&find_id(survey, name)).unwrap().as_mut().unwrap()
+fn get_answer<'a>(status_scan: &'a mut StatusScan, name: &str) -> &'a mut Answer {
+    status_scan.answers.get_mut(&find_id(status_scan, name)).unwrap().as_mut().unwrap()
 }
 
-fn stop_node(survey: &mut Survey, name: &str) {
-    survey.answers.insert(find_id(survey, name), Err("refused".to_owned()));
+fn stop_node(status_scan: &mut StatusScan, name: &str) {
+    status_scan.answers.insert(find_id(status_scan, name), Err("refused".to_owned()));
 }
 
-fn change_registry(survey: &mut Survey, change: RegistryChange) {
-    let record = survey.registry.build_record(change);
-    survey.registry = survey.registry.apply_record(&record).unwrap().into();
+fn change_registry(status_scan: &mut StatusScan, change: RegistryChange) {
+    let record = status_scan.registry.build_record(change);
+    status_scan.registry = status_scan.registry.apply_record(&record).unwrap().into();
 }
 
-fn convict_node(survey: &mut Survey, name: &str) {
-    let id = find_id(survey, name);
+fn convict_node(status_scan: &mut StatusScan, name: &str) {
+    let id = find_id(status_scan, name);
     let conviction = Conviction {
         proof: Hash([id.0 as u8; 32]),
         culprits: vec![id],
         revoked_checkpoint: None,
         requires_records: false,
     };
-    change_registry(survey, RegistryChange::Conviction(conviction));
-    survey.answers.remove(&id);
+    change_registry(status_scan, RegistryChange::Conviction(conviction));
+    status_scan.answers.remove(&id);
 }
 
 #[track_caller]
-fn assert_problems(survey: &Survey, expected: &[(Severity, ProblemKind)]) -> Assessment {
-    let assessment = survey.assess();
+fn assert_problems(status_scan: &StatusScan, expected: &[(Severity, ProblemKind)]) -> Assessment {
+    let assessment = status_scan.assess();
     let actual = assessment.problems.iter().map(|problem| (problem.severity, problem.kind));
     assert_eq!(Vec::from_iter(actual), expected, "{assessment:#?}");
     assert_eq!(assessment.healthy, expected.iter().all(|(severity, _)| *severity == Notice));
@@ -100,197 +100,208 @@ fn assert_problems(survey: &Survey, expected: &[(Severity, ProblemKind)]) -> Ass
 
 #[test]
 fn full_disks_degrade_the_network_and_then_break_its_quorum() {
-    let mut survey = build_survey(3);
-    assert_problems(&survey, &[]);
-    let disks = &mut get_answer(&mut survey, "storage-0").observation.disks;
+    let mut status_scan = build_status_scan(3);
+    assert_problems(&status_scan, &[]);
+    let disks = &mut get_answer(&mut status_scan, "storage-0").observation.disks;
     (disks.volumes, disks.reserve_bytes) = (vec![Volume::default()], 128 << 20);
-    assert_problems(&survey, &[(Degraded, DiskFull)]);
-    stop_node(&mut survey, "storage-2");
+    assert_problems(&status_scan, &[(Degraded, DiskFull)]);
+    stop_node(&mut status_scan, "storage-2");
     let expected = [(Outage, NoQuorum), (Degraded, DiskFull), (Degraded, NodeDown)];
-    let outage = assert_problems(&survey, &expected).find_outage().unwrap().to_string();
+    let outage = assert_problems(&status_scan, &expected).find_outage().unwrap().to_string();
     assert!(outage.contains("storage-0 (full disk), storage-2 (down). Free space"), "{outage}");
 }
 
 #[test]
 fn failed_volume_costs_a_vote_only_once_sealing_stalls() {
-    let mut survey = build_survey(3);
-    stop_node(&mut survey, "storage-2");
+    let mut status_scan = build_status_scan(3);
+    stop_node(&mut status_scan, "storage-2");
     let volume = Volume {
         available_bytes: 1 << 40,
         error: Some("read-only".to_owned()),
         ..Volume::default()
     };
-    get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![volume];
-    assert_problems(&survey, &[(Degraded, DiskFailed), (Degraded, NodeDown)]);
-    get_answer(&mut survey, "storage-0").observation.disks.is_sealing_stalled = true;
-    assert_problems(&survey, &[(Outage, NoQuorum), (Degraded, DiskFailed), (Degraded, NodeDown)]);
+    get_answer(&mut status_scan, "storage-0").observation.disks.volumes = vec![volume];
+    assert_problems(&status_scan, &[(Degraded, DiskFailed), (Degraded, NodeDown)]);
+    get_answer(&mut status_scan, "storage-0").observation.disks.is_sealing_stalled = true;
+    assert_problems(
+        &status_scan,
+        &[(Outage, NoQuorum), (Degraded, DiskFailed), (Degraded, NodeDown)],
+    );
 }
 
 #[test]
 fn disk_that_fills_within_hours_is_a_notice() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     for (seconds, expected) in [(7 * 3_600, &[][..]), (3_600, &[(Notice, DiskLow)])] {
         let disk = Volume {
             available_bytes: 1 << 40,
             seconds_until_full: Some(seconds),
             ..Volume::default()
         };
-        get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![disk];
-        assert_problems(&survey, expected);
+        get_answer(&mut status_scan, "storage-0").observation.disks.volumes = vec![disk];
+        assert_problems(&status_scan, expected);
     }
 }
 
 #[test]
 fn grant_of_a_dead_scheduler_does_not_count() {
-    let mut survey = build_survey(3);
-    stop_node(&mut survey, "scheduler-1");
-    assert_problems(&survey, &[(Degraded, NodeDown)]);
-    stop_node(&mut survey, "scheduler-0");
-    assert_problems(&survey, &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)]);
+    let mut status_scan = build_status_scan(3);
+    stop_node(&mut status_scan, "scheduler-1");
+    assert_problems(&status_scan, &[(Degraded, NodeDown)]);
+    stop_node(&mut status_scan, "scheduler-0");
+    assert_problems(
+        &status_scan,
+        &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)],
+    );
 }
 
 #[test]
 fn only_the_shards_of_failed_committees_are_blocked() {
-    let mut survey = build_survey(5);
-    ["compute-0", "compute-1"].iter().for_each(|name| stop_node(&mut survey, name));
+    let mut status_scan = build_status_scan(5);
+    ["compute-0", "compute-1"].iter().for_each(|name| stop_node(&mut status_scan, name));
     let expected = [(Outage, NoCommittee), (Degraded, NodeDown), (Degraded, NodeDown)];
-    let assessment = assert_problems(&survey, &expected);
+    let assessment = assert_problems(&status_scan, &expected);
     assert!((1..assessment.shard_count).contains(&assessment.blocked_shard_count));
 }
 
 #[test]
 fn lane_needs_a_leader_and_progress() {
-    let mut survey = build_survey(3);
-    survey.lanes.remove(&LaneId::CONTROL);
-    assert_problems(&survey, &[(Degraded, NoLeader)]);
-    survey.lanes.remove(&LaneId(0));
+    let mut status_scan = build_status_scan(3);
+    status_scan.lanes.remove(&LaneId::CONTROL);
+    assert_problems(&status_scan, &[(Degraded, NoLeader)]);
+    status_scan.lanes.remove(&LaneId(0));
     // A scheduler without a grant keeps its old proposals, which says nothing about the lane.
-    get_answer(&mut survey, "scheduler-1").observation.stalled_lanes = vec![LaneId(2)];
-    get_answer(&mut survey, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
-    let assessment = assert_problems(&survey, &[(Outage, NoLeader), (Outage, LaneStalled)]);
+    get_answer(&mut status_scan, "scheduler-1").observation.stalled_lanes = vec![LaneId(2)];
+    get_answer(&mut status_scan, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
+    let assessment = assert_problems(&status_scan, &[(Outage, NoLeader), (Outage, LaneStalled)]);
     assert_eq!(assessment.blocked_shard_count, 10);
 }
 
 #[test]
 fn conviction_degrades_the_network_until_a_node_is_added() {
-    let mut survey = build_survey(3);
-    convict_node(&mut survey, "compute-0");
-    assert_problems(&survey, &[(Degraded, Convicted)]);
+    let mut status_scan = build_status_scan(3);
+    convict_node(&mut status_scan, "compute-0");
+    assert_problems(&status_scan, &[(Degraded, Convicted)]);
 
-    let mut broken_survey = survey.clone();
-    convict_node(&mut broken_survey, "compute-1");
+    let mut broken_status_scan = status_scan.clone();
+    convict_node(&mut broken_status_scan, "compute-1");
     let expected = [(Outage, NoCommittee), (Degraded, Convicted), (Degraded, Convicted)];
-    let assessment = assert_problems(&broken_survey, &expected);
+    let assessment = assert_problems(&broken_status_scan, &expected);
     assert_eq!(assessment.problems[0].nodes, ["compute-0", "compute-1"]);
 
     let change = MembershipChange::Add(build_descriptor(NodeRole::Compute, 3));
-    let (network_id, key) = (survey.registry.network_id(), derive_key("administrator"));
+    let (network_id, key) = (status_scan.registry.network_id(), derive_key("administrator"));
     let command = AdministratorCommand::sign(network_id, &key, 0, change);
-    change_registry(&mut survey, RegistryChange::Membership(command));
-    let node = survey.registry.find_node_by_name("compute-3").unwrap();
-    survey.answers.insert(node.id, Ok(build_answer(&survey.registry, node)));
-    assert_problems(&survey, &[(Notice, Convicted)]);
+    change_registry(&mut status_scan, RegistryChange::Membership(command));
+    let node = status_scan.registry.find_node_by_name("compute-3").unwrap();
+    status_scan.answers.insert(node.id, Ok(build_answer(&status_scan.registry, node)));
+    assert_problems(&status_scan, &[(Notice, Convicted)]);
 }
 
 #[test]
 fn clocks_are_compared_with_the_storage_nodes_and_not_with_the_callers() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     let hour = 3_600 * SECOND as i64;
-    survey.time -= hour as u64;
-    for answer in survey.answers.values_mut() {
+    status_scan.time -= hour as u64;
+    for answer in status_scan.answers.values_mut() {
         answer.as_mut().unwrap().clock_offset = hour..=hour + 100;
     }
     // A slow answer widens the range, and is no skew.
-    get_answer(&mut survey, "compute-0").clock_offset = hour - 1_900_000..=hour;
-    assert_problems(&survey, &[]);
-    get_answer(&mut survey, "storage-1").clock_offset = 0..=100;
-    survey.lanes.get_mut(&LaneId(0)).unwrap().certified_time += 2 * hour as u64;
-    let assessment = assert_problems(&survey, &[(Degraded, ClockSkew), (Degraded, BlockTimeAhead)]);
+    get_answer(&mut status_scan, "compute-0").clock_offset = hour - 1_900_000..=hour;
+    assert_problems(&status_scan, &[]);
+    get_answer(&mut status_scan, "storage-1").clock_offset = 0..=100;
+    status_scan.lanes.get_mut(&LaneId(0)).unwrap().certified_time += 2 * hour as u64;
+    let assessment =
+        assert_problems(&status_scan, &[(Degraded, ClockSkew), (Degraded, BlockTimeAhead)]);
     assert!(assessment.problems[0].cause.starts_with("storage-1 has a clock 3600.0 s behind"));
 }
 
 #[test]
 fn failed_dial_counts_only_if_its_target_was_running() {
-    let mut survey = build_survey(3);
-    let scheduler = find_id(&survey, "scheduler-0");
-    get_answer(&mut survey, "compute-0").observation.unreachable_peers = vec![(scheduler, 500)];
-    let problem = &assert_problems(&survey, &[(Degraded, Partition)]).problems[0];
+    let mut status_scan = build_status_scan(3);
+    let scheduler = find_id(&status_scan, "scheduler-0");
+    get_answer(&mut status_scan, "compute-0").observation.unreachable_peers =
+        vec![(scheduler, 500)];
+    let problem = &assert_problems(&status_scan, &[(Degraded, Partition)]).problems[0];
     assert_eq!(problem.nodes, ["compute-0", "scheduler-0"]);
-    get_answer(&mut survey, "scheduler-0").observation.report.uptime_ms = 600;
-    assert_problems(&survey, &[]);
+    get_answer(&mut status_scan, "scheduler-0").observation.report.uptime_ms = 600;
+    assert_problems(&status_scan, &[]);
 }
 
 #[test]
 fn dishonest_node_cannot_accuse_a_peer_or_inject_control_characters() {
-    let mut survey = build_survey(3);
-    let victim = find_id(&survey, "compute-1");
-    let answer = get_answer(&mut survey, "compute-0");
+    let mut status_scan = build_status_scan(3);
+    let victim = find_id(&status_scan, "compute-1");
+    let answer = get_answer(&mut status_scan, "compute-0");
     answer.observation.duplicated_peers = vec![victim];
     answer.observation.unreachable_peers = vec![(victim, u64::MAX), (NodeId(u16::MAX), 0)];
     answer.observation.report.lanes[0].unready_reason = Some("\n\u{1b}[2J".repeat(10_000));
     answer.clock_offset = i64::MIN..=i64::MAX;
-    let cause = &assert_problems(&survey, &[(Degraded, NodeUnready)]).problems[0].cause;
+    let cause = &assert_problems(&status_scan, &[(Degraded, NodeUnready)]).problems[0].cause;
     assert!(cause.len() < 400 && !cause.contains(char::is_control), "{cause}");
 }
 
 #[test]
 fn many_failures_give_few_problems_that_name_every_node() {
-    let mut survey = build_survey(100);
-    (0..100).for_each(|index| stop_node(&mut survey, &format!("compute-{index}")));
-    let problems = survey.assess().problems;
+    let mut status_scan = build_status_scan(100);
+    (0..100).for_each(|index| stop_node(&mut status_scan, &format!("compute-{index}")));
+    let problems = status_scan.assess().problems;
     assert_eq!(problems.len(), 8);
     assert_eq!(problems[1..].iter().flat_map(|problem| &problem.nodes).count(), 100);
 }
 
 #[test]
 fn stalled_disk_counts_against_the_quorum() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     let volume = Volume { available_bytes: 1 << 40, pending_write_ms: 4_000, ..Volume::default() };
-    get_answer(&mut survey, "storage-0").observation.disks.volumes = vec![volume];
-    assert_problems(&survey, &[(Degraded, DiskStalled)]);
-    stop_node(&mut survey, "storage-2");
+    get_answer(&mut status_scan, "storage-0").observation.disks.volumes = vec![volume];
+    assert_problems(&status_scan, &[(Degraded, DiskStalled)]);
+    stop_node(&mut status_scan, "storage-2");
     let expected = [(Outage, NoQuorum), (Degraded, DiskStalled), (Degraded, NodeDown)];
-    assert_eq!(assert_problems(&survey, &expected).problems[0].nodes, ["storage-0", "storage-2"]);
+    assert_eq!(
+        assert_problems(&status_scan, &expected).problems[0].nodes,
+        ["storage-0", "storage-2"]
+    );
 }
 
 #[test]
 fn node_of_another_release_is_not_down() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     let reason = veract_transport::TransportError::VersionMismatch { expected: 3, actual: 2 };
-    survey.answers.insert(find_id(&survey, "compute-0"), Err(reason.to_string()));
-    assert_problems(&survey, &[(Degraded, VersionMismatch)]);
-    survey.answers.values_mut().for_each(|answer| *answer = Err(reason.to_string()));
-    assert_problems(&survey, &[(Outage, VersionMismatch)]);
+    status_scan.answers.insert(find_id(&status_scan, "compute-0"), Err(reason.to_string()));
+    assert_problems(&status_scan, &[(Degraded, VersionMismatch)]);
+    status_scan.answers.values_mut().for_each(|answer| *answer = Err(reason.to_string()));
+    assert_problems(&status_scan, &[(Outage, VersionMismatch)]);
 }
 
 #[test]
 fn node_that_several_cannot_reach_is_named_first() {
-    let mut survey = build_survey(3);
-    let leader = find_id(&survey, "storage-1");
+    let mut status_scan = build_status_scan(3);
+    let leader = find_id(&status_scan, "storage-1");
     for name in ["scheduler-0", "scheduler-1"] {
-        get_answer(&mut survey, name).observation.unreachable_peers = vec![(leader, 500)];
+        get_answer(&mut status_scan, name).observation.unreachable_peers = vec![(leader, 500)];
     }
-    let problem = &assert_problems(&survey, &[(Degraded, Partition)]).problems[0];
+    let problem = &assert_problems(&status_scan, &[(Degraded, Partition)]).problems[0];
     assert_eq!(problem.nodes, ["storage-1", "scheduler-0", "scheduler-1"]);
 }
 
 /// Makes `leader` lead `lane`, and both schedulers hold some of its shards.
-fn share_lane(survey: &mut Survey, lane: LaneId, leader: &str) {
-    let leader = find_id(survey, leader);
-    let status = survey.lanes.get_mut(&lane).unwrap();
+fn share_lane(status_scan: &mut StatusScan, lane: LaneId, leader: &str) {
+    let leader = find_id(status_scan, leader);
+    let status = status_scan.lanes.get_mut(&lane).unwrap();
     (status.leader, status.holders[0]) =
         (Some(leader), Some(Holder { scheduler: NodeId(1), epoch: 1 }));
 }
 
 #[test]
 fn units_that_lack_certified_blocks_break_their_committee() {
-    let mut survey = build_survey(3);
-    share_lane(&mut survey, LaneId(0), "storage-1");
-    get_answer(&mut survey, "storage-1").observation.earlier_heights = vec![(LaneId(0), 50)];
+    let mut status_scan = build_status_scan(3);
+    share_lane(&mut status_scan, LaneId(0), "storage-1");
+    get_answer(&mut status_scan, "storage-1").observation.earlier_heights = vec![(LaneId(0), 50)];
     let mut set_height = |name, height| {
-        let report = &mut get_answer(&mut survey, name).observation.report.lanes[0];
+        let report = &mut get_answer(&mut status_scan, name).observation.report.lanes[0];
         report.gauges.insert("compute_feed_height".to_owned(), height);
-        survey.clone()
+        status_scan.clone()
     };
     assert_problems(&set_height("compute-0", 50), &[]);
     assert_problems(&set_height("compute-0", 49), &[(Degraded, FeedLagging)]);
@@ -302,14 +313,14 @@ fn units_that_lack_certified_blocks_break_their_committee() {
     );
 }
 
-/// Returns a survey with two lanes under load. Each scheduler has a commit latency in each.
-fn build_loaded_survey(usual_ms: u64, recent_times: [[u64; 2]; 2]) -> Survey {
-    let mut survey = build_survey(3);
-    share_lane(&mut survey, LaneId(0), "storage-0");
-    share_lane(&mut survey, LaneId(1), "storage-1");
+/// Returns a status scan with two lanes under load. Each scheduler has a commit latency in each.
+fn build_loaded_status_scan(usual_ms: u64, recent_times: [[u64; 2]; 2]) -> StatusScan {
+    let mut status_scan = build_status_scan(3);
+    share_lane(&mut status_scan, LaneId(0), "storage-0");
+    share_lane(&mut status_scan, LaneId(1), "storage-1");
     let gauges = [("replication_is_leader".to_owned(), 1)].into();
     let cuts = LaneReport { lane: LaneId::CUTS, unready_reason: None, gauges, counters: [].into() };
-    get_answer(&mut survey, "storage-2").observation.report.lanes.push(cuts);
+    get_answer(&mut status_scan, "storage-2").observation.report.lanes.push(cuts);
     for (name, times) in ["scheduler-0", "scheduler-1"].into_iter().zip(recent_times) {
         let build_latencies = |(index, recent_ms)| LaneLatencies {
             lane: LaneId(index),
@@ -317,32 +328,32 @@ fn build_loaded_survey(usual_ms: u64, recent_times: [[u64; 2]; 2]) -> Survey {
             assignment: None,
             settlement: None,
         };
-        get_answer(&mut survey, name).observation.latencies =
+        get_answer(&mut status_scan, name).observation.latencies =
             (0..).zip(times).map(build_latencies).collect();
     }
-    survey
+    status_scan
 }
 
 #[test]
 fn slow_commits_name_the_node_that_all_slow_paths_pass() {
-    assert_problems(&build_loaded_survey(2, [[200; 2]; 2]), &[]);
-    assert_problems(&build_loaded_survey(300, [[800; 2]; 2]), &[]);
+    assert_problems(&build_loaded_status_scan(2, [[200; 2]; 2]), &[]);
+    assert_problems(&build_loaded_status_scan(300, [[800; 2]; 2]), &[]);
     for (times, expected) in [
         ([[5, 5], [800, 5]], "scheduler-1"),
         ([[5, 800], [5, 800]], "storage-1"),
         ([[800; 2]; 2], "storage-2"),
     ] {
         let assessment =
-            assert_problems(&build_loaded_survey(5, times), &[(Degraded, SlowCommits)]);
+            assert_problems(&build_loaded_status_scan(5, times), &[(Degraded, SlowCommits)]);
         assert_eq!(assessment.problems[0].nodes, [expected]);
         assert!(assessment.problems[0].remedy.contains(expected), "{assessment:#?}");
     }
-    let mut survey = build_loaded_survey(5, [[800; 2]; 2]);
+    let mut status_scan = build_loaded_status_scan(5, [[800; 2]; 2]);
     for (name, sync_ms) in [("storage-0", 400), ("storage-1", 400), ("storage-2", 1)] {
         let volume = Volume { available_bytes: 1 << 40, sync_ms, ..Volume::default() };
-        get_answer(&mut survey, name).observation.disks.volumes = vec![volume];
+        get_answer(&mut status_scan, name).observation.disks.volumes = vec![volume];
     }
-    let assessment = assert_problems(&survey, &[(Degraded, SlowCommits)]);
+    let assessment = assert_problems(&status_scan, &[(Degraded, SlowCommits)]);
     assert_eq!(assessment.problems[0].nodes, ["storage-0", "storage-1"]);
 }
 
@@ -351,65 +362,69 @@ fn successor_of_a_slow_leader_is_not_blamed() {
     for (lane, times, leader) in
         [(LaneId::CUTS, [[800; 2]; 2], "storage-2"), (LaneId(1), [[5, 800]; 2], "storage-1")]
     {
-        let mut survey = build_loaded_survey(5, times);
+        let mut status_scan = build_loaded_status_scan(5, times);
         for name in [leader, "storage-0"] {
-            get_answer(&mut survey, name).observation.moved_lanes = vec![lane];
+            get_answer(&mut status_scan, name).observation.moved_lanes = vec![lane];
         }
-        let lanes = &mut get_answer(&mut survey, "storage-0").observation.report.lanes;
+        let lanes = &mut get_answer(&mut status_scan, "storage-0").observation.report.lanes;
         lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
-        let assessment = assert_problems(&survey, &[(Degraded, SlowCommits), (Notice, Demoted)]);
+        let assessment =
+            assert_problems(&status_scan, &[(Degraded, SlowCommits), (Notice, Demoted)]);
         assert!(assessment.problems.iter().all(|problem| problem.nodes == ["storage-0"]));
     }
 }
 
 #[test]
 fn clients_that_wait_at_a_scheduler_are_a_notice() {
-    let mut survey = build_loaded_survey(5, [[5; 2]; 2]);
-    get_answer(&mut survey, "scheduler-1").observation.latencies[0].assignment =
+    let mut status_scan = build_loaded_status_scan(5, [[5; 2]; 2]);
+    get_answer(&mut status_scan, "scheduler-1").observation.latencies[0].assignment =
         Some(Latency { recent_ms: 29_000, usual_ms: 5 });
     assert_eq!(
-        assert_problems(&survey, &[(Notice, SlowSettlement)]).problems[0].nodes,
+        assert_problems(&status_scan, &[(Notice, SlowSettlement)]).problems[0].nodes,
         ["scheduler-1"]
     );
 }
 
 #[test]
 fn stall_names_its_leader_unless_other_schedulers_get_receipts() {
-    let mut survey = build_loaded_survey(5, [[5; 2]; 2]);
-    get_answer(&mut survey, "scheduler-1").observation.stalled_lanes = vec![LaneId(1)];
-    let assessment = assert_problems(&survey, &[(Outage, LaneStalled)]);
+    let mut status_scan = build_loaded_status_scan(5, [[5; 2]; 2]);
+    get_answer(&mut status_scan, "scheduler-1").observation.stalled_lanes = vec![LaneId(1)];
+    let assessment = assert_problems(&status_scan, &[(Outage, LaneStalled)]);
     assert_eq!(
         (&assessment.problems[0].nodes[0][..], assessment.blocked_shard_count),
         ("scheduler-1", 1)
     );
-    get_answer(&mut survey, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
-    assert_eq!(assert_problems(&survey, &[(Outage, LaneStalled)]).problems[0].nodes, ["storage-1"]);
+    get_answer(&mut status_scan, "scheduler-0").observation.stalled_lanes = vec![LaneId(1)];
+    assert_eq!(
+        assert_problems(&status_scan, &[(Outage, LaneStalled)]).problems[0].nodes,
+        ["storage-1"]
+    );
 }
 
 #[test]
 fn running_scheduler_whose_shards_were_moved_is_displaced() {
-    let mut survey = build_survey(3);
-    let (registry, id) = (survey.registry.clone(), find_id(&survey, "scheduler-1"));
+    let mut status_scan = build_status_scan(3);
+    let (registry, id) = (status_scan.registry.clone(), find_id(&status_scan, "scheduler-1"));
     let mut shards =
         registry.parameters().lanes().flat_map(|lane| registry.parameters().get_shards(lane));
     let lane =
         registry.get_lane(shards.find(|shard| registry.get_home(*shard) == Some(id)).unwrap());
-    let report = &mut get_answer(&mut survey, "scheduler-1").observation.report;
+    let report = &mut get_answer(&mut status_scan, "scheduler-1").observation.report;
     report.lanes[usize::from(lane.0)].unready_reason = Some("waiting for a grant".to_owned());
     assert_eq!(
-        assert_problems(&survey, &[(Degraded, Displaced)]).problems[0].nodes,
+        assert_problems(&status_scan, &[(Degraded, Displaced)]).problems[0].nodes,
         ["scheduler-1"]
     );
-    get_answer(&mut survey, "scheduler-1").observation.report.uptime_ms = 1_000;
-    assert_problems(&survey, &[(Degraded, NodeUnready)]);
+    get_answer(&mut status_scan, "scheduler-1").observation.report.uptime_ms = 1_000;
+    assert_problems(&status_scan, &[(Degraded, NodeUnready)]);
 }
 
 #[test]
 fn accusation_counts_only_from_the_role_that_can_observe_it() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     let accusations = vec![
-        (Misconduct::InvalidProposals, find_id(&survey, "scheduler-1")),
-        (Misconduct::OmittedPremises, find_id(&survey, "compute-2")),
+        (Misconduct::InvalidProposals, find_id(&status_scan, "scheduler-1")),
+        (Misconduct::OmittedPremises, find_id(&status_scan, "compute-2")),
         (Misconduct::OmittedPremises, NodeId(999)),
     ];
     for (reporter, expected) in [
@@ -417,49 +432,52 @@ fn accusation_counts_only_from_the_role_that_can_observe_it() {
         ("storage-0", &[(Degraded, InvalidProposals)]),
         ("scheduler-0", &[(Degraded, InvalidProposals), (Degraded, OmittedPremises)]),
     ] {
-        get_answer(&mut survey, reporter).observation.accusations = accusations.clone();
-        assert_problems(&survey, expected);
+        get_answer(&mut status_scan, reporter).observation.accusations = accusations.clone();
+        assert_problems(&status_scan, expected);
     }
-    let nodes = survey.assess().problems.into_iter().flat_map(|problem| problem.nodes);
+    let nodes = status_scan.assess().problems.into_iter().flat_map(|problem| problem.nodes);
     assert_eq!(Vec::from_iter(nodes), ["scheduler-1", "compute-2"]);
 }
 
 #[test]
 fn storage_node_is_not_blamed_while_all_schedulers_are_down() {
-    let mut survey = build_survey(3);
-    let lanes = &mut get_answer(&mut survey, "storage-0").observation.report.lanes;
+    let mut status_scan = build_status_scan(3);
+    let lanes = &mut get_answer(&mut status_scan, "storage-0").observation.report.lanes;
     lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
-    stop_node(&mut survey, "scheduler-0");
-    stop_node(&mut survey, "scheduler-1");
-    assert_problems(&survey, &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)]);
+    stop_node(&mut status_scan, "scheduler-0");
+    stop_node(&mut status_scan, "scheduler-1");
+    assert_problems(
+        &status_scan,
+        &[(Outage, NoScheduler), (Degraded, NodeDown), (Degraded, NodeDown)],
+    );
 }
 
-fn change_membership(survey: &mut Survey, change: MembershipChange) {
-    let (registry, key) = (&survey.registry, derive_key("administrator"));
+fn change_membership(status_scan: &mut StatusScan, change: MembershipChange) {
+    let (registry, key) = (&status_scan.registry, derive_key("administrator"));
     let command =
         AdministratorCommand::sign(registry.network_id(), &key, registry.command_count(), change);
-    change_registry(survey, RegistryChange::Membership(command));
+    change_registry(status_scan, RegistryChange::Membership(command));
 }
 
 #[test]
 fn added_storage_nodes_count_for_a_quorum_only_once_a_lane_has_reached_their_set() {
-    let mut survey = build_survey(3);
+    let mut status_scan = build_status_scan(3);
     for index in 3..6 {
         let descriptor = build_descriptor(NodeRole::Storage, index);
-        change_membership(&mut survey, MembershipChange::Add(descriptor));
-        stop_node(&mut survey, &format!("storage-{index}"));
+        change_membership(&mut status_scan, MembershipChange::Add(descriptor));
+        stop_node(&mut status_scan, &format!("storage-{index}"));
     }
     for (membership, can_settle) in [(0, true), (3, false)] {
         let gauges =
             [("replication_membership", membership), ("replication_is_changing_membership", 1)];
         for index in 0..3 {
             let report =
-                &mut get_answer(&mut survey, &format!("storage-{index}")).observation.report;
+                &mut get_answer(&mut status_scan, &format!("storage-{index}")).observation.report;
             for lane in &mut report.lanes {
                 lane.gauges.extend(gauges.map(|(name, value)| (name.to_owned(), value)));
             }
         }
-        assert_eq!(survey.assess().can_settle, can_settle);
+        assert_eq!(status_scan.assess().can_settle, can_settle);
     }
 }
 
@@ -471,53 +489,56 @@ fn earlier_placement_of_a_quorum_in_a_minority_site_is_a_notice() {
         replication_factor: Some(3),
         ..Parameters::default()
     };
-    let mut survey = build_healthy_survey(build_genesis(parameters, 4, 3, 5));
-    let (large, small) = survey.registry.get_replicas(LaneId::CONTROL).split_at(3);
+    let mut status_scan = build_healthy_status_scan(build_genesis(parameters, 4, 3, 5));
+    let (large, small) = status_scan.registry.get_replicas(LaneId::CONTROL).split_at(3);
     let assignments = [("large", large), ("small", small)]
         .map(|(site, nodes)| SiteAssignment { site: Some(site.to_owned()), nodes: nodes.to_vec() });
-    change_membership(&mut survey, MembershipChange::SetSites(assignments.to_vec()));
-    let assessment = assert_problems(&survey, &[(Notice, PlacementOutdated)]);
+    change_membership(&mut status_scan, MembershipChange::SetSites(assignments.to_vec()));
+    let assessment = assert_problems(&status_scan, &[(Notice, PlacementOutdated)]);
     assert!(assessment.problems[0].remedy.contains("set-site large=storage-0"));
-    let change = survey.registry.build_site_change(assignments[..1].to_vec());
-    change_membership(&mut survey, change);
-    assert_problems(&survey, &[]);
+    let change = status_scan.registry.build_site_change(assignments[..1].to_vec());
+    change_membership(&mut status_scan, change);
+    assert_problems(&status_scan, &[]);
 }
 
 #[test]
 fn node_that_needs_blocks_which_all_replicas_have_lost_is_told_to_restore_a_backup() {
-    let mut survey = build_survey(3);
-    get_answer(&mut survey, "storage-2").observation.report.lanes[0].unready_reason =
+    let mut status_scan = build_status_scan(3);
+    get_answer(&mut status_scan, "storage-2").observation.report.lanes[0].unready_reason =
         Some("catching up".to_owned());
     for name in ["storage-0", "storage-1"] {
-        let gauges = &mut get_answer(&mut survey, name).observation.report.lanes[0].gauges;
+        let gauges = &mut get_answer(&mut status_scan, name).observation.report.lanes[0].gauges;
         gauges.insert("replication_certified_height".to_owned(), 1);
     }
     for (name, expected) in [("storage-0", false), ("storage-1", true)] {
-        let gauges = &mut get_answer(&mut survey, name).observation.report.lanes[0].gauges;
+        let gauges = &mut get_answer(&mut status_scan, name).observation.report.lanes[0].gauges;
         gauges.insert("replication_damaged_ranges".to_owned(), 1);
-        let problem = assert_problems(&survey, &[(Degraded, NodeUnready)]).problems.remove(0);
+        let problem = assert_problems(&status_scan, &[(Degraded, NodeUnready)]).problems.remove(0);
         assert_eq!(problem.remedy.contains("veract restore"), expected);
     }
 }
 
 #[test]
 fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
-    let mut survey = build_survey(3);
-    let set_gauge = |survey: &mut Survey, node: &str, gauge: &str, value| {
-        get_answer(survey, node).observation.report.lanes[0].gauges.insert(gauge.to_owned(), value);
+    let mut status_scan = build_status_scan(3);
+    let set_gauge = |status_scan: &mut StatusScan, node: &str, gauge: &str, value| {
+        get_answer(status_scan, node).observation.report.lanes[0]
+            .gauges
+            .insert(gauge.to_owned(), value);
     };
-    set_gauge(&mut survey, "compute-0", "compute_pending_loads", 1);
-    let counters = &mut get_answer(&mut survey, "compute-0").observation.report.lanes[0].counters;
+    set_gauge(&mut status_scan, "compute-0", "compute_pending_loads", 1);
+    let counters =
+        &mut get_answer(&mut status_scan, "compute-0").observation.report.lanes[0].counters;
     counters.insert("compute_load_failures".to_owned(), 1);
     for name in ["storage-0", "storage-1", "storage-2"] {
-        assert_problems(&survey, &[]);
-        set_gauge(&mut survey, name, "replication_damaged_ranges", 1);
+        assert_problems(&status_scan, &[]);
+        set_gauge(&mut status_scan, name, "replication_damaged_ranges", 1);
     }
-    let assessment = survey.assess();
+    let assessment = status_scan.assess();
     assert!(!assessment.healthy);
     assert_eq!(assessment.problems[0].kind.to_string(), "blocks_lost");
     // The other processes of the lane still settle, so load balancers keep the nodes.
     assert!(assessment.can_settle && assessment.find_outage().is_none());
-    set_gauge(&mut survey, "compute-0", "compute_pending_loads", 0);
-    assert_problems(&survey, &[]);
+    set_gauge(&mut status_scan, "compute-0", "compute_pending_loads", 0);
+    assert_problems(&status_scan, &[]);
 }

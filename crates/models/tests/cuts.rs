@@ -82,7 +82,7 @@ fn truncating_for_a_pushed_block_overwrites_certified_blocks() {
 }
 
 #[test]
-fn appointing_a_node_without_its_incarnation_rebuilds_a_block() {
+fn selecting_a_node_without_its_incarnation_rebuilds_a_block() {
     assert_violation(Mutation::NoIncarnation, [2, 0, 0, 1], BLOCKS_ARE_UNIQUE);
 }
 
@@ -102,9 +102,9 @@ fn removing_the_gate_loses_a_certified_cut() {
 }
 
 #[test]
-fn removing_the_log_floor_loses_a_certified_cut() {
+fn removing_the_min_log_position_loses_a_certified_cut() {
     assert_violation(
-        Mutation::Gate(gate::Mutation::NoLogFloor),
+        Mutation::Gate(gate::Mutation::NoMinLogPosition),
         [1, 0, 1, 1],
         CERTIFIED_BLOCKS_SURVIVE,
     );

@@ -90,9 +90,9 @@ fn removing_retraction_loses_a_certified_block() {
 }
 
 #[test]
-fn removing_the_log_floor_loses_a_certified_block() {
+fn removing_the_min_log_position_loses_a_certified_block() {
     assert_violation(
-        GateModel { mutation: Some(Mutation::NoLogFloor), ..FIVE_MEMBERS },
+        GateModel { mutation: Some(Mutation::NoMinLogPosition), ..FIVE_MEMBERS },
         CERTIFIED_BLOCKS_SURVIVE,
     );
 }

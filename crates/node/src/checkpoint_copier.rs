@@ -7,11 +7,11 @@ use std::time::Instant;
 use futures::future::join_all;
 use tokio::runtime::Handle;
 use veract_client::{Client, ClientError};
+use veract_log_store::{ObjectRepository, StoreError};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
 };
-use veract_store::{ObjectRepository, StoreError};
 
 use crate::retention::{
     LATEST_CHECKPOINT_COUNT, Roots, StateObjects, list_counted_roots, visit_kept_states,

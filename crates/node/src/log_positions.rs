@@ -12,10 +12,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veract_config::{ConfigError, read_optional_file};
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     Hash, Height, LaneId, NetworkId, NodeId, NodeStatus, Registry, decode, encode, hash_object,
 };
-use veract_store::{LaneLog, Store};
 
 use crate::error::ignore_invalid_file;
 

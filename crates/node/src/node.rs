@@ -12,13 +12,13 @@ use std::time::Duration;
 use tokio::runtime::{Builder, Handle};
 use veract_client::{Client, ClientLimits};
 use veract_config::{NodeConfig, get_node_registry_path, read_key_file, read_registry};
-use veract_machine::Role;
 use veract_protocol::{Identity, NodeDescriptor, PublicKey, Registry};
+use veract_state_machine::Role;
 use veract_storage::DiskOrigin;
 use veract_transport::bind_listener;
 
 use crate::certificate_cache::track_certificates;
-use crate::host::Surveyor;
+use crate::host::CertificateQuerier;
 use crate::http::{create_monitoring_router, serve_http};
 use crate::logging::{Logger, initialize_logging};
 use crate::monitor::{Monitor, RoleSources};
@@ -50,7 +50,7 @@ pub struct Node {
     site_command: Option<veract_protocol::AdministratorCommand>,
     pub(crate) sources: RoleSources,
     pub(crate) disk_origin: DiskOrigin,
-    pub(crate) surveyor: Option<Arc<Surveyor>>,
+    pub(crate) certificate_querier: Option<Arc<CertificateQuerier>>,
     pub(crate) signal_thread: Option<SignalThread>,
     node_runtimes: Vec<Handle>,
     client_runtime: Handle,
@@ -94,7 +94,7 @@ impl Node {
             site_command,
             sources: RoleSources::default(),
             disk_origin: DiskOrigin::Live,
-            surveyor: None,
+            certificate_querier: None,
             signal_thread: None,
             node_runtimes,
             client_runtime,
@@ -114,10 +114,10 @@ impl Node {
         };
         let store = self.sources.store.clone();
         let host = Host::new(role, options);
-        host.set_accepts_offers(!self.disk_origin.has_consent());
+        host.set_accepts_offers(!self.disk_origin.has_data_loss_override());
         let _runtime_guard = self.client_runtime.enter();
-        match self.surveyor.clone() {
-            Some(surveyor) => host.serve_surveys(surveyor),
+        match self.certificate_querier.clone() {
+            Some(certificate_querier) => host.serve_certificate_queries(certificate_querier),
             None => track_certificates(self.registry.clone(), &self.config.data_directory)?,
         }
         let monitor = Monitor::start(

@@ -12,8 +12,8 @@ use tokio::runtime::Handle;
 use tokio::sync::watch;
 use veract_client::Client;
 use veract_config::Settings;
+use veract_log_store::{CollectionSummary, ObjectSet, Store};
 use veract_protocol::{Hash, ProcessId, Registry, Slot};
-use veract_store::{CollectionSummary, ObjectSet, Store};
 use veract_vm::parse_root_position;
 
 use crate::NodeError;

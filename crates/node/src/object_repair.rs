@@ -10,10 +10,10 @@ use tokio::runtime::Handle;
 use veract_client::Client;
 use veract_config::NodeConfig;
 use veract_health::ObjectRepair;
+use veract_log_store::{ObjectRepository, Store};
 use veract_protocol::{
     Bytes, Hash, Node, NodeId, NodeRole, NodeStatus, ProcessId, Registry, ShardId,
 };
-use veract_store::{ObjectRepository, Store};
 
 use crate::NodeError;
 use crate::checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
@@ -63,11 +63,11 @@ impl ShardCheck {
 struct RepairedStore(Arc<Store>, RepairStatus);
 
 impl ObjectRepository for RepairedStore {
-    fn get_objects(&self, hashes: &[Hash]) -> veract_store::Result<Vec<Option<Bytes>>> {
+    fn get_objects(&self, hashes: &[Hash]) -> veract_log_store::Result<Vec<Option<Bytes>>> {
         self.0.get_objects(hashes)
     }
 
-    fn put_objects(&self, objects: &[Bytes]) -> veract_store::Result<()> {
+    fn put_objects(&self, objects: &[Bytes]) -> veract_log_store::Result<()> {
         self.1.lock().is_copying = true;
         self.0.put_objects(objects)
     }

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use veract_config::read_registry_updates;
-use veract_machine::Role;
 use veract_protocol::wire::{Envelope, Packet, Request};
 use veract_protocol::{LaneId, NodeId, Registry, RegistryUpdate, encode};
+use veract_state_machine::Role;
 use veract_transport::Connector;
 
 use crate::Host;

@@ -75,7 +75,7 @@ impl Resources {
 pub(crate) fn get_disk_reserve_bytes(settings: &Settings) -> u64 {
     let configured =
         settings.disk_reserve_mib.map_or(0, |mebibytes| u64::from(mebibytes.get()) << 20);
-    configured.max(veract_store::StoreOptions::default().reserve_bytes)
+    configured.max(veract_log_store::StoreOptions::default().reserve_bytes)
 }
 
 /// Returns the machine's memory, or the container's limit if that is lower.

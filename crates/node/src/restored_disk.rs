@@ -5,9 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veract_config::{BackupRecord, ConfigError, remove_file_durably};
-use veract_machine::Role;
+use veract_log_store::RESTORE_MARKER_NAME;
+use veract_state_machine::Role;
 use veract_storage::DiskOrigin;
-use veract_store::RESTORE_MARKER_NAME;
 
 use crate::Host;
 
@@ -22,8 +22,8 @@ pub(crate) fn read_disk_origin(data_directory: &Path) -> Result<DiskOrigin, Conf
     }
     Ok(match BackupRecord::find(data_directory)? {
         None => DiskOrigin::Live,
-        Some(_) => match BackupRecord::read_consent(data_directory)? {
-            Some(known_epoch) => DiskOrigin::RestoredWithConsent { known_epoch },
+        Some(_) => match BackupRecord::read_data_loss_override(data_directory)? {
+            Some(known_epoch) => DiskOrigin::RestoredWithDataLossOverride { known_epoch },
             None => DiskOrigin::Restored,
         },
     })

@@ -4,8 +4,8 @@
 use std::collections::BTreeSet;
 
 use veract_client::Client;
+use veract_log_store::Result;
 use veract_protocol::{Bytes, Hash, ProcessId, Slot};
-use veract_store::Result;
 use veract_vm::StateRestore;
 
 /// A restart begins at the last checkpoint, and a dispute about that one at its parent.

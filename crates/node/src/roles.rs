@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
+use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry};
 use veract_scheduler::SchedulerRole;
 use veract_storage::{DiskOrigin, StorageRole, read_stored_registry};
-use veract_store::{DirectoryDisk, Store, StoreOptions};
 
-use crate::host::Surveyor;
+use crate::host::CertificateQuerier;
 use crate::log_positions::track_log_positions;
 use crate::pid_file::retry_while_busy;
 use crate::refill_markers::{has_refill_markers, remove_refill_marker};
@@ -76,11 +76,13 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
             }
             node.sources.object_repair.lock().is_refilling =
                 has_lost_data || !has_refill_markers(config);
-            let surveyor = Arc::new(Surveyor::new(store.clone(), node.registry.clone()));
-            let witnesses = node.surveyor.insert(surveyor).witnesses.clone();
+            let certificate_querier =
+                Arc::new(CertificateQuerier::new(store.clone(), node.registry.clone()));
+            let observed_certificates =
+                node.certificate_querier.insert(certificate_querier).observed_certificates.clone();
             let role = StorageRole::new(identity, store)
                 .with_disk_origin(disk_origin)
-                .with_witnesses(witnesses);
+                .with_observed_certificates(observed_certificates);
             node.serve(role.with_speculation(is_speculative))
         }
     }

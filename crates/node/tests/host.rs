@@ -5,10 +5,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::runtime::Handle;
-use veract_machine::*;
 use veract_node::{Host, HostOptions};
 use veract_protocol::wire::{Envelope, Packet, Request};
 use veract_protocol::*;
+use veract_state_machine::*;
 use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);

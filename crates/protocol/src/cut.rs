@@ -18,18 +18,18 @@ pub struct LaneHead {
 /// The process that leads a lane. A restarted node has another `incarnation`, so it never builds a
 /// second block for a height of the same generation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Appointment {
+pub struct LeaderInstance {
     pub node: NodeId,
     pub incarnation: u64,
 }
 
-/// One appointment of all lane leaders. Its first cut voids every block that no earlier cut covers.
+/// One selection of all lane leaders. Its first cut voids every block that no earlier cut covers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
     /// The `term` of the generation's blocks.
     pub number: u64,
     /// Indexed by lane.
-    pub leaders: Vec<Appointment>,
+    pub leaders: Vec<LeaderInstance>,
 }
 
 impl Generation {

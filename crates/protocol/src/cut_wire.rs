@@ -38,7 +38,7 @@ pub struct LeaderReport {
     pub built_height: Height,
     /// The last instruction that it has obeyed, and the microseconds since that arrived.
     pub echo: Option<(InstructionId, u64)>,
-    /// The size of a heavy push that follows, and may delay the next report; otherwise 0.
+    /// The size of a large push that follows, and may delay the next report; otherwise 0.
     pub push_bytes: u32,
     /// The shards without a working scheduler, or without a threshold of subscribed units.
     pub unserved_shard_count: u32,

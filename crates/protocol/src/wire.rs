@@ -172,7 +172,7 @@ pub enum Packet {
     /// answers the control lane's leader with `Heartbeat`.
     Ping,
     Pong,
-    /// Control lane leader to a compute unit's lane, repeated: follow these shards, whose seats it is
+    /// Control lane leader to a compute unit's lane, repeated: follow these shards, whose committee memberships it is
     /// about to get. The reply is [`UnitReport::Prepared`].
     PrepareShards(Vec<ShardId>),
     /// Compute unit to the control lane's leader.

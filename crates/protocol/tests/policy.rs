@@ -443,7 +443,7 @@ fn scheduler_cannot_omit_a_pause_that_its_registry_version_has() {
         network.change_policy(signer, Pause(scope)).unwrap();
         let later = build_unflagged_proposal(&mut network);
         assert!(is_admissible(&network, &earlier) && !is_admissible(&network, &later));
-        // No later record makes its version an excuse.
+        // No later record justifies its version.
         for (signer, action) in
             [("stranger", Pause(Scope::Process(process))), (signer, Pause(scope))]
         {

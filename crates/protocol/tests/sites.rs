@@ -90,8 +90,11 @@ fn thousand_nodes_have_local_and_even_work() {
     lane_counts.sort_unstable();
     assert_eq!(lane_counts, [6, 7, 7]);
     assert_locality(&registry, 3);
-    let seats = count_values(list_committees(&registry).concat());
-    assert!(seats.len() == 500 && seats.values().all(|count| (4..=6).contains(count)));
+    let committee_memberships = count_values(list_committees(&registry).concat());
+    assert!(
+        committee_memberships.len() == 500
+            && committee_memberships.values().all(|count| (4..=6).contains(count))
+    );
     let homes = count_values(list_shards(&registry).map(|shard| registry.get_home(shard)));
     assert!(homes.len() == 400 && homes.values().all(|count| *count <= 3));
 }
@@ -120,7 +123,7 @@ fn lanes_of_a_lost_site_move_whole_to_the_other_sites_and_back() {
 }
 
 #[test]
-fn added_unit_takes_only_its_share_of_seats() {
+fn added_unit_takes_only_its_share_of_committee_memberships() {
     let registry = build_full_size(None);
     let descriptor = build_descriptor(NodeRole::Compute, 500);
     let change = MembershipChange::AddToSite { descriptor, site: "site-1".to_owned() };

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use veract_machine::Instant;
 use veract_protocol::{SECOND, Timestamp};
+use veract_state_machine::Instant;
 
 use crate::timing::HEARTBEAT_INTERVAL;
 

@@ -1,7 +1,7 @@
 //! The clock behind a replica's timeouts.
 
-use veract_machine::Instant;
 use veract_protocol::MILLISECOND;
+use veract_state_machine::Instant;
 
 /// Microseconds during which the replica was running.
 pub(crate) type Uptime = u64;

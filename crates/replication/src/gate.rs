@@ -12,12 +12,12 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Gate {
-    /// The member stores blocks, but signs no vote, casts no ballot and does not campaign.
+    /// The member stores blocks, but signs no vote, casts no election vote and does not campaign.
     Polling,
-    /// `floor` is the most up-to-date log that the poll reported. Every log at or above it holds
-    /// all committed blocks that an earlier incarnation voted for, so only those get a ballot.
+    /// `min_log_position` is the most up-to-date log that the poll reported. Every log at or above it holds
+    /// all committed blocks that an earlier incarnation voted for, so only those get an election vote.
     CatchingUp {
-        floor: Position,
+        min_log_position: Position,
     },
     /// The log has caught up with a leader, and is durable once `offset` is.
     Syncing {
@@ -27,11 +27,11 @@ pub(crate) enum Gate {
 }
 
 impl Gate {
-    /// Returns the lowest log that gets a ballot, or `None` until the poll has ended.
-    pub fn get_floor(self) -> Option<Position> {
+    /// Returns the lowest log that gets an election vote, or `None` until the poll has ended.
+    pub fn get_min_log_position(self) -> Option<Position> {
         match self {
             Self::Polling => None,
-            Self::CatchingUp { floor } => Some(floor),
+            Self::CatchingUp { min_log_position } => Some(min_log_position),
             Self::Syncing { .. } | Self::Ready => Some(Position::default()),
         }
     }
@@ -47,18 +47,18 @@ pub enum DiskOrigin {
     Restored,
     /// Like `Restored`, and an operator has accepted the loss of those blocks. `known_epoch` is that of
     /// the last recovery that the host knew of at that time.
-    RestoredWithConsent { known_epoch: RecoveryEpoch },
+    RestoredWithDataLossOverride { known_epoch: RecoveryEpoch },
     /// A start found that records which were durable are gone.
     Damaged,
 }
 
 impl DiskOrigin {
-    pub fn has_consent(self) -> bool {
-        matches!(self, Self::RestoredWithConsent { .. })
+    pub fn has_data_loss_override(self) -> bool {
+        matches!(self, Self::RestoredWithDataLossOverride { .. })
     }
 
     pub(crate) fn is_restored(self) -> bool {
-        self == Self::Restored || self.has_consent()
+        self == Self::Restored || self.has_data_loss_override()
     }
 }
 
@@ -162,7 +162,7 @@ impl Poll {
             Self { forced_membership: Some(replica_sets.len() as u32 - 1), ..self.clone() };
         let restored = self.answers.values().filter(|answer| answer.origin.is_restored());
         match restored.map(|answer| answer.last).max() {
-            Some(last) if last <= forced.get_floor(replica_sets) => forced,
+            Some(last) if last <= forced.get_min_log_position(replica_sets) => forced,
             _ => self.clone(),
         }
     }
@@ -177,16 +177,20 @@ impl Poll {
     }
 
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
-    pub fn is_complete_with_consent(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
-        self.answers.values().any(|answer| answer.origin.has_consent())
+    pub fn is_complete_with_data_loss_override(
+        &self,
+        poller: NodeId,
+        replica_sets: &[Vec<NodeId>],
+    ) -> bool {
+        self.answers.values().any(|answer| answer.origin.has_data_loss_override())
             && self.covers_sets(poller, replica_sets, |answer| {
-                answer.origin == DiskOrigin::Live || answer.origin.has_consent()
+                answer.origin == DiskOrigin::Live || answer.origin.has_data_loss_override()
             })
     }
 
     /// Returns whether a lane may keep deliveries from the slots that the restored disks lack.
     ///
-    /// A consent on a stopped node presumes that every storage node is restored. All of them are members
+    /// A data loss override on a stopped node presumes that every storage node is restored. All of them are members
     /// of the control lane, so its poll checks that, and a data lane waits for the control lane's recovery.
     pub fn may_be_partial_restore(&self, registry: &Registry, lane: LaneId) -> bool {
         let parameters = registry.parameters();
@@ -194,7 +198,7 @@ impl Poll {
             return false;
         }
         let known_epochs = self.answers.values().filter_map(|answer| match answer.origin {
-            DiskOrigin::RestoredWithConsent { known_epoch } => Some(known_epoch),
+            DiskOrigin::RestoredWithDataLossOverride { known_epoch } => Some(known_epoch),
             _ => None,
         });
         let Some(known_epoch) = known_epochs.max() else { return false };
@@ -242,11 +246,11 @@ impl Poll {
 
     /// Returns whether every quorum of the reported sets has a member that is past its gate.
     pub fn has_ready_members(&self, replica_sets: &[Vec<NodeId>]) -> bool {
-        let has_ready_witness = |members: &Vec<NodeId>| {
+        let has_ready_observer = |members: &Vec<NodeId>| {
             let answers = members.iter().filter_map(|member| self.answers.get(member));
             answers.filter(|answer| answer.is_ready).count() > count_minority(members)
         };
-        self.select_sets(replica_sets).is_some_and(|sets| sets.into_iter().all(has_ready_witness))
+        self.select_sets(replica_sets).is_some_and(|sets| sets.into_iter().all(has_ready_observer))
     }
 
     /// Returns whether the answers show that `lane` has not gone on in a later set than they report.
@@ -267,17 +271,18 @@ impl Poll {
         )
     }
 
-    /// Returns whether an operator's consent may end this poll. It starts an epoch that outranks
+    /// Returns whether an operator's data loss override may end this poll. It starts an epoch that outranks
     /// every other log, so no majority may be able to serve beside it.
     pub fn allows_override(&self, poller: NodeId, registry: &Registry, lane: LaneId) -> bool {
         let own = KnownSets::new(registry, lane);
         let known = self.select_known_sets(&own);
         let Some(certified) = self.get_memberships().pop_first() else { return false };
         let members = own.sets.get(certified).or(known.sets.get(certified));
-        let has_consent = |node| self.answers.get(&node).is_some_and(|answer| answer.is_overridden);
+        let has_data_loss_override =
+            |node| self.answers.get(&node).is_some_and(|answer| answer.is_overridden);
         members.is_some_and(|set| has_majority(set, |node| self.answers.contains_key(&node)))
             && (self.has_latest_membership(poller, registry, lane)
-                || known.can_abandon_sets(certified + 1, has_consent))
+                || known.can_abandon_sets(certified + 1, has_data_loss_override))
     }
 
     fn select_known_sets<'a>(&'a self, own: &'a KnownSets) -> &'a KnownSets {
@@ -293,7 +298,7 @@ impl Poll {
     }
 
     /// Returns the most up-to-date log of a voter. A learner's log could never win an election.
-    pub fn get_floor(&self, replica_sets: &[Vec<NodeId>]) -> Position {
+    pub fn get_min_log_position(&self, replica_sets: &[Vec<NodeId>]) -> Position {
         let sets = self.select_sets(replica_sets).unwrap_or_else(|| replica_sets.iter().collect());
         sets.into_iter()
             .flatten()

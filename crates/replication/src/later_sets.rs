@@ -58,7 +58,7 @@ impl KnownSets {
             let later = &self.sets[index];
             // A majority of a set has stored the block that ended it. The tolerance of the later set
             // bounds the rolled-back disks only among its own members.
-            let has_intact_witness = |earlier_index: usize| {
+            let has_intact_observer = |earlier_index: usize| {
                 let earlier = &self.sets[earlier_index];
                 let answered =
                     earlier.iter().filter(|node| later.contains(node) && has_answered(**node));
@@ -68,17 +68,21 @@ impl KnownSets {
             !has_majority(later, can_connect)
                 || later.iter().all(|node| has_answered(*node) || !can_connect(*node))
                 || intersects_quorums(poller, later, &has_answered)
-                || reported.range(..index).all(|earlier| has_intact_witness(*earlier))
+                || reported.range(..index).all(|earlier| has_intact_observer(*earlier))
                 || (last..index)
-                    .any(|earlier| has_intact_witness(earlier) && self.is_unavoidable(earlier))
+                    .any(|earlier| has_intact_observer(earlier) && self.is_unavoidable(earlier))
         })
     }
 
-    /// Returns whether the nodes that satisfy `has_consent` may abandon the sets from index `first`
+    /// Returns whether the nodes that satisfy `has_data_loss_override` may abandon the sets from index `first`
     /// on: they are a majority of the latest set, or none of those sets has a majority without them.
-    pub fn can_abandon_sets(&self, first: usize, has_consent: impl Fn(NodeId) -> bool) -> bool {
-        let may_serve = |node| !self.removed_nodes.contains(&node) && !has_consent(node);
-        self.sets.last().is_some_and(|latest| has_majority(latest, &has_consent))
+    pub fn can_abandon_sets(
+        &self,
+        first: usize,
+        has_data_loss_override: impl Fn(NodeId) -> bool,
+    ) -> bool {
+        let may_serve = |node| !self.removed_nodes.contains(&node) && !has_data_loss_override(node);
+        self.sets.last().is_some_and(|latest| has_majority(latest, &has_data_loss_override))
             || self.sets.iter().skip(first).all(|set| !has_majority(set, may_serve))
     }
 

@@ -1,38 +1,38 @@
 //! One lane's replica: Raft with signed votes, certificates and a restart gate, without I/O.
 //!
-//! The `raft` crate decides terms, ballots, log matching and flow control. Its commit index and
+//! The `raft` crate decides terms, election votes, log matching and flow control. Its commit index and
 //! its timers are unused: a block is committed only by a certificate, and timeouts come from the
 //! host's clock. `docs/replication.md` describes the protocol.
 
 mod block_clock;
+mod certificate_query_wire;
 mod clock;
 mod gate;
 mod incarnation;
 mod later_sets;
 mod log;
 mod membership;
+mod observed_certificates;
 mod replica;
 mod status;
 mod sync_queue;
 pub mod timing;
 mod transfer_rate;
 mod wire;
-mod witness_wire;
-mod witnesses;
 
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
+pub use certificate_query_wire::{CertificateQueryAnswer, CertificateQueryMessage};
 pub use gate::{DiskOrigin, is_restart_quorum};
 pub use later_sets::excludes_later_sets;
 pub use log::read_batch;
+pub use observed_certificates::ObservedCertificates;
 pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};
 pub use transfer_rate::TransferRate;
 use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
 pub use wire::{OtherRoles, Prepared};
-pub use witness_wire::{SurveyAnswer, WitnessMessage};
-pub use witnesses::Witnesses;
 
 /// What became of a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

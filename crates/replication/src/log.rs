@@ -8,10 +8,10 @@ use raft::{
     GetEntriesContext, RaftState, StorageError,
     eraftpb::{ConfState, Entry, HardState, Snapshot},
 };
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     BlockMetadata, Certificate, HashedBlock, Height, LaneId, Vote, get_term_epoch,
 };
-use veract_store::{LaneLog, Store};
 
 use crate::membership::ActiveMemberships;
 

@@ -124,7 +124,7 @@ impl Membership {
     }
 
     /// Returns the voters of the `raft` crate, of which every quorum of the active sets is a majority.
-    /// It elects a sole voter without ballots, so during a change that one gets the previous set too.
+    /// It elects a sole voter without election votes, so during a change that one gets the previous set too.
     pub fn list_library_voters(&self) -> BTreeSet<NodeId> {
         match self.get_voters() {
             [_] => self.active_sets.iter().flatten().copied().collect(),

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use veract_machine::MachineStatus;
 use veract_protocol::{Height, NodeId};
+use veract_state_machine::MachineStatus;
 
 /// A replica's progress through the restart gate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,7 +15,7 @@ pub enum GateStatus {
         waiting_for: Vec<NodeId>,
     },
     /// Like `Polling`, and the answers of `restored` do not count, because backups filled their disks.
-    AwaitingConsent {
+    AwaitingDataLossOverride {
         restored: Vec<NodeId>,
         waiting_for: Vec<NodeId>,
     },
@@ -24,9 +24,9 @@ pub enum GateStatus {
         damaged: Vec<NodeId>,
         waiting_for: Vec<NodeId>,
     },
-    /// Like `Polling`, and `witness` holds the certificate of a block that the answering logs lack.
+    /// Like `Polling`, and `observer` holds the certificate of a block that the answering logs lack.
     RolledBack {
-        witness: NodeId,
+        observer: NodeId,
         height: Height,
         waiting_for: Vec<NodeId>,
     },
@@ -76,7 +76,7 @@ impl fmt::Display for GateStatus {
                 "restart gate is waiting for nodes {}, or for an operator to accept data loss",
                 format_nodes(waiting_for)
             ),
-            Self::AwaitingConsent { restored, waiting_for } => {
+            Self::AwaitingDataLossOverride { restored, waiting_for } => {
                 write_awaited_nodes(formatter, waiting_for)?;
                 write!(
                     formatter,
@@ -94,11 +94,11 @@ impl fmt::Display for GateStatus {
                     format_nodes(damaged)
                 )
             }
-            Self::RolledBack { witness, height, waiting_for } => {
+            Self::RolledBack { observer, height, waiting_for } => {
                 write_awaited_nodes(formatter, waiting_for)?;
                 write!(
                     formatter,
-                    "for an operator to accept data loss, because node {witness} holds the \
+                    "for an operator to accept data loss, because node {observer} holds the \
                      certificate of block {height}, which the replicas have lost; see \"Disk \
                      snapshots\" in docs/operations.md"
                 )

@@ -72,7 +72,7 @@ pub(crate) enum CampaignKind {
     Transfer,
 }
 
-/// A message that belongs to one Raft term. A ballot elects a leader; a vote certifies a block.
+/// A message that belongs to one Raft term. An election vote elects a leader; a vote certifies a block.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum RaftBody {
     /// The message's blocks follow `previous`.
@@ -101,11 +101,11 @@ pub(crate) enum RaftBody {
     LeaseExtension {
         duration: u32,
     },
-    BallotRequest {
+    ElectionVoteRequest {
         kind: CampaignKind,
         last: Position,
     },
-    Ballot {
+    ElectionVote {
         is_pre_election: bool,
         is_granted: bool,
         candidate: Incarnation,

@@ -3,8 +3,8 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use veract_machine::{Instant, Pacer};
 use veract_protocol::{CascadeId, PublicKey, SECOND, wire::Credit};
+use veract_state_machine::{Instant, Pacer};
 
 /// The size of a message without payload. An owner's share is never smaller.
 const MIN_SHARE_BYTES: u64 = 256;

@@ -10,11 +10,11 @@ use std::{
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use veract_machine::{FairQueue, Instant};
 use veract_protocol::{
     Attested, CascadeId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise,
     PublicKey, SECOND, wire::LaneBase,
 };
+use veract_state_machine::{FairQueue, Instant};
 
 use crate::account::CreditAccount;
 

@@ -1,6 +1,5 @@
 //! The checks on incoming packets that need no scheduler state.
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
     Result,
@@ -9,6 +8,7 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, check_limit},
     wire::Packet,
 };
+use veract_state_machine::{Address, Peer};
 
 use crate::delivery_pool::VerifiedDeliveries;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use veract_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp,
@@ -13,6 +12,7 @@ use veract_protocol::{
         SNAPSHOT_TIMEOUT,
     },
 };
+use veract_state_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 
 use crate::{
     Context, Input,
@@ -323,7 +323,7 @@ impl LaneScheduler {
         };
         let urgencies: Vec<_> = results.batch.values().map(add_report).collect();
         context.observe_latencies(
-            &veract_machine::SETTLEMENT_LATENCY,
+            &veract_state_machine::SETTLEMENT_LATENCY,
             self.window.finished_open_times.drain(..),
         );
         for (peer, urgency, results) in self.relay.split_results(now, results, &urgencies) {

@@ -18,4 +18,4 @@ pub use input::Input;
 pub use role::{SchedulerMachine, SchedulerRole};
 
 /// A scheduler spawns no tasks.
-type Context = veract_machine::Context<std::convert::Infallible>;
+type Context = veract_state_machine::Context<std::convert::Infallible>;

@@ -6,12 +6,12 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{
-    ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, LatencyHistogram, define_histogram,
-};
 use veract_protocol::{
     Assignment, Error, MILLISECOND, Proposal, ProposalLink, RecordProof, SECOND, admission::Head,
     limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
+};
+use veract_state_machine::{
+    ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, LatencyHistogram, define_histogram,
 };
 
 use crate::{

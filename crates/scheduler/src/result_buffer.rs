@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::{Instant, Peer};
 use veract_protocol::{Attested, ExecutionResult, MILLISECOND};
+use veract_state_machine::{Instant, Peer};
 
 use crate::window::Urgency;
 

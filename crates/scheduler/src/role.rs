@@ -2,8 +2,10 @@
 
 use std::convert::Infallible;
 
-use veract_machine::{Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role};
 use veract_protocol::{Identity, LaneId, Registry, Result, wire::Packet};
+use veract_state_machine::{
+    Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
+};
 
 use crate::{Context, Input, lane::LaneScheduler};
 

@@ -2,7 +2,6 @@
 
 use std::{ops::Range, sync::Arc};
 
-use veract_machine::{Address, Context, Effect, Machine, Peer, Role};
 use veract_protocol::{
     admission::{MessagePage, PageKey, ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
@@ -10,6 +9,7 @@ use veract_protocol::{
     *,
 };
 use veract_scheduler::{SchedulerMachine, SchedulerRole};
+use veract_state_machine::{Address, Context, Effect, Machine, Peer, Role};
 
 const LANE: LaneId = LaneId(0);
 const SHARD: ShardId = ShardId(0);

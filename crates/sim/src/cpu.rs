@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::Instant;
 use veract_protocol::LaneId;
+use veract_state_machine::Instant;
 
 /// A thread that has lowered its priority gets this share of another's time, as with `nice 10`.
 const LOW_PRIORITY_WEIGHT: f64 = 0.1;

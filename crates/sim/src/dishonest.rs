@@ -116,20 +116,20 @@ impl World {
         self.nodes.values_mut().for_each(|node| node.has_lied |= node.lie.take().is_some());
     }
 
-    pub(crate) fn find_liar(&self, role: NodeRole) -> Option<NodeId> {
+    pub(crate) fn find_byzantine_node(&self, role: NodeRole) -> Option<NodeId> {
         let mut nodes = self.nodes.iter();
         nodes.find(|(_, node)| node.role == role && node.lie.is_some()).map(|(id, _)| *id)
     }
 }
 
-pub(crate) struct Liar<'a> {
+pub(crate) struct ByzantineNode<'a> {
     lie: Lie,
     node: NodeId,
     oracle: &'a Oracle,
     random: &'a mut Random,
 }
 
-impl<'a> Liar<'a> {
+impl<'a> ByzantineNode<'a> {
     pub fn new(lie: Lie, node: NodeId, oracle: &'a Oracle, random: &'a mut Random) -> Self {
         Self { lie, node, oracle, random }
     }
@@ -239,8 +239,10 @@ impl<'a> Liar<'a> {
                 *signed = Signed::new(&self.build_identity(), signed.statement);
             }
             (Lie::HideOutbox, Request::AppendCursor(signed)) => {
-                *signed =
-                    Signed::new(&self.build_identity(), remove_obligations(&signed.statement));
+                *signed = Signed::new(
+                    &self.build_identity(),
+                    remove_pending_work_items(&signed.statement),
+                );
             }
             _ => return None,
         }
@@ -289,7 +291,7 @@ fn repeat_last_evidence(entries: &[HashedEntry], evidence: &[Evidence]) -> Vec<E
 }
 
 /// Keeps the heights of a cursor in format version 1, and claims that nothing remains to be done.
-fn remove_obligations(cursor: &Cursor) -> Cursor {
+fn remove_pending_work_items(cursor: &Cursor) -> Cursor {
     type Prefix = (u8, u64, u32, bool);
     type Update = (Vec<(ShardId, Height)>, Vec<(ProcessId, Option<(u8, u64)>)>);
     let (prefix, update): (Prefix, Vec<u8>) =

@@ -2,8 +2,8 @@
 
 use std::{any::Any, sync::Arc};
 
-use veract_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
 use veract_protocol::{LaneId, Registry, Result, Timestamp, wire::Packet};
+use veract_state_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
 
 pub type Completion = Box<dyn Any + Send>;
 

@@ -1,8 +1,8 @@
 //! The size, parameters and hardware of a simulated network.
 
 use rand::{RngExt, SeedableRng};
-use veract_machine::Peer;
 use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
+use veract_state_machine::Peer;
 
 use crate::{Costs, Random};
 

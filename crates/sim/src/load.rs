@@ -4,11 +4,11 @@ use std::collections::BTreeMap;
 
 use rand::RngExt;
 use veract_examples::{PlannedSpawn, chain};
-use veract_machine::Instant;
 use veract_protocol::{
     Body, CascadeId, ClientMessage, LaneId, MILLISECOND, SECOND, SecretKey, ShardId,
     testing::derive_key,
 };
+use veract_state_machine::Instant;
 
 use crate::{Tracer, World, workload::MESSAGE_TTL};
 

@@ -8,12 +8,12 @@ use std::{
     ops::Range,
 };
 
-use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Attested, CascadeId, ExecutionResult, HashedEntry, MILLISECOND, MessageId, NodeId, ProcessId,
     SECOND, Slot,
     wire::{Packet, Request, Response},
 };
+use veract_state_machine::{Address, Instant, Peer};
 
 use crate::{World, load::HOP_COUNT};
 

@@ -5,8 +5,8 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::{BaseLatency, Instant};
 use veract_protocol::{Height, MILLISECOND};
+use veract_state_machine::{BaseLatency, Instant};
 
 pub const TICK_INTERVAL: u64 = 20 * MILLISECOND;
 /// While a block has waited `n` times the nominal latency for its certificate, timeouts are `n` times

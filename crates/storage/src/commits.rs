@@ -1,16 +1,16 @@
-//! What the writer of a lane's ledger does when blocks are committed.
+//! What the writer of a lane's state machine does when blocks are committed.
 
 use std::sync::Arc;
 
-use veract_machine::TaskKind;
 use veract_protocol::{HashedBlock, Height};
+use veract_state_machine::TaskKind;
 
-use crate::{Completion, Context, ledger::Ledger, shared_lane::SharedLane};
+use crate::{Completion, Context, shared_lane::SharedLane, state_machine::LaneStateMachine};
 
 /// The part of a lane's commit that the machine of the cuts leaves to a worker.
 pub struct LaneCommit {
     pub lane: Arc<SharedLane>,
-    /// `None` if the lane's leader commits the ledger.
+    /// `None` if the lane's leader commits the state machine.
     pub height: Option<Height>,
     pub byte_count: usize,
 }
@@ -19,10 +19,10 @@ impl LaneCommit {
     pub fn run(self, context: &mut Context) {
         let mut blocks = Vec::new();
         if let Some(height) = self.height {
-            let mut ledger = self.lane.ledger.write();
+            let mut state_machine = self.lane.state_machine.write();
             // A leader that has started meanwhile announces each block as it commits it.
-            if ledger.leader_generation.is_none() {
-                blocks = commit_ledger(context, &mut ledger, height);
+            if state_machine.leader_generation.is_none() {
+                blocks = commit_state_machine(context, &mut state_machine, height);
             }
         }
         notify_waiting_machines(context, &self.lane, &blocks);
@@ -31,16 +31,16 @@ impl LaneCommit {
 
 /// Makes the blocks up to `height` irreversible, advances the snapshot, and returns the blocks that
 /// were uncommitted.
-pub fn commit_ledger(
+pub fn commit_state_machine(
     context: &mut Context,
-    ledger: &mut Ledger,
+    state_machine: &mut LaneStateMachine,
     height: Height,
 ) -> Vec<Arc<HashedBlock>> {
-    let blocks = ledger.commit_blocks(height).unwrap_or_else(|error| {
+    let blocks = state_machine.commit_blocks(height).unwrap_or_else(|error| {
         context.halt(format!("a committed registry record is invalid: {error}"));
         Vec::new()
     });
-    if let Some(write_snapshot) = ledger.take_snapshot_task() {
+    if let Some(write_snapshot) = state_machine.take_snapshot_task() {
         context.spawn(TaskKind::Background, || Completion::Snapshot(write_snapshot()));
     }
     blocks

@@ -2,18 +2,18 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Effect, TaskKind};
 use veract_protocol::{
     Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
     wire::{CutPacket, LaneBase},
 };
+use veract_state_machine::{Address, Effect, TaskKind};
 
 use crate::{
     cut_packets::CheckedBlocks,
     step::{Append, Caller, DeferredStep, Step},
 };
 
-pub type Context = veract_machine::Context<Completion>;
+pub type Context = veract_state_machine::Context<Completion>;
 
 pub enum Completion {
     // The results of tasks.
@@ -29,8 +29,8 @@ pub enum Completion {
     /// With the effects of the commits.
     LanesCommitted(Vec<Effect<Completion>>),
     ConvictionChecked(Conviction, Result<()>),
-    Maintenance(veract_store::Result<()>),
-    Snapshot(veract_store::Result<()>),
+    Maintenance(veract_log_store::Result<()>),
+    Snapshot(veract_log_store::Result<()>),
 
     // Messages between the machines of one node.
     /// From the machine of the cuts to a lane's.

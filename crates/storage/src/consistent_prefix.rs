@@ -8,18 +8,18 @@ use std::{
     sync::Arc,
 };
 
+use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{
     Block, Cut, EntryFlags, Generation, HashedBlock, Height, LaneId, Message, NodeId, ProcessId,
     PublicKey, RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
     get_first_term, get_term_epoch,
 };
-use veract_store::{LaneLog, StoreImage};
 
 use crate::{
-    Ledger,
+    LaneStateMachine,
     cuts::{CutLog, has_head},
-    ledger::get_required_version,
     reader::{Reader, convert_store_error},
+    state_machine::get_required_version,
 };
 
 /// A block is at most this much older, in block time, than one on which it depends, unless most
@@ -315,15 +315,16 @@ fn replay_registry(
     registry: &Registry,
 ) -> Result<(Registry, Option<RegistryUpdate>)> {
     // The node id only selects when snapshots are due.
-    let mut ledger = Ledger::open(log.clone(), registry, LaneId::CONTROL, NodeId(0))?;
-    ledger.replay_log()?;
-    ledger.commit_blocks(log.get_last_height())?;
+    let mut state_machine =
+        LaneStateMachine::open(log.clone(), registry, LaneId::CONTROL, NodeId(0))?;
+    state_machine.replay_log()?;
+    state_machine.commit_blocks(log.get_last_height())?;
     let update = log.get_certificate().map(|certificate| {
         let reader =
             Reader { log: log.clone(), certificate: Arc::new(Arc::new(certificate).into()) };
-        reader.read_registry_update(&ledger.registry_log, 0)
+        reader.read_registry_update(&state_machine.registry_log, 0)
     });
-    Ok((Registry::clone(ledger.registry_log.registry()), update.transpose()?.flatten()))
+    Ok((Registry::clone(state_machine.registry_log.registry()), update.transpose()?.flatten()))
 }
 
 /// Returns the height before the first block of `log` that names a record which `registry` lacks.

@@ -5,12 +5,12 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Conviction, Error, Genesis, HashedBlock, NodeId, Record, RegistryChange, RegistryRecord,
     Result, ensure, get_term_epoch, hash_object,
 };
 use veract_replication::Prepared;
+use veract_state_machine::TaskKind;
 use veract_vm::Vm;
 
 use crate::{Completion, Context, registry_log::RegistryLog};

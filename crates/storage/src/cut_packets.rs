@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Context, Instant};
 use veract_protocol::{
     Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::compute_prefix_root,
     wire::{CutPacket, Packet},
 };
+use veract_state_machine::{Address, Context, Instant};
 
 /// The decoded blocks of one packet.
 pub enum ReceivedBlocks {

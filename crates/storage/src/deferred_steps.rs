@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::Peer;
 use veract_protocol::{Height, Result, ensure, get_encoded_size};
+use veract_state_machine::Peer;
 
 use crate::{
-    ledger::Ledger,
+    state_machine::LaneStateMachine,
     step::{DeferredStep, Step},
 };
 
@@ -69,14 +69,14 @@ impl<T> DeferredSteps<T> {
     }
 
     /// Takes the oldest step if its block is at most `certified_height`, or another leader has
-    /// replaced it in `ledger`. The flag is set in the latter case.
+    /// replaced it in `state_machine`. The flag is set in the latter case.
     pub fn pop_decided(
         &mut self,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         certified_height: Height,
     ) -> Option<(DeferredStep, bool)> {
         let block = self.steps.front()?.0.block;
-        let is_replaced = !ledger.has_block(&block);
+        let is_replaced = !state_machine.has_block(&block);
         let (deferred, _) =
             (is_replaced || block.height <= certified_height).then(|| self.pop())??;
         Some((deferred, is_replaced))

@@ -22,7 +22,7 @@ pub fn plan_denial(
     state: &mut StateReader,
 ) -> Result<Step> {
     let OriginClaim { process, origin, .. } = claim;
-    state.read(1, |ledger| ledger.state.get_shard(process.shard()).map(drop))?;
+    state.read(1, |state_machine| state_machine.state.get_shard(process.shard()).map(drop))?;
     let membership = require_membership(state.lane.get_replica_state().membership)?;
     let denial = OriginDenial { claim, membership };
     state.defer_step(Step::Read(Box::new(move |reader| {
@@ -48,8 +48,8 @@ pub fn plan_slot_denial(
     state: &mut StateReader,
 ) -> Result<Step> {
     let (SlotClaim { process, slot, .. }, lane) = (claim, state.lane);
-    let (membership, last_slot) = state.read(1, |ledger| {
-        let head = ledger.state.get_shard(process.shard())?.get_head(process);
+    let (membership, last_slot) = state.read(1, |state_machine| {
+        let head = state_machine.state.get_shard(process.shard())?.get_head(process);
         Ok((require_membership(lane.get_replica_state().membership)?, head.slot))
     })?;
     ensure!(!(1..=last_slot).contains(&slot), Inadmissible, "process {process} has slot {slot}");

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Peer};
 pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
@@ -17,6 +16,7 @@ use veract_protocol::{
     wire::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
+use veract_state_machine::{Address, Peer};
 
 use crate::{cut_packets::check_packet, step::Append};
 

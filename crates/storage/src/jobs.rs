@@ -1,7 +1,7 @@
 //! Runs the slow part of requests on workers, with bounded concurrency and fairness between peers.
 
-use veract_machine::{FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{LaneId, Result};
+use veract_state_machine::{FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
     Completion, Context,
@@ -126,12 +126,12 @@ impl JobQueue {
 
 #[cfg(test)]
 mod tests {
-    use veract_machine::{Address, Effect};
     use veract_protocol::{
         Error, Parameters,
         testing::TestNetwork,
         wire::{Packet, Response},
     };
+    use veract_state_machine::{Address, Effect};
 
     use super::*;
 

@@ -4,21 +4,21 @@
 use std::sync::Arc;
 
 use parking_lot::RwLockUpgradableReadGuard;
-use veract_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
 use veract_protocol::{
     Block, BlockId, Error, HashedBlock, LaneId, NodeId, Result, ensure,
     limits::MAX_BATCH_ITEMS,
     wire::{LaneBase, Packet},
 };
+use veract_state_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
 
 use crate::{
     Completion, Context,
-    commits::{commit_ledger, notify_waiting_machines},
+    commits::{commit_state_machine, notify_waiting_machines},
     input::{LaneInput, LeaderInput},
     leader::Leader,
-    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     penalties::Penalties,
     shared_lane::{SharedLane, SharedNode},
+    state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
     step::{Append, Caller, DeferredStep, get_request_machine},
 };
 
@@ -26,7 +26,7 @@ use crate::{
 const BLOCK_WAIT: LatencyHistogram = define_histogram!("stage_proposal_to_block");
 
 /// Excludes other writers for a whole round, and readers only while blocks are built or committed.
-pub type LedgerGuard<'a> = RwLockUpgradableReadGuard<'a, Ledger>;
+pub type StateMachineGuard<'a> = RwLockUpgradableReadGuard<'a, LaneStateMachine>;
 
 pub struct Lane {
     pub shared: Arc<SharedLane>,
@@ -53,9 +53,13 @@ impl Lane {
     }
 
     /// Returns 0 unless this node leads.
-    pub fn count_unserved_shards(&self, context: &Context, ledger: &Ledger) -> u32 {
+    pub fn count_unserved_shards(
+        &self,
+        context: &Context,
+        state_machine: &LaneStateMachine,
+    ) -> u32 {
         let count_shards =
-            |leader: &Leader| leader.count_unserved_shards(context, ledger, &self.penalties);
+            |leader: &Leader| leader.count_unserved_shards(context, state_machine, &self.penalties);
         self.leader.as_ref().map_or(0, count_shards)
     }
 
@@ -66,12 +70,14 @@ impl Lane {
     pub fn handle_input(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         from: Address,
         input: LaneInput,
     ) {
         match input {
-            LaneInput::Leader(input) => self.handle_leader_input(context, ledger, from, input),
+            LaneInput::Leader(input) => {
+                self.handle_leader_input(context, state_machine, from, input)
+            }
             LaneInput::Append(request_id, append) => {
                 self.queue_append(context, Caller { address: from, request_id }, *append)
             }
@@ -99,7 +105,7 @@ impl Lane {
 
     pub fn handle_disconnect(&mut self, node: NodeId) {
         if let Some(leader) = &mut self.leader {
-            leader.handle_disconnect(&self.shared.ledger.read(), node);
+            leader.handle_disconnect(&self.shared.state_machine.read(), node);
         }
     }
 
@@ -108,8 +114,13 @@ impl Lane {
     }
 
     /// Follows the lane's own Raft log, which this node leads in `term`.
-    pub fn follow_election(&mut self, context: &mut Context, ledger: &Ledger, term: Option<u64>) {
-        let term = term.filter(|_| self.shared.get_reader(ledger).is_ok());
+    pub fn follow_election(
+        &mut self,
+        context: &mut Context,
+        state_machine: &LaneStateMachine,
+        term: Option<u64>,
+    ) {
+        let term = term.filter(|_| self.shared.get_reader(state_machine).is_ok());
         if self.leader.as_ref().map(Leader::term) != term {
             self.end_leader(context);
             self.leader = term.map(|term| Leader::new(self.shared.id, term, context.now));
@@ -121,19 +132,19 @@ impl Lane {
     pub fn begin_generation(
         &mut self,
         context: &mut Context,
-        ledger: &mut LedgerGuard,
+        state_machine: &mut StateMachineGuard,
         generation: u64,
         bases: &[LaneBase],
     ) {
-        let Ok(reader) = self.shared.get_reader(ledger) else { return };
+        let Ok(reader) = self.shared.get_reader(state_machine) else { return };
         let id = self.shared.id;
         let leader = self.leader.get_or_insert_with(|| Leader::new(id, generation, context.now));
-        leader.begin_generation(context, generation, ledger.last_height());
+        leader.begin_generation(context, generation, state_machine.last_height());
         self.publish_backlog();
         // The receipts of the blocks that the generation keeps precede the successors of their grants.
-        self.announce_commits(context, ledger);
+        self.announce_commits(context, state_machine);
         if let Some(leader) = &mut self.leader
-            && let Err(error) = leader.renew_grants(context, ledger, &reader, bases)
+            && let Err(error) = leader.renew_grants(context, state_machine, &reader, bases)
         {
             tracing::warn!(lane = %id, %error, "the successors of the grants cannot be sent");
         }
@@ -152,27 +163,33 @@ impl Lane {
     }
 
     /// Acts on newly committed blocks, and sends the feeds that are due.
-    pub fn announce_commits(&mut self, context: &mut Context, ledger: &mut LedgerGuard) {
-        let reader = self.leader.as_ref().and_then(|_| self.shared.get_reader(ledger).ok());
+    pub fn announce_commits(
+        &mut self,
+        context: &mut Context,
+        state_machine: &mut StateMachineGuard,
+    ) {
+        let reader = self.leader.as_ref().and_then(|_| self.shared.get_reader(state_machine).ok());
         // A leader announces each block as it commits it, for which it needs the certificate.
         let height = match &reader {
             Some(reader) => reader.height(),
             None => self.shared.log.get_committed_height(),
         };
         let mut blocks = Vec::new();
-        if height > ledger.committed().height || ledger.has_pending_snapshot() {
-            blocks = ledger.with_upgraded(|ledger| commit_ledger(context, ledger, height));
+        if height > state_machine.committed().height || state_machine.has_pending_snapshot() {
+            blocks = state_machine.with_upgraded(|state_machine| {
+                commit_state_machine(context, state_machine, height)
+            });
         }
         // A replay after a restart or a repair also changes the registry, without a commit.
         if self.shared.id == LaneId::CONTROL {
-            context.publish_registry(ledger.registry_log.registry().clone());
+            context.publish_registry(state_machine.registry_log.registry().clone());
         }
         match (&mut self.leader, &reader) {
             (Some(leader), Some(reader)) if blocks.is_empty() => {
                 leader.send_due_feeds(context, reader)
             }
             (Some(leader), Some(reader)) => {
-                leader.announce_blocks(context, ledger, reader, &blocks)
+                leader.announce_blocks(context, state_machine, reader, &blocks)
             }
             _ => {}
         }
@@ -181,40 +198,41 @@ impl Lane {
         }
     }
 
-    pub fn run_leader(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn run_leader(&mut self, context: &mut Context, state_machine: &LaneStateMachine) {
         if let Some(leader) = &mut self.leader {
-            let block_time = self.shared.get_block_time(ledger, context.now);
-            leader.run_timers(context, ledger, &mut self.penalties, block_time);
+            let block_time = self.shared.get_block_time(state_machine, context.now);
+            leader.run_timers(context, state_machine, &mut self.penalties, block_time);
         }
     }
 
-    pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
+    pub fn has_queued_records(&self, state_machine: &LaneStateMachine) -> bool {
         self.leader.as_ref().is_some_and(|leader| {
-            leader.has_queued_records(ledger) || self.is_block_required(ledger)
+            leader.has_queued_records(state_machine) || self.is_block_required(state_machine)
         })
     }
 
-    fn is_block_required(&self, ledger: &Ledger) -> bool {
-        ledger.state.metadata().time < self.shared.view.lock().required_block_time
+    fn is_block_required(&self, state_machine: &LaneStateMachine) -> bool {
+        state_machine.state.metadata().time < self.shared.view.lock().required_block_time
     }
 
-    /// Fills the empty `block` and applies it to `ledger`; `None` if nothing is admissible. The
+    /// Fills the empty `block` and applies it to `state_machine`; `None` if nothing is admissible. The
     /// caller appends it to the log.
     pub fn build_block(
         &mut self,
         context: &mut Context,
-        ledger: &mut LedgerGuard,
+        state_machine: &mut StateMachineGuard,
         block: Block,
     ) -> Option<Arc<HashedBlock>> {
         let required_time = std::mem::take(&mut self.shared.view.lock().required_block_time);
         let (leader, is_required) =
-            (self.leader.as_mut()?, ledger.state.metadata().time < required_time);
-        let (block, responses) = ledger
-            .with_upgraded(|ledger| leader.build_block(context, ledger, block, is_required))?;
+            (self.leader.as_mut()?, state_machine.state.metadata().time < required_time);
+        let (block, responses) = state_machine.with_upgraded(|state_machine| {
+            leader.build_block(context, state_machine, block, is_required)
+        })?;
         context.observe_latencies(&BLOCK_WAIT, self.proposal_times.drain(..));
-        let has_heavy_block = ledger.tail_bytes() >= HEAVY_BLOCK_BYTES
-            && ledger.tail().any(|block| block.bytes().len() >= HEAVY_BLOCK_BYTES);
-        let is_tentative = self.is_speculative && !has_heavy_block;
+        let has_large_block = state_machine.tail_bytes() >= LARGE_BLOCK_BYTES
+            && state_machine.tail().any(|block| block.bytes().len() >= LARGE_BLOCK_BYTES);
+        let is_tentative = self.is_speculative && !has_large_block;
         leader.send_tentative_block(context, is_tentative.then_some(&block));
         for (caller, response) in responses {
             let (block, step) = (block.metadata, response.into());
@@ -226,19 +244,19 @@ impl Lane {
     }
 
     /// Pushes the lane's status to the leader's peers, if it has changed.
-    pub fn announce_status(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn announce_status(&mut self, context: &mut Context, state_machine: &LaneStateMachine) {
         let Some(leader) = &mut self.leader else { return };
         let listeners = leader.take_status_listeners(&context.registry);
         self.publish_backlog();
         if !listeners.is_empty() {
-            context.broadcast(listeners, self.build_status(context, ledger));
+            context.broadcast(listeners, self.build_status(context, state_machine));
         }
     }
 
     fn handle_leader_input(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         from: Address,
         input: LeaderInput,
     ) {
@@ -247,17 +265,17 @@ impl Lane {
             && self.shared.id == LaneId::CONTROL
         {
             // The records of a sender that has missed a recovery may differ at any version.
-            let epoch = ledger.registry_log.registry().recovery_epoch();
+            let epoch = state_machine.registry_log.registry().recovery_epoch();
             let is_same_history = epochs.first().unwrap_or(&0) >= &epoch;
             let version = if is_same_history { *registry_version } else { 0 };
-            if !ledger.registry_log.get_records_after(version).is_empty() {
+            if !state_machine.registry_log.get_records_after(version).is_empty() {
                 let request = Completion::OutdatedRegistry(from, version);
                 context.send_local(LaneId::NODE_REQUESTS, request);
             }
         }
         let expects_status =
             matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });
-        match (&mut self.leader, self.shared.get_reader(ledger)) {
+        match (&mut self.leader, self.shared.get_reader(state_machine)) {
             (Some(leader), Ok(reader)) => {
                 let (lane_count, store) =
                     (context.registry.parameters().lane_count, &self.node.store);
@@ -267,7 +285,7 @@ impl Lane {
                 };
                 let (is_proposal, queued_bytes) =
                     (matches!(input, LeaderInput::Propose(_)), leader.queued_bytes());
-                leader.handle_input(context, ledger, &reader, has_block, from, input);
+                leader.handle_input(context, state_machine, &reader, has_block, from, input);
                 if is_proposal
                     && leader.queued_bytes() > queued_bytes
                     && self.proposal_times.len() < MAX_BATCH_ITEMS
@@ -280,12 +298,12 @@ impl Lane {
             _ => {}
         }
         if expects_status || self.leader.is_none() {
-            context.send(from, self.build_status(context, ledger));
+            context.send(from, self.build_status(context, state_machine));
         }
     }
 
-    fn build_status(&self, context: &Context, ledger: &Ledger) -> Packet {
-        Packet::Status(self.shared.build_status(ledger, &context.registry, context.now))
+    fn build_status(&self, context: &Context, state_machine: &LaneStateMachine) -> Packet {
+        Packet::Status(self.shared.build_status(state_machine, &context.registry, context.now))
     }
 
     fn publish_backlog(&self) {

@@ -2,11 +2,11 @@
 
 use std::{iter, mem, sync::Arc};
 
-use veract_machine::{Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, HashedBlock, LaneId, Result,
     wire::{Request, Response},
 };
+use veract_state_machine::{Instant, Peer, TaskKind};
 
 use crate::{
     Completion, Context,
@@ -76,7 +76,7 @@ impl LaneRequests {
         let shared = self.shared.clone();
         let copy = accepts_committed_state(&request).then(|| Box::new(request.clone()));
         let mut changes =
-            self.tail_changes.take().filter(|held| held.is_current(&shared.ledger.read()));
+            self.tail_changes.take().filter(|held| held.is_current(&shared.state_machine.read()));
         let mut state = StateReader::new(&shared, changes.as_mut().filter(|_| copy.is_some()));
         let step = self.plan_first_step(context, &mut state, caller, request);
         let item_count = state.item_count;
@@ -135,7 +135,7 @@ impl LaneRequests {
         self.jobs.start_jobs(context);
         let mut repeated = Vec::new();
         if self.deferred_reads.front().is_some_and(|(deadline, _)| *deadline <= context.now) {
-            self.tail_changes = Some(TailChanges::new(&self.shared.ledger.read()));
+            self.tail_changes = Some(TailChanges::new(&self.shared.state_machine.read()));
             let reads = iter::from_fn(|| self.deferred_reads.pop());
             repeated.extend(reads.map(|(deferred, (_, request))| (deferred.caller, request)));
         }
@@ -171,7 +171,7 @@ impl LaneRequests {
         }
         // A drained node may have the only copy of an object, and an object proves itself.
         if !matches!(request, Request::GetObjects(_)) {
-            state.read(0, |ledger| self.shared.get_reader(ledger))?;
+            state.read(0, |state_machine| self.shared.get_reader(state_machine))?;
         }
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
@@ -218,7 +218,7 @@ impl LaneRequests {
                 self.defer_step(DeferredStep { block, caller, request_size, step: *step });
             }
             Step::Read(read) => {
-                let reader = self.shared.get_reader(&self.shared.ledger.read())?;
+                let reader = self.shared.get_reader(&self.shared.state_machine.read())?;
                 self.jobs.push_read(
                     caller,
                     request_size,
@@ -241,12 +241,17 @@ impl LaneRequests {
         self.deferred_reads.front().is_some() || self.deferred_steps.front().is_some()
     }
 
-    /// A step waits for the ledger too, because a later request may read the committed registry.
+    /// A step waits for the state machine too, because a later request may read the committed registry.
     fn pop_decided_step(&mut self) -> Option<(DeferredStep, bool)> {
-        let ledger = self.has_deferred_steps().then(|| self.shared.ledger.read())?;
-        let height = self.shared.get_reader(&ledger).ok()?.height().min(ledger.committed().height);
-        let read = self.deferred_reads.pop_decided(&ledger, height);
-        read.or_else(|| self.deferred_steps.pop_decided(&ledger, height))
+        let state_machine = self.has_deferred_steps().then(|| self.shared.state_machine.read())?;
+        let height = self
+            .shared
+            .get_reader(&state_machine)
+            .ok()?
+            .height()
+            .min(state_machine.committed().height);
+        let read = self.deferred_reads.pop_decided(&state_machine, height);
+        read.or_else(|| self.deferred_steps.pop_decided(&state_machine, height))
     }
 
     fn set_waiting(&mut self, is_waiting: bool) {

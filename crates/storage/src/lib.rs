@@ -1,6 +1,6 @@
 //! The storage role: admits records to replicated lanes, and serves what they certify.
 //!
-//! `veract-replication` orders and certifies a lane's blocks, and `veract-store` keeps them on disk.
+//! `veract-replication` orders and certifies a lane's blocks, and `veract-log-store` keeps them on disk.
 
 mod backoff;
 mod clock;
@@ -17,7 +17,6 @@ mod jobs;
 mod lane;
 mod lane_requests;
 mod leader;
-mod ledger;
 mod machine;
 mod node_roles;
 mod outage_timer;
@@ -31,6 +30,7 @@ mod requests;
 mod role;
 mod shared_lane;
 mod slot_waiters;
+mod state_machine;
 mod state_reader;
 mod step;
 mod stored_registry;
@@ -39,8 +39,8 @@ pub use completion::Completion;
 use completion::Context;
 pub use consistent_prefix::{LanePrefix, Prefix};
 pub use input::{Input, verify_scheduler_signatures};
-pub use ledger::Ledger;
 pub use machine::StorageMachine;
 pub use role::StorageRole;
+pub use state_machine::LaneStateMachine;
 pub use stored_registry::read_stored_registry;
 pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin};

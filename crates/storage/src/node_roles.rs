@@ -57,7 +57,7 @@ impl NodeRoles {
         exchange_time(replica, &self.cut_time, &self.control_time);
         self.leads_lane.store(leads_lane, Relaxed);
         self.leads_cuts.store(replica.get_leading_term().is_some(), Relaxed);
-        let is_excluded = replica.is_excluded(replica.get_appointment().node);
+        let is_excluded = replica.is_excluded(replica.get_leader_instance().node);
         self.is_excluded.store(is_excluded, Relaxed);
         let leads_shared_log = self.leads_control.load(Relaxed);
         replica.set_other_roles(OtherRoles { leads_lane, leads_shared_log, is_excluded });

@@ -5,11 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Instant;
 use veract_protocol::{
     LaneId, NodeId, SECOND,
     wire::{Packet, Penalty},
 };
+use veract_state_machine::Instant;
 
 use crate::Context;
 

@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 
-use veract_machine::Instant;
 use veract_protocol::{
     ProcessId, PublicKey, Registry, Result, admission::Head, ensure, limits::MAX_BATCH_ITEMS,
     wire::PROCESS_PAGE_SIZE,
 };
+use veract_state_machine::Instant;
 
 use crate::state_reader::StateReader;
 
@@ -50,8 +50,8 @@ impl ProcessRanking {
         first: ProcessId,
         owner: Option<PublicKey>,
     ) -> Result<Vec<(ProcessId, Head)>> {
-        let (head_count, owned_count) = state.read(1, |ledger| {
-            let shard = ledger.state.get_shard(first.shard())?;
+        let (head_count, owned_count) = state.read(1, |state_machine| {
+            let shard = state_machine.state.get_shard(first.shard())?;
             Ok((shard.process_count(), owner.map(|owner| shard.get_process_count(&owner))))
         })?;
         if owned_count == Some(0) {
@@ -77,7 +77,9 @@ impl ProcessRanking {
 
     fn rank_processes(&mut self, state: &mut StateReader, now: Instant) -> Result<()> {
         let mut ranks = Vec::new();
-        for shard_index in 0..state.read(0, |ledger| Ok(ledger.state.shards().len()))? {
+        for shard_index in
+            0..state.read(0, |state_machine| Ok(state_machine.state.shards().len()))?
+        {
             state.scan_heads(shard_index, |id, head| ranks.push((Reverse(head.timestamp), id)))?;
         }
         self.expires_at = now + ranks.len() as u64 * REUSE_TIME_PER_HEAD;

@@ -2,6 +2,7 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
+use veract_log_store::{LaneLog, StoreError};
 use veract_protocol::{
     Assignment, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint, Cursor,
     Entry, Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate,
@@ -10,7 +11,6 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     wire::EntryRange,
 };
-use veract_store::{LaneLog, StoreError};
 
 use crate::registry_log::{RegistryLog, select_update_prefix};
 

@@ -10,8 +10,8 @@ use veract_protocol::{
 };
 
 use crate::{
-    ledger::Ledger,
     shared_lane::{SharedLane, SharedNode},
+    state_machine::LaneStateMachine,
     step::Step,
 };
 
@@ -21,11 +21,11 @@ pub fn plan_report(
     query: ReportQuery,
     registry: &Registry,
     node: Arc<SharedNode>,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     membership: Option<u32>,
     status: LaneStatus,
 ) -> Result<Step> {
-    let block = ledger.state.metadata();
+    let block = state_machine.state.metadata();
     ensure!(
         query.get_lane(registry) == block.lane,
         Malformed,
@@ -33,7 +33,7 @@ pub fn plan_report(
         block.lane
     );
     let get_head = |process: veract_protocol::ProcessId| {
-        ledger.state.get_shard(process.shard()).map(|shard| shard.get_head(process))
+        state_machine.state.get_shard(process.shard()).map(|shard| shard.get_head(process))
     };
     let head = query.process.map(get_head).transpose()?;
     let report = LaneReport {
@@ -44,7 +44,7 @@ pub fn plan_report(
         clock_time: status.time,
         leader: status.leader,
         registry_version: if head.is_none() {
-            ledger.get_registry_version()
+            state_machine.get_registry_version()
         } else {
             block.registry_version
         },
@@ -69,12 +69,12 @@ pub fn plan_report(
 pub fn require_recent_block(
     lane: &SharedLane,
     node: &SharedNode,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     status: &mut LaneStatus,
 ) {
     let required_time = status.time.saturating_sub(MAX_TIMESTAMP_SKEW);
     if lane.id != LaneId::CONTROL
-        && ledger.state.metadata().time < required_time
+        && state_machine.state.metadata().time < required_time
         && status.leader.take_if(|leader| *leader == node.identity.node_id).is_some()
     {
         lane.view.lock().required_block_time = required_time;
@@ -85,12 +85,12 @@ pub fn require_recent_block(
 /// schedulers have had their notice, so the leader appends one if its last is not recent.
 pub fn enforce_registry_version(
     lane: &SharedLane,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     status: &LaneStatus,
     version: RegistryVersion,
 ) -> Result<()> {
     const EMPTY_BLOCK_INTERVAL: Timestamp = 100 * MILLISECOND;
-    let required_version = ledger.committed().registry_version;
+    let required_version = state_machine.committed().registry_version;
     if required_version >= version {
         return Ok(());
     }

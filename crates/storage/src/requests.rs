@@ -4,7 +4,7 @@ mod channels;
 
 use std::sync::Arc;
 
-use veract_machine::Instant;
+use veract_log_store::Store;
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, Parent, Registry, RegistryChange, Result, Signed,
     Timestamp, ensure, hash_object,
@@ -12,14 +12,14 @@ use veract_protocol::{
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
     wire::{Request, Response},
 };
-use veract_store::Store;
+use veract_state_machine::Instant;
 
 use crate::{
     denial::{bind_identity, plan_denial, plan_slot_denial},
-    ledger::Ledger,
     reader::{Reader, convert_store_error},
     report::{enforce_registry_version, plan_report, require_recent_block},
     shared_lane::SharedNode,
+    state_machine::LaneStateMachine,
     state_reader::StateReader,
     step::{Append, Step, Validation},
 };
@@ -52,13 +52,14 @@ pub fn plan_request(
     state: &mut StateReader,
 ) -> Result<Step> {
     let lane = state.lane;
-    let build_status = |ledger: &Ledger| lane.build_status(ledger, &registry, now);
+    let build_status =
+        |state_machine: &LaneStateMachine| lane.build_status(state_machine, &registry, now);
     Ok(match request {
         Request::PollChannels(queries) => {
             channels::answer_queries(&queries, &registry, now, node, &mut state.item_count).into()
         }
         Request::GetStatus => {
-            Response::Status(state.read(1, |ledger| Ok(build_status(ledger)))?).into()
+            Response::Status(state.read(1, |state_machine| Ok(build_status(state_machine)))?).into()
         }
         Request::GetHeads(processes) => {
             let heads = state.read_heads(&processes)?;
@@ -68,16 +69,16 @@ pub fn plan_request(
             let counts = state.count_processes(&owners)?;
             state.defer_step(Response::ProcessCounts(counts))?
         }
-        Request::GetReport(query) => state.read(1, |ledger| {
+        Request::GetReport(query) => state.read(1, |state_machine| {
             let membership = lane.get_replica_state().membership;
-            let mut status = build_status(ledger);
+            let mut status = build_status(state_machine);
             if query.process.and(query.message_id).is_some() {
-                require_recent_block(lane, node, ledger, &mut status);
+                require_recent_block(lane, node, state_machine, &mut status);
             }
-            plan_report(query, &registry, node.clone(), ledger, membership, status)
+            plan_report(query, &registry, node.clone(), state_machine, membership, status)
         })?,
-        Request::EnforceRegistryVersion(version) => state.read(1, |ledger| {
-            enforce_registry_version(lane, ledger, &build_status(ledger), version)?;
+        Request::EnforceRegistryVersion(version) => state.read(1, |state_machine| {
+            enforce_registry_version(lane, state_machine, &build_status(state_machine), version)?;
             Ok(Response::Done.into())
         })?,
         Request::DenyOrigin(claim) => {
@@ -163,7 +164,8 @@ fn plan_control_request(
     );
     Ok(match request {
         Request::GetRegistry { after_version } => {
-            let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;
+            let registry_log =
+                state.read(1, |state_machine| Ok(state_machine.registry_log.clone()))?;
             read_response(move |reader| {
                 reader.read_registry_update(&registry_log, after_version).map(Response::Registry)
             })
@@ -192,7 +194,8 @@ fn plan_control_request(
             }))
         }
         Request::SubmitFraudProof(proof) => {
-            let registry_log = state.read(1, |ledger| Ok(ledger.registry_log.clone()))?;
+            let registry_log =
+                state.read(1, |state_machine| Ok(state_machine.registry_log.clone()))?;
             Step::Validate(Validation::FraudProof(Box::new(move || {
                 // A VM of its own frees the proof's module afterwards.
                 let vm = veract_vm::Vm::new(registry.parameters())

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Peer, Role};
+use veract_log_store::Store;
 use veract_protocol::{
     Identity, LaneId, Registry, Result,
     wire::{Packet, Request},
 };
-use veract_replication::{DiskOrigin, Witnesses};
-use veract_store::Store;
+use veract_replication::{DiskOrigin, ObservedCertificates};
+use veract_state_machine::{Peer, Role};
 
 use crate::{StorageMachine, shared_lane::SharedNode, step::get_request_machine};
 
@@ -41,9 +41,12 @@ impl StorageRole {
         self
     }
 
-    /// Makes the restart gates wait for the surveys of `witnesses`, and check their certificates.
-    pub fn with_witnesses(mut self, witnesses: Arc<Witnesses>) -> Self {
-        self.get_unshared_node().witnesses = Some(witnesses);
+    /// Makes the restart gates wait for the certificate queries of `observed_certificates`, and check their certificates.
+    pub fn with_observed_certificates(
+        mut self,
+        observed_certificates: Arc<ObservedCertificates>,
+    ) -> Self {
+        self.get_unshared_node().observed_certificates = Some(observed_certificates);
         self
     }
 

@@ -1,21 +1,21 @@
 //! What the machines of one storage node share about a lane.
 //!
-//! One machine at a time writes a ledger: the lane's leader, or else the machine of the Raft log that
-//! commits it. The request machines only read it, in short steps. Lock `ledger` before the others.
+//! One machine at a time writes a state machine: the lane's leader, or else the machine of the Raft log that
+//! commits it. The request machines only read it, in short steps. Lock `state_machine` before the others.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
-use veract_machine::{Context, Instant, MachineStatus, Peer};
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     Error, Height, Identity, LaneCertificate, LaneId, NodeId, NodeRole, Registry, RegistryUpdate,
     RegistryVersion, Result, Timestamp, ensure,
     wire::{Holder, LaneStatus},
 };
-use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica, Witnesses};
-use veract_store::{LaneLog, Store};
+use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica};
+use veract_state_machine::{Context, Instant, MachineStatus, Peer};
 
-use crate::{ledger::Ledger, node_roles::NodeRoles, reader::Reader};
+use crate::{node_roles::NodeRoles, reader::Reader, state_machine::LaneStateMachine};
 
 /// What all machines of a storage node share.
 pub struct SharedNode {
@@ -25,7 +25,7 @@ pub struct SharedNode {
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
     pub disk_origin: DiskOrigin,
-    pub witnesses: Option<Arc<Witnesses>>,
+    pub observed_certificates: Option<Arc<ObservedCertificates>>,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
 }
@@ -33,8 +33,8 @@ pub struct SharedNode {
 impl SharedNode {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
         let (roles, max_fan_out) = (NodeRoles::default(), DEFAULT_MAX_FAN_OUT);
-        let (disk_origin, witnesses, lanes) = Default::default();
-        Self { identity, store, roles, max_fan_out, disk_origin, witnesses, lanes }
+        let (disk_origin, observed_certificates, lanes) = Default::default();
+        Self { identity, store, roles, max_fan_out, disk_origin, observed_certificates, lanes }
     }
 
     /// Opens the Raft log of `lane`. Blocking.
@@ -42,7 +42,7 @@ impl SharedNode {
         Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
             .with_max_fan_out(registry, self.max_fan_out)
             .with_disk_origin(self.disk_origin)
-            .with_witnesses(self.witnesses.clone())
+            .with_observed_certificates(self.observed_certificates.clone())
     }
 
     /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.
@@ -53,12 +53,12 @@ impl SharedNode {
         replica: Arc<Mutex<ReplicaState>>,
     ) -> Result<Arc<SharedLane>> {
         let (log, node_id) = (self.store.open_lane(id), self.identity.node_id);
-        let mut ledger = Ledger::open(log.clone(), registry, id, node_id)?;
-        if let Err(error) = ledger.replay_log() {
+        let mut state_machine = LaneStateMachine::open(log.clone(), registry, id, node_id)?;
+        if let Err(error) = state_machine.replay_log() {
             tracing::warn!(lane = %id, %error, "the log cannot be replayed until it is repaired");
         }
-        let (ledger, view) = (RwLock::new(ledger), Mutex::default());
-        let lane = Arc::new(SharedLane { id, log, ledger, view, replica, node_id });
+        let (state_machine, view) = (RwLock::new(state_machine), Mutex::default());
+        let lane = Arc::new(SharedLane { id, log, state_machine, view, replica, node_id });
         self.lanes.write().insert(id, lane.clone());
         Ok(lane)
     }
@@ -136,7 +136,7 @@ pub struct LaneView {
 pub struct SharedLane {
     pub id: LaneId,
     pub log: LaneLog,
-    pub ledger: RwLock<Ledger>,
+    pub state_machine: RwLock<LaneStateMachine>,
     pub view: Mutex<LaneView>,
     replica: Arc<Mutex<ReplicaState>>,
     node_id: NodeId,
@@ -165,8 +165,8 @@ impl SharedLane {
     }
 
     /// Returns the view of the certified log, unless this replica must not answer yet.
-    pub fn get_reader(&self, ledger: &Ledger) -> Result<Reader> {
-        let is_ready = ledger.is_current() && self.get_replica_state().is_ready;
+    pub fn get_reader(&self, state_machine: &LaneStateMachine) -> Result<Reader> {
+        let is_ready = state_machine.is_current() && self.get_replica_state().is_ready;
         let reader = self.get_ungated_reader().filter(|_| is_ready);
         reader.ok_or_else(|| describe_unavailable_lane(self.id))
     }
@@ -183,7 +183,7 @@ impl SharedLane {
     /// restart gate: an update proves itself, and its receiver may need it to form a quorum.
     pub fn read_registry_update(&self, version: RegistryVersion) -> Result<Option<RegistryUpdate>> {
         let Some(reader) = self.get_ungated_reader() else { return Ok(None) };
-        let registry_log = self.ledger.read().registry_log.clone();
+        let registry_log = self.state_machine.read().registry_log.clone();
         reader.read_registry_update(&registry_log, version)
     }
 
@@ -197,14 +197,19 @@ impl SharedLane {
         view.leader_hint.filter(|leader| *leader != self.node_id || view.backlog_bytes.is_some())
     }
 
-    pub fn get_block_time(&self, ledger: &Ledger, now: Instant) -> Timestamp {
+    pub fn get_block_time(&self, state_machine: &LaneStateMachine, now: Instant) -> Timestamp {
         let (time, instant) = self.get_replica_state().block_time;
-        time.saturating_add(now.saturating_sub(instant)).max(ledger.state.metadata().time)
+        time.saturating_add(now.saturating_sub(instant)).max(state_machine.state.metadata().time)
     }
 
-    pub fn build_status(&self, ledger: &Ledger, registry: &Registry, now: Instant) -> LaneStatus {
-        let mut holders = vec![None; ledger.state.shards().len()];
-        for grant in ledger.state.grants().values().map(|active| &active.grant) {
+    pub fn build_status(
+        &self,
+        state_machine: &LaneStateMachine,
+        registry: &Registry,
+        now: Instant,
+    ) -> LaneStatus {
+        let mut holders = vec![None; state_machine.state.shards().len()];
+        for grant in state_machine.state.grants().values().map(|active| &active.grant) {
             for shard in &grant.shards {
                 holders[registry.parameters().get_shard_index(*shard)] =
                     Some(Holder { scheduler: grant.scheduler, epoch: grant.epoch });
@@ -212,9 +217,9 @@ impl SharedLane {
         }
         LaneStatus {
             leader: self.get_leader_id(),
-            height: ledger.committed().height,
-            certified_time: ledger.committed().time,
-            time: self.get_block_time(ledger, now),
+            height: state_machine.committed().height,
+            certified_time: state_machine.committed().time,
+            time: self.get_block_time(state_machine, now),
             registry_version: registry.version(),
             holders,
         }
@@ -222,16 +227,17 @@ impl SharedLane {
 
     /// Adds this lane's state to the `status` of the replica that commits it.
     pub fn extend_status(&self, mut status: MachineStatus) -> MachineStatus {
-        let ledger = self.ledger.read();
-        if !ledger.is_current() {
+        let state_machine = self.state_machine.read();
+        if !state_machine.is_current() {
             status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
         } else if self.get_replica_state().is_ready && self.get_ungated_reader().is_none() {
             status.unready_reason.get_or_insert("waiting for the first cut".to_owned());
         }
-        let process_count = ledger.state.shards().iter().map(|shard| shard.process_count() as u64);
+        let process_count =
+            state_machine.state.shards().iter().map(|shard| shard.process_count() as u64);
         status.gauges.extend([
             ("storage_processes", process_count.sum()),
-            ("storage_registry_version", ledger.get_registry_version()),
+            ("storage_registry_version", state_machine.get_registry_version()),
             ("storage_backlog_bytes", self.view.lock().backlog_bytes.unwrap_or(0) as u64),
         ]);
         status

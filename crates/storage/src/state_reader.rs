@@ -6,7 +6,7 @@ use veract_protocol::{
     admission::{Head, find_new_owner},
 };
 
-use crate::{ledger::Ledger, shared_lane::SharedLane, step::Step};
+use crate::{shared_lane::SharedLane, state_machine::LaneStateMachine, step::Step};
 
 /// Lookups under one lock. They take about 30 microseconds if each misses the CPU cache.
 const ITEMS_PER_STEP: usize = 128;
@@ -21,20 +21,21 @@ pub struct TailChanges {
 }
 
 impl TailChanges {
-    pub fn new(ledger: &Ledger) -> Self {
+    pub fn new(state_machine: &LaneStateMachine) -> Self {
         let (committed, (committed_heads, spawn_counts)) =
-            (*ledger.committed(), Default::default());
+            (*state_machine.committed(), Default::default());
         Self { committed, scanned: committed, committed_heads, spawn_counts }
     }
 
     /// Whether no block has been committed or undone since its creation.
-    pub fn is_current(&self, ledger: &Ledger) -> bool {
-        self.committed.height == ledger.committed().height && ledger.has_block(&self.scanned)
+    pub fn is_current(&self, state_machine: &LaneStateMachine) -> bool {
+        self.committed.height == state_machine.committed().height
+            && state_machine.has_block(&self.scanned)
     }
 
-    /// Adds the next block of `ledger`, and returns its number of entries; `None` after the last.
-    fn scan_block(&mut self, ledger: &Ledger) -> Option<usize> {
-        let (block, undo) = ledger.get_tail_block(self.scanned.height + 1)?;
+    /// Adds the next block of `state_machine`, and returns its number of entries; `None` after the last.
+    fn scan_block(&mut self, state_machine: &LaneStateMachine) -> Option<usize> {
+        let (block, undo) = state_machine.get_tail_block(self.scanned.height + 1)?;
         self.scanned = block.metadata;
         for (entry, head) in block.entries().zip(undo.replaced_heads()) {
             self.committed_heads.entry(entry.process()).or_insert(*head);
@@ -51,7 +52,7 @@ pub struct StateReader<'a> {
     pub lane: &'a SharedLane,
     /// If present, heads and process counts are those of the committed blocks, and not the latest.
     tail_changes: Option<&'a mut TailChanges>,
-    /// The ledger's last block at the latest step.
+    /// The state machine's last block at the latest step.
     block: Option<BlockMetadata>,
     /// The items that the steps have visited.
     pub item_count: usize,
@@ -66,14 +67,14 @@ impl<'a> StateReader<'a> {
     pub fn read<T>(
         &mut self,
         item_count: usize,
-        read: impl FnOnce(&Ledger) -> Result<T>,
+        read: impl FnOnce(&LaneStateMachine) -> Result<T>,
     ) -> Result<T> {
-        self.read_with_changes(item_count, |ledger, _| read(ledger))
+        self.read_with_changes(item_count, |state_machine, _| read(state_machine))
     }
 
     pub fn read_heads(&mut self, processes: &[ProcessId]) -> Result<Vec<Head>> {
-        self.read_items(processes, |ledger, changes, process| {
-            let shard = ledger.state.get_shard(process.shard())?;
+        self.read_items(processes, |state_machine, changes, process| {
+            let shard = state_machine.state.get_shard(process.shard())?;
             let committed = changes.and_then(|changes| changes.committed_heads.get(process));
             Ok(committed.copied().unwrap_or_else(|| shard.get_head(*process)))
         })
@@ -85,9 +86,9 @@ impl<'a> StateReader<'a> {
 
     /// Returns the number of spawned processes of each owner in each shard.
     pub fn count_processes(&mut self, owners: &[(PublicKey, ShardId)]) -> Result<Vec<u64>> {
-        self.read_items(owners, |ledger, changes, key @ (owner, shard)| {
+        self.read_items(owners, |state_machine, changes, key @ (owner, shard)| {
             let uncommitted_count = changes.and_then(|changes| changes.spawn_counts.get(key));
-            Ok(ledger.state.get_shard(*shard)?.get_process_count(owner)
+            Ok(state_machine.state.get_shard(*shard)?.get_process_count(owner)
                 - uncommitted_count.unwrap_or(&0))
         })
     }
@@ -99,13 +100,14 @@ impl<'a> StateReader<'a> {
         mut visit: impl FnMut(ProcessId, &Head),
     ) -> Result<()> {
         for partition_index in 0.. {
-            let visited_count = self.read_with_changes(0, |ledger, changes| {
+            let visited_count = self.read_with_changes(0, |state_machine, changes| {
                 let visit_item = |(process, head): &(ProcessId, Head)| {
                     let committed =
                         changes.and_then(|changes| changes.committed_heads.get(process));
                     visit(*process, committed.unwrap_or(head))
                 };
-                let heads = ledger.state.shards()[shard_index].get_head_partition(partition_index);
+                let heads =
+                    state_machine.state.shards()[shard_index].get_head_partition(partition_index);
                 Ok(heads.map(|heads| heads.map(visit_item).count()))
             })?;
             let Some(visited_count) = visited_count else { break };
@@ -116,8 +118,8 @@ impl<'a> StateReader<'a> {
 
     /// Makes `step` wait for the certificate of the blocks whose state this reader shows.
     pub fn defer_step(&mut self, step: impl Into<Step>) -> Result<Step> {
-        let block = self.read_with_changes(0, |ledger, changes| {
-            Ok(changes.map_or(*ledger.state.metadata(), |changes| changes.committed))
+        let block = self.read_with_changes(0, |state_machine, changes| {
+            Ok(changes.map_or(*state_machine.state.metadata(), |changes| changes.committed))
         })?;
         Ok(Step::AfterCertification(block, Box::new(step.into())))
     }
@@ -125,12 +127,13 @@ impl<'a> StateReader<'a> {
     fn read_items<K, T>(
         &mut self,
         keys: &[K],
-        look_up: impl Fn(&Ledger, Option<&TailChanges>, &K) -> Result<T>,
+        look_up: impl Fn(&LaneStateMachine, Option<&TailChanges>, &K) -> Result<T>,
     ) -> Result<Vec<T>> {
         let mut items = Vec::with_capacity(keys.len());
         for keys in keys.chunks(ITEMS_PER_STEP) {
-            self.read_with_changes(keys.len(), |ledger, changes| {
-                let add_item = |key| look_up(ledger, changes, key).map(|item| items.push(item));
+            self.read_with_changes(keys.len(), |state_machine, changes| {
+                let add_item =
+                    |key| look_up(state_machine, changes, key).map(|item| items.push(item));
                 keys.iter().try_for_each(add_item)
             })?;
         }
@@ -141,21 +144,25 @@ impl<'a> StateReader<'a> {
     fn read_with_changes<T>(
         &mut self,
         item_count: usize,
-        read: impl FnOnce(&Ledger, Option<&TailChanges>) -> Result<T>,
+        read: impl FnOnce(&LaneStateMachine, Option<&TailChanges>) -> Result<T>,
     ) -> Result<T> {
         loop {
-            let ledger = self.lane.ledger.read();
-            let last_block = self.block.replace(*ledger.state.metadata());
-            if last_block.is_some_and(|block| !ledger.has_block(&block))
-                || self.tail_changes.as_ref().is_some_and(|changes| !changes.is_current(&ledger))
+            let state_machine = self.lane.state_machine.read();
+            let last_block = self.block.replace(*state_machine.state.metadata());
+            if last_block.is_some_and(|block| !state_machine.has_block(&block))
+                || self
+                    .tail_changes
+                    .as_ref()
+                    .is_some_and(|changes| !changes.is_current(&state_machine))
             {
                 return Err(Error::NotLeader { leader: self.lane.get_leader_id() });
             }
-            match self.tail_changes.as_mut().and_then(|changes| changes.scan_block(&ledger)) {
+            match self.tail_changes.as_mut().and_then(|changes| changes.scan_block(&state_machine))
+            {
                 Some(entry_count) => self.item_count += entry_count,
                 None => {
                     self.item_count += item_count;
-                    return read(&ledger, self.tail_changes.as_deref());
+                    return read(&state_machine, self.tail_changes.as_deref());
                 }
             }
         }

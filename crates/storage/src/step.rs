@@ -1,10 +1,10 @@
 //! The caller of a request, and the steps that remain until its response.
 
-use veract_machine::{Address, Context, Peer};
 use veract_protocol::{
     BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneId, RegistryChange, RegistryVersion,
     Result, Signed, wire::Response,
 };
+use veract_state_machine::{Address, Context, Peer};
 
 use crate::reader::Reader;
 

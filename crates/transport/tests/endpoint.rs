@@ -12,8 +12,8 @@ use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
-use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
+use veract_state_machine::Peer;
 use veract_transport::*;
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(20);

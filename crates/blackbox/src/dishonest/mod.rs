@@ -10,11 +10,11 @@ pub use behavior::Behavior;
 use behavior::InputKind;
 use rand::SeedableRng;
 use veract_compute::{ComputeOptions, ComputeRole};
-use veract_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
 use veract_node::Node;
 use veract_protocol::wire::Packet;
 use veract_protocol::{Identity, LaneId, NodeRole, Registry};
 use veract_scheduler::SchedulerRole;
+use veract_state_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
 
 use crate::Random;
 

@@ -18,12 +18,12 @@ use veract_client::Client;
 use veract_config::{
     BackupRecord, ConfigError, NodeConfig, create_directory_durably, write_registry_file,
 };
-use veract_node::REFILL_MARKER_NAME;
-use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
-use veract_store::{
+use veract_log_store::{
     CopySummary, DirectoryDisk, Disk, ReadOnlyDisk, StoreError, StoreImage,
     copy_store_with_optional_lanes,
 };
+use veract_node::REFILL_MARKER_NAME;
+use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
 
 use self::base::read_base_ends;
 use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};

@@ -1,4 +1,4 @@
-//! `veract restore`, and the consent that a restored tier needs.
+//! `veract restore`, and the data loss override that a restored tier needs.
 //!
 //! A restored node lacks later blocks, and a tier of them would bind slots again. So its restart
 //! gates know that it was restored, and wait until its peers can refill it or an operator accepts
@@ -13,9 +13,9 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file, read_registry};
+use veract_log_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 use veract_protocol::{LaneId, NodeRole, PublicKey, RecoveryEpoch, Registry};
 use veract_storage::Prefix;
-use veract_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 
 use self::registry::LatestRegistry;
 use super::backup::{
@@ -128,7 +128,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         format!(
             "Restored {record}.{exclusion_note}{registry_note}{lost_heights}\nStart the node. It loses nothing if enough \
              other storage nodes are ready to refill it, and otherwise waits for them.\n{}",
-            describe_consent(&arguments.config)
+            describe_data_loss_override(&arguments.config)
         )
     });
     Ok(())
@@ -206,7 +206,7 @@ pub(super) fn format_lanes(lanes: &[LaneId]) -> String {
     Vec::from_iter(lanes.iter().copied().map(format_lane)).join(", ")
 }
 
-/// Records the operator's consent for the node of `config`, which was restored from `record`.
+/// Records the operator's data loss override for the node of `config`, which was restored from `record`.
 pub(super) fn accept_restore(
     config: &NodeConfig,
     record: &BackupRecord,
@@ -219,10 +219,10 @@ pub(super) fn accept_restore(
              repeat this command with --yes."
         )));
     }
-    Ok(BackupRecord::write_consent(&config.data_directory, known_epoch)?)
+    Ok(BackupRecord::write_data_loss_override(&config.data_directory, known_epoch)?)
 }
 
-fn describe_consent(config_file: &Path) -> String {
+fn describe_data_loss_override(config_file: &Path) -> String {
     format!(
         "To continue without them, run `veract network accept-data-loss --config {} --yes`. {LOSS_DESCRIPTION}",
         config_file.display()

@@ -6,9 +6,9 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use veract_examples::STRESS;
-use veract_machine::Peer;
 use veract_protocol::wire::{Envelope, Packet, Request, Response};
 use veract_protocol::*;
+use veract_state_machine::Peer;
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::Fixture;
@@ -154,11 +154,11 @@ async fn expect_conviction(
     let (root, cascade) =
         client.settle(client.sign_message(key, process, "fanout 2 self echo")).await.unwrap();
     let registry = client.registry();
-    let [liar, delayed] = [0, 1]
+    let [byzantine_node, delayed] = [0, 1]
         .map(|index| registry.get_node(registry.get_committee(process.shard())[index]).unwrap());
     let unit = DishonestUnit::replace_node(
         &fixture,
-        liar,
+        byzantine_node,
         cascade.root().result().unwrap().clone(),
         origin,
     );
@@ -182,8 +182,8 @@ async fn expect_conviction(
         .iter()
         .flat_map(|(_, conviction)| conviction.culprits.clone())
         .collect();
-    assert_eq!(culprits, [liar.id]);
-    assert!(!registry.get_committee(process.shard()).contains(&liar.id));
+    assert_eq!(culprits, [byzantine_node.id]);
+    assert!(!registry.get_committee(process.shard()).contains(&byzantine_node.id));
     client.settle(client.sign_message(key, process, "relay 2")).await.unwrap();
 }
 

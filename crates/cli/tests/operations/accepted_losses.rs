@@ -4,14 +4,15 @@ use std::fs;
 use std::sync::Arc;
 
 use veract_cluster::{Cluster, Layout};
+use veract_log_store::{DirectoryDisk, ObjectRepository, OfflineObjects};
 use veract_protocol::{LaneId, ProcessId};
-use veract_store::{DirectoryDisk, ObjectRepository, OfflineObjects};
 
 use crate::rollbacks::list_unready_reasons;
 use crate::support::*;
 use crate::user::{MINIMAL_LAYOUT, User, wait_for_checkpoint};
 
-const CONSENT_COMMAND: &str = "network accept-data-loss --config nodes/storage-0/node.toml --yes";
+const DATA_LOSS_OVERRIDE_COMMAND: &str =
+    "network accept-data-loss --config nodes/storage-0/node.toml --yes";
 
 #[test]
 fn units_become_ready_after_an_accepted_loss_of_segments() {
@@ -136,14 +137,14 @@ fn seal_first_segment(cluster: &Cluster, user: &User, process: &str) {
     });
 }
 
-/// Leaves the storage node starting, with the saved consent.
+/// Leaves the storage node starting, with the saved data loss override.
 fn accept_loss_of_first_segment(cluster: &Cluster, user: &User, lane: LaneId) {
     let directory = user.directory.join(format!("data/storage-0/lane-{lane}"));
     cluster.kill_node("storage-0").unwrap();
     fs::remove_file(directory.join("segments/0000000000.segment")).unwrap();
     cluster.start_node("storage-0").unwrap();
-    wait_until("the node has saved the consent", || {
-        user.build_command(CONSENT_COMMAND).output().unwrap();
+    wait_until("the node has saved the data loss override", || {
+        user.build_command(DATA_LOSS_OVERRIDE_COMMAND).output().unwrap();
         directory.join("accepted-losses").exists()
     });
     cluster.kill_node("storage-0").unwrap();
@@ -168,7 +169,7 @@ fn continue_after_segment_loss(layout: Layout, create_process: fn(&User) -> Stri
     run_json(path, "cluster down --dir .");
     fs::remove_dir_all(path.join("data/storage-0")).unwrap();
     run_json(path, "restore saved --config nodes/storage-0/node.toml");
-    run_json(path, CONSENT_COMMAND);
+    run_json(path, DATA_LOSS_OVERRIDE_COMMAND);
     run_json(path, "cluster up --dir . --timeout 90");
     let marker = path.join("data/storage-0").join(veract_node::REFILL_MARKER_NAME);
     wait_until("the node has checked all its objects", || marker.exists());

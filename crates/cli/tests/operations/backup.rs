@@ -88,7 +88,7 @@ fn restored_node_rejoins_a_running_tier_and_loses_nothing() {
 }
 
 #[test]
-fn restored_tier_binds_no_slot_without_consent() {
+fn restored_tier_binds_no_slot_without_data_loss_override() {
     let directory = start_network();
     let path = directory.path();
     let backup = "backup --config nodes/storage-0/node.toml --out saved";
@@ -107,7 +107,7 @@ fn restored_tier_binds_no_slot_without_consent() {
         fs::remove_dir_all(path.join("data").join(name)).unwrap();
     }
     run_json(path, "restore saved --config nodes/storage-0/node.toml");
-    // Moving the backup into place is no way around the consent.
+    // Moving the backup into place is no way around the data loss override.
     fs::rename(path.join("saved"), path.join("data/storage-1")).unwrap();
     // The restart gates hold the tier back, also after a second start.
     for _ in 0..2 {

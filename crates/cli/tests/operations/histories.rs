@@ -327,7 +327,7 @@ fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn rollback_of_all_data_directories_binds_no_slot_without_consent() {
+async fn rollback_of_all_data_directories_binds_no_slot_without_data_loss_override() {
     let (directory, cluster) = start_network("");
     let path = directory.path();
     let process = spawn_process(path);

@@ -143,7 +143,7 @@ fn old_disks_that_return_after_an_overridden_restore_supply_no_lane() {
 }
 
 #[test]
-fn consent_beside_stopped_nodes_takes_no_earlier_recovery_for_its_own() {
+fn data_loss_override_beside_stopped_nodes_takes_no_earlier_recovery_for_its_own() {
     let cluster =
         start_cluster(Layout { storage_count: 5, replication_factor: Some(3), ..SMALL_LAYOUT });
     let (user, registry) = (User::new(&cluster), cluster.registry());
@@ -168,7 +168,7 @@ fn consent_beside_stopped_nodes_takes_no_earlier_recovery_for_its_own() {
     };
     restore_hosts(&names);
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
-    // The consent allows for 10 s of clock skew.
+    // The data loss override allows for 10 s of clock skew.
     std::thread::sleep(std::time::Duration::from_secs(15));
     names.retain(|name| {
         registry.get_replicas(LaneId(0)).contains(&registry.find_node_by_name(name).unwrap().id)
@@ -210,7 +210,7 @@ fn late_host_joins_a_restore_that_only_the_control_lane_has_finished() {
                 .any(|lane| lane.lane == LaneId::CONTROL && lane.unready_reason.is_none())
         })
     });
-    // The consent allows for 10 s of clock skew.
+    // The data loss override allows for 10 s of clock skew.
     std::thread::sleep(std::time::Duration::from_secs(15));
     restore_host(&names[6]);
     cluster.start_all_nodes().unwrap();

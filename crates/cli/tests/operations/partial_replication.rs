@@ -43,7 +43,7 @@ fn format_restore(directory: &Path, name: &str) -> String {
     format!("restore {backups} --config nodes/{name}/node.toml")
 }
 
-fn format_consent(name: &str) -> String {
+fn format_data_loss_override(name: &str) -> String {
     format!("network accept-data-loss --config nodes/{name}/node.toml --yes")
 }
 
@@ -108,7 +108,7 @@ async fn backup_during_a_pending_addition_has_every_lane_that_the_node_serves() 
 async fn backup_needs_no_segment_of_a_lane_that_the_node_has_left() {
     use std::sync::Arc;
 
-    use veract_store::{DirectoryDisk, Store, StoreOptions};
+    use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 
     let (directory, original, _) = start_network(3).await;
     let path = directory.path();
@@ -191,11 +191,12 @@ async fn earlier_recovery_lets_no_restored_lane_continue_beside_running_ones() {
     run_recovery(&cluster);
     settle_relay(&cluster, &processes).await;
     names.iter().for_each(|name| restore_node(&cluster, name));
-    assert_failure(path, &format_consent(&names[0]), 1, "too few running replicas");
+    assert_failure(path, &format_data_loss_override(&names[0]), 1, "too few running replicas");
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn consent_beside_stopped_nodes_lets_no_restored_lane_continue_beside_their_disks() {
+async fn data_loss_override_beside_stopped_nodes_lets_no_restored_lane_continue_beside_their_disks()
+{
     for (storage_count, has_earlier_recovery) in [(5, false), (7, true)] {
         let (directory, cluster, processes) = start_network(storage_count).await;
         let (path, names) = (directory.path(), list_replica_names(&cluster, LANE));
@@ -208,7 +209,7 @@ async fn consent_beside_stopped_nodes_lets_no_restored_lane_continue_beside_thei
         cluster.kill_all_nodes().unwrap();
         for name in &names {
             restore_node(&cluster, name);
-            run_json(path, &format_consent(name));
+            run_json(path, &format_data_loss_override(name));
         }
         let all_names = list_replica_names(&cluster, LaneId::CONTROL);
         all_names.iter().for_each(|name| cluster.start_node(name).unwrap());
@@ -220,7 +221,13 @@ async fn consent_beside_stopped_nodes_lets_no_restored_lane_continue_beside_thei
             .for_each(|name| wait_for_lane(&cluster, name, LaneId::CONTROL, is_decided));
         names.iter().for_each(|name| wait_for_lane(&cluster, name, LANE, is_decided));
         for name in &all_names {
-            assert!(!build_command(path, &format_consent(name)).output().unwrap().status.success());
+            assert!(
+                !build_command(path, &format_data_loss_override(name))
+                    .output()
+                    .unwrap()
+                    .status
+                    .success()
+            );
         }
         for name in &names {
             let lanes = fetch_report(&cluster, name).unwrap().lanes;
@@ -246,7 +253,7 @@ async fn restore_all_but_one_node() -> (ClusterDirectory, Cluster, Vec<ProcessId
     for node in cluster.nodes().iter().filter(|node| node.name != last_name) {
         if node.role == NodeRole::Storage {
             restore_node(&cluster, &node.name);
-            run_json(path, &format_consent(&node.name));
+            run_json(path, &format_data_loss_override(&node.name));
             cluster.start_node(&node.name).unwrap();
         }
     }
@@ -260,11 +267,11 @@ async fn restore_all_but_one_node() -> (ClusterDirectory, Cluster, Vec<ProcessId
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn last_host_of_a_whole_restore_gets_consent_after_other_lanes_have_continued() {
+async fn last_host_of_a_whole_restore_gets_data_loss_override_after_other_lanes_have_continued() {
     let (directory, cluster, processes, last_name) = restore_all_but_one_node().await;
     let path = directory.path();
     restore_node(&cluster, &last_name);
-    run_json(path, &format_consent(&last_name));
+    run_json(path, &format_data_loss_override(&last_name));
     run_json(path, "cluster up --dir .");
     settle_relay(&cluster, &processes).await;
     assert!(count_audited_slots(path) > 4 * processes.len() as u64);
@@ -281,7 +288,7 @@ async fn host_that_missed_a_restore_supplies_no_lane_to_its_waiting_replicas() {
         });
     }
     erase_node(&cluster, &last_name);
-    names.iter().for_each(|name| drop(run_json(path, &format_consent(name))));
+    names.iter().for_each(|name| drop(run_json(path, &format_data_loss_override(name))));
     run_json(path, "cluster up --dir .");
     settle_relay(&cluster, &processes).await;
     assert!(count_audited_slots(path) > 4 * processes.len() as u64);

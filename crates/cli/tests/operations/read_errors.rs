@@ -36,8 +36,8 @@ fn node_does_not_start_without_its_evidence_of_a_rollback() {
         let arguments = format!("node --config nodes/{name}/node.toml --exit-on-stdin-close");
         assert_read_error(path, &arguments, file);
     }
-    let consent = format!("network accept-data-loss {CONFIG} --yes");
-    assert_read_error(path, &consent, "node.key.positions");
+    let data_loss_override = format!("network accept-data-loss {CONFIG} --yes");
+    assert_read_error(path, &data_loss_override, "node.key.positions");
 }
 
 #[test]

@@ -119,8 +119,8 @@ fn backups_that_lack_a_lane_are_refused() {
     run_json(path, "audit");
     run_json(path, &restore);
     cluster.kill_all_nodes().unwrap();
-    let consent = format!("network accept-data-loss --config {config} --yes");
-    assert_failure(path, &consent, 1, "without a backup of lanes 0");
+    let data_loss_override = format!("network accept-data-loss --config {config} --yes");
+    assert_failure(path, &data_loss_override, 1, "without a backup of lanes 0");
     fs::remove_dir_all(&data_directory).unwrap();
     assert_failure(path, &restore, 2, "no backup holds lanes 0");
 }
@@ -150,8 +150,9 @@ async fn loss_in_one_lane_is_refused_and_the_survivors_are_restored_together() {
     cluster.start_node(names[0]).unwrap();
     wait_for_report(&cluster, names[0]);
     for name in &names[..2] {
-        let consent = format!("network accept-data-loss --config nodes/{name}/node.toml --yes");
-        assert_failure(path, &consent, 1, "too few running replicas");
+        let data_loss_override =
+            format!("network accept-data-loss --config nodes/{name}/node.toml --yes");
+        assert_failure(path, &data_loss_override, 1, "too few running replicas");
     }
     fs::remove_dir_all(path.join("data").join(names[1])).unwrap();
     fs::rename(path.join("backups"), path.join("earlier")).unwrap();
@@ -191,8 +192,10 @@ fn blocks_that_need_a_later_control_lane_are_left_out() {
 fn loss_of_registry_records_that_a_lane_needs_is_refused() {
     use std::sync::Arc;
 
+    use veract_log_store::{
+        DirectoryDisk, RESTORE_MARKER_NAME, ReadOnlyDisk, StoreImage, copy_lanes,
+    };
     use veract_protocol::LaneId;
-    use veract_store::{DirectoryDisk, RESTORE_MARKER_NAME, ReadOnlyDisk, StoreImage, copy_lanes};
 
     let (directory, send) = back_up_with_lagging_control_lane();
     let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
@@ -212,8 +215,8 @@ fn loss_of_registry_records_that_a_lane_needs_is_refused() {
 
     cluster.start_node("storage-0").unwrap();
     wait_until("the node has replayed its lanes, and refuses", || {
-        let consent = "network accept-data-loss --config nodes/storage-0/node.toml";
-        let output = build_command(path, consent).output().unwrap();
+        let data_loss_override = "network accept-data-loss --config nodes/storage-0/node.toml";
+        let output = build_command(path, data_loss_override).output().unwrap();
         String::from_utf8_lossy(&output.stderr).contains("needs registry version")
     });
     run_documented_commands(path, "### After a loss");

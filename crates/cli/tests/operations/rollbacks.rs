@@ -66,7 +66,7 @@ fn assert_no_slot_is_bound(cluster: &Cluster, user: &User, process: &str) {
     });
 }
 
-/// Gives consent to each storage node that asks for it, until all are ready.
+/// Gives an override to each storage node that asks for it, until all are ready.
 pub fn accept_data_loss(cluster: &Cluster) {
     wait_until("the storage nodes are ready", || {
         let mut is_ready = true;
@@ -84,7 +84,7 @@ pub fn accept_data_loss(cluster: &Cluster) {
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
 }
 
-fn assert_consent_starts_a_history(cluster: &Cluster, user: &User, process: &str) {
+fn assert_data_loss_override_starts_a_history(cluster: &Cluster, user: &User, process: &str) {
     accept_data_loss(cluster);
     assert_eq!(user.run_lines(&format!("send {process} --wait --timeout 90"))[0]["slot"], 2);
     assert_eq!(run_json(user.directory, "audit")["violations"], Value::Array(Vec::new()));
@@ -103,12 +103,12 @@ fn tier_that_returns_to_snapshots_of_all_its_hosts_binds_no_slot_again() {
         roll_back_storage(&cluster);
         schedulers.iter().for_each(|name| cluster.start_node(name).unwrap());
         assert_no_slot_is_bound(&cluster, &user, &process);
-        assert_consent_starts_a_history(&cluster, &user, &process);
+        assert_data_loss_override_starts_a_history(&cluster, &user, &process);
     }
 }
 
 #[test]
-fn rolled_back_lane_gets_no_consent_beside_other_lanes() {
+fn rolled_back_lane_gets_no_data_loss_override_beside_other_lanes() {
     let cluster = start_cluster(Layout { replication_factor: Some(3), ..SMALL_LAYOUT });
     let user = User::new(&cluster);
     let process = assign_after_snapshot(&cluster, &user, None);
@@ -158,7 +158,7 @@ async fn check_late_scheduler(lost_command: Option<&str>) {
     cluster.start_node("scheduler-0").unwrap();
     assert_no_slot_is_bound(&cluster, &user, &process);
     cluster.start_all_nodes().unwrap();
-    assert_consent_starts_a_history(&cluster, &user, &process);
+    assert_data_loss_override_starts_a_history(&cluster, &user, &process);
 
     cluster.kill_all_nodes().unwrap();
     fs::write(path, saved_bytes).unwrap();
@@ -169,7 +169,7 @@ async fn check_late_scheduler(lost_command: Option<&str>) {
 
 /// Follows "Disk snapshots" in docs/operations.md.
 #[test]
-fn later_disks_return_without_consent_after_their_snapshots_have_run() {
+fn later_disks_return_without_data_loss_override_after_their_snapshots_have_run() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     let user = User::new(&cluster);
     let process = assign_after_snapshot(&cluster, &user, None);

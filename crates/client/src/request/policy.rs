@@ -286,7 +286,7 @@ impl Requester {
         if signer == owner || signer == self.registry().administrator() {
             return Ok(());
         }
-        // This registry may lack the key's appointment, or the command may precede its replacement.
+        // This registry may lack the record of the key, or the command may precede its replacement.
         let registry = self.get_current_registry().await?;
         if signer == registry.administrator()
             || command.sequence < registry.policy().get_next_sequence(&signer)

@@ -40,9 +40,15 @@ async fn check_lie(name: &str, alter_page: PageAlteration) {
     let expected = read_rows(&client).await.unwrap();
     assert!(expected.iter().map(|row| row.result.slot).eq(1..=3));
     let committee = client.registry().get_committee(ShardId(0)).to_vec();
-    for liar in &committee {
-        network.update(|model| (model.liars, model.alter_page) = ([*liar].into(), alter_page));
-        assert_eq!(read_rows(&client).await.as_ref(), Ok(&expected), "{name} by node {liar}");
+    for byzantine_node in &committee {
+        network.update(|model| {
+            (model.byzantine_nodes, model.alter_page) = ([*byzantine_node].into(), alter_page)
+        });
+        assert_eq!(
+            read_rows(&client).await.as_ref(),
+            Ok(&expected),
+            "{name} by node {byzantine_node}"
+        );
     }
     // Without the third member, the disagreement is an error.
     network.update(|model| model.paused = [committee[0]].into());

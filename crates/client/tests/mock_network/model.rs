@@ -5,11 +5,11 @@
 use std::collections::{HashMap, HashSet};
 
 use veract_client::get_wall_time;
-use veract_machine::Peer;
 use veract_protocol::admission::Head;
 use veract_protocol::testing::{TestNetwork, derive_key};
 use veract_protocol::wire::*;
 use veract_protocol::*;
+use veract_state_machine::Peer;
 
 /// The first storage node.
 pub const INITIAL_LEADER: NodeId = NodeId(9);
@@ -50,8 +50,8 @@ pub struct Model {
     /// The registry that each listed storage node serves, from genesis on.
     pub registries: HashMap<NodeId, RegistryUpdate>,
     /// Compute units that attest empty outboxes and a false state root.
-    pub liars: HashSet<NodeId>,
-    /// What `liars` do to a feed's page before they sign it.
+    pub byzantine_nodes: HashSet<NodeId>,
+    /// What `byzantine_nodes` do to a feed's page before they sign it.
     pub alter_page: PageAlteration,
     /// The time that a shard's committee states for each block.
     pub get_block_time: fn(ShardId) -> Timestamp,
@@ -96,7 +96,7 @@ impl Model {
             ignored_packet_count: 0,
             stale_nodes: HashSet::new(),
             registries: HashMap::new(),
-            liars: HashSet::new(),
+            byzantine_nodes: HashSet::new(),
             alter_page: |_, _| {},
             get_block_time: |_| 1,
             clock_errors: HashMap::new(),
@@ -199,14 +199,16 @@ impl Model {
         assignment
     }
 
-    /// Pushes the attestations of the liars, whatever their committees, and then those of the committee.
+    /// Pushes the attestations of the Byzantine nodes, whatever their committees, and then those of the committee.
     fn push_result(&mut self, result: &ExecutionResult) {
         let Some(route) = self.watches.get(&result.cascade).filter(|_| (self.is_relayed)(result))
         else {
             return;
         };
-        for unit in
-            self.liars.iter().chain(self.ledger.registry.get_committee(result.process.shard()))
+        for unit in self
+            .byzantine_nodes
+            .iter()
+            .chain(self.ledger.registry.get_committee(result.process.shard()))
         {
             let attested = self.attest_result(*unit, vec![result.clone()]);
             self.outbox.push((*route, Packet::Results(attested)));
@@ -218,7 +220,7 @@ impl Model {
         unit: NodeId,
         mut results: Vec<ExecutionResult>,
     ) -> Attested<ExecutionResult> {
-        if self.liars.contains(&unit) {
+        if self.byzantine_nodes.contains(&unit) {
             results.iter_mut().for_each(|result| result.outbox.clear());
         }
         Attested::sign(&self.ledger.get_identity(unit), results)
@@ -272,13 +274,13 @@ impl Model {
         (process, slot): (ProcessId, Slot),
         query: Option<Bytes>,
     ) -> Signed<StateAnswer> {
-        let (log_hash, is_liar) =
-            (self.results[&(process, slot)].log_hash, self.liars.contains(&unit));
+        let (log_hash, is_byzantine_node) =
+            (self.results[&(process, slot)].log_hash, self.byzantine_nodes.contains(&unit));
         let value = match query.filter(|payload| payload.len() == 1) {
-            None => StateValue::Root(if is_liar { Hash::ZERO } else { log_hash }),
+            None => StateValue::Root(if is_byzantine_node { Hash::ZERO } else { log_hash }),
             Some(payload) => {
                 let query = hash_object(&payload);
-                let output = if is_liar { Bytes::new() } else { payload };
+                let output = if is_byzantine_node { Bytes::new() } else { payload };
                 StateValue::Query {
                     query,
                     outcome: Outcome { status: Status::Success, fuel_used: 1, output },
@@ -302,7 +304,7 @@ impl Model {
             result: result.clone(),
         }));
         rows.sort_by_key(|row| row.position);
-        if self.liars.contains(&unit) {
+        if self.byzantine_nodes.contains(&unit) {
             (self.alter_page)(&mut rows, &mut end);
         }
         let rows = Bytes::from(encode(&rows));

@@ -95,12 +95,14 @@ async fn state_needs_threshold_matching_answers() {
     let expected_root = client.submit(sign_tree(&client, 1)).await.unwrap().entry().log_hash();
     let committee = client.registry().get_committee(ShardId(0)).to_vec();
     for member in &committee {
-        network.update(|model| (model.liars, model.paused) = ([*member].into(), [].into()));
+        network
+            .update(|model| (model.byzantine_nodes, model.paused) = ([*member].into(), [].into()));
         assert_eq!(client.read_state(build_process(0), None).await.unwrap().value, expected_root);
-        network.update(|model| (model.liars, model.paused) = ([].into(), [*member].into()));
+        network
+            .update(|model| (model.byzantine_nodes, model.paused) = ([].into(), [*member].into()));
         assert_eq!(client.read_state(build_process(0), None).await.unwrap().value, expected_root);
     }
-    network.update(|model| model.liars = [committee[0]].into());
+    network.update(|model| model.byzantine_nodes = [committee[0]].into());
     let error =
         client.with_timeout(SHORT_TIMEOUT).read_state(build_process(0), None).await.unwrap_err();
     assert_eq!(error.kind(), ErrorKind::Unavailable);
@@ -162,21 +164,21 @@ async fn prefetching_reader_returns_each_slot_once() {
 }
 
 #[tokio::test]
-async fn concurrent_queries_share_requests_and_one_liar_changes_no_answer() {
+async fn concurrent_queries_share_requests_and_one_byzantine_node_changes_no_answer() {
     let (network, client) = MockNetwork::start();
     let committee = client.registry().get_committee(ShardId(0)).to_vec();
-    for liar in [None].into_iter().chain(committee.into_iter().map(Some)) {
-        network.update(|model| model.liars = liar.into_iter().collect());
+    for byzantine_node in [None].into_iter().chain(committee.into_iter().map(Some)) {
+        network.update(|model| model.byzantine_nodes = byzantine_node.into_iter().collect());
         // A new head makes the cached answers of the previous pass stale.
         let log_hash = client.submit(sign_tree(&client, 1)).await.unwrap().entry().log_hash();
         network.update(|model| model.requests.clear());
         let queries = (0..100).map(|index| client.query(build_process(0), None, vec![index]));
         for (index, answer) in (0..).zip(futures::future::try_join_all(queries).await.unwrap()) {
             assert_eq!((&answer.value.output[..], answer.log_hash), (&[index][..], log_hash));
-            assert!(answer.statements.iter().all(|signed| Some(signed.signer) != liar));
+            assert!(answer.statements.iter().all(|signed| Some(signed.signer) != byzantine_node));
         }
         let request_count = network.update(|model| model.requests.len());
-        assert!(liar.is_some() || request_count < 100, "{request_count} requests");
+        assert!(byzantine_node.is_some() || request_count < 100, "{request_count} requests");
     }
 }
 

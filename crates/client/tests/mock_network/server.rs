@@ -7,10 +7,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use veract_client::Client;
-use veract_machine::Peer;
 use veract_protocol::testing::{TestNetwork, build_genesis, derive_key};
 use veract_protocol::wire::Envelope;
 use veract_protocol::{Bytes, NodeId, Parameters, PublicKey, decode, encode};
+use veract_state_machine::Peer;
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::model::Model;

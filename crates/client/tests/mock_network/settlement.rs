@@ -66,11 +66,11 @@ async fn empty_outbox_from_one_member_and_all_outsiders_is_not_accepted() {
     let (network, client) = MockNetwork::start();
     let registry = client.registry();
     let honest = &registry.get_committee(ShardId(0))[1..];
-    let liars = registry
+    let byzantine_nodes = registry
         .nodes()
         .iter()
         .filter(|node| node.role == NodeRole::Compute && !honest.contains(&node.id));
-    network.update(|model| model.liars = liars.map(|node| node.id).collect());
+    network.update(|model| model.byzantine_nodes = byzantine_nodes.map(|node| node.id).collect());
     let (root, cascade) = client.settle(sign_tree(&client, 2)).await.unwrap();
     assert_eq!(cascade.messages().len(), 3);
     assert_eq!(client.trace(&root).await.unwrap().results().count(), 3);

@@ -234,7 +234,7 @@ async fn resume_waits_for_deferred_messages_in_both_scopes_and_under_a_limit() {
     }
 }
 
-/// The client reaches neither the data lanes' new leader nor the scheduler that it has appointed.
+/// The client reaches neither the data lanes' new leader nor the scheduler that it has selected.
 #[tokio::test]
 async fn pause_is_not_confirmed_by_the_holder_that_a_deposed_leader_names() {
     const NEW_LEADER: NodeId = NodeId(12);

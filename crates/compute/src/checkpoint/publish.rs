@@ -6,11 +6,11 @@ use futures::{
     future,
     stream::{self, FuturesUnordered},
 };
-use veract_machine::TaskKind;
 use veract_protocol::{
     Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, Result, SECOND, Signed,
     wire::{Request, Response},
 };
+use veract_state_machine::TaskKind;
 use veract_vm::{Process, StateManifest};
 
 use super::{ChainLink, OBJECT_TIMEOUT, is_committee_member};

@@ -18,27 +18,27 @@ pub const MAX_CURSOR_BYTES: usize = 256 << 20;
 
 /// What remains to be done for a process. A lower value demands more of a recovering unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum Obligation {
+pub enum PendingWork {
     /// Outboxes from this slot on may be unscheduled, and a timer may be pending.
     Replay(Slot),
     /// Every outbox is scheduled, and a timer with this wake time is pending.
     Wake(Timestamp),
 }
 
-/// States that, apart from `obligations`, the outbox of every entry up to `height` is scheduled,
+/// States that, apart from `pending_work_items`, the outbox of every entry up to `height` is scheduled,
 /// and that no process whose log ends at or below `height` has a pending timer.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ShardCursor {
     pub height: Height,
-    pub obligations: BTreeMap<ProcessId, Obligation>,
+    pub pending_work_items: BTreeMap<ProcessId, PendingWork>,
 }
 
 /// The changes to one unit's cursors in one lane.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct CursorUpdate {
     pub heights: BTreeMap<ShardId, Height>,
-    /// `None` removes the obligation.
-    pub changes: Vec<(ProcessId, Option<Obligation>)>,
+    /// `None` removes the pending work.
+    pub changes: Vec<(ProcessId, Option<PendingWork>)>,
 }
 
 /// Identifies a record in the series that starts with a full cursor.
@@ -125,19 +125,20 @@ impl CursorReader {
     }
 
     /// Keeps only the heights, so that a long-lived reader does not grow with what a unit lists.
-    pub fn discard_obligations(&mut self) {
-        self.shards.values_mut().for_each(|cursor| cursor.obligations.clear());
+    pub fn discard_pending_work_items(&mut self) {
+        self.shards.values_mut().for_each(|cursor| cursor.pending_work_items.clear());
     }
 
     fn apply_update(&mut self, update: CursorUpdate) {
         for (shard, height) in update.heights {
             self.shards.entry(shard).or_default().height = height;
         }
-        for (process, obligation) in update.changes {
-            let obligations = &mut self.shards.entry(process.shard()).or_default().obligations;
-            match obligation {
-                Some(obligation) => obligations.insert(process, obligation),
-                None => obligations.remove(&process),
+        for (process, pending_work) in update.changes {
+            let pending_work_items =
+                &mut self.shards.entry(process.shard()).or_default().pending_work_items;
+            match pending_work {
+                Some(pending_work) => pending_work_items.insert(process, pending_work),
+                None => pending_work_items.remove(&process),
             };
         }
     }

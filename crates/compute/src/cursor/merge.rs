@@ -4,10 +4,10 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use veract_protocol::{Height, ProcessId, Slot};
 
-use super::format::{Obligation, ShardCursor};
+use super::format::{PendingWork, ShardCursor};
 
 /// A cursor that is further than this below the threshold height is ignored. A closer one can
-/// outvote a false obligation, at the cost of scanning the blocks in between.
+/// outvote false pending work, at the cost of scanning the blocks in between.
 const MAX_CURSOR_LAG: Height = 4_096;
 
 /// The cursors of one committee for one shard, extended by the entries above their heights.
@@ -34,26 +34,28 @@ impl CursorMerge {
 
     /// The processes that any cursor lists, with repetitions.
     pub fn processes(&self) -> impl Iterator<Item = ProcessId> {
-        self.cursors.iter().flat_map(|cursor| cursor.obligations.keys().copied())
+        self.cursors.iter().flat_map(|cursor| cursor.pending_work_items.keys().copied())
     }
 
     /// Records that the cursors below `height` say nothing about `slot` of `process`.
     pub fn add_entry(&mut self, height: Height, process: ProcessId, slot: Slot) {
         for cursor in self.cursors.iter_mut().filter(|cursor| cursor.height < height) {
-            let obligation = cursor.obligations.entry(process).or_insert(Obligation::Replay(slot));
-            *obligation = Obligation::Replay(slot).min(*obligation);
+            let pending_work =
+                cursor.pending_work_items.entry(process).or_insert(PendingWork::Replay(slot));
+            *pending_work = PendingWork::Replay(slot).min(*pending_work);
         }
     }
 
     /// Returns, for each process, the least work that `threshold` members consider sufficient. One
     /// of them is honest, so no outbox or timer is left out.
-    pub fn decide_obligations(&self) -> BTreeMap<ProcessId, Obligation> {
-        let decide_obligation = |process| {
-            let claims = self.cursors.iter().filter_map(|cursor| cursor.obligations.get(&process));
+    pub fn decide_pending_work_items(&self) -> BTreeMap<ProcessId, PendingWork> {
+        let decide_pending_work = |process| {
+            let claims =
+                self.cursors.iter().filter_map(|cursor| cursor.pending_work_items.get(&process));
             let mut claims: Vec<_> = claims.collect();
             claims.sort_unstable();
             Some((process, **claims.get(self.cursors.len() - self.threshold)?))
         };
-        self.processes().filter_map(decide_obligation).collect()
+        self.processes().filter_map(decide_pending_work).collect()
     }
 }

@@ -8,7 +8,7 @@ mod recovery;
 mod tests;
 mod writer;
 
-pub use format::Obligation;
+pub use format::PendingWork;
 pub use monitor::PeerMonitor;
 pub use recovery::{Recovery, recover_shards};
 pub use writer::{CursorAppended, CursorWriter};

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     Height, LaneId, NodeId, RegistryVersion, Result, SECOND, ShardId, wire::Packet,
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{format::CursorReader, recovery::fetch_cursors};
 use crate::{storage, tasks::Io};
@@ -61,7 +61,7 @@ impl PeerMonitor {
             let mut reader = self.readers.remove(&unit).unwrap_or_default();
             if !list_lagging_shards(&reader).is_empty() {
                 reader = fetch_cursors(io, unit, reader).await?;
-                reader.discard_obligations();
+                reader.discard_pending_work_items();
             }
             reports.extend(list_lagging_shards(&reader).into_iter().map(|shard| (shard, unit)));
             self.readers.insert(unit, reader);

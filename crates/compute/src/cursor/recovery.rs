@@ -3,16 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
-use veract_machine::TaskKind;
 use veract_protocol::{
     Committee, Error, Hash, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot,
     ensure,
     limits::MAX_BATCH_ITEMS,
     wire::{PROCESS_PAGE_SIZE, Request, Response},
 };
+use veract_state_machine::TaskKind;
 
 use super::{
-    format::{CursorReader, MAX_CURSOR_BYTES, Obligation, ShardCursor},
+    format::{CursorReader, MAX_CURSOR_BYTES, PendingWork, ShardCursor},
     merge::CursorMerge,
 };
 use crate::{
@@ -30,10 +30,10 @@ type KnownHead = (Slot, Option<Hash>);
 type UnitCursors = BTreeMap<ShardId, ShardCursor>;
 
 pub struct Recovery {
-    /// `obligations` cover every entry of the shards up to this height.
+    /// `pending_work_items` cover every entry of the shards up to this height.
     pub height: Height,
     /// Each process with unfinished work, and its head as of `height`.
-    pub obligations: Vec<(ProcessId, Obligation, KnownHead)>,
+    pub pending_work_items: Vec<(ProcessId, PendingWork, KnownHead)>,
     /// What this unit had logged.
     pub own_cursors: UnitCursors,
 }
@@ -91,14 +91,14 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
         };
         (merges, head_slots) = io.run_on_worker(TaskKind::Compute, scan_feed).await;
     }
-    let decide_obligations = move |_: &Io| {
-        let obligations = merges.values().flat_map(CursorMerge::decide_obligations);
-        obligations
-            .map(|(process, obligation)| (process, obligation, head_slots[&process]))
+    let decide_pending_work_items = move |_: &Io| {
+        let pending_work_items = merges.values().flat_map(CursorMerge::decide_pending_work_items);
+        pending_work_items
+            .map(|(process, pending_work)| (process, pending_work, head_slots[&process]))
             .collect()
     };
-    let obligations = io.run_on_worker(TaskKind::Compute, decide_obligations).await;
-    Recovery { height: scanned_height, obligations, own_cursors }
+    let pending_work_items = io.run_on_worker(TaskKind::Compute, decide_pending_work_items).await;
+    Recovery { height: scanned_height, pending_work_items, own_cursors }
 }
 
 async fn retry_until_success<T, F: Future<Output = Result<T>>>(

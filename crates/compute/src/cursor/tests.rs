@@ -4,10 +4,10 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_protocol::{Cursor, Height, LaneId, ProcessId, ShardId, hash_object};
 
 use super::{
-    format::{CursorReader, CursorUpdate, Obligation, SeriesPosition, ShardCursor},
+    format::{CursorReader, CursorUpdate, PendingWork, SeriesPosition, ShardCursor},
     merge::CursorMerge,
 };
-use Obligation::{Replay, Wake};
+use PendingWork::{Replay, Wake};
 
 const SHARD: ShardId = ShardId(0);
 
@@ -15,30 +15,30 @@ fn derive_process(index: u32) -> ProcessId {
     ProcessId::new(SHARD, hash_object(&index.to_le_bytes()))
 }
 
-fn build_cursor(height: Height, obligation: Option<Obligation>) -> ShardCursor {
+fn build_cursor(height: Height, pending_work: Option<PendingWork>) -> ShardCursor {
     ShardCursor {
         height,
-        obligations: obligation
-            .map(|obligation| (derive_process(0), obligation))
+        pending_work_items: pending_work
+            .map(|pending_work| (derive_process(0), pending_work))
             .into_iter()
             .collect(),
     }
 }
 
 /// Merges `cursors` for one process, whose slots 1, 2, 3 and so on are at `entry_heights`.
-fn merge_cursors(cursors: Vec<ShardCursor>, entry_heights: &[Height]) -> Option<Obligation> {
+fn merge_cursors(cursors: Vec<ShardCursor>, entry_heights: &[Height]) -> Option<PendingWork> {
     let mut merge = CursorMerge::new(cursors, 2);
     let start_height = merge.get_start_height();
     for (slot, height) in (1..).zip(entry_heights).filter(|(_, height)| **height > start_height) {
         merge.add_entry(*height, derive_process(0), slot);
     }
-    merge.decide_obligations().remove(&derive_process(0))
+    merge.decide_pending_work_items().remove(&derive_process(0))
 }
 
 fn build_records(
     position: &mut SeriesPosition,
     height: Height,
-    changes: Vec<(ProcessId, Option<Obligation>)>,
+    changes: Vec<(ProcessId, Option<PendingWork>)>,
 ) -> Vec<Cursor> {
     CursorUpdate { heights: [(SHARD, height)].into(), changes }.to_records(LaneId(0), position)
 }
@@ -110,7 +110,7 @@ fn large_update_applies_only_with_its_last_fragment() {
     let are_full = Vec::from_iter(records.iter().map(|record| record.is_full));
     assert_eq!(are_full, [[true].as_slice(), &[false; 23]].concat());
     assert!(read_records(&records[..23]).is_empty());
-    assert_eq!(read_records(&records)[&SHARD].obligations.len(), 40_000);
+    assert_eq!(read_records(&records)[&SHARD].pending_work_items.len(), 40_000);
 }
 
 #[test]
@@ -118,8 +118,8 @@ fn repeated_foreign_and_malformed_records_are_ignored() {
     let (process, mut position) = (derive_process(0), SeriesPosition { series: 1, index: 0 });
     let [full, second, third, fourth] =
         [(1, Some(Replay(1))), (2, Some(Wake(9))), (3, None), (4, Some(Replay(5)))].map(
-            |(height, obligation)| {
-                build_records(&mut position, height, vec![(process, obligation)]).remove(0)
+            |(height, pending_work)| {
+                build_records(&mut position, height, vec![(process, pending_work)]).remove(0)
             },
         );
     let foreign =

@@ -5,8 +5,8 @@ use std::{
     mem,
 };
 
-use veract_machine::Instant;
 use veract_protocol::{Cursor, Height, MILLISECOND, SECOND, ShardId, Signed, wire::Request};
+use veract_state_machine::Instant;
 
 use super::format::{CursorUpdate, SeriesPosition, ShardCursor};
 use crate::{execution::Executor, storage, subscription::Subscription, tasks::Io};
@@ -41,7 +41,7 @@ pub struct CursorWriter {
     position: SeriesPosition,
     /// The bytes that the current series may still grow by.
     remaining_series_bytes: usize,
-    /// The served shards whose obligations the current series tracks, with their logged heights.
+    /// The served shards whose pending work items the current series tracks, with their logged heights.
     logged_heights: BTreeMap<ShardId, Height>,
     /// The last cursors of shards that are not in `logged_heights`, with their expiry times.
     former: BTreeMap<ShardId, (ShardCursor, Instant)>,
@@ -78,12 +78,14 @@ impl CursorWriter {
             heights.remove(&shard);
         }
         if let Some(height) = self.logged_heights.remove(&shard) {
-            let obligations = executor
-                .logged_obligations()
+            let pending_work_items = executor
+                .logged_pending_work_items()
                 .filter(|(process, _)| process.shard() == shard)
                 .collect();
-            self.former
-                .insert(shard, (ShardCursor { height, obligations }, now + FORMER_SHARD_RETENTION));
+            self.former.insert(
+                shard,
+                (ShardCursor { height, pending_work_items }, now + FORMER_SHARD_RETENTION),
+            );
         }
     }
 
@@ -106,7 +108,8 @@ impl CursorWriter {
             self.phase = Phase::Sampled(now + HEIGHT_AGE, subscription.heights().collect());
             return;
         };
-        let update = CursorUpdate { changes: executor.update_obligations(&heights), heights };
+        let update =
+            CursorUpdate { changes: executor.update_pending_work_items(&heights), heights };
         if update.changes.is_empty()
             && !update.heights.iter().any(|(shard, height)| self.is_outdated(*shard, *height))
         {
@@ -131,7 +134,7 @@ impl CursorWriter {
         executor: &Executor,
     ) -> Vec<Cursor> {
         self.logged_heights.clone_from(&update.heights);
-        // The series still has the obligations that this unit logged when it last served the shard.
+        // The series still has the pending work items that this unit logged when it last served the shard.
         let has_rejoined_shard = update.heights.keys().any(|shard| self.former.contains_key(shard));
         let is_full = has_rejoined_shard
             || self.remaining_series_bytes == 0
@@ -145,10 +148,12 @@ impl CursorWriter {
             update
                 .heights
                 .extend(self.former.iter().map(|(shard, (cursor, _))| (*shard, cursor.height)));
-            let former = self.former.values().flat_map(|(cursor, _)| cursor.obligations.clone());
-            let obligations = executor.logged_obligations().chain(former);
-            update.changes =
-                obligations.map(|(process, obligation)| (process, Some(obligation))).collect();
+            let former =
+                self.former.values().flat_map(|(cursor, _)| cursor.pending_work_items.clone());
+            let pending_work_items = executor.logged_pending_work_items().chain(former);
+            update.changes = pending_work_items
+                .map(|(process, pending_work)| (process, Some(pending_work)))
+                .collect();
         }
         let records = update.to_records(self.io.lane, &mut self.position);
         let byte_count = records.iter().map(|record| record.data.len()).sum();

@@ -2,17 +2,17 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     Attested, Hash, Identity, MILLISECOND, Message, Parent, Premise, ShardId, wire::Packet,
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{channel::Channel, is_attester, split_batches};
 use crate::Context;
 
 /// A scheduler counts the previous committee until its lane's leader reports the change to it, which
 /// takes a heartbeat and a round trip.
-const SEAT_OVERLAP: u64 = 250 * MILLISECOND;
+const COMMITTEE_MEMBERSHIP_OVERLAP: u64 = 250 * MILLISECOND;
 
 /// A message with its id and origin.
 pub type Leaf = (Hash, Message, Option<Parent>);
@@ -21,8 +21,8 @@ pub type Leaf = (Hash, Message, Option<Parent>);
 #[derive(Default)]
 pub struct Batches {
     messages: BTreeMap<(Option<Premise>, Address), Vec<Leaf>>,
-    /// The shards whose seat this unit has just lost, and until when it still attests for them.
-    former_seats: BTreeMap<ShardId, Instant>,
+    /// The shards whose committee membership this unit has just lost, and until when it still attests for them.
+    former_committee_memberships: BTreeMap<ShardId, Instant>,
 }
 
 impl Batches {
@@ -30,8 +30,8 @@ impl Batches {
         self.messages.is_empty()
     }
 
-    pub fn add_former_seat(&mut self, now: Instant, shard: ShardId) {
-        self.former_seats.insert(shard, now + SEAT_OVERLAP);
+    pub fn add_former_committee_membership(&mut self, now: Instant, shard: ShardId) {
+        self.former_committee_memberships.insert(shard, now + COMMITTEE_MEMBERSHIP_OVERLAP);
     }
 
     pub fn add_message(&mut self, premise: Option<Premise>, holder: Address, leaf: Leaf) {
@@ -49,7 +49,9 @@ impl Batches {
     pub fn send_packets(&mut self, context: &mut Context, identity: &Identity) {
         while let Some(((premise, address), mut messages)) = self.messages.pop_first() {
             messages.retain(|(_, message, _)| {
-                let until = message.source().and_then(|id| self.former_seats.get(&id.shard()));
+                let until = message
+                    .source()
+                    .and_then(|id| self.former_committee_memberships.get(&id.shard()));
                 is_attester(&context.registry, identity, message)
                     || until.is_some_and(|until| context.now < *until)
             });

@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::Instant;
 use veract_protocol::{
     Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
     wire::ChannelRange,
 };
+use veract_state_machine::Instant;
 
 use super::{
     batches::Leaf,

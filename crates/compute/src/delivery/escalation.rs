@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::Address;
 use veract_protocol::{Attested, MILLISECOND, SECOND, wire::Packet};
+use veract_state_machine::Address;
 
 use super::{
     batches::Leaf,

@@ -24,7 +24,7 @@ use veract_protocol::{
 /// The approximate size of a message or result without its variable parts.
 const FIXED_ITEM_BYTES: usize = 256;
 
-/// Whether the unit with `identity` has a seat for the source of `message`, and is not on standby.
+/// Whether the unit with `identity` has a committee membership for the source of `message`, and is not on standby.
 fn is_attester(registry: &Registry, identity: &Identity, message: &Message) -> bool {
     let get_committee = |source: veract_protocol::ProcessId| registry.get_committee(source.shard());
     message.source().is_some_and(|source| get_committee(source).contains(&identity.node_id))

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Parent, Premise,
     ProcessId, Registry, ShardId, Slot, Timestamp,
@@ -12,6 +11,7 @@ use veract_protocol::{
     prefetch_value,
     wire::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS},
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{
     batches::{Batches, Leaf},
@@ -243,9 +243,9 @@ impl Outbox {
         self.spawn_order.remove_sources(is_source);
     }
 
-    /// Keeps attesting the messages of `source_shard` for a moment after losing its seat.
-    pub fn add_former_seat(&mut self, now: Instant, source_shard: ShardId) {
-        self.batches.add_former_seat(now, source_shard);
+    /// Keeps attesting the messages of `source_shard` for a moment after losing its committee membership.
+    pub fn add_former_committee_membership(&mut self, now: Instant, source_shard: ShardId) {
+        self.batches.add_former_committee_membership(now, source_shard);
     }
 
     /// Attests the pending messages of `source_shard` again, for its new committee.

@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use veract_machine::Instant;
 use veract_protocol::{
     LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, Registry, Result, SECOND, Timestamp, ensure,
     wire::{ChannelAnswer, ChannelQuery, Request, Response},
 };
+use veract_state_machine::Instant;
 
 use crate::{
     storage::{self, unpack_response},

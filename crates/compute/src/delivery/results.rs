@@ -6,7 +6,6 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use routes::{ResultRoute, ResultRoutes};
-use veract_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, Origins, Parent, bind_origin,
     compute_attestation_digest,
@@ -14,6 +13,7 @@ use veract_protocol::{
     merkle::Tree,
     wire::Packet,
 };
+use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 
 use super::{Outbox, estimate_result_size, split_batches};
 use crate::Context;

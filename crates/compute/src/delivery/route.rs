@@ -1,10 +1,10 @@
 //! What a unit knows about the schedulers and the leader of a target lane.
 
-use veract_machine::Address;
 use veract_protocol::{
     Height, LaneId, NodeId,
     wire::{Holder, LaneStatus, compute_holder_digest},
 };
+use veract_state_machine::Address;
 
 pub struct Route {
     pub lane: LaneId,

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::Instant;
 use veract_protocol::{
     Message, Parent, ProcessId, Slot, Timer, Timestamp, limits::MAX_BATCH_ITEMS,
 };
+use veract_state_machine::Instant;
 
 use super::{batches::Leaf, channel::Backoff};
 use crate::replay::Snapshot;

@@ -4,7 +4,7 @@
 //! latency. Such a channel gets the largest window that does not lengthen its own round trip. A fixed
 //! small one would cap its rate, and a burst would leave a backlog that never drains.
 
-use veract_machine::Instant;
+use veract_state_machine::Instant;
 
 const MAX_MESSAGES: usize = 4_096;
 const MIN_MESSAGES: usize = 192;

@@ -1,7 +1,7 @@
 //! Hands the states at checkpoint slots to background tasks, one at a time for each process.
 
-use veract_machine::Instant;
 use veract_protocol::{ProcessId, Slot};
+use veract_state_machine::Instant;
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,

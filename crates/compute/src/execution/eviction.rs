@@ -2,8 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use veract_machine::Instant;
 use veract_protocol::SECOND;
+use veract_state_machine::Instant;
 
 use super::{Executor, ProcessKey, record::Activity};
 

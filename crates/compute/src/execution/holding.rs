@@ -1,16 +1,16 @@
 //! Holds the processes that the policy pauses, throttles or limits, and paces bulk traffic.
 //!
 //! A held process is not executed, so its outbox and its timer stay in its log, and its cursor
-//! obligation keeps them there across restarts.
+//! pending work keeps them there across restarts.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
-use veract_machine::Instant;
 use veract_protocol::{
     HashedEntry, Message, ProcessId, PublicKey, ShardId, Timestamp,
     policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
+use veract_state_machine::Instant;
 use veract_vm::Applied;
 
 use super::{

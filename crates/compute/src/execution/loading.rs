@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::TaskKind;
 use veract_protocol::{Hash, HashedEntry, Result};
+use veract_state_machine::TaskKind;
 
 use super::{
     ExecutionEvent, Executor, OwnerKey, ProcessKey,

@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
@@ -16,6 +15,7 @@ use veract_protocol::{
     },
     wire::{Packet, Request, Response},
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
@@ -23,7 +23,7 @@ use super::{
     slot_usage::{SliceUsage, SlotUsage},
 };
 use crate::{
-    seats::list_served_shards,
+    committee_memberships::list_served_shards,
     storage::{self, unpack_response},
     tasks::Io,
 };

@@ -11,9 +11,9 @@ mod keys;
 mod load_queue;
 mod loading;
 mod metering;
-mod obligations;
 mod owner_lookup;
 mod owners;
+mod pending_work_items;
 mod prefetch;
 mod preloading;
 mod record;
@@ -42,11 +42,11 @@ pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
 use speculation::WaitingProcesses;
 use speculative_worker::SpeculativeOutput;
-use veract_machine::Instant;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
     admission::PartitionedMap, policy::Policy,
 };
+use veract_state_machine::Instant;
 use worker::WorkerSlice;
 
 use crate::{

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use slotmap::SlotMap;
-use veract_machine::TaskKind;
 use veract_protocol::{HashedEntry, PublicKey};
+use veract_state_machine::TaskKind;
 
 use super::{OwnerKey, ProcessKey, record::ProcessRecord};
 use crate::replay_gate::OwnerGate;

@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::Instant;
 use veract_protocol::{
     CascadeId, Hash, HashedEntry, Height, Parent, Premise, ProcessId, PublicKey, Slot, Timer,
     policy::Runaway,
 };
+use veract_state_machine::Instant;
 use veract_vm::Process;
 
 use super::{OwnerKey, forks::SpeculativeFork};
-use crate::{checkpoint::ChainLink, cursor::Obligation, replay::Snapshot};
+use crate::{checkpoint::ChainLink, cursor::PendingWork, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
 const MAX_UNCONFIRMED_BYTES: usize = 4 << 20;
@@ -132,7 +132,7 @@ pub struct ProcessRecord {
     /// The timer as of the last time that the process had no backlog.
     pub timer: Option<Timer>,
     /// What this unit's cursor in the log says about the process.
-    pub logged_obligation: Option<Obligation>,
+    pub logged_pending_work: Option<PendingWork>,
     /// `None` until the first checkpoint, and while `snapshot` is `None`.
     pub checkpoints: Option<Box<CheckpointQueue>>,
     /// The slot and time of the last fork that was kept for readers.
@@ -170,7 +170,7 @@ impl ProcessRecord {
             state_bytes: 0,
             unconfirmed_bytes: 0,
             timer: None,
-            logged_obligation: None,
+            logged_pending_work: None,
             checkpoints: None,
             last_fork: (head_slot, 0),
             is_slow: false,
@@ -245,7 +245,7 @@ impl ProcessRecord {
             && self.activity == Activity::Idle
             && self.unconfirmed_bytes == 0
             && self.timer.is_none()
-            && self.logged_obligation.is_none()
+            && self.logged_pending_work.is_none()
     }
 
     /// Returns the owner in the state or in the next entry. The process id commits to it.

@@ -8,13 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     CascadeId, MILLISECOND, NodeId, Registry, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{Meter, MeterReading, Runaway},
     wire::Packet,
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{Executor, metering::MeterKey, slot_usage::SAMPLE_BYTES};
 

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::Instant;
 use veract_protocol::{HashedEntry, Height, Parent, SECOND, Slot};
+use veract_state_machine::Instant;
 use veract_vm::{Applied, HostError};
 
 use super::{

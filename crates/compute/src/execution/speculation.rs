@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::Instant;
 use veract_protocol::{HashedEntry, Height, Premise, ShardId};
+use veract_state_machine::Instant;
 use veract_vm::{Applied, HostError};
 
 use super::{

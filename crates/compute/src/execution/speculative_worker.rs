@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::Instant;
+use veract_state_machine::Instant;
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,

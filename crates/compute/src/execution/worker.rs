@@ -2,8 +2,8 @@
 
 use std::{collections::VecDeque, sync::atomic::Ordering::Relaxed};
 
-use veract_machine::TaskKind;
 use veract_protocol::{HashedEntry, Slot};
+use veract_state_machine::TaskKind;
 use veract_vm::{Applied, HostError, Process};
 
 use super::slice::{Slice, SliceEnd, SliceLimits, run_slice};

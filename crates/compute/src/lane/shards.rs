@@ -3,29 +3,29 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     NodeStatus, Registry, Result, ShardId,
     limits::check_limit,
     wire::{Packet, Response, UnitReport},
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{LaneUnit, build_sink};
 use crate::{
     Context,
     checkpoint::rebuild_checkpoints,
+    committee_memberships::{list_served_lanes, list_served_shards},
     cursor::{Recovery, recover_shards},
     options::LaneBudget,
-    seats::{list_served_lanes, list_served_shards},
     site::SiteState,
     storage,
 };
 
-/// Taking over more obligations in one flush would delay the lane's other shards.
-const OBLIGATIONS_PER_FLUSH: usize = 256;
+/// Taking over more pending work items in one flush would delay the lane's other shards.
+const PENDING_WORK_ITEMS_PER_FLUSH: usize = 256;
 
-/// A unit joins the shards of its new seats in up to this many steps, one per request. The first messages of a
-/// shard all need loads, which share the lane's thread with the seats that the unit has.
+/// A unit joins the shards of its new committee memberships in up to this many steps, one per request. The first messages of a
+/// shard all need loads, which share the lane's thread with the committee memberships that the unit has.
 const PREPARATION_STEP_COUNT: usize = 8;
 
 impl LaneUnit {
@@ -38,9 +38,10 @@ impl LaneUnit {
         }
         let (followed, served) =
             (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
-        let is_new_seat =
+        let is_new_committee_membership =
             |shard: &ShardId| !followed.contains(shard) || self.standby.has_shard(*shard);
-        let new_seats: Vec<_> = served.iter().copied().filter(is_new_seat).collect();
+        let new_committee_memberships: Vec<_> =
+            served.iter().copied().filter(is_new_committee_membership).collect();
         let can_return =
             registry.get_node(unit).is_ok_and(|node| node.status <= NodeStatus::Suspended);
         for &shard in &followed {
@@ -57,7 +58,7 @@ impl LaneUnit {
                 self.leave_shard(now, shard);
             } else {
                 self.standby.renew_lease(now, shard, true);
-                self.executor.outbox.add_former_seat(now, shard);
+                self.executor.outbox.add_former_committee_membership(now, shard);
             }
         }
         for (conviction_version, conviction) in registry.convictions() {
@@ -67,12 +68,13 @@ impl LaneUnit {
                 self.executor.discard_revoked_state(process, slot);
                 self.reads.discard_process(process);
             }
-            if new_seats.contains(&process.shard()) || (is_new && served.contains(&process.shard()))
+            if new_committee_memberships.contains(&process.shard())
+                || (is_new && served.contains(&process.shard()))
             {
                 self.io.start_task(|io| rebuild_checkpoints(io, process));
             }
         }
-        self.executor.resend_forks(now, &new_seats);
+        self.executor.resend_forks(now, &new_committee_memberships);
         self.join_shards(served);
         self.update_budget(registry);
         self.executor.outbox.update_poll_interval(registry);
@@ -92,7 +94,7 @@ impl LaneUnit {
         let lane_shards = registry.parameters().get_shards(self.io.lane);
         let mut shards: Vec<_> =
             lane_shards.filter(|shard| shards.binary_search(shard).is_ok()).collect();
-        // If it still has the seat, its registry is behind the leader's, which asks again.
+        // If it still has the committee membership, its registry is behind the leader's, which asks again.
         shards.retain(|shard| !registry.get_committee(*shard).contains(&self.io.identity.node_id));
         let is_idle = self.preloader.count_hints() == 0;
         let join_limit = if is_idle { shards.len().div_ceil(PREPARATION_STEP_COUNT) } else { 0 };
@@ -150,14 +152,15 @@ impl LaneUnit {
         }
     }
 
-    /// Takes over some obligations of the oldest finished recovery, and then starts its shards.
+    /// Takes over some pending work items of the oldest finished recovery, and then starts its shards.
     pub(super) fn continue_recovery(&mut self, context: &mut Context) {
         let Some((number, recovery)) = self.recoveries.front_mut() else { return };
-        let first_index = recovery.obligations.len().saturating_sub(OBLIGATIONS_PER_FLUSH);
+        let first_index =
+            recovery.pending_work_items.len().saturating_sub(PENDING_WORK_ITEMS_PER_FLUSH);
         let mut process_count = 0;
-        for (process, obligation, head) in recovery.obligations.drain(first_index..) {
+        for (process, pending_work, head) in recovery.pending_work_items.drain(first_index..) {
             if self.recovering.get(&process.shard()) == Some(number) {
-                self.executor.add_obligation(process, obligation, head);
+                self.executor.add_pending_work(process, pending_work, head);
                 process_count += 1;
             }
         }
@@ -221,7 +224,7 @@ impl LaneUnit {
         let is_registry_cached = std::mem::take(&mut self.is_registry_cached);
         let has_asked_other_site = self.has_asked_other_site.clone();
         self.io.start_task(async move |io| {
-            // A unit may learn of its site, and of its seats there, from a lagging replica.
+            // A unit may learn of its site, and of its committee memberships there, from a lagging replica.
             let has_site = io.registry().get_site(io.identity.node_id).is_some();
             if is_registry_cached || (has_site && !has_asked_other_site.load(Relaxed)) {
                 storage::wait_for_registry(&io).await;

@@ -8,8 +8,8 @@ use std::{
     },
 };
 
-use veract_machine::Peer;
 use veract_protocol::{ProcessId, Slot};
+use veract_state_machine::Peer;
 
 use super::Read;
 

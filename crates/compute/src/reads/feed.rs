@@ -24,12 +24,12 @@ use page::{EventQueue, FeedEvent, PageTask, check_deadline};
 use parking_lot::Mutex;
 use slots::SlotCache;
 use states::StateCache;
-use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, Registry, Result, SECOND, ShardId, ensure, get_encoded_size,
     limits::{TARGET_BATCH_BYTES, check_limit},
     wire::{LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter},
 };
+use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 
 use super::plan::{REQUEST_OVERHEAD_BYTES, ReadSources};
 use crate::{Context, replay::Snapshot, tasks::Io};

@@ -25,11 +25,11 @@ pub use replayed::ResultRun;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
 use unfinished::UnfinishedReplays;
-use veract_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 use veract_protocol::{
     Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
     wire::{ChannelRange, Request, Response},
 };
+use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
     Context, delivery::Outbox, execution::Executor, options::LaneBudget, replay::Snapshot,

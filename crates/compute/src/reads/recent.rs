@@ -7,8 +7,8 @@ use std::{collections::VecDeque, hash::BuildHasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, quality::RandomState};
-use veract_machine::Instant;
 use veract_protocol::{Entry, ExecutionResult, HashedEntry, Parent, ProcessId, SECOND, Slot};
+use veract_state_machine::Instant;
 
 /// A generation takes at most this part of the budget.
 const MIN_GENERATION_COUNT: usize = 16;

@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use veract_machine::Instant;
 use veract_protocol::{ExecutionResult, Parent, ProcessId, SECOND, Slot};
+use veract_state_machine::Instant;
 
 use crate::delivery::estimate_result_size;
 

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use foldhash::HashMap;
-use veract_machine::Instant;
 use veract_protocol::{MILLISECOND, ProcessId, SECOND, Slot};
+use veract_state_machine::Instant;
 
 use crate::replay::Snapshot;
 

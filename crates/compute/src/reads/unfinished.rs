@@ -4,8 +4,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Instant;
 use veract_protocol::{ProcessId, SECOND, Slot};
+use veract_state_machine::Instant;
 
 use crate::replay::{Replay, ReplayProgress, Snapshot};
 

@@ -1,7 +1,7 @@
 //! Messages to many processes that no unit has in memory.
 
-use veract_machine::TaskKind;
 use veract_protocol::*;
+use veract_state_machine::TaskKind;
 
 use crate::harness::Harness;
 

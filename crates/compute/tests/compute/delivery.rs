@@ -1,5 +1,5 @@
-use veract_machine::Peer;
 use veract_protocol::{wire::Packet, *};
+use veract_state_machine::Peer;
 
 use crate::harness::Harness;
 

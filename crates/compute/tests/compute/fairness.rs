@@ -1,6 +1,6 @@
 use veract_compute::ComputeOptions;
-use veract_machine::TaskKind;
 use veract_protocol::*;
+use veract_state_machine::TaskKind;
 
 use crate::harness::Harness;
 

@@ -174,7 +174,7 @@ fn replay_stops_when_its_reader_disconnects() {
     let requests = (91..=100).map(|slot| Request::ReadState { process, slot, query: None });
     harness.start_requests(unit, LaneId(0), requests.collect());
     harness.run_until(SECOND, |harness| harness.get_counter("compute_replayed_slots") > 0);
-    harness.disconnect_peer(veract_machine::Peer::Client(0));
+    harness.disconnect_peer(veract_state_machine::Peer::Client(0));
     harness.run_for(SECOND);
     assert!(harness.get_counter("compute_replayed_slots") < 20);
     assert_eq!(harness.get_peak_gauge("compute_active_reads"), 0);

@@ -136,7 +136,7 @@ pub(super) struct HealthResponse {
     /// `nodes`, `cause` and `remedy`.
     #[schema(value_type = Vec<Object>)]
     problems: Vec<Problem>,
-    /// The milliseconds for which this is current. With 0, the next survey is late, as when nodes are silent.
+    /// The milliseconds for which this is current. With 0, the next status scan is late, as when nodes are silent.
     ttl_ms: u32,
 }
 

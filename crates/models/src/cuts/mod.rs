@@ -1,6 +1,6 @@
 //! Cuts and generations on top of elections and the restart gate, for one data lane.
 //!
-//! Member 0 starts as the cut leader of term 1, in a certified generation. Polls, ballots and votes
+//! Member 0 starts as the cut leader of term 1, in a certified generation. Polls, election votes and votes
 //! work as in [`crate::gate`]. Appends and pushed blocks stay in the network for ever. Each write is
 //! a step of its own, so a restart can come between a cut's blocks and the cut. [`crate::premises`]
 //! covers what needs a second lane.
@@ -39,7 +39,7 @@ pub enum Mutation {
     CutBeforeBlocks,
     /// A pushed block replaces the blocks with which it conflicts.
     PushTruncates,
-    /// A restarted lane leader resumes its appointment.
+    /// A restarted lane leader resumes its selection.
     NoIncarnation,
     /// A lane leader resumes its generation when the Start that ended it is lost.
     NoRetirement,
@@ -275,10 +275,10 @@ impl CutModel {
                 self.disks.iter().map(|disk| Action::Restart { member: index, disk: *disk }),
             );
         }
-        if let Gate::CatchingUp { floor } = member.gate {
+        if let Gate::CatchingUp { min_log_position } = member.gate {
             let is_current =
                 |id| state.is_certified(id) && state.cuts.get(id).value.term == member.term;
-            if member.log.position < floor {
+            if member.log.position < min_log_position {
                 actions.push(Action::RepeatPoll { member: index });
             } else if state.cuts.list_prefixes(member.log.cut).any(is_current) {
                 actions.push(Action::PassGate { member: index });
@@ -314,7 +314,7 @@ impl CutModel {
             actions.push(Action::ProposeCut { leader: index });
         }
         if state.blocks.ids().len() - block_count <= self.max_start_count {
-            // The appointment matters only while a block can still be built.
+            // The selection matters only while a block can still be built.
             let choice_count =
                 if block_count < self.max_block_count { self.member_count } else { 1 };
             actions.extend(

@@ -65,7 +65,7 @@ pub(super) struct Cut {
     pub head: Id,
     pub generation: u64,
     pub lane_leader: u8,
-    /// The `start_count` of the appointed process.
+    /// The `start_count` of the selected process.
     pub incarnation: u8,
 }
 

@@ -59,11 +59,11 @@ pub(crate) enum Gate {
     Polling {
         ready_responders: u8,
         term: u8,
-        floor: (u8, u8),
+        min_log_position: (u8, u8),
     },
-    /// The member votes only for logs at or above `floor`.
+    /// The member votes only for logs at or above `min_log_position`.
     CatchingUp {
-        floor: (u8, u8),
+        min_log_position: (u8, u8),
     },
     #[default]
     Ready,
@@ -103,7 +103,7 @@ impl<L: Positioned> Member<L> {
     }
 
     pub fn start_poll(&mut self) {
-        self.gate = Gate::Polling { ready_responders: 0, term: 0, floor: (0, 0) };
+        self.gate = Gate::Polling { ready_responders: 0, term: 0, min_log_position: (0, 0) };
         self.role = Role::Follower;
         self.tally = Tally::default();
     }
@@ -133,12 +133,12 @@ impl<L: Positioned> Member<L> {
 
     /// Returns whether the gate and the election restriction allow a vote for a holder of `log`.
     pub fn can_support(&self, log: L) -> bool {
-        let floor = match self.gate {
+        let min_log_position = match self.gate {
             Gate::Polling { .. } => return false,
-            Gate::CatchingUp { floor } => floor,
+            Gate::CatchingUp { min_log_position } => min_log_position,
             Gate::Ready => (0, 0),
         };
-        log.get_position() >= floor.max(self.log.get_position())
+        log.get_position() >= min_log_position.max(self.log.get_position())
     }
 }
 
@@ -197,20 +197,22 @@ impl GateRules {
             member.incarnations[from] = get_next_incarnation(recorded, proposed % NONCE_COUNT);
             return member.start_poll();
         }
-        let Gate::Polling { ready_responders, term, floor } = &mut member.gate else { return };
+        let Gate::Polling { ready_responders, term, min_log_position } = &mut member.gate else {
+            return;
+        };
         let is_ready = responder.gate == Gate::Ready
             || self.has_mutation(Mutation::ReadyBeforeCatchUp) && !responder.is_polling();
         *ready_responders =
             (*ready_responders | u8::from(is_ready) << to) & member.tally.responders;
         *term = responder.term.max(*term);
-        *floor = responder.log.get_position().max(*floor);
+        *min_log_position = responder.log.get_position().max(*min_log_position);
 
         let minority = self.member_count - self.get_quorum();
         if ready_responders.count_ones() as usize > minority
             || self.is_restart_quorum(from, member.tally)
         {
-            let (term, floor) = (*term, *floor);
-            self.complete_poll(member, term, floor);
+            let (term, min_log_position) = (*term, *min_log_position);
+            self.complete_poll(member, term, min_log_position);
         }
     }
 
@@ -220,13 +222,19 @@ impl GateRules {
         is_restart_quorum(NodeId(poller as u16), &replica_sets, (0, 0), has_answered)
     }
 
-    fn complete_poll<L: Positioned>(&self, member: &mut Member<L>, term: u8, floor: (u8, u8)) {
+    fn complete_poll<L: Positioned>(
+        &self,
+        member: &mut Member<L>,
+        term: u8,
+        min_log_position: (u8, u8),
+    ) {
         member.observe_term(term);
         member.has_voted |= !self.has_mutation(Mutation::NoTermAdoption);
         merge_incarnations(&mut member.incarnations, &member.tally.incarnations);
         member.tally = Tally::default();
-        let floor = if self.has_mutation(Mutation::NoLogFloor) { (0, 0) } else { floor };
-        member.gate = Gate::CatchingUp { floor };
+        let min_log_position =
+            if self.has_mutation(Mutation::NoMinLogPosition) { (0, 0) } else { min_log_position };
+        member.gate = Gate::CatchingUp { min_log_position };
     }
 
     /// Returns whether `from` has won its election.

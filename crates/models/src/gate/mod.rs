@@ -29,7 +29,7 @@ pub enum Mutation {
     /// A member may vote in the term that its poll reported.
     NoTermAdoption,
     /// A member compares candidates only with its own log.
-    NoLogFloor,
+    NoMinLogPosition,
     /// A member reports that it is past its gate as soon as its poll is complete.
     ReadyBeforeCatchUp,
 }
@@ -47,7 +47,7 @@ pub struct GateModel {
     pub max_campaign_count: u8,
     /// The states in which a disk may return.
     pub disks: &'static [Disk],
-    /// Whether a poll answer or a ballot can be lost. Requests and votes always can.
+    /// Whether a poll answer or an election vote can be lost. Requests and votes always can.
     pub can_lose_responses: bool,
     /// The removed rule, if any.
     pub mutation: Option<Mutation>,
@@ -174,8 +174,8 @@ impl GateModel {
 
     fn list_local_actions(&self, state: &State, index: usize, actions: &mut Vec<Action>) {
         let member = &state.members[index];
-        if let Gate::CatchingUp { floor } = member.gate {
-            if member.log.get_position() < floor {
+        if let Gate::CatchingUp { min_log_position } = member.gate {
+            if member.log.get_position() < min_log_position {
                 actions.push(Action::RepeatPoll { member: index });
             } else if member.log.get_position().0 == member.term
                 && state.is_certified(member.term.into())

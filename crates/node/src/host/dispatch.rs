@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use veract_machine::{Address, Machine, Peer, Role};
 use veract_protocol::limits::MAX_FRAME_BYTES;
 use veract_protocol::wire::{Envelope, Packet};
 use veract_protocol::{NodeId, PublicKey, decode, encode};
+use veract_state_machine::{Address, Machine, Peer, Role};
 use veract_transport::{Contact, Handler, TransportError};
 
 use super::Host;
@@ -68,7 +68,7 @@ impl<R: Role> Handler for Dispatcher<R> {
     }
 
     fn handle_disconnect(&self, peer: Peer) {
-        self.0.cancel_survey_request(peer);
+        self.0.cancel_certificate_query_request(peer);
         self.0.notify_lanes(|| Event::Disconnect(peer));
     }
 }
@@ -104,7 +104,7 @@ impl<R: Role> Dispatcher<R> {
             }
             let mut envelope = decode_within_budget(peer, &frame).await?;
             let target_lane = envelope.target_lane;
-            if self.0.accept_survey_packet(peer, &envelope.packet) {
+            if self.0.accept_certificate_query_packet(peer, &envelope.packet) {
                 continue;
             }
             let lane = self.0.find_receiver(peer, &envelope).ok_or_else(|| {

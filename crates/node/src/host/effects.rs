@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use veract_machine::{Effect, Machine, Peer, Role, TaskKind};
 use veract_protocol::encode;
 use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_state_machine::{Effect, Machine, Peer, Role, TaskKind};
 
 use super::inbox::Event;
 use super::lane::Lane;

@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use veract_machine::{Address, Instant, Machine, Peer};
 use veract_protocol::MILLISECOND;
+use veract_state_machine::{Address, Instant, Machine, Peer};
 
 const NODE_CAPACITY_BYTES: usize = 64 << 20;
 const CLIENT_CAPACITY_BYTES: usize = 8 << 20;

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use veract_config::LaneReport;
-use veract_machine::{Context, Instant, Machine, MachineStatus, Role};
 use veract_protocol::LaneId;
+use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
 use super::inbox::{Event, Inbox, InboxCapacity};
 use super::round_statistics::RoundStatistics;

@@ -1,5 +1,6 @@
 //! Hosts any [`Role`]: one machine per lane, worker pools, and the node's connections.
 
+mod certificate_queries;
 mod client_filter;
 mod dispatch;
 mod effects;
@@ -8,7 +9,6 @@ mod lane;
 mod monitoring_requests;
 mod pool;
 mod round_statistics;
-mod surveys;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -19,16 +19,16 @@ use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use veract_config::{LaneReport, NodeReport};
-use veract_machine::{Instant, Peer, Role};
 use veract_protocol::wire::Envelope;
 use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, NodeRole, Registry, Timestamp};
+use veract_state_machine::{Instant, Peer, Role};
 use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 
+pub(crate) use self::certificate_queries::CertificateQuerier;
 use self::dispatch::Dispatcher;
 use self::inbox::Event;
 use self::lane::Lane;
 use self::pool::Pools;
-pub(crate) use self::surveys::Surveyor;
 
 pub struct HostOptions {
     pub identity: Identity,
@@ -57,12 +57,12 @@ pub struct Host<R: Role> {
     halt_reason: SetOnce<String>,
     /// The registry of a later history, if that has halted this host.
     recovered_registry: OnceLock<Arc<Registry>>,
-    /// Cleared from the operator's consent to a restore until the node has caught up.
+    /// Cleared from the operator's override for a restore until the node has caught up.
     accepts_offers: AtomicBool,
     rejected_packet_count: AtomicU64,
     refusing_nodes: Mutex<BTreeSet<NodeId>>,
     monitoring: OnceLock<monitoring_requests::MonitoringServer>,
-    surveyor: OnceLock<Arc<Surveyor>>,
+    certificate_querier: OnceLock<Arc<CertificateQuerier>>,
 }
 
 /// Everything that the monitoring endpoints show.
@@ -94,7 +94,7 @@ impl<R: Role> Host<R> {
             rejected_packet_count: AtomicU64::new(0),
             refusing_nodes: Mutex::default(),
             monitoring: OnceLock::new(),
-            surveyor: OnceLock::new(),
+            certificate_querier: OnceLock::new(),
         });
         let Identity { network_id, node_id: node, secret_key: ref key, .. } = identity;
         let options =

@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use veract_machine::TaskKind;
+use veract_state_machine::TaskKind;
 
 /// Lanes share one fsync by waiting for it together, so each needs a thread to wait on.
 const MAX_SYNC_THREADS: usize = 128;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use veract_machine::{LATENCY_BUCKET_BOUNDS, LatencyHistogram, define_histogram};
 use veract_protocol::{LaneId, MILLISECOND};
+use veract_state_machine::{LATENCY_BUCKET_BOUNDS, LatencyHistogram, define_histogram};
 
 /// Each counter's name, and the microseconds above which it counts a round.
 const SLOW_ROUND_COUNTERS: [(&str, u64); 3] = [

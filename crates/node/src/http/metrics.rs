@@ -6,8 +6,8 @@ use std::fmt::Display;
 use veract_compute::Busiest;
 use veract_config::{LaneReport, format_lane};
 use veract_health::{Assessment, DISTURBANCE_COUNTERS, Disks, LaneLatencies};
-use veract_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS};
 use veract_protocol::{LaneId, NodeRole, SECOND};
+use veract_state_machine::{LATENCY_BUCKET_BOUNDS, LATENCY_HISTOGRAMS};
 
 use crate::host::Snapshot;
 use crate::monitor::{LocalState, WORKLOAD_PERIOD};

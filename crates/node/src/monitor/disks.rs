@@ -1,7 +1,7 @@
 //! What a storage node reports about its disks.
 
 use veract_health::{Disks, Volume};
-use veract_store::{DirectoryDisk, Store, VolumeStatus, WriteTimes};
+use veract_log_store::{DirectoryDisk, Store, VolumeStatus, WriteTimes};
 
 pub(super) fn observe_disks(store: &Store, disk: &DirectoryDisk) -> Disks {
     let health = store.get_health();

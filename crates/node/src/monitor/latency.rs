@@ -4,8 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use veract_config::{LaneReport, NodeReport};
 use veract_health::{LaneLatencies, Latency};
-use veract_machine::{ASSIGNMENT_LATENCY, COMMIT_LATENCY, LatencyHistogram, SETTLEMENT_LATENCY};
 use veract_protocol::{LaneId, MILLISECOND};
+use veract_state_machine::{
+    ASSIGNMENT_LATENCY, COMMIT_LATENCY, LatencyHistogram, SETTLEMENT_LATENCY,
+};
 
 /// A latency is reported once this many of the last [`INTERVAL_COUNT`] intervals have measured it.
 const MIN_MEASURED_COUNT: usize = 3;

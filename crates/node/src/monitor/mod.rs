@@ -18,10 +18,10 @@ use veract_health::{
     Assessment, Assessor, Observation, Problem, ProblemKind, Severity, fetch_answer,
     list_local_problems,
 };
-use veract_machine::Role;
+use veract_log_store::{DirectoryDisk, Store};
 use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, NodeId, Result};
-use veract_store::{DirectoryDisk, Store};
+use veract_state_machine::Role;
 use veract_transport::Endpoint;
 
 use self::conduct::ConductTracker;
@@ -39,7 +39,7 @@ const MAX_DIAL_FAILURE_AGE: Duration = Duration::from_secs(3);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const WORKLOAD_PERIOD: Duration = Duration::from_secs(5);
 const BUSIEST_COUNT: usize = 10;
-/// A node knows these better than an earlier survey did.
+/// A node knows these better than an earlier status scan did.
 const LOCAL_KINDS: [ProblemKind; 6] = [
     ProblemKind::CopyingCheckpoints,
     ProblemKind::NodeUnready,
@@ -104,7 +104,7 @@ pub(crate) struct Monitor {
     pub busiest: Mutex<Busiest>,
     node_id: NodeId,
     instance_id: u64,
-    /// It has its own connections, so that the gateway's load does not delay a survey.
+    /// It has its own connections, so that the gateway's load does not delay a status scan.
     client: Client,
     endpoint: Arc<Endpoint>,
     take_snapshot: Box<dyn Fn() -> Snapshot + Send + Sync>,
@@ -222,11 +222,11 @@ impl Monitor {
 
     async fn answer_request(self: Arc<Self>, request: Request) -> Result<Response> {
         let json = match request {
-            Request::GetAssessment if self.assessor.is_surveyor() => {
+            Request::GetAssessment if self.assessor.is_status_scanner() => {
                 serde_json::to_vec(&self.assessor.get_timed_assessment().await)
             }
             Request::GetAssessment => {
-                return Err(Error::Unavailable("this node does not survey the network".to_owned()));
+                return Err(Error::Unavailable("this node does not scan the network".to_owned()));
             }
             _ => {
                 let observation = self.get_state().await.observation.clone();

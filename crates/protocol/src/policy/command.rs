@@ -139,7 +139,7 @@ impl PolicyConfirmation {
     }
 }
 
-/// The consent of `owner` to have one module counted as its upload.
+/// The authorization of `owner` to have one module counted as its upload.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct UploadSignature {
     pub owner: PublicKey,

@@ -283,7 +283,7 @@ impl TestNetwork {
         let lanes = self.registry.parameters().lanes();
         let heads: Vec<_> = lanes.map(|lane| self.get_lane_head(lane)).collect();
         let leader =
-            Appointment { node: self.registry.get_replicas(LaneId::CUTS)[0], incarnation: 1 };
+            LeaderInstance { node: self.registry.get_replicas(LaneId::CUTS)[0], incarnation: 1 };
         let generation =
             Generation { number: Generation::MIN_NUMBER, leaders: vec![leader; heads.len()] };
         self.append_block(LaneId::CUTS, Cut { heads, generation }.to_records());

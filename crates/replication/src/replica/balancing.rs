@@ -2,8 +2,8 @@
 //!
 //! The voters' measurements decide what is slow: a leader compares itself with their median.
 
-use veract_machine::Context;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
+use veract_state_machine::Context;
 
 use super::Replica;
 use crate::{

@@ -2,8 +2,8 @@
 
 use std::ops::RangeInclusive;
 
-use veract_machine::Context;
 use veract_protocol::{Timestamp, limits::MAX_TIMESTAMP_SKEW};
+use veract_state_machine::Context;
 
 use super::{Replica, messaging::Peer};
 

@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::{Context, TaskKind};
 use veract_protocol::{
     Certificate, Height, NodeId, Registry, Signature, SignatureBatch, Signed, Statement,
     wire::Packet,
 };
+use veract_state_machine::{Context, TaskKind};
 
 use super::{
     Completion, Replica, TaskResult, durability::Acknowledgement, leader::MAX_UNCERTIFIED_CUTS,

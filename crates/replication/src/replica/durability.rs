@@ -1,16 +1,16 @@
-//! Stored metadata, and the rule that an fsync precedes every vote, ballot and poll answer.
+//! Stored metadata, and the rule that an fsync precedes every vote, election vote and poll answer.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_machine::{Context, TaskKind};
+use veract_log_store::StoreError;
 use veract_protocol::{Height, NodeId, decode, encode};
-use veract_store::StoreError;
+use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
 use crate::{incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body};
 
 const METADATA_VERSION: u8 = 1;
 
-/// The lane's metadata record. It needs no ballot: a restarted member never casts one in its
+/// The lane's metadata record. It needs no election vote: a restarted member never casts one in its
 /// stored term.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {

@@ -6,8 +6,8 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use veract_machine::Context;
 use veract_protocol::{MILLISECOND, NodeId};
+use veract_state_machine::Context;
 
 use super::Replica;
 use crate::{
@@ -41,10 +41,10 @@ pub(super) struct Election {
     pub leaderless_since: Uptime,
     /// Silence between the leader and a follower counts only from this time on.
     pub extended_until: Uptime,
-    /// The ballots of the current campaign. The library cannot retract one, so it receives them
+    /// The election votes of the current campaign. The library cannot retract one, so it receives them
     /// only once they are a quorum.
-    pub ballots: BTreeSet<NodeId>,
-    /// Ballots that this replica has cast since it last had a leader.
+    pub election_votes: BTreeSet<NodeId>,
+    /// Election votes that this replica has cast since it last had a leader.
     cast_count: u64,
     /// A pre-election postpones each deadline only once, so that a candidate that cannot win does
     /// not starve the others.
@@ -69,7 +69,7 @@ impl Replica {
         self.election.is_postponed = false;
     }
 
-    /// Gives the candidate that has this replica's ballot the time to win.
+    /// Gives the candidate that has this replica's election vote the time to win.
     fn await_election(&mut self) {
         self.schedule_campaign(
             ELECTION_TIMEOUT << self.election.cast_count.min(MAX_BACKOFF_EXPONENT),
@@ -146,7 +146,7 @@ impl Replica {
         self.request_removal_notice(context);
         if self.can_campaign() {
             context.count("replication_campaigns", 1);
-            self.election.ballots.clear();
+            self.election.election_votes.clear();
             self.raft.campaign(raft::CAMPAIGN_PRE_ELECTION);
             self.assume_leadership(context, application);
             self.drain_raft_messages(context);
@@ -155,13 +155,13 @@ impl Replica {
 
     pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: u64) {
         if term == self.raft.term && self.get_leader() == Some(from) && self.can_campaign() {
-            self.election.ballots.clear();
+            self.election.election_votes.clear();
             self.raft.campaign(raft::CAMPAIGN_TRANSFER);
             self.await_election();
         }
     }
 
-    pub(super) fn handle_ballot_request(
+    pub(super) fn handle_election_vote_request(
         &mut self,
         from: NodeId,
         term: u64,
@@ -188,7 +188,7 @@ impl Replica {
         if !is_pre_election {
             return self.await_election();
         }
-        // Two candidates whose requests cross would both win their pre-election, and split the ballots.
+        // Two candidates whose requests cross would both win their pre-election, and split the election votes.
         let mut ranking = self.membership.ranking.iter();
         if self.raft.state == StateRole::PreCandidate
             && ranking.find(|node| [from, self.identity.node_id].contains(node)) == Some(&from)
@@ -206,7 +206,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_ballot(
+    pub(super) fn handle_election_vote(
         &mut self,
         from: NodeId,
         term: u64,
@@ -225,14 +225,14 @@ impl Replica {
         {
             return;
         }
-        self.election.ballots.insert(from);
+        self.election.election_votes.insert(from);
         if !self
             .membership
-            .has_quorum(|node| node == node_id || self.election.ballots.contains(&node))
+            .has_quorum(|node| node == node_id || self.election.election_votes.contains(&node))
         {
             return;
         }
-        for voter in mem::take(&mut self.election.ballots) {
+        for voter in mem::take(&mut self.election.election_votes) {
             self.step_raft(self.build_raft_message(message_type, voter, term));
         }
         if is_pre_election {

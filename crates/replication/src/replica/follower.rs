@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use raft::eraftpb::{Entry, Message, MessageType};
-use veract_machine::Context;
 use veract_protocol::{
     Certificate, HashedBlock, Height, NodeId, Result, SECOND, ensure, get_encoded_size,
 };
+use veract_state_machine::Context;
 
 use super::Replica;
 use crate::{Admission, Application, clock::Uptime, log::Position, timing::HEARTBEAT_INTERVAL};

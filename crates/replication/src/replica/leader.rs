@@ -6,8 +6,8 @@ use std::{
 };
 
 use raft::StateRole;
-use veract_machine::{BaseLatency, Context, LatencyHistogram, define_histogram};
 use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId};
+use veract_state_machine::{BaseLatency, Context, LatencyHistogram, define_histogram};
 
 use super::{
     Completion, Replica, balancing::Transfer, certification::Tally, messaging::Peer,

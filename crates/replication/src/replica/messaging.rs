@@ -7,8 +7,8 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use veract_machine::Context;
 use veract_protocol::{HashedBlock, MILLISECOND, NodeId, wire::Packet};
+use veract_state_machine::Context;
 
 use super::{Completion, Replica, to_node_id, to_raft_id};
 use crate::{
@@ -27,7 +27,7 @@ pub(super) struct Peer {
     pub header: Header,
     pub received_at: Uptime,
     /// The same on the local monotonic clock, which includes stalls.
-    pub received_instant: veract_machine::Instant,
+    pub received_instant: veract_state_machine::Instant,
     /// Since when the peer has been responsive and able to lead, with the same other roles.
     pub eligible_since: Uptime,
     /// Whether its connection has closed since.
@@ -76,7 +76,7 @@ impl Replica {
     /// Discards everything that an earlier incarnation of `node` said, since its disk may be lost.
     fn retract_responses<C>(&mut self, context: &mut Context<C>, node: NodeId) {
         self.peers.remove(&node);
-        let mut has_retracted = self.election.ballots.remove(&node);
+        let mut has_retracted = self.election.election_votes.remove(&node);
         if let Some(poll) = &mut self.poll {
             has_retracted |= poll.answers.remove(&node).is_some();
         }
@@ -193,17 +193,17 @@ impl Replica {
             // Sending the blocks again would only load the leader.
             RaftBody::HeartbeatResponse { is_waiting: true } => self.observe_term(term),
             RaftBody::HeartbeatResponse { .. } => self.handle_heartbeat_response(from, term),
-            RaftBody::BallotRequest { kind, last } => {
+            RaftBody::ElectionVoteRequest { kind, last } => {
                 match self.is_member() {
                     true => self.notify_removed_node(context, from),
-                    // Only this node may hold the certificate that makes its ballot unnecessary.
+                    // Only this node may hold the certificate that makes its election vote unnecessary.
                     false => self.send_certified_membership(context, from),
                 }
-                self.handle_ballot_request(from, term, kind, last);
+                self.handle_election_vote_request(from, term, kind, last);
             }
-            RaftBody::Ballot { is_granted: false, .. } => self.observe_term(term),
-            RaftBody::Ballot { is_pre_election, candidate, .. } => {
-                self.handle_ballot(from, term, is_pre_election, candidate)
+            RaftBody::ElectionVote { is_granted: false, .. } => self.observe_term(term),
+            RaftBody::ElectionVote { is_pre_election, candidate, .. } => {
+                self.handle_election_vote(from, term, is_pre_election, candidate)
             }
             RaftBody::LeaseExtension { duration } => {
                 self.handle_lease_extension(from, term, duration)
@@ -242,7 +242,7 @@ impl Replica {
             groups.entry(key).or_insert_with(|| (message, Vec::new())).1.push(recipient);
         }
         for (message, mut recipients) in groups.into_values() {
-            // The library asks only the last replica set, and a change needs ballots of both.
+            // The library asks only the last replica set, and a change needs election votes of both.
             if matches!(
                 message.msg_type,
                 MessageType::MsgRequestPreVote | MessageType::MsgRequestVote
@@ -281,15 +281,15 @@ impl Replica {
                 RaftBody::HeartbeatResponse { is_waiting: self.deferred_blocks().next().is_some() }
             }
             MsgRequestPreVote => {
-                RaftBody::BallotRequest { kind: CampaignKind::PreElection, last: position }
+                RaftBody::ElectionVoteRequest { kind: CampaignKind::PreElection, last: position }
             }
             MsgRequestVote if message.context == raft::CAMPAIGN_TRANSFER => {
-                RaftBody::BallotRequest { kind: CampaignKind::Transfer, last: position }
+                RaftBody::ElectionVoteRequest { kind: CampaignKind::Transfer, last: position }
             }
             MsgRequestVote => {
-                RaftBody::BallotRequest { kind: CampaignKind::Election, last: position }
+                RaftBody::ElectionVoteRequest { kind: CampaignKind::Election, last: position }
             }
-            MsgRequestPreVoteResponse | MsgRequestVoteResponse => RaftBody::Ballot {
+            MsgRequestPreVoteResponse | MsgRequestVoteResponse => RaftBody::ElectionVote {
                 is_pre_election: message.msg_type == MsgRequestPreVoteResponse,
                 is_granted: !message.reject,
                 candidate: self.incarnations.get(to_node_id(message.to)),

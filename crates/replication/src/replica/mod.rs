@@ -27,9 +27,9 @@ use std::{
 
 use bytes::Bytes;
 use raft::Raft;
-use veract_machine::{Context, Instant};
+use veract_log_store::{Store, StoreError};
 use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
-use veract_store::{Store, StoreError};
+use veract_state_machine::{Context, Instant};
 
 pub use self::relay::DEFAULT_MAX_FAN_OUT;
 use self::{
@@ -96,7 +96,7 @@ pub struct Replica {
     is_started: bool,
     gate: Gate,
     disk_origin: DiskOrigin,
-    /// Present while polling, and while a replica below its floor finds no leader.
+    /// Present while polling, and while a replica below its minimum log position finds no leader.
     poll: Option<Poll>,
     is_data_loss_accepted: bool,
     /// Whether the last poll ended without the answers that it needed.
@@ -327,7 +327,7 @@ impl Replica {
     ) {
         self.observe_context(context);
         self.resume_append(context, application);
-        self.check_witnessed_certificates(context);
+        self.check_observed_certificates(context);
         self.advance_poll(context);
         self.run_election_timer(context, application);
         self.run_leader(context, application);

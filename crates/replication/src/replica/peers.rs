@@ -1,19 +1,19 @@
 //! What a replica tells its owner about the other replicas, for work that the log does not order.
 
-use veract_protocol::{Appointment, Height, NodeId};
+use veract_protocol::{Height, LeaderInstance, NodeId};
 
 use super::Replica;
 use crate::{OtherRoles, timing::HEARTBEAT_INTERVAL};
 
 impl Replica {
     /// Identifies this process. It changes if another process with the same key supersedes it.
-    pub fn get_appointment(&self) -> Appointment {
-        self.build_appointment(self.identity.node_id)
+    pub fn get_leader_instance(&self) -> LeaderInstance {
+        self.build_leader_instance(self.identity.node_id)
     }
 
     /// On the leader, returns the processes of the latest replica set that could lead. The fastest
     /// come first, and the leader of the other shared log last.
-    pub fn list_candidates(&self) -> Vec<Appointment> {
+    pub fn list_candidates(&self) -> Vec<LeaderInstance> {
         let can_lead = |node: &NodeId| match *node == self.identity.node_id {
             true => self.can_lead(),
             false => self.is_caught_up(*node) && self.peers[node].header.can_lead,
@@ -25,7 +25,7 @@ impl Replica {
                 self.peers.get(node).map(|peer| peer.header.other_roles).unwrap_or_default();
             (roles.leads_shared_log, plan.map(|plan| plan.get_latency(*node)), *node)
         });
-        nodes.into_iter().map(|node| self.build_appointment(node)).collect()
+        nodes.into_iter().map(|node| self.build_leader_instance(node)).collect()
     }
 
     /// On the leader, returns whether `node` has answered within the last two heartbeats.
@@ -38,12 +38,12 @@ impl Replica {
     }
 
     /// On the leader, returns the microseconds since `process` last said that it could lead.
-    pub fn get_candidate_silence(&self, process: Appointment) -> u64 {
-        if process == self.get_appointment() && self.can_lead() {
+    pub fn get_candidate_silence(&self, process: LeaderInstance) -> u64 {
+        if process == self.get_leader_instance() && self.can_lead() {
             return 0;
         }
         let peer = self.peers.get(&process.node).filter(|peer| peer.header.can_lead);
-        peer.filter(|_| self.build_appointment(process.node) == process)
+        peer.filter(|_| self.build_leader_instance(process.node) == process)
             .map_or(u64::MAX, |peer| self.clock.get_elapsed(peer.received_at))
     }
 
@@ -52,9 +52,9 @@ impl Replica {
     }
 
     /// On the leader, returns whether `process` answers, but has no certificate for `height` yet.
-    pub fn is_catching_up(&self, process: Appointment, height: Height) -> bool {
+    pub fn is_catching_up(&self, process: LeaderInstance, height: Height) -> bool {
         let header = self.peers.get(&process.node).map(|peer| &peer.header);
-        self.build_appointment(process.node) == process
+        self.build_leader_instance(process.node) == process
             && self.has_answered_recently(process.node)
             && header.is_some_and(|header| header.certified_height < height)
     }
@@ -91,7 +91,7 @@ impl Replica {
         self.is_application_complete = is_complete;
     }
 
-    fn build_appointment(&self, node: NodeId) -> Appointment {
-        Appointment { node, incarnation: self.incarnations.get(node).nonce }
+    fn build_leader_instance(&self, node: NodeId) -> LeaderInstance {
+        LeaderInstance { node, incarnation: self.incarnations.get(node).nonce }
     }
 }

@@ -1,7 +1,7 @@
 //! Drives a replica through the restart gate.
 
-use veract_machine::Context;
 use veract_protocol::{NodeId, SECOND, Timestamp, get_term_epoch};
+use veract_state_machine::Context;
 
 use super::Replica;
 use crate::{
@@ -14,7 +14,7 @@ use crate::{
     wire::Body,
 };
 
-/// A replica below its floor polls again after this long without a leader.
+/// A replica below its minimum log position polls again after this long without a leader.
 const LEADERLESS_TIMEOUT: u64 = SECOND;
 
 impl Replica {
@@ -29,7 +29,7 @@ impl Replica {
     pub fn accept_data_loss(&mut self) {
         if !self.is_data_loss_accepted {
             self.epochs.mark_recorded_as_used();
-            self.rollback.discard_survey();
+            self.rollback.discard_certificate_query();
         }
         self.is_data_loss_accepted =
             self.is_member() && matches!(self.gate, Gate::Polling | Gate::CatchingUp { .. });
@@ -49,12 +49,12 @@ impl Replica {
         self.sync_queue.clear_outputs();
         self.gate = Gate::Polling;
         self.poll = None;
-        self.rollback.discard_survey();
+        self.rollback.discard_certificate_query();
     }
 
-    /// Returns whether the gate allows a ballot for a candidate whose log ends at `last`.
+    /// Returns whether the gate allows an election vote for a candidate whose log ends at `last`.
     pub(super) fn can_support(&self, last: Position) -> bool {
-        self.gate.get_floor().is_some_and(|floor| last >= floor)
+        self.gate.get_min_log_position().is_some_and(|min_log_position| last >= min_log_position)
     }
 
     pub(super) fn is_past_gate(&self) -> bool {
@@ -154,7 +154,7 @@ impl Replica {
         let now = self.clock.uptime;
         let current = current.filter(|poll| now - poll.started_at < POLL_ROUND_DURATION);
         if current.is_none() {
-            self.rollback.expire_survey(&context.registry);
+            self.rollback.expire_certificate_query(&context.registry);
         }
         let mut poll = current.unwrap_or_else(|| Poll { started_at: now, ..Poll::default() });
         poll.answers.insert(self.identity.node_id, self.build_poll_answer());
@@ -169,32 +169,37 @@ impl Replica {
             && poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
         {
             let has_ready_members = poll.has_ready_members(replica_sets);
-            if self.confirm_floor(context, poll.get_floor(replica_sets), has_ready_members) {
+            if self.confirm_min_log_position(
+                context,
+                poll.get_min_log_position(replica_sets),
+                has_ready_members,
+            ) {
                 return self.complete_poll(context, &poll);
             }
-            // Consent that the poll turns out not to need must start no recovery.
+            // An override that the poll turns out not to need must start no recovery.
             may_have_loss = self.rollback.lost_block.is_some();
         }
         let recovery_poll = poll.to_recovery_poll(replica_sets);
         if may_have_loss
             && has_all_segments
-            && recovery_poll.is_complete_with_consent(self.identity.node_id, replica_sets)
+            && recovery_poll
+                .is_complete_with_data_loss_override(self.identity.node_id, replica_sets)
             && recovery_poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
             && !recovery_poll.may_be_partial_restore(&registry, self.lane)
-            && self.rollback.poll_survey(&registry)
+            && self.rollback.poll_certificate_query(&registry)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, "continuing from restored disks");
             return self.complete_poll(context, &recovery_poll);
         }
-        // A majority's override applies to the others too: one of them may hold that majority's floor.
+        // A majority's override applies to the others too: one of them may hold that majority's minimum log position.
         let is_overridden = self.is_data_loss_accepted
             || self.gate == Gate::Polling && recovery_poll.is_overridden(replica_sets);
         // A leader that this replica follows may owe its majority to this replica, which does not vote.
         let has_majority = self
             .get_leader()
             .map_or(!poll.serving.is_empty(), |leader| poll.serving.contains(&leader));
-        // A majority that serves may still lack this replica's lost segments, or a witness's block.
+        // A majority that serves may still lack this replica's lost segments, or an observer's block.
         let is_served = has_majority && has_all_segments && self.rollback.lost_block.is_none();
         let allows_override = !is_served
             && recovery_poll.allows_override(self.identity.node_id, &registry, self.lane);
@@ -202,7 +207,7 @@ impl Replica {
         if may_have_loss
             && is_overridden
             && poll.overridable_since.is_some_and(|since| now - since >= OVERRIDE_DELAY)
-            && self.rollback.poll_survey(&registry)
+            && self.rollback.poll_certificate_query(&registry)
             && self.prepare_recovery(context, &recovery_poll)
         {
             tracing::warn!(lane = %self.lane, answer_count = poll.answers.len() - 1, "operator overrode the restart gate");
@@ -216,7 +221,7 @@ impl Replica {
             // Once the lane has a leader, a member that answered from behind its gate may be past it,
             // and one that answered in an earlier term may have discarded a change of the set.
             let has_leader = self.get_leader().is_some();
-            let awaits_consent = self.is_data_loss_accepted && !allows_override;
+            let awaits_data_loss_override = self.is_data_loss_accepted && !allows_override;
             let others = self
                 .membership
                 .members
@@ -226,7 +231,7 @@ impl Replica {
             let recipients = others.filter(|node| {
                 poll.answers.get(node).is_none_or(|answer| {
                     has_leader && (!answer.is_ready || answer.term < self.raft.term)
-                        || awaits_consent && !answer.is_overridden
+                        || awaits_data_loss_override && !answer.is_overridden
                 })
             });
             self.send_poll(context, recipients.collect(), poll.started_at);
@@ -236,7 +241,7 @@ impl Replica {
 
     fn complete_poll<C>(&mut self, context: &mut Context<C>, poll: &Poll) {
         if self.gate == Gate::Polling {
-            // An earlier incarnation may have cast a ballot in the highest reported term.
+            // An earlier incarnation may have cast an election vote in the highest reported term.
             self.observe_term(poll.answers.values().map(|answer| answer.term).max().unwrap_or(0));
             self.raft.vote = self.raft.id;
             context.count("replication_polls", 1);
@@ -244,7 +249,8 @@ impl Replica {
             context.count("replication_repeated_polls", 1);
         }
         self.gate = Gate::CatchingUp {
-            floor: poll.get_floor(context.registry.get_replica_sets(self.lane)),
+            min_log_position: poll
+                .get_min_log_position(context.registry.get_replica_sets(self.lane)),
         };
         (self.is_data_loss_accepted, self.rollback.lost_block) = (false, None);
         (self.epochs.is_required, self.epochs.forced_membership) = (false, poll.forced_membership);
@@ -255,10 +261,10 @@ impl Replica {
         }
     }
 
-    /// Opens the gate once the log durably holds its floor and a certified block of the leader's term.
+    /// Opens the gate once the log durably holds its minimum log position and a certified block of the leader's term.
     pub(super) fn advance_gate<C>(&mut self, context: &mut Context<C>) {
-        if let Gate::CatchingUp { floor } = self.gate
-            && self.log().get_last() >= floor
+        if let Gate::CatchingUp { min_log_position } = self.gate
+            && self.log().get_last() >= min_log_position
             && self.get_leader().is_some()
             && self
                 .get_certificate()
@@ -314,20 +320,20 @@ impl Replica {
                 Vec::from_iter(answers.map(|(node, _)| *node))
             };
             let answers = self.poll.iter().flat_map(|poll| &poll.answers);
-            let consenting = answers.filter(|(_, answer)| answer.origin.has_consent());
-            let consenting = Vec::from_iter(consenting.map(|(node, _)| *node));
-            if let Some((witness, height)) = self.rollback.lost_block {
-                return GateStatus::RolledBack { witness, height, waiting_for };
+            let overriding = answers.filter(|(_, answer)| answer.origin.has_data_loss_override());
+            let overriding = Vec::from_iter(overriding.map(|(node, _)| *node));
+            if let Some((observer, height)) = self.rollback.lost_block {
+                return GateStatus::RolledBack { observer, height, waiting_for };
             }
             match [DiskOrigin::Restored, DiskOrigin::Damaged].map(list_nodes) {
                 [restored, _] if !restored.is_empty() => {
-                    GateStatus::AwaitingConsent { restored, waiting_for }
+                    GateStatus::AwaitingDataLossOverride { restored, waiting_for }
                 }
                 [_, damaged] if !damaged.is_empty() => {
                     GateStatus::LostRecords { damaged, waiting_for }
                 }
-                _ if waiting_for.is_empty() && !consenting.is_empty() => {
-                    GateStatus::AwaitingConsent { restored: consenting, waiting_for }
+                _ if waiting_for.is_empty() && !overriding.is_empty() => {
+                    GateStatus::AwaitingDataLossOverride { restored: overriding, waiting_for }
                 }
                 _ => GateStatus::Polling { waiting_for },
             }

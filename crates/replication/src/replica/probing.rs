@@ -5,8 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_machine::{Context, Instant};
 use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
+use veract_state_machine::{Context, Instant};
 
 use super::Replica;
 use crate::{

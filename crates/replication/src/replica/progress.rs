@@ -1,8 +1,8 @@
 //! The leader's record of each follower: responses, probes and heartbeats.
 
 use raft::eraftpb::{Message, MessageType};
-use veract_machine::Context;
 use veract_protocol::{Height, MILLISECOND, NodeId, Signature};
+use veract_state_machine::Context;
 
 use super::{Completion, Replica, to_raft_id};
 use crate::{log::Position, timing::HEARTBEAT_INTERVAL, wire::RaftBody};

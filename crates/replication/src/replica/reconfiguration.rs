@@ -4,8 +4,8 @@ use raft::{
     Changer,
     eraftpb::{ConfChangeSingle, ConfChangeType},
 };
-use veract_machine::Context;
 use veract_protocol::{NodeId, Registry};
+use veract_state_machine::Context;
 
 use super::{Replica, certification::Tally, to_node_id, to_raft_id};
 use crate::{

@@ -4,8 +4,8 @@
 //! A data log continues only in the registry's epoch. Every block of an epoch is more up to date than
 //! all blocks of earlier ones, so an abandoned log wins no election.
 
-use veract_machine::Context;
 use veract_protocol::{LaneId, RecoveryEpoch, SECOND, get_first_term, get_term_epoch};
+use veract_state_machine::Context;
 
 use super::Replica;
 use crate::{gate::Poll, membership::ActiveMemberships};
@@ -88,9 +88,9 @@ impl Replica {
     /// later one. It first waits for the end of the poll, which reports the earlier epochs.
     pub fn start_recovery<C>(&mut self, context: &Context<C>, required_epoch: RecoveryEpoch) {
         if self.epochs.started < required_epoch
-            && let Some(floor) = self.gate.get_floor()
+            && let Some(min_log_position) = self.gate.get_min_log_position()
         {
-            self.start_epoch(context, floor.term);
+            self.start_epoch(context, min_log_position.term);
         }
     }
 
@@ -151,13 +151,13 @@ impl Replica {
     /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.
     /// A majority has answered the poll. Its clocks count also if they are silent now, or if a log
     /// that has lost blocks does not name them as voters.
-    fn start_epoch<C>(&mut self, context: &Context<C>, floor_term: u64) {
+    fn start_epoch<C>(&mut self, context: &Context<C>, min_term: u64) {
         let peers = self.membership.members.iter().filter_map(|node| self.peers.get(node));
         let peer_times = peers.map(|peer| peer.extrapolate_time(context, peer.header.wall_time));
         let mut times = Vec::from_iter(peer_times.chain([context.wall_time]));
         times.sort_unstable();
         let time = times[(times.len() - 1) / 2];
-        let logged_epoch = get_term_epoch(floor_term.max(self.log().get_last().term));
+        let logged_epoch = get_term_epoch(min_term.max(self.log().get_last().term));
         let known_epoch = logged_epoch.max(self.epochs.recorded).max(self.epochs.started);
         self.epochs.started = (time / SECOND).max(known_epoch + 1);
         tracing::warn!(epoch = self.epochs.started, "starting a recovery");

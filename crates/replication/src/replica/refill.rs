@@ -1,8 +1,8 @@
 //! Sends blocks to followers: recent ones from memory, old ones through reads on workers.
 
 use bytes::Bytes;
-use veract_machine::{Context, TaskKind};
 use veract_protocol::Height;
+use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
 use crate::{log::read_batch, timing::RETRY_INTERVAL};

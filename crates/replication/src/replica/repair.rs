@@ -3,9 +3,9 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use veract_machine::{Context, TaskKind};
+use veract_log_store::StoreError;
 use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry};
-use veract_store::StoreError;
+use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
 use crate::{clock::Uptime, log::read_batch, timing::RETRY_INTERVAL, wire::Body};

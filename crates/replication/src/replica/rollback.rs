@@ -1,18 +1,21 @@
-//! Compares the log with the certificates of [`Witnesses`], and keeps the gate closed after a loss.
+//! Compares the log with the certificates of [`ObservedCertificates`], and keeps the gate closed after a loss.
 
 use std::sync::Arc;
 
-use veract_machine::Context;
 use veract_protocol::{Height, NodeId, Registry, Vote, get_term_epoch};
+use veract_state_machine::Context;
 
 use super::Replica;
-use crate::{WitnessMessage, Witnesses, gate::Gate, log::Position, witnesses::Certificates};
+use crate::{
+    CertificateQueryMessage, ObservedCertificates, gate::Gate, log::Position,
+    observed_certificates::Certificates,
+};
 
 #[derive(Default)]
 pub(super) struct RollbackCheck {
-    witnesses: Option<Arc<Witnesses>>,
-    /// The number of the survey on which the poll relies.
-    survey: Option<u64>,
+    observed_certificates: Option<Arc<ObservedCertificates>>,
+    /// The number of the certificate query on which the poll relies.
+    certificate_query: Option<u64>,
     /// Those whose blocks are not among the committed ones of this log.
     certificates: Certificates,
     /// The sender and the vote of a certificate without whose block the lane has gone on.
@@ -24,47 +27,56 @@ pub(super) struct RollbackCheck {
 }
 
 impl RollbackCheck {
-    /// Makes the poll wait for a new survey.
-    pub fn discard_survey(&mut self) {
-        self.survey = None;
+    /// Makes the poll wait for a new certificate query.
+    pub fn discard_certificate_query(&mut self) {
+        self.certificate_query = None;
     }
 
-    /// Like [`Self::discard_survey`], unless the survey is still running.
-    pub fn expire_survey(&mut self, registry: &Registry) {
-        if let Some(witnesses) = &self.witnesses {
-            self.survey.take_if(|number| witnesses.has_survey_ended(*number, registry));
+    /// Like [`Self::discard_certificate_query`], unless the certificate query is still running.
+    pub fn expire_certificate_query(&mut self, registry: &Registry) {
+        if let Some(observed_certificates) = &self.observed_certificates {
+            self.certificate_query.take_if(|number| {
+                observed_certificates.has_certificate_query_ended(*number, registry)
+            });
         }
     }
 
-    /// Requests a survey unless the poll has one, and returns whether that has ended.
-    pub fn poll_survey(&mut self, registry: &Registry) -> bool {
-        self.witnesses.as_ref().is_none_or(|witnesses| {
-            let number = self.survey.get_or_insert_with(|| witnesses.request_survey());
-            witnesses.has_survey_ended(*number, registry)
+    /// Requests a certificate query unless the poll has one, and returns whether that has ended.
+    pub fn poll_certificate_query(&mut self, registry: &Registry) -> bool {
+        self.observed_certificates.as_ref().is_none_or(|observed_certificates| {
+            let number = self
+                .certificate_query
+                .get_or_insert_with(|| observed_certificates.request_certificate_query());
+            observed_certificates.has_certificate_query_ended(*number, registry)
         })
     }
 }
 
 impl Replica {
     /// Makes the restart gate also depend on what nodes outside the replica set know.
-    pub fn with_witnesses(mut self, witnesses: Option<Arc<Witnesses>>) -> Self {
-        self.rollback.witnesses = witnesses;
+    pub fn with_observed_certificates(
+        mut self,
+        observed_certificates: Option<Arc<ObservedCertificates>>,
+    ) -> Self {
+        self.rollback.observed_certificates = observed_certificates;
         self
     }
 
     /// Returns whether [`Self::flush`] is due before its deadline, because the host has collected a
-    /// certificate or may have ended a survey.
-    pub fn has_witness_input(&self) -> bool {
-        let RollbackCheck { witnesses, survey, .. } = &self.rollback;
-        self.poll.is_some() && survey.is_some()
-            || witnesses.as_ref().is_some_and(|witnesses| witnesses.has_certificates(self.lane))
+    /// certificate or may have ended a certificate query.
+    pub fn has_certificate_query_input(&self) -> bool {
+        let RollbackCheck { observed_certificates, certificate_query, .. } = &self.rollback;
+        self.poll.is_some() && certificate_query.is_some()
+            || observed_certificates.as_ref().is_some_and(|observed_certificates| {
+                observed_certificates.has_certificates(self.lane)
+            })
     }
 
     /// Closes the gate if the lane has gone on without a certified block.
-    pub(super) fn check_witnessed_certificates<C>(&mut self, context: &mut Context<C>) {
-        let Some(witnesses) = &self.rollback.witnesses else { return };
+    pub(super) fn check_observed_certificates<C>(&mut self, context: &mut Context<C>) {
+        let Some(observed_certificates) = &self.rollback.observed_certificates else { return };
         let mut certificates = std::mem::take(&mut self.rollback.certificates);
-        certificates.extend(witnesses.take_certificates(self.lane));
+        certificates.extend(observed_certificates.take_certificates(self.lane));
         // A data log's term follows the registry's epoch, also before its own loss is accepted.
         let is_polling = self.gate == Gate::Polling;
         let epoch =
@@ -91,7 +103,7 @@ impl Replica {
         {
             tracing::error!(lane = %self.lane, %sender, height = lost.vote.height, "the lane has lost a certified block");
             self.rollback.contradiction = Some((*sender, lost.vote));
-            let packet = WitnessMessage::Certificates(vec![lost.clone()]).to_packet();
+            let packet = CertificateQueryMessage::Certificates(vec![lost.clone()]).to_packet();
             context.broadcast(self.list_other_replicas().collect(), packet);
             if !is_polling {
                 self.start_incarnation(context.wall_time);
@@ -117,30 +129,32 @@ impl Replica {
             self.rollback.forwarded = Some((self.raft.term, latest.vote));
             context.broadcast(
                 vec![leader],
-                WitnessMessage::Certificates(vec![latest.clone()]).to_packet(),
+                CertificateQueryMessage::Certificates(vec![latest.clone()]).to_packet(),
             );
         }
     }
 
-    /// Returns whether no node shows that a log which ends at `floor` lacks a certified block.
-    /// Members that are past their gates have made the survey already.
-    pub(super) fn confirm_floor<C>(
+    /// Returns whether no node shows that a log which ends at `min_log_position` lacks a certified block.
+    /// Members that are past their gates have made the certificate query already.
+    pub(super) fn confirm_min_log_position<C>(
         &mut self,
         context: &mut Context<C>,
-        floor: Position,
+        min_log_position: Position,
         has_ready_members: bool,
     ) -> bool {
-        if !has_ready_members && !self.rollback.poll_survey(&context.registry) {
+        if !has_ready_members && !self.rollback.poll_certificate_query(&context.registry) {
             return false;
         }
-        self.check_witnessed_certificates(context);
+        self.check_observed_certificates(context);
         let check = &mut self.rollback;
         if check.contradiction.is_none() {
             // A lane with ready members may have grown since they answered.
             let votes = check.certificates.iter().filter(|_| !has_ready_members);
             check.lost_block = votes
                 .map(|(sender, certificate)| (*sender, certificate.vote))
-                .find(|(_, vote)| Position { term: vote.term, height: vote.height } > floor)
+                .find(|(_, vote)| {
+                    Position { term: vote.term, height: vote.height } > min_log_position
+                })
                 .map(|(sender, vote)| (sender, vote.height));
         }
         check.lost_block.is_none()

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use veract_machine::{Context, Effect, TaskKind};
+use veract_log_store::MemoryDisk;
 use veract_protocol::{
     Bytes, Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, NodeRole, Parameters, Record,
     Recovery, Registry, RegistryChange, SECOND, get_term_epoch,
@@ -14,7 +14,7 @@ use veract_protocol::{
     wire::Packet,
 };
 use veract_replication::{Completion, Replica};
-use veract_store::MemoryDisk;
+use veract_state_machine::{Context, Effect, TaskKind};
 
 use crate::node::{Node, Process};
 

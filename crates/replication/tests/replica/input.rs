@@ -1,12 +1,12 @@
 //! Malformed, misattributed and replayed messages.
 
 use rand::RngExt;
-use veract_machine::Context;
 use veract_protocol::{
     Bytes, LaneId, MILLISECOND, NodeId, SECOND,
     testing::{START_TIME, build_identity, derive_key},
 };
 use veract_replication::{Completion, Replica};
+use veract_state_machine::Context;
 
 use crate::cluster::Cluster;
 

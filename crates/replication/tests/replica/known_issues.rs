@@ -4,12 +4,12 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+use veract_log_store::{Disk, StoreOptions};
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
-use veract_store::{Disk, StoreOptions};
 
 use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node};
-use crate::rollbacks::{restart_with_witnesses, run_surveys};
+use crate::rollbacks::{restart_with_observed_certificates, run_certificate_queries};
 use crate::storage_faults::{accept_data_loss, start_with_sealed_blocks};
 
 /// Restarts `indexes` with intact disks, and returns whether all pass their gates.
@@ -52,8 +52,8 @@ fn later_disk_returns_after_its_snapshot_has_certified_only_an_election() {
         cluster.kill_node(0);
         cluster.nodes[0].disk.restore_snapshot(&snapshot);
         cluster.certified_roots.clear();
-        restart_with_witnesses(&mut cluster, &[0]);
-        run_surveys(&mut cluster, 10, certificate.as_ref());
+        restart_with_observed_certificates(&mut cluster, &[0]);
+        run_certificate_queries(&mut cluster, 10, certificate.as_ref());
         certificate = cluster.get_replica(0).get_certificate().cloned();
     }
     expect_failure!(assert!(cluster.get_replica(0).is_ready()));

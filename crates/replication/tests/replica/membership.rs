@@ -128,7 +128,7 @@ fn removal_waits_until_the_remaining_nodes_have_a_quorum() {
     wait_for_latest_set(&mut cluster, SECOND);
 }
 
-/// Nodes 1 to 3 are a majority of the next set, and need the ballot of node 4 for the previous one.
+/// Nodes 1 to 3 are a majority of the next set, and need the election vote of node 4 for the previous one.
 #[test]
 fn candidate_asks_a_leaving_node_that_missed_the_change() {
     let mut cluster = Cluster::start(6);
@@ -220,7 +220,7 @@ fn tier_restarts_if_only_one_registry_lists_a_node_that_never_started() {
 }
 
 #[test]
-fn stored_consent_does_not_start_a_replica_set_that_was_replaced() {
+fn stored_data_loss_override_does_not_start_a_replica_set_that_was_replaced() {
     let mut cluster = Cluster::start(1);
     let backup = cluster.nodes[0].disk.take_snapshot();
     grow_cluster(&mut cluster, 4);
@@ -228,7 +228,7 @@ fn stored_consent_does_not_start_a_replica_set_that_was_replaced() {
     wait_for_latest_set(&mut cluster, 2 * SECOND);
     cluster.cut_power(0);
     cluster.nodes[0].disk.restore_snapshot(&backup);
-    cluster.nodes[0].disk_origin = DiskOrigin::RestoredWithConsent { known_epoch: 0 };
+    cluster.nodes[0].disk_origin = DiskOrigin::RestoredWithDataLossOverride { known_epoch: 0 };
     assert_first_set_waits(cluster, &[0], &[]);
 }
 

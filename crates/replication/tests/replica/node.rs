@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
+use veract_log_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
 use veract_replication::{
-    Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, Replica, Witnesses,
+    Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica,
 };
-use veract_store::{LaneLog, MemoryDisk, Store, StoreOptions};
 
 /// Asserts that the replica reports each block once, in order.
 pub struct HeightTracker(pub Height);
@@ -46,7 +46,7 @@ impl Process {
             Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed)
                 .with_max_fan_out(registry, node.max_fan_out)
                 .with_disk_origin(node.disk_origin)
-                .with_witnesses(node.witnesses.clone());
+                .with_observed_certificates(node.observed_certificates.clone());
         Self {
             replica,
             store,
@@ -65,7 +65,7 @@ pub struct Node {
     pub id: NodeId,
     pub disk: Arc<MemoryDisk>,
     pub disk_origin: DiskOrigin,
-    pub witnesses: Option<Arc<Witnesses>>,
+    pub observed_certificates: Option<Arc<ObservedCertificates>>,
     /// If present, the node has this registry instead of the cluster's.
     pub stale_registry: Option<Arc<Registry>>,
     pub process: Option<Process>,
@@ -85,7 +85,7 @@ impl Node {
             id,
             disk,
             disk_origin: DiskOrigin::Live,
-            witnesses: None,
+            observed_certificates: None,
             stale_registry: None,
             process: None,
             start_count: 0,

@@ -1,4 +1,4 @@
-//! Consent to data loss on nodes that cannot reach the others.
+//! Override for data loss on nodes that cannot reach the others.
 
 use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
 
@@ -24,7 +24,7 @@ fn accept_data_loss(cluster: &mut Cluster, indexes: &[usize]) {
 }
 
 #[test]
-fn consent_of_a_minority_neither_replaces_nor_ends_the_history_of_the_majority() {
+fn data_loss_override_of_a_minority_neither_replaces_nor_ends_the_history_of_the_majority() {
     let indexes = [0, 1, 2, 3, 4];
     for lane in [LaneId::CONTROL, LaneId(0)] {
         for (original_count, lost_count) in [(1, 1), (1, 2), (3, 2), (5, 1), (5, 2)] {
@@ -45,7 +45,7 @@ fn consent_of_a_minority_neither_replaces_nor_ends_the_history_of_the_majority()
 }
 
 #[test]
-fn answer_of_a_stale_node_does_not_complete_the_consent_of_a_minority() {
+fn answer_of_a_stale_node_does_not_complete_the_data_loss_override_of_a_minority() {
     let mut cluster = start_tier(LaneId::CONTROL, 3, 3);
     cluster.kill_node(2);
     grow_cluster(&mut cluster, 5);
@@ -58,7 +58,7 @@ fn answer_of_a_stale_node_does_not_complete_the_consent_of_a_minority() {
 }
 
 #[test]
-fn consent_of_a_majority_of_the_latest_set_starts_a_grown_tier_with_empty_disks() {
+fn data_loss_override_of_a_majority_of_the_latest_set_starts_a_grown_tier_with_empty_disks() {
     for (original_count, survivors) in [(1, [0, 3, 4]), (3, [0, 1, 2]), (3, [0, 1, 4])] {
         let mut cluster = start_tier(LaneId::CONTROL, original_count, 5);
         (0..5).for_each(|index| cluster.kill_node(index));
@@ -71,7 +71,7 @@ fn consent_of_a_majority_of_the_latest_set_starts_a_grown_tier_with_empty_disks(
 }
 
 #[test]
-fn consent_starts_a_tier_whose_absent_nodes_are_no_majority() {
+fn data_loss_override_starts_a_tier_whose_absent_nodes_are_no_majority() {
     for (node_count, survivors) in [(1, &[0][..]), (3, &[0, 1])] {
         let mut cluster = start_tier(LaneId::CONTROL, node_count, node_count);
         add_node(&mut cluster);
@@ -83,7 +83,7 @@ fn consent_starts_a_tier_whose_absent_nodes_are_no_majority() {
 }
 
 #[test]
-fn wrong_clock_of_the_first_node_with_consent_does_not_set_the_epoch() {
+fn wrong_clock_of_the_first_node_with_data_loss_override_does_not_set_the_epoch() {
     // With one original node, the empty log names that node as the only voter.
     for original_count in [3, 1] {
         let mut cluster = start_tier(LaneId::CONTROL, original_count, 3);
@@ -101,7 +101,7 @@ fn wrong_clock_of_the_first_node_with_consent_does_not_set_the_epoch() {
 }
 
 #[test]
-fn consent_of_one_node_starts_no_recovery_beside_a_serving_majority() {
+fn data_loss_override_of_one_node_starts_no_recovery_beside_a_serving_majority() {
     let mut cluster = Cluster::start(5);
     cluster.kill_node(4);
     cluster.connect_only(&[&[0, 1, 2, 3], &[2, 3, 4]]);

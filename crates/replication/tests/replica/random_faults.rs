@@ -5,9 +5,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
+use veract_log_store::DiskSnapshot;
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
 use veract_replication::DEFAULT_MAX_FAN_OUT;
-use veract_store::DiskSnapshot;
 
 use crate::{
     cluster::Cluster,

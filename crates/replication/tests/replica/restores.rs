@@ -1,8 +1,8 @@
 //! Members whose disks a backup has filled.
 
+use veract_log_store::DiskSnapshot;
 use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
 use veract_replication::{DiskOrigin, GateStatus};
-use veract_store::DiskSnapshot;
 
 use crate::{
     cluster::Cluster,
@@ -45,7 +45,7 @@ fn two_restored_members_of_four_wait_for_the_holder_of_later_blocks() {
 }
 
 #[test]
-fn restored_tier_elects_no_leader_without_consent() {
+fn restored_tier_elects_no_leader_without_data_loss_override() {
     for (node_count, empty_count) in [(1, 0), (3, 0), (3, 2), (5, 0)] {
         let mut cluster = Cluster::start(node_count);
         let indexes = Vec::from_iter(0..node_count);
@@ -60,13 +60,13 @@ fn restored_tier_elects_no_leader_without_consent() {
         cluster.run_for(20 * SECOND + 500 * MILLISECOND);
         assert_eq!(cluster.find_leader(), None);
         let restored = cluster.nodes[empty_count..].iter().map(|node| node.id).collect();
-        let expected = GateStatus::AwaitingConsent { restored, waiting_for: Vec::new() };
+        let expected = GateStatus::AwaitingDataLossOverride { restored, waiting_for: Vec::new() };
         assert_eq!(cluster.get_replica(0).get_status().gate, expected);
     }
 }
 
 #[test]
-fn restored_minority_catches_up_without_consent_after_a_restart_of_all() {
+fn restored_minority_catches_up_without_data_loss_override_after_a_restart_of_all() {
     let mut cluster = Cluster::start(5);
     restore_disks(&mut cluster, &[0, 1], DiskOrigin::Restored, |cluster| cluster.commit_blocks(5));
     (0..5).for_each(|index| cluster.start_node(index));
@@ -81,14 +81,15 @@ fn start_log(node_count: usize, lane: LaneId) -> Cluster {
     cluster
 }
 
-/// Stops all nodes, and starts those with `indexes` from `backup` with consent.
+/// Stops all nodes, and starts those with `indexes` from `backup` with a data loss override.
 fn restore_tier(cluster: &mut Cluster, backup: &DiskSnapshot, indexes: &[usize]) {
     (0..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
     cluster.certified_roots.clear();
     cluster.run_for(2 * SECOND);
     for &index in indexes {
         cluster.nodes[index].disk.restore_snapshot(backup);
-        cluster.nodes[index].disk_origin = DiskOrigin::RestoredWithConsent { known_epoch: 0 };
+        cluster.nodes[index].disk_origin =
+            DiskOrigin::RestoredWithDataLossOverride { known_epoch: 0 };
         cluster.start_node(index);
     }
 }
@@ -171,12 +172,12 @@ fn start_abandoned_host(lane: LaneId, earlier_restore_count: usize, restart_dela
 }
 
 #[test]
-fn needless_consent_starts_no_recovery() {
+fn needless_data_loss_override_starts_no_recovery() {
     let mut cluster = start_log(3, LaneId::CONTROL);
     restore_disks(
         &mut cluster,
         &[1],
-        DiskOrigin::RestoredWithConsent { known_epoch: 0 },
+        DiskOrigin::RestoredWithDataLossOverride { known_epoch: 0 },
         |cluster| cluster.commit_blocks(5),
     );
     cluster.start_node(1);

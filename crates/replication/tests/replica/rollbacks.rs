@@ -3,34 +3,43 @@
 use std::sync::Arc;
 
 use veract_protocol::{Certificate, NodeId, SECOND, Statement, Vote, testing::build_identity};
-use veract_replication::{GateStatus, Witnesses};
+use veract_replication::{GateStatus, ObservedCertificates};
 
 use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node, wait_for_latest_set};
 
-const WITNESS: NodeId = NodeId(0);
+const OBSERVER: NodeId = NodeId(0);
 
-fn list_witnesses(cluster: &Cluster) -> impl Iterator<Item = &Arc<Witnesses>> {
-    cluster.nodes.iter().filter_map(|node| node.witnesses.as_ref())
+fn list_observers(cluster: &Cluster) -> impl Iterator<Item = &Arc<ObservedCertificates>> {
+    cluster.nodes.iter().filter_map(|node| node.observed_certificates.as_ref())
 }
 
-pub fn restart_with_witnesses(cluster: &mut Cluster, indexes: &[usize]) {
+pub fn restart_with_observed_certificates(cluster: &mut Cluster, indexes: &[usize]) {
     indexes.iter().for_each(|index| cluster.kill_node(*index));
     for &index in indexes {
-        cluster.nodes[index].witnesses = Some(Arc::new(Witnesses::new(|| ())));
+        cluster.nodes[index].observed_certificates =
+            Some(Arc::new(ObservedCertificates::new(|| ())));
         cluster.start_node(index);
     }
 }
 
-/// Runs for `seconds`, in each of which a survey finds `certificate`.
-pub fn run_surveys(cluster: &mut Cluster, seconds: u64, certificate: Option<&Arc<Certificate>>) {
+/// Runs for `seconds`, in each of which a certificate query finds `certificate`.
+pub fn run_certificate_queries(
+    cluster: &mut Cluster,
+    seconds: u64,
+    certificate: Option<&Arc<Certificate>>,
+) {
     for _ in 0..seconds {
-        for witnesses in list_witnesses(cluster) {
-            let number = witnesses.start_survey();
+        for observed_certificates in list_observers(cluster) {
+            let number = observed_certificates.start_certificate_query();
             if let Some(certificate) = certificate {
-                witnesses.add_certificate(&cluster.registry, WITNESS, certificate.clone());
+                observed_certificates.add_certificate(
+                    &cluster.registry,
+                    OBSERVER,
+                    certificate.clone(),
+                );
             }
-            witnesses.end_survey(number, cluster.registry.clone());
+            observed_certificates.end_certificate_query(number, cluster.registry.clone());
         }
         cluster.flush_all();
         cluster.run_for(SECOND);
@@ -47,7 +56,7 @@ fn start_rolled_back_cluster() -> (Cluster, Arc<Certificate>) {
         cluster.kill_node(index);
         cluster.nodes[index].disk.restore_snapshot(snapshot);
     }
-    restart_with_witnesses(&mut cluster, &[0, 1, 2]);
+    restart_with_observed_certificates(&mut cluster, &[0, 1, 2]);
     (cluster, lost)
 }
 
@@ -55,11 +64,11 @@ fn start_rolled_back_cluster() -> (Cluster, Arc<Certificate>) {
 fn lost_certificate_closes_the_gates_only_until_a_recovery_abandons_it() {
     let (mut cluster, lost) = start_rolled_back_cluster();
     cluster.run_for(20 * SECOND);
-    assert_eq!(cluster.find_leader(), None, "no survey has ended");
-    run_surveys(&mut cluster, 20, Some(&lost));
+    assert_eq!(cluster.find_leader(), None, "no certificate query has ended");
+    run_certificate_queries(&mut cluster, 20, Some(&lost));
     let gate = cluster.get_replica(0).get_status().gate;
     assert!(
-        matches!(gate, GateStatus::RolledBack { witness: WITNESS, height, .. } if height == lost.vote.height),
+        matches!(gate, GateStatus::RolledBack { observer: OBSERVER, height, .. } if height == lost.vote.height),
         "{gate}"
     );
     assert_eq!(cluster.find_leader(), None);
@@ -68,10 +77,10 @@ fn lost_certificate_closes_the_gates_only_until_a_recovery_abandons_it() {
     for node in &mut cluster.nodes[..2] {
         node.process.as_mut().unwrap().replica.accept_data_loss();
     }
-    run_surveys(&mut cluster, 10, Some(&lost));
+    run_certificate_queries(&mut cluster, 10, Some(&lost));
     cluster.wait_until_converged(SECOND);
-    restart_with_witnesses(&mut cluster, &[0, 1, 2]);
-    run_surveys(&mut cluster, 10, Some(&lost));
+    restart_with_observed_certificates(&mut cluster, &[0, 1, 2]);
+    run_certificate_queries(&mut cluster, 10, Some(&lost));
     cluster.wait_until_converged(SECOND);
 }
 
@@ -105,8 +114,8 @@ fn neither_a_forged_nor_a_stored_certificate_closes_a_gate() {
         forge_certificate(2, cluster.nodes[added].id),
         stored.clone(),
     ] {
-        restart_with_witnesses(&mut cluster, &[added]);
-        run_surveys(&mut cluster, 5, Some(&certificate));
+        restart_with_observed_certificates(&mut cluster, &[added]);
+        run_certificate_queries(&mut cluster, 5, Some(&certificate));
         assert!(cluster.get_replica(added).is_ready());
         cluster.commit_blocks(1);
     }
@@ -116,12 +125,12 @@ fn neither_a_forged_nor_a_stored_certificate_closes_a_gate() {
 fn certificate_of_a_recovery_that_the_registry_lacks_stops_a_running_lane() {
     let mut cluster = Cluster::start(1);
     let stored = cluster.get_replica(0).get_certificate().unwrap().clone();
-    restart_with_witnesses(&mut cluster, &[0]);
-    run_surveys(&mut cluster, 5, None);
+    restart_with_observed_certificates(&mut cluster, &[0]);
+    run_certificate_queries(&mut cluster, 5, None);
     cluster.wait_until_converged(SECOND);
     let vote = Vote { term: veract_protocol::get_first_term(7) + 1, ..stored.vote };
     let sign_vote = |id| (id, build_identity(&cluster.registry, id).sign(vote.compute_digest()));
     let signatures = cluster.nodes.iter().map(|node| sign_vote(node.id)).collect();
-    run_surveys(&mut cluster, 5, Some(&Arc::new(Certificate { vote, signatures })));
+    run_certificate_queries(&mut cluster, 5, Some(&Arc::new(Certificate { vote, signatures })));
     assert_eq!(cluster.find_leader(), None);
 }

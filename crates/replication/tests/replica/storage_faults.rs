@@ -1,8 +1,8 @@
 //! Damaged, full and failing disks.
 
+use veract_log_store::Disk;
 use veract_protocol::{MILLISECOND, SECOND};
 use veract_replication::GateStatus;
-use veract_store::Disk;
 
 use crate::cluster::Cluster;
 
@@ -123,7 +123,7 @@ fn members_without_segments_form_no_quorum_until_an_operator_accepts_the_loss() 
     accept_data_loss(&mut cluster);
     assert_eq!(cluster.get_replica(0).get_status().gate, GateStatus::Ready);
 
-    // The consent outlasts a restart.
+    // The data loss override outlasts a restart.
     (0..2).for_each(|_| cluster.run_maintenance());
     cluster.kill_node(0);
     cluster.start_node(0);
@@ -182,7 +182,8 @@ fn member_that_hears_no_leader_is_not_reported_ready() {
     let mut cluster = Cluster::start(3);
     let index = (cluster.find_leader().unwrap() + 1) % 3;
     let is_ready = |cluster: &Cluster, index: usize| {
-        let status = veract_machine::MachineStatus::from(cluster.get_replica(index).get_status());
+        let status =
+            veract_state_machine::MachineStatus::from(cluster.get_replica(index).get_status());
         status.unready_reason.is_none()
     };
     cluster.run_for(10 * SECOND);

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
-use veract_machine::{Instant, Peer};
 use veract_protocol::{Attested, CascadeId, ExecutionResult, SECOND, get_encoded_size};
+use veract_state_machine::{Instant, Peer};
 
 /// Time after an offer during which results are kept. It covers a connection across continents.
 const RETENTION: u64 = 3 * SECOND;

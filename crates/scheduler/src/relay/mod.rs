@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use early_results::EarlyResults;
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
-use veract_machine::{Instant, Peer};
 use veract_protocol::{Attestable, Attested, CascadeId, ExecutionResult};
+use veract_state_machine::{Instant, Peer};
 
 use crate::window::Urgency;
 

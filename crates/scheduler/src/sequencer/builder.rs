@@ -2,13 +2,13 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::{Address, Instant, LatencyHistogram, define_histogram};
 use veract_protocol::{
     ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
     ProposalHeader, Registry, Result,
     admission::{EXPIRY_MARGIN, Head, check_module},
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
+use veract_state_machine::{Address, Instant, LatencyHistogram, define_histogram};
 
 use super::{LaneView, Rejections, Sequencer, Submission, find_owner, select_owner};
 use crate::{

@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Instant;
 use veract_protocol::{Body, Entry, EntryFlags, MILLISECOND, Message, ProcessId, SECOND};
+use veract_state_machine::Instant;
 
 /// A queue that lasts this long gets its first hold. It has ended once no copy arrives for as long.
 const FIRST_HOLD_DELAY: u64 = SECOND;

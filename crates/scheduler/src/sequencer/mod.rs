@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use drain::Drains;
 use paging::MissingPages;
-use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
     ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, PublicKey,
     RegistryVersion, Result, SECOND, ShardId, Timestamp,
@@ -19,6 +18,7 @@ use veract_protocol::{
     policy::ClientLimiter,
     wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND},
 };
+use veract_state_machine::{Address, FairQueue, Instant, Peer};
 
 use crate::{
     Context,

@@ -5,12 +5,12 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use veract_machine::{Address, Instant};
 use veract_protocol::{
     Error, MILLISECOND, Message, MessageId, Result, SECOND, ShardId, Timestamp,
     admission::{MAX_PAGE_ITEMS, MessagePage, PageKey, ShardSnapshot},
     wire::Packet,
 };
+use veract_state_machine::{Address, Instant};
 
 use super::{LaneView, Sequencer};
 use crate::Context;

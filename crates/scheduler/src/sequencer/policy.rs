@@ -1,7 +1,7 @@
 //! Refuses the client messages that the registry's policy excludes.
 
-use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{Message, MessageId, Registry, Result, admission::EXPIRY_MARGIN};
+use veract_state_machine::{Address, Instant, Peer};
 
 use super::{LaneView, Sequencer};
 

@@ -13,8 +13,8 @@ use foldhash::HashMap;
 use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
-use veract_machine::{Instant, Peer};
 use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND};
+use veract_state_machine::{Instant, Peer};
 
 /// Escalated messages pass a full window at this interval, which is well within their deadline.
 const ESCALATION_INTERVAL: u64 = 400 * MILLISECOND;

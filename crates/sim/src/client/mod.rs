@@ -6,7 +6,6 @@ mod responses;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, seq::IndexedRandom};
-use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     AdministratorCommand, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole,
     ProcessId, RecoveryEpoch, Registry, Slot, hash_object,
@@ -15,6 +14,7 @@ use veract_protocol::{
     testing::derive_key,
     wire::{LanePosition, LaneStatus, Packet, PageQuery, Request},
 };
+use veract_state_machine::{Address, Instant, Peer};
 
 use crate::{QUERY, World, layout::choose_value, world::Event};
 

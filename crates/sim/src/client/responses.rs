@@ -1,10 +1,10 @@
 //! What a client does with the packets that it receives.
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     Assignment, Attested, ExecutionResult, NodeId, Registry, Signed, StateAnswer, StateValue,
     wire::{Packet, Request, Response},
 };
+use veract_state_machine::{Address, Peer};
 use veract_verifier::{ComputeStatement, Cosigned, Refutation};
 
 use crate::{QUERY, World};
@@ -109,14 +109,19 @@ impl World {
         self.submit_refutation(signer, refutation);
     }
 
-    fn submit_refutation(&mut self, liar: NodeId, refutation: veract_verifier::Result<Refutation>) {
-        let Refutation { verdict, file } = refutation
-            .unwrap_or_else(|error| panic!("fraud: no proof against node {liar}: {error}"));
+    fn submit_refutation(
+        &mut self,
+        byzantine_node: NodeId,
+        refutation: veract_verifier::Result<Refutation>,
+    ) {
+        let Refutation { verdict, file } = refutation.unwrap_or_else(|error| {
+            panic!("fraud: no proof against node {byzantine_node}: {error}")
+        });
         assert!(
-            verdict.culprits == [liar],
-            "fraud: the proof against node {liar} gives {verdict:?}"
+            verdict.culprits == [byzantine_node],
+            "fraud: the proof against node {byzantine_node} gives {verdict:?}"
         );
-        self.client.accused.insert(liar);
+        self.client.accused.insert(byzantine_node);
         self.client.queue_control_request(Request::SubmitFraudProof(file.into()));
     }
 }

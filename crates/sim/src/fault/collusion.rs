@@ -1,13 +1,13 @@
 //! Two members of a committee make a false checkpoint count, until a watcher refutes it. They
 //! also attest a premise that does not exist.
 
-use veract_machine::Address;
 use veract_protocol::{
     Attested, BlockId, Body, CascadeId, Delivery, Hash, Height, LaneId, Message, NodeId, NodeRole,
     NodeStatus, Premise, ProcessId, Signed,
     testing::build_identity,
     wire::{Packet, Request},
 };
+use veract_state_machine::Address;
 use veract_verifier::{ComputeStatement, Refutation};
 
 use crate::{Fault, Lie, World};
@@ -23,7 +23,7 @@ impl World {
             .filter(|node| node.role == NodeRole::Compute && node.status <= NodeStatus::Suspended);
         units.count() >= MIN_UNIT_COUNT
             && !self.client.has_control_requests()
-            && self.find_liar(NodeRole::Compute).is_none()
+            && self.find_byzantine_node(NodeRole::Compute).is_none()
     }
 
     /// Lets `units` send the scheduler of `target` the first message of the channel from `source`, on

@@ -6,8 +6,8 @@ use rand::{
     RngExt,
     seq::{IndexedRandom, SliceRandom},
 };
-use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
+use veract_state_machine::Peer;
 
 use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, Random, World, layout::choose_value};
 
@@ -62,8 +62,8 @@ impl FaultGenerator {
         match choose_value(&mut world.random, &self.side_events) {
             0..=5 => world.back_up_disk(storage_node),
             6..=7 => world.change_random_membership(),
-            8 => add_liar(world, NodeRole::Scheduler, &Lie::SCHEDULER_LIES),
-            9 => add_liar(world, NodeRole::Compute, &Lie::COMPUTE_LIES),
+            8 => add_byzantine_node(world, NodeRole::Scheduler, &Lie::SCHEDULER_LIES),
+            9 => add_byzantine_node(world, NodeRole::Compute, &Lie::COMPUTE_LIES),
             10 => {
                 let units = choose_group(world, NodeRole::Compute);
                 return world.inject_fault(Fault::PowerLoss(units), SUSPENDING_OUTAGE);
@@ -242,15 +242,15 @@ fn add_collusion(world: &mut World) {
 }
 
 fn add_attestation_flood(world: &mut World) {
-    let liar = world.find_liar(NodeRole::Compute);
-    let unit = liar.unwrap_or_else(|| choose_target_node(world, NodeRole::Compute));
+    let byzantine_node = world.find_byzantine_node(NodeRole::Compute);
+    let unit = byzantine_node.unwrap_or_else(|| choose_target_node(world, NodeRole::Compute));
     let target = choose_value(&mut world.random, &world.oracle.list_processes());
     world.inject_fault(Fault::AttestationFlood(unit, target), 0);
 }
 
 /// Adds a dishonest node to a role that has none, so no committee attests a false message.
-fn add_liar(world: &mut World, role: NodeRole, lies: &[Lie]) {
-    if world.find_liar(role).is_none() {
+fn add_byzantine_node(world: &mut World, role: NodeRole, lies: &[Lie]) {
+    if world.find_byzantine_node(role).is_none() {
         let (node, lie) = (choose_target_node(world, role), choose_value(&mut world.random, lies));
         world.set_lie(node, lie);
     }

@@ -9,9 +9,9 @@ mod replicas;
 use std::{collections::BTreeSet, mem};
 
 use rand::RngExt;
-use veract_machine::Peer;
+use veract_log_store::DiskSnapshot;
 use veract_protocol::{LaneId, NodeId, ProcessId};
-use veract_store::DiskSnapshot;
+use veract_state_machine::Peer;
 
 pub(crate) use self::generator::{FaultGenerator, ROLES};
 use crate::{

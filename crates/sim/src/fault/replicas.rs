@@ -1,10 +1,10 @@
 //! Invalid votes, lost blocks, and the operator who overrides the restart gate.
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     Bytes, Height, LaneId, NodeId, Signature, decode,
     wire::{CutPacket, Packet},
 };
+use veract_state_machine::{Address, Peer};
 
 use crate::{Fault, World};
 

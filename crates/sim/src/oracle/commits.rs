@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneId, NodeId,
 };
-use veract_store::{LaneLog, Store};
 
 use super::Oracle;
 

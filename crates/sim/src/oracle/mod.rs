@@ -15,13 +15,13 @@ use std::{
     sync::Arc,
 };
 
+use veract_log_store::LaneLog;
 use veract_protocol::{
     Attested, BlockId, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash, HashedBlock,
     HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId,
     ProposalLink, Record, Registry, RegistryChange, ShardId, Slot, get_term_epoch,
     limits::MAX_TIMESTAMP_SKEW,
 };
-use veract_store::LaneLog;
 use veract_verifier::{Verifier, testing::MemorySource};
 use veract_vm::Vm;
 

@@ -1,7 +1,7 @@
 //! The handshakes and timeouts of connections between nodes, if the layout has them.
 
-use veract_machine::Peer;
 use veract_protocol::{MILLISECOND, NodeId, SECOND};
+use veract_state_machine::Peer;
 
 use super::{Event, World, jobs::Job};
 use crate::{costs::HANDSHAKE_COST, network::CONNECTION_ROUND_TRIPS};

@@ -1,7 +1,7 @@
 //! Delays a node's rounds, tasks and packets by their CPU time, if the layout has costs.
 
-use veract_machine::{Effect, Peer};
 use veract_protocol::{LaneId, NodeId, NodeRole};
+use veract_state_machine::{Effect, Peer};
 
 use super::{Event, World};
 use crate::{

@@ -13,12 +13,12 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng};
-use veract_machine::{Address, Instant, Peer, TaskKind};
 use veract_protocol::{
     LaneId, NodeId, NodeRole, Registry, SECOND, Timestamp,
     testing::{START_TIME, build_genesis},
     wire::{Packet, Request},
 };
+use veract_state_machine::{Address, Instant, Peer, TaskKind};
 
 pub(crate) use self::node::Node;
 use crate::{

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
 
 use rand::RngExt;
 use veract_compute::{ComputeOptions, ComputeRole};
-use veract_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
+use veract_log_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
 use veract_scheduler::SchedulerRole;
+use veract_state_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
 use veract_storage::StorageRole;
-use veract_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 
 use super::{Event, LaneEvent, World, jobs::Job};
 use crate::{

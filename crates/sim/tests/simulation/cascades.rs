@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_examples::chain::encode_route;
-use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CutKind, Fault, Layout, Lie, World};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 
@@ -192,15 +192,16 @@ fn unit_that_lies_about_premises_delays_no_cascade_and_causes_no_rollback() {
     for lie in [Lie::FalsePremise, Lie::VoidPremise, Lie::FuturePremise, Lie::OmitPremise] {
         let mut simulation = start_simulation(2, 5);
         let Simulation { world, workload, .. } = &mut simulation;
-        let liar = world.oracle.registry().get_committee(workload.chain[0].process.shard())[0];
+        let byzantine_node =
+            world.oracle.registry().get_committee(workload.chain[0].process.shard())[0];
         let generation_count = world.get_count("storage_generations");
-        world.set_lie(liar, lie);
+        world.set_lie(byzantine_node, lie);
         assert_cascades_need_one_commit(&mut simulation, &format!("{lie:?}"));
         let world = &simulation.world;
         assert!(world.get_count(lie.get_counter_name()) >= 10, "{lie:?}");
         assert_eq!(world.get_count("storage_generations"), generation_count, "{lie:?}");
         assert_eq!(world.get_count("storage_proposals_refused"), 0, "{lie:?}");
-        // The liar's attestations of void blocks must not outlast a rollback either.
+        // The Byzantine node's attestations of void blocks must not outlast a rollback either.
         let lane = withhold_first_lane(&mut simulation);
         fail_leader_at_depth(simulation, lane, HOP_COUNT, true);
     }

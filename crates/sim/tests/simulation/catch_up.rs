@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     LaneId, MILLISECOND, NodeId, NodeRole, SECOND,
     wire::{CutPacket, Packet, Request},
 };
 use veract_sim::{CutKind, Fault, Layout};
+use veract_state_machine::{Address, Peer};
 
 use crate::leaders::{LANE, Tier};
 

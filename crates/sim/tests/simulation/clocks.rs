@@ -1,10 +1,10 @@
 //! Wall clocks that are wrong.
 
-use veract_machine::Peer;
 use veract_protocol::{
     Body, ClientMessage, LaneId, MILLISECOND, NodeId, NodeRole, SECOND, testing::derive_key,
 };
 use veract_sim::{Fault, Layout, World};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 

@@ -1,8 +1,8 @@
 //! Two colluders make a false checkpoint count, and are convicted.
 
-use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
 use veract_sim::{CutKind, Fault, Layout};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 

@@ -27,21 +27,24 @@ fn storage_refuses_repeated_forged_skipped_shifted_and_hidden_entries() {
 }
 
 #[test]
-fn liar_is_convicted_and_replaced() {
+fn byzantine_node_is_convicted_and_replaced() {
     for lie in [Lie::Equivocate, Lie::FalseLogHash, Lie::FalseExecution, Lie::HideOutbox] {
         let mut simulation = Simulation::new(2);
-        let liar =
+        let byzantine_node =
             if lie == Lie::Equivocate { simulation.home } else { simulation.get_committee()[0] };
         simulation.world.client.submits_fraud_proofs = true;
-        simulation.world.set_lie(liar, lie);
+        simulation.world.set_lie(byzantine_node, lie);
         for _ in 0..30 {
             simulation.assign_command("relay 2", 10 * SECOND);
         }
         simulation.heal_and_verify();
-        let status = simulation.world.oracle.registry().get_node(liar).unwrap().status;
+        let status = simulation.world.oracle.registry().get_node(byzantine_node).unwrap().status;
         assert_eq!(status, NodeStatus::Convicted, "{lie:?}");
         simulation.assign_command("", 2 * SECOND);
-        assert!(simulation.get_holder() != liar && !simulation.get_committee().contains(&liar));
+        assert!(
+            simulation.get_holder() != byzantine_node
+                && !simulation.get_committee().contains(&byzantine_node)
+        );
     }
 }
 
@@ -50,7 +53,7 @@ fn outbox_that_one_member_hides_is_delivered_after_the_honest_two_lose_their_sta
     let mut simulation = Simulation::new(3);
     let (process, committee) = (simulation.process, simulation.get_committee());
     simulation.world.set_lie(committee[0], Lie::HideOutbox);
-    // The outbox stays undelivered, and one honest cursor stays below the liar's.
+    // The outbox stays undelivered, and one honest cursor stays below the Byzantine node's.
     simulation.world.set_lie(simulation.home, Lie::IgnoreDeliveries);
     simulation.world.start_fault(Fault::Pause(committee[1]));
     simulation.assign_command("fanout 3 self echo", SECOND);

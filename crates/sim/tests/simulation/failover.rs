@@ -6,12 +6,12 @@ mod timeouts;
 
 use std::collections::BTreeSet;
 
-use veract_machine::Peer;
 use veract_protocol::{
     Body, ClientMessage, MILLISECOND, MembershipChange, NodeRole, SECOND, testing::derive_key,
     wire::Packet,
 };
 use veract_sim::{CutKind, Fault, Layout, Lie, World};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 

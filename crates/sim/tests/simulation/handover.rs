@@ -1,16 +1,16 @@
-//! Latency while committee seats move, in virtual time.
+//! Latency while committee memberships move, in virtual time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::IndexedRandom;
 use veract_examples::{PlannedSpawn, chain};
-use veract_machine::Peer;
 use veract_protocol::{
     CascadeId, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId,
     testing::derive_key,
     wire::{Packet, Request},
 };
 use veract_sim::{CutKind, Fault, Layout, World};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 
@@ -98,7 +98,7 @@ impl Traffic {
     }
 
     /// Applies `fault` for 10 s. Returns the longest latencies of its first 4 s, of the rest of it,
-    /// and of the 10 s after it, by which time every unit has its seats back.
+    /// and of the 10 s after it, by which time every unit has its committee memberships back.
     fn measure_fault(&mut self, fault: Fault) -> [u64; 3] {
         let id = self.simulation.world.start_fault(fault);
         let periods = [self.run_for(4 * SECOND), self.run_for(6 * SECOND)];
@@ -142,7 +142,7 @@ fn committee_that_loses_its_threshold_is_replaced_quickly_and_returns_prepared()
 }
 
 #[test]
-fn substitute_for_one_member_loads_no_state_after_it_gets_the_seat() {
+fn substitute_for_one_member_loads_no_state_after_it_gets_the_committee_membership() {
     let (mut traffic, normal_latency) = Traffic::start(2, build_local_layout());
     let members = traffic.select_members(1);
     traffic.simulation.world.start_fault(Fault::Kill(members));
@@ -186,7 +186,7 @@ fn units_of_many_lanes_return_a_few_at_a_time() {
 }
 
 /// The oracle sees a certificate before the replicas do. A unit that asks one of those still has its
-/// seats, and so starts to scan its lanes.
+/// committee memberships, and so starts to scan its lanes.
 #[test]
 fn units_that_restart_before_the_replicas_know_of_their_suspension_recover_no_shard() {
     restart_suspended_units(0, &["compute_recovered_shards"]);
@@ -211,7 +211,7 @@ fn restart_suspended_units(delay: u64, unchanged_counters: &[&'static str]) {
         |world: &World| Vec::from_iter(unchanged_counters.iter().map(|name| world.get_count(name)));
     let initial_counts = list_counts(&world);
     world.end_fault(fault);
-    // The units restart with an old registry, in which they have their seats.
+    // The units restart with an old registry, in which they have their committee memberships.
     world.run_for(SECOND);
     assert_eq!(list_counts(&world), initial_counts);
     for expected_count in [4, 2, 0] {
@@ -222,7 +222,7 @@ fn restart_suspended_units(delay: u64, unchanged_counters: &[&'static str]) {
 }
 
 #[test]
-fn unit_gets_no_seat_back_while_the_storage_of_its_site_is_behind() {
+fn unit_gets_no_committee_membership_back_while_the_storage_of_its_site_is_behind() {
     let layout = Layout { storage_count: 9, ..Layout::create_standard_size() }.with_three_regions();
     let site_nodes = layout.list_site_nodes(2);
     let (mut traffic, _) = Traffic::start(12, layout);
@@ -421,23 +421,26 @@ fn sites_shorten_a_cascade_across_regions() {
     );
 }
 
-/// No feed or poll runs a lane in which the unit has no seat.
+/// No feed or poll runs a lane in which the unit has no committee membership.
 #[test]
-fn unit_without_a_seat_is_ready_again_after_an_engine_failure() {
+fn unit_without_a_committee_membership_is_ready_again_after_an_engine_failure() {
     let mut simulation =
         Simulation::with_layout(1, Layout { compute_count: 12, ..Layout::default() });
     simulation.assign_command("relay 100", SECOND);
     simulation.world.wait_until_settled();
     let Simulation { world, process, lane, .. } = &mut simulation;
     let registry = world.oracle.registry().clone();
-    let has_seat = |unit: &NodeId| {
+    let has_committee_membership = |unit: &NodeId| {
         registry
             .parameters()
             .get_shards(*lane)
             .any(|shard| registry.get_committee(shard).contains(unit))
     };
-    let unit =
-        world.list_nodes(NodeRole::Compute).into_iter().find(|unit| !has_seat(unit)).unwrap();
+    let unit = world
+        .list_nodes(NodeRole::Compute)
+        .into_iter()
+        .find(|unit| !has_committee_membership(unit))
+        .unwrap();
     let fault = world.start_fault(Fault::HostFailures(vec![unit]));
     let has_failed = (1..=100).any(|id| {
         let request = Request::ReadState { process: *process, slot: id, query: None };

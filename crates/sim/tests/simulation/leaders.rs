@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, wire::Packet,
 };
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
+use veract_state_machine::{Address, Peer};
 
 use crate::support::Simulation;
 
@@ -411,7 +411,7 @@ fn unit_executes_a_tentative_block_only_from_the_leader_of_its_lane() {
 }
 
 #[test]
-fn unit_loses_its_seat_only_when_both_of_its_peers_report_it() {
+fn unit_loses_its_committee_membership_only_when_both_of_its_peers_report_it() {
     let mut simulation = Simulation::with_layout(1, Layout::create_standard_size());
     let (members, shard) = (simulation.get_committee(), simulation.process.shard());
     let leader = simulation.world.find_leader(LaneId::CONTROL).unwrap();
@@ -422,7 +422,7 @@ fn unit_loses_its_seat_only_when_both_of_its_peers_report_it() {
         assert_eq!(
             simulation.get_committee().contains(&members[0]),
             expected,
-            "the unit has a seat"
+            "the unit has a committee membership"
         );
     }
 }

@@ -1,8 +1,8 @@
 //! Failover decisions under backlogs, slow leaders and leader changes.
 
-use veract_machine::Peer;
 use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CutKind, Fault, Lie};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 
@@ -12,7 +12,7 @@ fn count_offers(simulation: &Simulation) -> u64 {
 }
 
 #[test]
-fn exclusion_of_a_negligent_scheduler_outlasts_a_leader_change() {
+fn exclusion_of_an_unresponsive_scheduler_outlasts_a_leader_change() {
     let mut simulation = Simulation::new(1);
     simulation.world.set_lie(simulation.home, Lie::IgnoreClients);
     simulation.assign_command("", 6 * SECOND);

@@ -1,8 +1,8 @@
 //! Refusals that rest on the reports of a majority.
 
-use veract_machine::Peer;
 use veract_protocol::{Error, MILLISECOND, Refusal, SECOND};
 use veract_sim::{CutKind, Fault};
+use veract_state_machine::Peer;
 
 use crate::support::Simulation;
 

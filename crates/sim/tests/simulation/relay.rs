@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{CascadeId, MILLISECOND, wire::Packet};
 use veract_sim::{Layout, Workload, World};
+use veract_state_machine::{Address, Peer};
 
 /// Repeats the first result batch of a cascade with a changed slot, and lets the cascade settle. The
 /// cascade spans several cuts, so that its client still watches it then.

@@ -172,7 +172,7 @@ fn storage_serves_entries_only_once_they_are_certified() {
     let unit = world.list_nodes(NodeRole::Compute)[0];
     let request =
         Request::ReadEntries(vec![EntryRange { process, first_slot: 1, last_slot, log_hash }]);
-    let [from, to] = [unit, leader].map(|node| veract_machine::Address::for_node(node, lane));
+    let [from, to] = [unit, leader].map(|node| veract_state_machine::Address::for_node(node, lane));
     world.send_packet(from, to, Packet::Request { id: 0, request: request.into() });
     // The oracle refuses a response with an uncertified entry.
     world.wait_until("the entries", SECOND, |world| {

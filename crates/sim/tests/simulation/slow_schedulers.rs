@@ -2,9 +2,9 @@
 
 use std::ops::Range;
 
-use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, ShardId};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, World};
+use veract_state_machine::Peer;
 
 const LANE: LaneId = LaneId(0);
 const SHARD: ShardId = ShardId(0);

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{MILLISECOND, NodeId, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CutKind, Fault, Layout, Lie};
+use veract_state_machine::{Address, Peer};
 
 use crate::support::Simulation;
 

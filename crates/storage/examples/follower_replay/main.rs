@@ -1,5 +1,5 @@
 //! Replays the pushes of a 1,000-node market through one follower's decoding, signature check,
-//! ledgers, write-ahead log and sealing. It prints CPU time and bytes per message.
+//! state machines, write-ahead log and sealing. It prints CPU time and bytes per message.
 //!
 //! One thread runs all stages, without sockets, TLS or the log of cuts. See docs/storage.md.
 
@@ -9,12 +9,12 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use clap::Parser;
 use cpu_time::ThreadTime;
+use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 use veract_protocol::{
     Bytes, HashedBlock, LaneId, MILLISECOND, NodeId, Parameters, Registry, SECOND, decode, encode,
     get_encoded_size, testing::build_genesis, wire::CutPacket,
 };
-use veract_storage::{Ledger, verify_scheduler_signatures};
-use veract_store::{DirectoryDisk, Store, StoreOptions};
+use veract_storage::{LaneStateMachine, verify_scheduler_signatures};
 
 use crate::market::{BLOCK_INTERVAL, Market};
 
@@ -50,7 +50,7 @@ struct Arguments {
 enum Stage {
     Decoding,
     Signatures,
-    Ledger,
+    LaneStateMachine,
     WriteAheadLog,
     Snapshots,
     Sealing,
@@ -59,7 +59,7 @@ enum Stage {
 const STAGES: [Stage; 6] = [
     Stage::Decoding,
     Stage::Signatures,
-    Stage::Ledger,
+    Stage::LaneStateMachine,
     Stage::WriteAheadLog,
     Stage::Snapshots,
     Stage::Sealing,
@@ -109,7 +109,7 @@ impl Round {
 struct Follower {
     registry: Registry,
     store: Arc<Store>,
-    ledgers: Vec<Ledger>,
+    state_machines: Vec<LaneStateMachine>,
     /// The last height of each lane after each round.
     round_heights: Vec<Vec<u64>>,
     times: StageTimes,
@@ -122,15 +122,15 @@ impl Follower {
         let options =
             StoreOptions::for_node(node, LANE_COUNT.into(), registry.get_replicas(LaneId(0)).len());
         let store = Store::open(disk, registry.network_id(), options).unwrap();
-        let open_ledger = |lane| open_ledger(&store, registry, lane, node);
-        let ledgers = registry.parameters().lanes().map(open_ledger).collect();
+        let open_state_machine = |lane| open_state_machine(&store, registry, lane, node);
+        let state_machines = registry.parameters().lanes().map(open_state_machine).collect();
         let (round_heights, times) = Default::default();
-        Self { registry: registry.clone(), store, ledgers, round_heights, times }
+        Self { registry: registry.clone(), store, state_machines, round_heights, times }
     }
 
     fn replay_round(&mut self, round: &Round) {
-        let Self { registry, store, ledgers, round_heights, times } = self;
-        for (ledger, packet) in ledgers.iter_mut().zip(&round.packets) {
+        let Self { registry, store, state_machines, round_heights, times } = self;
+        for (state_machine, packet) in state_machines.iter_mut().zip(&round.packets) {
             let mut blocks = times.measure(Stage::Decoding, || decode_push(packet));
             times.measure(Stage::Signatures, || {
                 verify_scheduler_signatures(registry, blocks.iter()).unwrap();
@@ -139,23 +139,23 @@ impl Follower {
                 blocks.iter_mut().for_each(HashedBlock::release_evidence);
                 Vec::from_iter(blocks.into_iter().map(Arc::new))
             });
-            times.measure(Stage::Ledger, || {
-                blocks.into_iter().for_each(|block| ledger.append_block(block).unwrap());
+            times.measure(Stage::LaneStateMachine, || {
+                blocks.into_iter().for_each(|block| state_machine.append_block(block).unwrap());
             });
         }
         times.measure(Stage::WriteAheadLog, || store.sync().unwrap());
-        round_heights.push(ledgers.iter().map(Ledger::last_height).collect());
+        round_heights.push(state_machines.iter().map(LaneStateMachine::last_height).collect());
         let heights = &round_heights[round_heights.len().saturating_sub(COMMIT_DELAY_PUSH_COUNT)];
-        times.measure(Stage::Ledger, || {
-            for (ledger, height) in ledgers.iter_mut().zip(heights) {
-                ledger.log.set_committed_height(*height);
-                ledger.commit_blocks(*height).unwrap();
+        times.measure(Stage::LaneStateMachine, || {
+            for (state_machine, height) in state_machines.iter_mut().zip(heights) {
+                state_machine.log.set_committed_height(*height);
+                state_machine.commit_blocks(*height).unwrap();
             }
         });
         times.measure(Stage::Snapshots, || {
-            ledgers
+            state_machines
                 .iter_mut()
-                .filter_map(Ledger::take_snapshot_task)
+                .filter_map(LaneStateMachine::take_snapshot_task)
                 .for_each(|task| task().unwrap());
         });
         times.measure(Stage::Sealing, || {
@@ -166,10 +166,16 @@ impl Follower {
     }
 }
 
-fn open_ledger(store: &Store, registry: &Registry, lane: LaneId, node: NodeId) -> Ledger {
-    let mut ledger = Ledger::open(store.open_lane(lane), registry, lane, node).unwrap();
-    ledger.replay_log().unwrap();
-    ledger
+fn open_state_machine(
+    store: &Store,
+    registry: &Registry,
+    lane: LaneId,
+    node: NodeId,
+) -> LaneStateMachine {
+    let mut state_machine =
+        LaneStateMachine::open(store.open_lane(lane), registry, lane, node).unwrap();
+    state_machine.replay_log().unwrap();
+    state_machine
 }
 
 fn decode_push(packet: &[u8]) -> Vec<HashedBlock> {

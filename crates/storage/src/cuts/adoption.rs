@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::Instant;
+use veract_log_store::Store;
 use veract_protocol::{
     Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId,
     extend_closed_heights,
@@ -18,12 +18,12 @@ use veract_replication::{
     GateStatus, Replica, excludes_later_sets, is_restart_quorum,
     timing::{OVERRIDE_DELAY, POLL_ROUND_DURATION, RETRY_INTERVAL},
 };
-use veract_store::Store;
+use veract_state_machine::Instant;
 
 use super::{
     fetcher::Target,
     followed_lane::FollowedLane,
-    log::{LedgerGraph, has_head},
+    log::{LaneGraph, has_head},
 };
 use crate::Context;
 
@@ -131,7 +131,7 @@ impl Adoption {
         };
         let mut heights = Vec::from_iter(lanes.iter().zip(&self.targets).map(get_committed));
         let limits = Vec::from_iter(self.targets.iter().map(|target| target.head.height));
-        extend_closed_heights(&LedgerGraph(lanes), &mut heights, &limits);
+        extend_closed_heights(&LaneGraph(lanes), &mut heights, &limits);
         Some(heights)
     }
 
@@ -141,11 +141,11 @@ impl Adoption {
         replica: &Replica,
         lanes: &[FollowedLane],
     ) -> Option<Vec<Target>> {
-        let (node, registry) = (replica.get_appointment().node, context.registry.clone());
+        let (node, registry) = (replica.get_leader_instance().node, context.registry.clone());
         self.answers.insert(node, read_tails(lanes)?);
         let replica_sets = registry.get_replica_sets(LaneId::CUTS);
         let has_answered = |member: NodeId| self.answers.contains_key(&member);
-        // Only an operator's consent leads to a recovery.
+        // Only an operator's data loss override leads to a recovery.
         let started_at = *self.started_at.get_or_insert(context.now);
         let is_data_loss_accepted =
             registry.recovery_epoch() > 0 && context.now >= started_at + OVERRIDE_DELAY;

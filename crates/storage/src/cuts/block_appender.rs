@@ -1,7 +1,7 @@
 //! Appends other leaders' blocks to a lane, on whichever thread has checked them.
 //!
 //! Each height of a generation has one block. So a block that continues its generation at the end of
-//! the ledger is the right one in any order of threads, and appending it needs no permission from the
+//! the state machine is the right one in any order of threads, and appending it needs no permission from the
 //! machine of the cuts. Only that machine starts a generation or removes a block.
 
 use std::{collections::BTreeMap, mem, sync::Arc};
@@ -11,8 +11,8 @@ use veract_protocol::{BlockId, HashedBlock, Height};
 
 use super::pusher::MAX_UNCERTIFIED_BYTES;
 use crate::{
-    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     shared_lane::SharedLane,
+    state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
 
 /// The pushed blocks of all lanes that may wait for a predecessor.
@@ -49,7 +49,7 @@ pub struct AppendedBlock {
     pub is_pushed: bool,
 }
 
-/// Its own locks are held briefly, and come after that of the ledger.
+/// Its own locks are held briefly, and come after that of the state machine.
 pub struct BlockAppender {
     shared: Arc<SharedLane>,
     max_buffered_bytes: usize,
@@ -60,7 +60,7 @@ pub struct BlockAppender {
 
 impl BlockAppender {
     pub fn new(shared: Arc<SharedLane>, lane_count: usize) -> Self {
-        let max_buffered_bytes = (MAX_BUFFERED_BYTES / lane_count).max(HEAVY_BLOCK_BYTES);
+        let max_buffered_bytes = (MAX_BUFFERED_BYTES / lane_count).max(LARGE_BLOCK_BYTES);
         Self { shared, max_buffered_bytes, buffer: Mutex::default(), appended: Mutex::default() }
     }
 
@@ -72,27 +72,28 @@ impl BlockAppender {
         blocks: &[Arc<HashedBlock>],
         are_pushed: bool,
     ) {
-        let mut ledger = self.shared.ledger.write();
-        let get_next_position = |ledger: &Ledger| {
-            let generation = generation.filter(|number| *number == ledger.state.metadata().term)?;
-            (ledger.is_current()
-                && ledger.leader_generation.is_none()
-                && ledger.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES)
-                .then_some((generation, ledger.last_height() + 1))
+        let mut state_machine = self.shared.state_machine.write();
+        let get_next_position = |state_machine: &LaneStateMachine| {
+            let generation =
+                generation.filter(|number| *number == state_machine.state.metadata().term)?;
+            (state_machine.is_current()
+                && state_machine.leader_generation.is_none()
+                && state_machine.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES)
+                .then_some((generation, state_machine.last_height() + 1))
         };
         for block in blocks {
-            if get_next_position(&ledger) == Some((block.metadata.term, block.height())) {
-                self.append_block(&mut ledger, block.clone(), are_pushed);
+            if get_next_position(&state_machine) == Some((block.metadata.term, block.height())) {
+                self.append_block(&mut state_machine, block.clone(), are_pushed);
             } else if are_pushed {
                 self.buffer.lock().insert_block(block.clone());
             }
         }
-        while let Some(next) = get_next_position(&ledger)
+        while let Some(next) = get_next_position(&state_machine)
             && let Some(block) = self.pop_buffered_block(next)
         {
-            self.append_block(&mut ledger, block, true);
+            self.append_block(&mut state_machine, block, true);
         }
-        drop(ledger);
+        drop(state_machine);
         // A replica that catches up needs the latest blocks when it arrives.
         let mut buffer = self.buffer.lock();
         while buffer.byte_count > self.max_buffered_bytes {
@@ -116,8 +117,13 @@ impl BlockAppender {
         buffer.pop_first_if(|key| key == position)
     }
 
-    fn append_block(&self, ledger: &mut Ledger, block: Arc<HashedBlock>, is_pushed: bool) {
-        match ledger.append_block(block.clone()) {
+    fn append_block(
+        &self,
+        state_machine: &mut LaneStateMachine,
+        block: Arc<HashedBlock>,
+        is_pushed: bool,
+    ) {
+        match state_machine.append_block(block.clone()) {
             Ok(()) => {
                 let premises = block.list_premises();
                 self.appended.lock().push(AppendedBlock { block, premises, is_pushed });

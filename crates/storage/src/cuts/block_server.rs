@@ -5,10 +5,10 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::{Instant, TaskKind};
+use veract_log_store::LaneLog;
 use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId, wire::CutPacket};
 use veract_replication::{Replica, read_batch};
-use veract_store::LaneLog;
+use veract_state_machine::{Instant, TaskKind};
 
 use super::log::has_head;
 use crate::{Completion, Context, cut_packets::send_packet};

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use veract_machine::Instant;
 use veract_protocol::{
-    Appointment, Cut, HashedBlock, Height, LaneHead, MILLISECOND, NodeId, Result, SECOND, encode,
-    ensure, hash_object, wire::CutPacket,
+    Cut, HashedBlock, Height, LaneHead, LeaderInstance, MILLISECOND, NodeId, Result, SECOND,
+    encode, ensure, hash_object, wire::CutPacket,
 };
 use veract_replication::Replica;
+use veract_state_machine::Instant;
 
 use super::{
     block_checker::BlockChecker,
@@ -81,7 +81,7 @@ pub struct Fetcher {
     /// The Raft term and the generation, within which a target stays valid.
     epoch: (u64, u64),
     /// Those of the latest cut that this node has seen.
-    lane_leaders: Vec<Appointment>,
+    lane_leaders: Vec<LeaderInstance>,
     fetched_bytes: usize,
 }
 
@@ -142,18 +142,18 @@ impl Fetcher {
         let generation = newest.as_ref().map_or(&last.generation, |(_, cut)| &cut.generation);
         self.lane_leaders.clone_from(&generation.leaders);
         let is_same_generation = log.last().is_some_and(|cut| cut.generation == last.generation);
-        // All lanes wait for a node that has yet to learn of its appointment.
-        let is_appointed = generation.leaders.contains(&replica.get_appointment())
+        // All lanes wait for a node that has yet to learn of its selection.
+        let is_selected_leader = generation.leaders.contains(&replica.get_leader_instance())
             && log.last().is_some_and(|cut| cut.generation != *generation);
         let build_target = |(index, head): (usize, &_)| Target {
             head: *head,
             required_height: first.heads[index].height,
             committed_height: 0,
-            source: match is_same_generation && !is_appointed {
+            source: match is_same_generation && !is_selected_leader {
                 true => Some(last.generation.leaders[index].node),
                 false => replica.get_leader(),
             }
-            .filter(|_| !is_certified || is_appointed),
+            .filter(|_| !is_certified || is_selected_leader),
         };
         last.heads.iter().enumerate().map(build_target).collect()
     }
@@ -243,17 +243,17 @@ impl Fetcher {
         let fetch = self.fetches[index].as_mut();
         let Some(fetch) = fetch.filter(|fetch| fetch.target.head == fetched.head) else { return };
         let lane = &mut lanes[index];
-        let (floor, first_height) = (log.get_floor(lane), fetched.first_height);
+        let (min_height, first_height) = (log.get_min_height(lane), fetched.first_height);
         let Some(last_height) = fetched.blocks.last().map(|block| block.height()) else {
             return fetch.record_failure(context.now);
         };
         if lane.log.get_root(first_height - 1) != Ok(fetched.prefix_root) {
             context.count("storage_conflicting_tails", 1);
-            fetch.next_height = Some(floor + 1);
+            fetch.next_height = Some(min_height + 1);
             return fetch.record_failure(context.now);
         }
         self.fetched_bytes += fetched.blocks.iter().map(|block| block.bytes().len()).sum::<usize>();
-        if let Err(error) = store_blocks(lane, floor, fetched) {
+        if let Err(error) = store_blocks(lane, min_height, fetched) {
             tracing::error!(lane = %lane.id(), %error, "refused a fetched block");
             return fetch.record_failure(context.now);
         }
@@ -266,13 +266,13 @@ impl Fetcher {
     }
 }
 
-fn store_blocks(lane: &mut FollowedLane, floor: Height, fetched: FetchedBlocks) -> Result<()> {
+fn store_blocks(lane: &mut FollowedLane, min_height: Height, fetched: FetchedBlocks) -> Result<()> {
     let mut blocks = (fetched.first_height..).zip(&fetched.blocks);
     let Some((height, _)) = blocks.find(|(height, block)| !lane.has_block(*height, block.hash()))
     else {
         return Ok(());
     };
-    ensure!(height > floor, Inadmissible, "block {height} contradicts a cut in the log");
+    ensure!(height > min_height, Inadmissible, "block {height} contradicts a cut in the log");
     lane.replace_blocks(height - 1, &fetched.blocks[(height - fetched.first_height) as usize..])
 }
 
@@ -294,7 +294,7 @@ impl Fetch {
         context: &mut Context,
         replica: &Replica,
         lane: &FollowedLane,
-        lane_leaders: &[Appointment],
+        lane_leaders: &[LeaderInstance],
     ) {
         if let Some(source) = self.source {
             if replica.is_known_alive(context.now, source) {
@@ -322,9 +322,9 @@ impl Fetch {
         &self,
         now: Instant,
         replica: &Replica,
-        lane_leaders: &[Appointment],
+        lane_leaders: &[LeaderInstance],
     ) -> Option<NodeId> {
-        let (node, cut_leader) = (replica.get_appointment().node, replica.get_leader());
+        let (node, cut_leader) = (replica.get_leader_instance().node, replica.get_leader());
         let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
         if let Some(source) = self.target.source {
             let alternate = cut_leader.filter(|leader| *leader != node);

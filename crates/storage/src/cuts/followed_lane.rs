@@ -1,32 +1,32 @@
 //! One data lane as the machine of the cuts sees it.
 //!
 //! It keeps its own list of the uncommitted blocks, which workers or this node's leader have appended.
-//! So it locks the ledger only to start a generation, to end its leader or to replace a block.
+//! So it locks the state machine only to start a generation, to end its leader or to replace a block.
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
+use veract_log_store::LaneLog;
 use veract_protocol::{
     BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Result,
     Timestamp, wire::LaneBase,
 };
-use veract_store::LaneLog;
 
 use super::block_appender::{AppendedBlock, BlockAppender};
 use crate::{
     Completion, Context,
     commits::LaneCommit,
     completion::LeaderCommand,
-    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     shared_lane::SharedLane,
+    state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
 
-/// The part of this node's lane leader in the ledger.
+/// The part of this node's lane leader in the state machine.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Leadership {
     Absent,
     /// It appends and commits blocks.
     Active,
-    /// It only commits them. It keeps its peers in case the next generation reappoints it.
+    /// It only commits them. It keeps its peers in case the next generation reselects it.
     Fenced,
 }
 
@@ -52,7 +52,7 @@ pub struct FollowedLane {
 
 impl FollowedLane {
     pub fn new(shared: Arc<SharedLane>, lane_count: usize) -> Self {
-        let ledger = shared.ledger.read();
+        let state_machine = shared.state_machine.read();
         let mut lane = Self {
             log: shared.log.clone(),
             shared: shared.clone(),
@@ -60,15 +60,15 @@ impl FollowedLane {
             needs_commit: true,
             pushed_count: 0,
             leadership: Leadership::Absent,
-            last: *ledger.committed(),
-            committed: *ledger.committed(),
+            last: *state_machine.committed(),
+            committed: *state_machine.committed(),
             tail: VecDeque::new(),
             tail_bytes: 0,
             highest_term: 0,
             is_current: false,
             leader_hint: None,
         };
-        lane.copy_tail(&ledger);
+        lane.copy_tail(&state_machine);
         lane
     }
 
@@ -94,7 +94,7 @@ impl FollowedLane {
         self.highest_term
     }
 
-    /// False while a damaged block keeps the ledger behind the log.
+    /// False while a damaged block keeps the state machine behind the log.
     pub fn is_current(&self) -> bool {
         self.is_current
     }
@@ -107,10 +107,10 @@ impl FollowedLane {
         self.tail_bytes
     }
 
-    /// The uncommitted heavy blocks in ascending order.
-    pub fn heavy_heights(&self) -> impl Iterator<Item = Height> {
-        let blocks = self.tail().take_while(|_| self.tail_bytes >= HEAVY_BLOCK_BYTES);
-        blocks.filter(|block| block.bytes().len() >= HEAVY_BLOCK_BYTES).map(|block| block.height())
+    /// The uncommitted large blocks in ascending order.
+    pub fn large_block_heights(&self) -> impl Iterator<Item = Height> {
+        let blocks = self.tail().take_while(|_| self.tail_bytes >= LARGE_BLOCK_BYTES);
+        blocks.filter(|block| block.bytes().len() >= LARGE_BLOCK_BYTES).map(|block| block.height())
     }
 
     /// Returns the premises that the block at `height` still has to check, or `None` above the last.
@@ -130,17 +130,17 @@ impl FollowedLane {
         }
     }
 
-    /// Lists the blocks that the appender has added. Returns their size, and the last heavy one's height.
+    /// Lists the blocks that the appender has added. Returns their size, and the last large one's height.
     pub fn collect_blocks(&mut self) -> (usize, Option<Height>) {
-        let (initial_bytes, mut heavy_height) = (self.tail_bytes, None);
+        let (initial_bytes, mut large_block_height) = (self.tail_bytes, None);
         for AppendedBlock { block, premises, is_pushed } in self.appender.take_appended_blocks() {
-            if block.bytes().len() >= HEAVY_BLOCK_BYTES {
-                heavy_height = Some(block.height());
+            if block.bytes().len() >= LARGE_BLOCK_BYTES {
+                large_block_height = Some(block.height());
             }
             self.pushed_count += u64::from(is_pushed);
             self.push_block(block, premises);
         }
-        (self.tail_bytes - initial_bytes, heavy_height)
+        (self.tail_bytes - initial_bytes, large_block_height)
     }
 
     /// Checks `blocks`, and stores them in place of those above `base_height`.
@@ -149,9 +149,9 @@ impl FollowedLane {
         base_height: Height,
         blocks: &[Arc<HashedBlock>],
     ) -> Result<()> {
-        self.edit_ledger(|ledger| {
-            ledger.truncate_after(base_height)?;
-            blocks.iter().try_for_each(|block| ledger.append_block(block.clone()))
+        self.edit_state_machine(|state_machine| {
+            state_machine.truncate_after(base_height)?;
+            blocks.iter().try_for_each(|block| state_machine.append_block(block.clone()))
         })
     }
 
@@ -162,11 +162,11 @@ impl FollowedLane {
         generation: u64,
         time: Timestamp,
     ) -> Result<u64> {
-        self.edit_ledger(|ledger| {
-            let voided_count = ledger.last_height() - base_height;
-            ledger.truncate_after(base_height)?;
-            let block = ledger.state.build_start_block(generation, time);
-            ledger.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
+        self.edit_state_machine(|state_machine| {
+            let voided_count = state_machine.last_height() - base_height;
+            state_machine.truncate_after(base_height)?;
+            let block = state_machine.state.build_start_block(generation, time);
+            state_machine.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
         })
     }
 
@@ -188,7 +188,7 @@ impl FollowedLane {
         if self.is_current {
             return false;
         }
-        _ = self.edit_ledger(Ledger::replay_log);
+        _ = self.edit_state_machine(LaneStateMachine::replay_log);
         self.is_current
     }
 
@@ -221,7 +221,7 @@ impl FollowedLane {
 
     /// Lets this node's leader append to the lane, whose last block is the first of `generation`.
     pub fn start_leader(&mut self, context: &mut Context, generation: u64, bases: Vec<LaneBase>) {
-        self.shared.ledger.write().leader_generation = Some(generation);
+        self.shared.state_machine.write().leader_generation = Some(generation);
         self.leadership = Leadership::Active;
         self.send_command(context, LeaderCommand::Start { generation, bases });
     }
@@ -229,7 +229,7 @@ impl FollowedLane {
     /// Ends the duties of this node's leader, if it has any.
     pub fn stop_leader(&mut self, context: &mut Context) {
         if self.has_active_leader() {
-            self.edit_ledger(|_| ());
+            self.edit_state_machine(|_| ());
         }
         if mem::replace(&mut self.leadership, Leadership::Absent) != Leadership::Absent {
             self.needs_commit = true;
@@ -265,14 +265,14 @@ impl FollowedLane {
     }
 
     /// Ends the appends of an active leader, for whose current round it waits, and runs `edit`.
-    fn edit_ledger<T>(&mut self, edit: impl FnOnce(&mut Ledger) -> T) -> T {
+    fn edit_state_machine<T>(&mut self, edit: impl FnOnce(&mut LaneStateMachine) -> T) -> T {
         let shared = self.shared.clone();
-        let mut ledger = shared.ledger.write();
+        let mut state_machine = shared.state_machine.write();
         if self.has_active_leader() {
-            (ledger.leader_generation, self.leadership) = (None, Leadership::Fenced);
+            (state_machine.leader_generation, self.leadership) = (None, Leadership::Fenced);
         }
-        let result = edit(&mut ledger);
-        self.copy_tail(&ledger);
+        let result = edit(&mut state_machine);
+        self.copy_tail(&state_machine);
         result
     }
 
@@ -280,12 +280,14 @@ impl FollowedLane {
         context.send_local(self.id(), Completion::Leader(command));
     }
 
-    fn copy_tail(&mut self, ledger: &Ledger) {
-        (self.committed, self.last) = (*ledger.committed(), *ledger.committed());
-        (self.tail_bytes, self.is_current) = (0, ledger.is_current());
+    fn copy_tail(&mut self, state_machine: &LaneStateMachine) {
+        (self.committed, self.last) = (*state_machine.committed(), *state_machine.committed());
+        (self.tail_bytes, self.is_current) = (0, state_machine.is_current());
         self.tail.clear();
         self.appender.take_appended_blocks();
-        ledger.tail().for_each(|block| self.push_block(block.clone(), block.list_premises()));
+        state_machine
+            .tail()
+            .for_each(|block| self.push_block(block.clone(), block.list_premises()));
     }
 
     fn push_block(&mut self, block: Arc<HashedBlock>, premises: Vec<BlockId>) {

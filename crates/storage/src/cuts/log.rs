@@ -5,14 +5,14 @@
 
 use std::{mem, sync::Arc};
 
-use veract_machine::Address;
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
     LaneId, Result, Timestamp, ensure, extend_closed_heights,
     wire::{CutPacket, Packet},
 };
 use veract_replication::{Admission, Replica};
-use veract_store::{LaneLog, Store};
+use veract_state_machine::Address;
 
 use super::followed_lane::FollowedLane;
 use crate::{Context, reader::convert_store_error};
@@ -24,7 +24,7 @@ pub struct CutLog {
     log: LaneLog,
     /// The last cut in `log`; `None` also while it is unreadable.
     last: Option<Cut>,
-    /// Whether `last` is known, and the ledgers hold its blocks. Only damage makes it false.
+    /// Whether `last` is known, and the state machines hold its blocks. Only damage makes it false.
     is_complete: bool,
     holdings: Vec<CutPacket>,
     can_write: bool,
@@ -36,10 +36,10 @@ pub struct CutLog {
     certified_generation: u64,
 }
 
-/// The ledgers as [`extend_closed_heights`] reads them.
-pub struct LedgerGraph<'a>(pub &'a [FollowedLane]);
+/// The state machines as [`extend_closed_heights`] reads them.
+pub struct LaneGraph<'a>(pub &'a [FollowedLane]);
 
-impl BlockGraph for LedgerGraph<'_> {
+impl BlockGraph for LaneGraph<'_> {
     fn get_premises(&self, lane: LaneId, height: Height) -> Option<&[BlockId]> {
         self.0[usize::from(lane.0)].get_premises(height)
     }
@@ -72,7 +72,7 @@ fn read_last_cut(
 
 impl CutLog {
     /// Removes the uncommitted cuts whose blocks a damaged disk has lost, and marks the blocks of
-    /// the committed cuts. It precedes the opening of the replica and the ledgers. Blocking.
+    /// the committed cuts. It precedes the opening of the replica and the state machines. Blocking.
     pub fn open(store: &Store, lane_count: usize) -> Self {
         let log = store.open_lane(LaneId::CUTS);
         let is_stored = |head: &LaneHead| {
@@ -123,23 +123,23 @@ impl CutLog {
     }
 
     /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
-    pub fn get_floor(&self, lane: &FollowedLane) -> Height {
+    pub fn get_min_height(&self, lane: &FollowedLane) -> Height {
         let cut = self.last.as_ref().filter(|_| self.is_complete);
         let cut_height = cut.map_or(0, |cut| cut.heads[usize::from(lane.id().0)].height);
         cut_height.max(lane.log.get_committed_height())
     }
 
-    /// Returns what the cut leader should learn about heavy blocks that have arrived.
+    /// Returns what the cut leader should learn about large blocks that have arrived.
     pub fn take_holdings(&mut self) -> Vec<CutPacket> {
         mem::take(&mut self.holdings)
     }
 
     /// Notes the blocks that the appender of `lane` has stored.
     pub fn collect_blocks(&mut self, lane: &mut FollowedLane) {
-        let (byte_count, heavy_height) = lane.collect_blocks();
+        let (byte_count, large_block_height) = lane.collect_blocks();
         self.unaccounted_bytes += byte_count;
         let (id, generation) = (lane.id(), lane.metadata().term);
-        self.holdings.extend(heavy_height.map(|height| CutPacket::Holding {
+        self.holdings.extend(large_block_height.map(|height| CutPacket::Holding {
             lane: id,
             generation,
             height,
@@ -191,7 +191,7 @@ impl CutLog {
         for (lane, head) in lanes.iter_mut().zip(&cut.heads) {
             let base_height = head.height - 1;
             if is_start
-                && (self.get_floor(lane)..=lane.last_height()).contains(&base_height)
+                && (self.get_min_height(lane)..=lane.last_height()).contains(&base_height)
                 && lane.log.get_term(head.height) != Some(generation)
             {
                 self.start_generation(lane, base_height, generation, block.metadata.time)?;
@@ -217,7 +217,7 @@ impl CutLog {
         // The first cut adopts blocks whose premises their own lanes' voters checked.
         if let Some(previous) = &self.last {
             let (mut heights, limits) = (previous.list_heights(), cut.list_heights());
-            extend_closed_heights(&LedgerGraph(lanes), &mut heights, &limits);
+            extend_closed_heights(&LaneGraph(lanes), &mut heights, &limits);
             ensure!(heights == limits, Inadmissible, "cut {} is not closed", block.height());
         }
         self.last = Some(cut);
@@ -296,7 +296,7 @@ impl CutLog {
                 let certificate = LaneCertificate { certificate: certificate.clone(), cut };
                 if is_announcing
                     && head.height > lane.shared.get_certified_height()
-                    && leader != replica.get_appointment()
+                    && leader != replica.get_leader_instance()
                 {
                     let packet = Packet::Cuts(CutPacket::Certified(certificate.clone()));
                     context.send(Address::for_node(leader.node, head.lane), packet);

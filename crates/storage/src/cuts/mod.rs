@@ -1,6 +1,6 @@
 //! Commits all data lanes with one Raft log (docs/replication.md).
 //!
-//! Appointed lane leaders push their blocks to the replicas. The Raft leader proposes cuts over the
+//! Selected lane leaders push their blocks to the replicas. The Raft leader proposes cuts over the
 //! blocks that it holds, and a replica appends a cut once it holds them too.
 
 mod adoption;
@@ -23,12 +23,12 @@ pub use followed_lane::FollowedLane;
 pub use log::{CutLog, has_head};
 use proposer::Proposer;
 pub use pusher::Pusher;
-use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
     Bytes, Height, LaneId, MILLISECOND, NodeId,
     wire::{CutPacket, LaneBase, Packet},
 };
 use veract_replication::{GateStatus, Replica};
+use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
     Completion, Context,
@@ -44,7 +44,7 @@ pub struct Cuts {
     pub fetcher: Fetcher,
     pub block_server: BlockServer,
     block_checker: BlockChecker,
-    /// Whether a worker is committing ledgers.
+    /// Whether a worker is committing state machines.
     pub is_committing: bool,
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
@@ -144,8 +144,8 @@ impl Cuts {
         }
     }
 
-    /// Starts and ends the leaders of `lanes`, as the last cut appoints them.
-    pub fn follow_appointments(
+    /// Starts and ends the leaders of `lanes`, as the last cut selects them.
+    pub fn follow_leader_instances(
         &mut self,
         context: &mut Context,
         replica: &mut Replica,
@@ -165,16 +165,16 @@ impl Cuts {
             replica.set_priority_peers(generation.leaders.iter().map(|leader| leader.node));
         }
         for (index, lane) in lanes.iter_mut().enumerate() {
-            let appointment = generation.map(|generation| generation.leaders[index]);
+            let leader_instance = generation.map(|generation| generation.leaders[index]);
             // A block of a later generation may have replaced this leader's own.
-            let is_appointed = can_lead
-                && appointment == Some(replica.get_appointment())
+            let is_selected_leader = can_lead
+                && leader_instance == Some(replica.get_leader_instance())
                 && lane.highest_term() == number;
             let is_waiting = number > self.started_generation;
-            lane.set_leader_hint(appointment.map(|leader| leader.node));
-            if is_appointed && is_starting {
+            lane.set_leader_hint(leader_instance.map(|leader| leader.node));
+            if is_selected_leader && is_starting {
                 lane.start_leader(context, number, bases.clone());
-            } else if !(is_appointed && (lane.has_active_leader() || is_waiting)) {
+            } else if !(is_selected_leader && (lane.has_active_leader() || is_waiting)) {
                 lane.stop_leader(context);
             }
         }
@@ -216,7 +216,7 @@ impl Cuts {
         true
     }
 
-    /// Commits the ledgers of the lanes that have a later certificate, or starts a task that does.
+    /// Commits the state machines of the lanes that have a later certificate, or starts a task that does.
     pub fn commit_lanes(
         &mut self,
         context: &mut Context,
@@ -229,7 +229,7 @@ impl Cuts {
         let due_lanes = lanes.iter_mut().filter(|lane| lane.needs_commit);
         let commits = Vec::from_iter(due_lanes.map(FollowedLane::take_commit));
         let byte_count: usize = commits.iter().map(|commit| commit.byte_count).sum();
-        // A worker that appends holds its ledger's lock.
+        // A worker that appends holds its state machine's lock.
         if commits.is_empty() || byte_count <= MAX_INLINE_BYTES && !self.block_checker.has_tasks() {
             return commits.into_iter().for_each(|commit| commit.run(context));
         }

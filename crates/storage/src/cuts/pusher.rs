@@ -3,20 +3,20 @@
 
 use std::collections::VecDeque;
 
-use veract_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 use veract_protocol::{
     Block, BlockMetadata, Bytes, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
     SECOND,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
 use veract_replication::{read_batch, timing::HEARTBEAT_INTERVAL};
+use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 
 use crate::{
     Completion, Context,
     cut_packets::send_packet,
     lane::Lane,
-    ledger::{HEAVY_BLOCK_BYTES, Ledger},
     shared_lane::SharedLane,
+    state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
 
 /// A leader builds no block while its uncertified blocks have this size, or the first is this old.
@@ -60,9 +60,9 @@ pub struct Pusher {
 }
 
 impl Pusher {
-    /// The last block of `ledger` is the first of its generation.
-    pub fn new(ledger: &Ledger) -> Self {
-        let BlockMetadata { lane, term, height, .. } = *ledger.state.metadata();
+    /// The last block of `state_machine` is the first of its generation.
+    pub fn new(state_machine: &LaneStateMachine) -> Self {
+        let BlockMetadata { lane, term, height, .. } = *state_machine.state.metadata();
         Self {
             lane,
             generation: term,
@@ -89,9 +89,9 @@ impl Pusher {
         self.next_block_at.into_iter().chain(push).fold(self.next_report, Instant::min)
     }
 
-    /// Forgets the blocks that `ledger` has committed.
-    pub fn record_commits(&mut self, context: &mut Context, ledger: &Ledger) {
-        let committed_count = self.build_times.len().saturating_sub(ledger.tail().len());
+    /// Forgets the blocks that `state_machine` has committed.
+    pub fn record_commits(&mut self, context: &mut Context, state_machine: &LaneStateMachine) {
+        let committed_count = self.build_times.len().saturating_sub(state_machine.tail().len());
         context.observe_latencies(&BLOCK_COMMIT, self.build_times.drain(..committed_count));
     }
 
@@ -100,11 +100,11 @@ impl Pusher {
         &mut self,
         context: &Context,
         lane: &SharedLane,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
     ) -> Option<Block> {
         let now = context.now;
         if self.is_stopped
-            || ledger.tail_bytes() >= MAX_UNCERTIFIED_BYTES
+            || state_machine.tail_bytes() >= MAX_UNCERTIFIED_BYTES
             || self
                 .build_times
                 .front()
@@ -117,15 +117,20 @@ impl Pusher {
             self.next_block_at = Some(self.block_pacer.next_batch_at());
             return None;
         }
-        let previous = *ledger.state.metadata();
-        let time = lane.get_block_time(ledger, now);
+        let previous = *state_machine.state.metadata();
+        let time = lane.get_block_time(state_machine, now);
         let metadata = BlockMetadata { height: previous.height + 1, time, ..previous };
         Some(Block { metadata, records: Vec::new() })
     }
 
-    pub fn record_block(&mut self, context: &Context, ledger: &Ledger, block: &HashedBlock) {
+    pub fn record_block(
+        &mut self,
+        context: &Context,
+        state_machine: &LaneStateMachine,
+        block: &HashedBlock,
+    ) {
         let mut interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
-        if ledger.log.is_sealing_behind() {
+        if state_machine.log.is_sealing_behind() {
             interval =
                 interval.max(block.bytes().len() as u64 * SECOND / BACKLOGGED_BYTES_PER_SECOND);
         }
@@ -158,16 +163,23 @@ impl Pusher {
     }
 
     /// Sends the blocks and the report that are due.
-    pub fn push_blocks(&mut self, context: &mut Context, lane: &Lane, ledger: &Ledger) {
+    pub fn push_blocks(
+        &mut self,
+        context: &mut Context,
+        lane: &Lane,
+        state_machine: &LaneStateMachine,
+    ) {
         let now = context.now;
         self.next_block_at.take_if(|deadline| now >= *deadline);
         let is_due = self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at();
-        let unpushed_count = if is_due { ledger.last_height() - self.pushed_height } else { 0 };
-        let mut blocks = Vec::from_iter(ledger.tail().rev().take(unpushed_count as usize).cloned());
+        let unpushed_count =
+            if is_due { state_machine.last_height() - self.pushed_height } else { 0 };
+        let mut blocks =
+            Vec::from_iter(state_machine.tail().rev().take(unpushed_count as usize).cloned());
         blocks.reverse();
         let byte_count: usize = blocks.iter().map(|block| block.bytes().len()).sum();
-        let push_bytes = if byte_count >= HEAVY_BLOCK_BYTES { byte_count } else { 0 };
-        self.send_report(context, lane, ledger, push_bytes);
+        let push_bytes = if byte_count >= LARGE_BLOCK_BYTES { byte_count } else { 0 };
+        self.send_report(context, lane, state_machine, push_bytes);
         if !is_due {
             return;
         }
@@ -180,7 +192,8 @@ impl Pusher {
         );
         context.send_local(LaneId::CUTS, Completion::BlocksPushed(self.lane, blocks));
         context.select_lane(LaneId::CUTS);
-        while let batch = read_batch(&ledger.log, self.pushed_height + 1..=ledger.last_height())
+        while let batch =
+            read_batch(&state_machine.log, self.pushed_height + 1..=state_machine.last_height())
             && !batch.is_empty()
         {
             self.pushed_height += batch.len() as Height;
@@ -189,12 +202,12 @@ impl Pusher {
         context.select_lane(self.lane);
     }
 
-    /// A report precedes a heavy push of `push_bytes`, which may delay the next report.
+    /// A report precedes a large push of `push_bytes`, which may delay the next report.
     fn send_report(
         &mut self,
         context: &mut Context,
         lane: &Lane,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         push_bytes: usize,
     ) {
         let replica = lane.shared.get_replica_state();
@@ -208,17 +221,17 @@ impl Pusher {
         let (Some(cut_leader), Some(leader), Ok(root)) = (
             self.cut_leader.filter(|_| replica.can_write_blocks),
             lane.leader(),
-            ledger.log.get_root(self.pushed_height),
+            state_machine.log.get_root(self.pushed_height),
         ) else {
             return;
         };
         let report = LeaderReport {
             generation: self.generation,
             head: LaneHead { lane: self.lane, height: self.pushed_height, root },
-            built_height: ledger.last_height(),
+            built_height: state_machine.last_height(),
             echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
             push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
-            unserved_shard_count: lane.count_unserved_shards(context, ledger),
+            unserved_shard_count: lane.count_unserved_shards(context, state_machine),
             distrusted_units: leader.list_distrusted_units(),
         };
         send_packet(context, cut_leader, CutPacket::Report(report));

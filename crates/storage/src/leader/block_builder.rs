@@ -2,7 +2,6 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use veract_machine::{Address, FairQueue, Instant, Peer};
 use veract_protocol::{
     Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
     Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
@@ -13,12 +12,13 @@ use veract_protocol::{
     policy::RecordLimiter,
     wire::{Packet, Response},
 };
+use veract_state_machine::{Address, FairQueue, Instant, Peer};
 
 use super::{
     credits::Credits,
     recovery::{get_added_module, is_recovery_due, list_recovery_changes, list_surviving_uploads},
 };
-use crate::{Context, ledger::Ledger, step::Caller};
+use crate::{Context, state_machine::LaneStateMachine, step::Caller};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
 const REGISTRY_NOTICE: u64 = 2 * SECOND;
@@ -119,12 +119,12 @@ impl BlockBuilder {
         }
     }
 
-    /// Moves admissible records to `block` and applies it to `ledger`. Calls `handle_refusal` for
+    /// Moves admissible records to `block` and applies it to `state_machine`. Calls `handle_refusal` for
     /// each refused proposal, and with whether it was timely.
     pub fn build_block(
         &mut self,
         context: &mut Context,
-        ledger: &mut Ledger,
+        state_machine: &mut LaneStateMachine,
         mut block: Block,
         is_required: bool,
         mut handle_refusal: impl FnMut(ProposalHeader, bool),
@@ -132,21 +132,21 @@ impl BlockBuilder {
         self.update_required_version(context.now);
         // A recovery has no notice, because earlier versions admit attestations of the lost log.
         block.metadata.registry_version = (self.required_version)
-            .max(ledger.state.metadata().registry_version)
+            .max(state_machine.state.metadata().registry_version)
             .max(context.registry.recovery_version());
-        let recovery_changes = match is_recovery_due(ledger, block.metadata.term) {
-            true => list_recovery_changes(ledger, &context.registry, block.metadata.term),
+        let recovery_changes = match is_recovery_due(state_machine, block.metadata.term) {
+            true => list_recovery_changes(state_machine, &context.registry, block.metadata.term),
             false => Vec::new(),
         };
-        let uploads = list_surviving_uploads(ledger, &recovery_changes);
-        let undo = ledger
+        let uploads = list_surviving_uploads(state_machine, &recovery_changes);
+        let undo = state_machine
             .state
             .begin_block(block.metadata)
             .inspect_err(|error| context.halt(error))
             .ok()?;
-        let registry = ledger.registry_log.registry().clone();
+        let registry = state_machine.registry_log.registry().clone();
         let mut draft = Draft {
-            state: &mut ledger.state,
+            state: &mut state_machine.state,
             registry,
             record_limiter: &mut self.record_limiter,
             block,
@@ -177,7 +177,7 @@ impl BlockBuilder {
         }
         let Draft { block, undo, responses, .. } = draft;
         if block.records.is_empty() && !is_required {
-            ledger.state.revert_block(&block, undo);
+            state_machine.state.revert_block(&block, undo);
             // These answer changes that the committed registry already has.
             responses
                 .into_iter()
@@ -186,7 +186,7 @@ impl BlockBuilder {
         }
         let block = Arc::new(HashedBlock::new(block));
         self.credits.add_block(&block);
-        ledger.push_block(block.clone(), undo);
+        state_machine.push_block(block.clone(), undo);
         Some((block, responses))
     }
 

@@ -2,16 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 use veract_protocol::{
     MILLISECOND, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion,
     SECOND, ShardId,
     wire::{Packet, UnitReport},
 };
+use veract_state_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 
-use crate::{Context, clock::Uptime, ledger::Ledger, reader::Reader};
+use crate::{Context, clock::Uptime, reader::Reader, state_machine::LaneStateMachine};
 
-use super::seats::{
+use super::committee_memberships::{
     Handover, LivenessChange, find_urgent_change, list_stalled_shards, select_return_group,
 };
 
@@ -147,7 +147,7 @@ impl ControlLeader {
         &self,
         context: &mut Context,
         now: Uptime,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
     ) {
         let mut groups = BTreeMap::<RegistryVersion, Vec<NodeId>>::new();
@@ -157,7 +157,7 @@ impl ControlLeader {
             groups.entry(state.registry_version).or_default().push(*node);
         }
         for (version, nodes) in groups {
-            send_registry_update(context, ledger, reader, nodes, version);
+            send_registry_update(context, state_machine, reader, nodes, version);
         }
     }
 
@@ -290,8 +290,8 @@ impl ControlLeader {
                 state.has_failed_for(now, duration)
             })
         };
-        // Once one unit is due, the others that are about to be join its change. Otherwise a seat
-        // could go to a failed unit, or the first unit to return could get every substitute's seat.
+        // Once one unit is due, the others that are about to be join its change. Otherwise a committee membership
+        // could go to a failed unit, or the first unit to return could get every substitute's committee membership.
         let mut change = LivenessChange::default();
         let is_stable =
             |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
@@ -314,12 +314,12 @@ fn is_heartbeat_expected(node: &Node) -> bool {
 /// Sends `nodes` the registry records after `version`, if there are any.
 fn send_registry_update(
     context: &mut Context,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     reader: &Reader,
     nodes: Vec<NodeId>,
     version: RegistryVersion,
 ) {
-    match reader.read_registry_update(&ledger.registry_log, version) {
+    match reader.read_registry_update(&state_machine.registry_log, version) {
         Ok(Some(update)) => context.broadcast(nodes, Packet::Registry(Box::new(update))),
         Ok(None) => {}
         Err(error) => tracing::warn!(%error, "the registry update cannot be read"),

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Peer;
 use veract_protocol::{Message, MessageId, SECOND};
+use veract_state_machine::Peer;
 
 use crate::clock::Uptime;
 

@@ -3,7 +3,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, ShardId,
     Timestamp,
@@ -12,9 +11,10 @@ use veract_protocol::{
     policy::ClientLimiter,
     wire::Packet,
 };
+use veract_state_machine::{Address, Peer};
 
 use super::escalation_queue::EscalationQueue;
-use crate::{Context, clock::Uptime, ledger::Ledger};
+use crate::{Context, clock::Uptime, state_machine::LaneStateMachine};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;
@@ -67,7 +67,7 @@ pub struct Escalations {
     queues: [EscalationQueue; 2],
     pub is_overloaded: bool,
     /// For each shard, its holder and the grant whose loading has delayed an escalation.
-    excused_grants: BTreeMap<ShardId, (NodeId, Hash)>,
+    extended_grants: BTreeMap<ShardId, (NodeId, Hash)>,
     /// For each shard, the number of holders that were replaced during their load since one finished it.
     failed_load_counts: BTreeMap<ShardId, u32>,
 }
@@ -79,7 +79,7 @@ impl Default for Escalations {
             limiter: ClientLimiter::for_escalations(),
             queues: Default::default(),
             is_overloaded: false,
-            excused_grants: BTreeMap::new(),
+            extended_grants: BTreeMap::new(),
             failed_load_counts: BTreeMap::new(),
         }
     }
@@ -159,16 +159,21 @@ impl Escalations {
 
     /// Moves the deadlines in the shards of the grant with `hash`, whose scheduler has loaded
     /// `byte_count` further bytes of their state. Of a holder's consecutive grants only one is
-    /// excused, because it can end each to get another.
-    pub fn excuse_loading(&mut self, state: &LaneState, hash: Hash, byte_count: usize) {
+    /// extended, because it can end each to get another.
+    pub fn extend_deadline_for_loading(
+        &mut self,
+        state: &LaneState,
+        hash: Hash,
+        byte_count: usize,
+    ) {
         let Some(active) = state.grants().get(&hash).filter(|_| byte_count > 0) else { return };
         let (scheduler, shards) = (active.grant.scheduler, &active.grant.shards);
-        self.excused_grants
+        self.extended_grants
             .retain(|shard, (holder, _)| *holder == scheduler || !shards.contains(shard));
         for escalation in self.escalations.values_mut() {
             let shard = escalation.message.target().shard();
             if shards.contains(&shard)
-                && self.excused_grants.entry(shard).or_insert((scheduler, hash)).1 == hash
+                && self.extended_grants.entry(shard).or_insert((scheduler, hash)).1 == hash
             {
                 let halving_count = self.failed_load_counts.get(&shard).copied().unwrap_or(0);
                 let rate = MIN_LOADING_BYTES_PER_SECOND >> halving_count.min(MAX_HALVING_COUNT);
@@ -203,20 +208,20 @@ impl Escalations {
     }
 
     /// Advances each escalation by `elapsed`, and returns the schedulers that have missed a deadline.
-    pub fn find_negligent_schedulers(
+    pub fn find_unresponsive_schedulers(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         block_time: Timestamp,
         now: Uptime,
         elapsed: u64,
     ) -> BTreeSet<NodeId> {
-        let mut negligent = BTreeSet::new();
+        let mut unresponsive = BTreeSet::new();
         self.escalations.retain(|message_id, escalation| {
             if now >= escalation.created_at + RETENTION
                 || !is_admissible(
                     &context.registry,
-                    &ledger.state,
+                    &state_machine.state,
                     (*message_id, &escalation.message),
                     block_time,
                 )
@@ -227,20 +232,20 @@ impl Escalations {
                 escalation.request_attestations(context);
                 return now < escalation.created_at + ATTESTATION_TIMEOUT;
             }
-            negligent.extend(escalation.advance_deadline(
+            unresponsive.extend(escalation.advance_deadline(
                 context,
-                &ledger.state,
+                &state_machine.state,
                 *message_id,
                 elapsed,
             ));
             true
         });
         self.escalations.retain(|_, escalation| {
-            escalation.holder.is_none_or(|holder| !negligent.contains(&holder))
+            escalation.holder.is_none_or(|holder| !unresponsive.contains(&holder))
         });
-        self.excused_grants.retain(|_, (holder, _)| !negligent.contains(holder));
-        self.track_queued_messages(&context.registry, &ledger.state, (now, block_time));
-        negligent
+        self.extended_grants.retain(|_, (holder, _)| !unresponsive.contains(holder));
+        self.track_queued_messages(&context.registry, &state_machine.state, (now, block_time));
+        unresponsive
     }
 
     fn track_queued_messages(

@@ -4,12 +4,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::Address;
 use veract_protocol::{
     Grant, Hash, Height, LaneId, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
     admission::{ActiveGrant, LaneState},
     wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
+use veract_state_machine::Address;
 
 use super::service::ServiceMonitor;
 use crate::{Context, clock::Uptime, penalties::Penalties};

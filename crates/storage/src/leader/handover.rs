@@ -2,15 +2,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId,
     admission::{MAX_PAGE_ITEMS, PageKey, ShardSnapshot},
     get_encoded_size,
     wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT},
 };
+use veract_state_machine::{Address, Instant, Peer};
 
-use crate::{Context, ledger::Ledger, reader::Reader};
+use crate::{Context, reader::Reader, state_machine::LaneStateMachine};
 
 /// Statuses and receipts queue behind the parts, and a scheduler that misses those loses its grants.
 /// So a grant's unconfirmed bytes are limited to this many, or to those confirmed in the last period.
@@ -59,8 +59,8 @@ impl Handover {
 pub struct Handovers(VecDeque<Handover>);
 
 /// Only while a grant is active and unused is the current state the state as of the grant.
-fn is_unused(ledger: &Ledger, grant: &Hash) -> bool {
-    ledger.state.grants().get(grant).is_some_and(|active| active.next_sequence == 0)
+fn is_unused(state_machine: &LaneStateMachine, grant: &Hash) -> bool {
+    state_machine.state.grants().get(grant).is_some_and(|active| active.next_sequence == 0)
 }
 
 impl Handovers {
@@ -68,9 +68,9 @@ impl Handovers {
         self.0.iter().any(Handover::has_due_part)
     }
 
-    pub fn list_shards(&self, ledger: &Ledger) -> BTreeSet<ShardId> {
+    pub fn list_shards(&self, state_machine: &LaneStateMachine) -> BTreeSet<ShardId> {
         let grants =
-            self.0.iter().filter_map(|handover| ledger.state.grants().get(&handover.grant));
+            self.0.iter().filter_map(|handover| state_machine.state.grants().get(&handover.grant));
         grants.flat_map(|active| active.grant.shards.iter().copied()).collect()
     }
 
@@ -104,19 +104,19 @@ impl Handovers {
     pub fn send_grant(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
         term: u64,
         (block, record_index): (&HashedBlock, u16),
         grant: &Grant,
     ) -> Result<()> {
         let hash = grant.compute_hash();
-        if !is_unused(ledger, &hash) {
+        if !is_unused(state_machine, &hash) {
             return Ok(());
         }
         let (mut parts, mut paged_shards, mut packet_count) = (VecDeque::new(), Vec::new(), 0);
         for &shard in &grant.shards {
-            let state = ledger.state.get_shard(shard)?;
+            let state = state_machine.state.get_shard(shard)?;
             let (messages, end) = state.export_recent_messages();
             paged_shards.extend((end > 0).then_some((shard, end)));
             let log_parts = (0..).map(Part::Log).zip(state.list_log_part_sizes());
@@ -151,15 +151,15 @@ impl Handovers {
             confirmations: VecDeque::new(),
             progressed_at: context.now,
         });
-        self.send_parts(context, ledger);
+        self.send_parts(context, state_machine);
         Ok(())
     }
 
     /// Sends the parts of one round.
-    pub fn send_parts(&mut self, context: &mut Context, ledger: &Ledger) {
+    pub fn send_parts(&mut self, context: &mut Context, state_machine: &LaneStateMachine) {
         self.0.retain(|handover| {
             !handover.is_complete()
-                && is_unused(ledger, &handover.grant)
+                && is_unused(state_machine, &handover.grant)
                 && context.now < handover.progressed_at + SNAPSHOT_TIMEOUT
         });
         let mut item_count = 0;
@@ -169,7 +169,7 @@ impl Handovers {
         {
             let Handover { grant, term, scheduler, .. } = handover;
             if let Some((shard, part)) = handover.parts.pop_front()
-                && let Ok(state) = ledger.state.get_shard(shard)
+                && let Ok(state) = state_machine.state.get_shard(shard)
             {
                 let mut remainder = match part {
                     Part::Copied(part) => part,
@@ -192,7 +192,7 @@ impl Handovers {
 /// Sends the client messages of `shard` with the keys just before `end`, if `requester` holds `grant`.
 pub fn send_page(
     context: &mut Context,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     requester: Address,
     grant: Hash,
     shard: ShardId,
@@ -200,7 +200,7 @@ pub fn send_page(
     max_count: u32,
 ) {
     if let (Some(active), Ok(state)) =
-        (ledger.state.grants().get(&grant), ledger.state.get_shard(shard))
+        (state_machine.state.grants().get(&grant), state_machine.state.get_shard(shard))
         && requester.peer == Peer::Node(active.grant.scheduler)
     {
         let page = state.export_page(end, max_count.clamp(1, MAX_PAGE_ITEMS) as usize);

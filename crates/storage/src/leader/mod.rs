@@ -2,6 +2,7 @@
 
 mod block_builder;
 mod checkpoints;
+mod committee_memberships;
 mod control;
 mod credits;
 mod escalation_queue;
@@ -11,7 +12,6 @@ mod handover;
 mod receipts;
 mod recovery;
 mod renewals;
-mod seats;
 mod service;
 mod subscriptions;
 mod usage;
@@ -29,7 +29,6 @@ use recovery::is_recovery_due;
 use renewals::Renewals;
 use subscriptions::Subscriptions;
 use usage::UsageCollector;
-use veract_machine::{Address, Instant, Peer};
 use veract_protocol::{
     Block, BlockId, Error, Evidence, Grant, HashedBlock, Height, LaneId, NodeId, NodeRole,
     Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
@@ -37,14 +36,15 @@ use veract_protocol::{
     ensure, get_encoded_size,
     wire::{LaneBase, Packet, Response},
 };
+use veract_state_machine::{Address, Instant, Peer};
 
 use crate::{
     Context,
     clock::Clock,
     input::LeaderInput,
-    ledger::Ledger,
     penalties::Penalties,
     reader::Reader,
+    state_machine::LaneStateMachine,
     step::{Append, Caller},
 };
 
@@ -58,7 +58,7 @@ pub struct Leader {
     renewals: Renewals,
     /// The height of the generation's first block, whose grants are successors; 0 without cuts.
     start_height: Height,
-    /// Set from the end of a generation until the next, which reappoints this node, is certified.
+    /// Set from the end of a generation until the next, which reselects this node, is certified.
     is_suspended: bool,
     checkpoints: CheckpointCollector,
     control: ControlLeader,
@@ -136,15 +136,15 @@ impl Leader {
     pub fn renew_grants(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
         bases: &[LaneBase],
     ) -> Result<()> {
-        self.grants.begin_generation(self.clock.uptime(), &ledger.state);
+        self.grants.begin_generation(self.clock.uptime(), &state_machine.state);
         // A scheduler that resumed without this could propose the next false premise, and lose its grant.
-        for scheduler in
-            BTreeSet::from_iter(ledger.state.grants().values().map(|active| active.grant.scheduler))
-        {
+        for scheduler in BTreeSet::from_iter(
+            state_machine.state.grants().values().map(|active| active.grant.scheduler),
+        ) {
             self.send_distrusted_units(context, Address::for_node(scheduler, self.lane));
         }
         self.renewals = Renewals::send_successors(context, reader, self.start_height, bases)?;
@@ -170,7 +170,7 @@ impl Leader {
     pub fn count_unserved_shards(
         &self,
         context: &Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         penalties: &Penalties,
     ) -> u32 {
         let registry = &context.registry;
@@ -185,7 +185,7 @@ impl Leader {
                     .first()
                     .is_some_and(|shard| !registry.rank_schedulers(*shard).iter().all(is_penalized))
         };
-        let working = ledger.state.grants().iter().filter(|(hash, active)| {
+        let working = state_machine.state.grants().iter().filter(|(hash, active)| {
             (self.grants.is_grant_working(hash)
                 || self.grants.has_recent_request(self.clock.uptime(), active.grant.scheduler))
                 && !is_last_resort(&active.grant)
@@ -195,7 +195,7 @@ impl Leader {
             members.filter(|unit| self.subscriptions.is_subscribed(context.now, **unit)).count()
                 >= registry.threshold()
         });
-        (ledger.state.shards().len() - served.count()) as u32
+        (state_machine.state.shards().len() - served.count()) as u32
     }
 
     pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
@@ -216,7 +216,7 @@ impl Leader {
     pub fn handle_input(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
         has_block: impl Fn(&BlockId) -> bool,
         from: Address,
@@ -236,8 +236,13 @@ impl Leader {
                 if context.registry.get_key(node, NodeRole::Scheduler).is_ok() {
                     self.grants.service.record_heartbeat(context.now, node);
                 }
-                self.renewals.handle_heartbeat(context, &ledger.state, node, &epochs);
-                self.grants.handle_heartbeat(self.clock.uptime(), &ledger.state, node, &epochs)
+                self.renewals.handle_heartbeat(context, &state_machine.state, node, &epochs);
+                self.grants.handle_heartbeat(
+                    self.clock.uptime(),
+                    &state_machine.state,
+                    node,
+                    &epochs,
+                )
             }
             LeaderInput::GrantRequest { scheduler, nonce, shards } => {
                 if self.grants.accept_request(self.clock.uptime(), scheduler, &shards) {
@@ -246,22 +251,26 @@ impl Leader {
                 }
             }
             LeaderInput::RequestPage { grant, shard, end, max_count } => {
-                send_page(context, ledger, from, grant, shard, end, max_count)
+                send_page(context, state_machine, from, grant, shard, end, max_count)
             }
             LeaderInput::SnapshotProgress { grant, part_count } => {
                 let byte_count =
                     self.handovers.record_progress(context.now, from, grant, part_count);
-                self.escalations.excuse_loading(&ledger.state, grant, byte_count);
+                self.escalations.extend_deadline_for_loading(
+                    &state_machine.state,
+                    grant,
+                    byte_count,
+                );
                 if self.handovers.is_loaded(grant) {
-                    self.escalations.reset_loading_rates(&ledger.state, grant);
+                    self.escalations.reset_loading_rates(&state_machine.state, grant);
                 }
             }
             LeaderInput::Propose(proposal) => {
-                self.handle_proposal(context, ledger, reader, has_block, proposal)
+                self.handle_proposal(context, state_machine, reader, has_block, proposal)
             }
             LeaderInput::ForgedProposal(header) => {
                 context.count("storage_forged_proposals", 1);
-                if is_from_holder(&ledger.state, &header) {
+                if is_from_holder(&state_machine.state, &header) {
                     self.grants.record_false_proposal(header.grant, header.scheduler);
                 }
             }
@@ -269,7 +278,7 @@ impl Leader {
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
             }
             LeaderInput::ReleaseGrant { scheduler, grant } => {
-                if ledger
+                if state_machine
                     .state
                     .grants()
                     .get(&grant)
@@ -283,7 +292,7 @@ impl Leader {
                 let (registry, now) = (&context.registry, self.clock.uptime());
                 self.escalations.add_client_messages(
                     registry,
-                    &ledger.state,
+                    &state_machine.state,
                     (now, self.block_time),
                     from.peer,
                     messages,
@@ -311,8 +320,8 @@ impl Leader {
         }
     }
 
-    pub fn handle_disconnect(&mut self, ledger: &Ledger, node: NodeId) {
-        self.grants.handle_disconnect(self.clock.uptime(), &ledger.state, node);
+    pub fn handle_disconnect(&mut self, state_machine: &LaneStateMachine, node: NodeId) {
+        self.grants.handle_disconnect(self.clock.uptime(), &state_machine.state, node);
         self.subscriptions.remove_subscription(node);
     }
 
@@ -381,23 +390,23 @@ impl Leader {
     }
 
     /// Whether a block is due. The control lane builds on committed state only, one block at a time.
-    pub fn has_queued_records(&self, ledger: &Ledger) -> bool {
-        (self.builder.has_eligible_records() || is_recovery_due(ledger, self.term))
-            && (self.lane != LaneId::CONTROL || ledger.tail().len() == 0)
+    pub fn has_queued_records(&self, state_machine: &LaneStateMachine) -> bool {
+        (self.builder.has_eligible_records() || is_recovery_due(state_machine, self.term))
+            && (self.lane != LaneId::CONTROL || state_machine.tail().len() == 0)
     }
 
-    /// Fills the empty `block` from the queue and applies it to `ledger`; `None` if nothing is
+    /// Fills the empty `block` from the queue and applies it to `state_machine`; `None` if nothing is
     /// admissible, unless it `is_required`.
     pub fn build_block(
         &mut self,
         context: &mut Context,
-        ledger: &mut Ledger,
+        state_machine: &mut LaneStateMachine,
         block: Block,
         is_required: bool,
     ) -> Option<(Arc<HashedBlock>, Responses)> {
         let (block, responses) = self.builder.build_block(
             context,
-            ledger,
+            state_machine,
             block,
             is_required,
             |header, is_timely| {
@@ -422,7 +431,7 @@ impl Leader {
     pub fn announce_blocks(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
         blocks: &[Arc<HashedBlock>],
     ) {
@@ -441,7 +450,7 @@ impl Leader {
                 if let Record::Grant(grant) = record {
                     results.push(self.handovers.send_grant(
                         context,
-                        ledger,
+                        state_machine,
                         reader,
                         self.term,
                         (block, record_index),
@@ -453,19 +462,19 @@ impl Leader {
         for error in results.into_iter().filter_map(Result::err) {
             tracing::warn!(lane = %self.lane, %error, "a certified record cannot be announced");
         }
-        self.control.announce_registry(context, self.clock.uptime(), ledger, reader);
+        self.control.announce_registry(context, self.clock.uptime(), state_machine, reader);
     }
 
     pub fn run_timers(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         penalties: &mut Penalties,
         block_time: Timestamp,
     ) {
         self.block_time = block_time;
         self.escalations.is_overloaded = self.builder.credits.is_overloaded();
-        self.handovers.send_parts(context, ledger);
+        self.handovers.send_parts(context, state_machine);
         if context.registry.version() > self.announced_version {
             (self.announced_version, self.has_new_status) = (context.registry.version(), true);
             self.builder.announce_registry_version(context.now, self.announced_version);
@@ -502,26 +511,26 @@ impl Leader {
         if is_lagging {
             self.grants.service.discard_period();
         }
-        self.grants.loading_shards = self.handovers.list_shards(ledger);
-        for scheduler in self.escalations.find_negligent_schedulers(
+        self.grants.loading_shards = self.handovers.list_shards(state_machine);
+        for scheduler in self.escalations.find_unresponsive_schedulers(
             context,
-            ledger,
+            state_machine,
             block_time,
             self.clock.uptime(),
             elapsed,
         ) {
             context.count("storage_schedulers_replaced_by_escalation", 1);
             self.escalations.record_replacement(
-                &ledger.state,
+                &state_machine.state,
                 scheduler,
                 &self.grants.loading_shards,
             );
             penalties.add_fault(context.now, scheduler);
-            self.grants.revoke_grants(self.clock.uptime(), &ledger.state, scheduler);
+            self.grants.revoke_grants(self.clock.uptime(), &state_machine.state, scheduler);
         }
         penalties.announce_penalties(context, self.lane);
         let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
-        self.grants.send_offers(context, times, &ledger.state, penalties);
+        self.grants.send_offers(context, times, &state_machine.state, penalties);
     }
 
     /// Returns the nodes to which a changed status is due. A new leader's is due to every committee.
@@ -553,13 +562,13 @@ impl Leader {
     fn handle_proposal(
         &mut self,
         context: &mut Context,
-        ledger: &Ledger,
+        state_machine: &LaneStateMachine,
         reader: &Reader,
         has_block: impl Fn(&BlockId) -> bool,
         proposal: Proposal,
     ) {
         let header = proposal.header;
-        let active = ledger.state.grants().get(&header.grant);
+        let active = state_machine.state.grants().get(&header.grant);
         if active.is_some_and(|active| active.grant.scheduler != header.scheduler) {
             // A refusal would let this scheduler end another's grant.
             return;
@@ -569,9 +578,9 @@ impl Leader {
             return;
         }
         if active.is_some_and(|active| header.sequence < active.next_sequence)
-            && !ledger.is_proposal_in_tail(header.grant, header.sequence)
+            && !state_machine.is_proposal_in_tail(header.grant, header.sequence)
         {
-            return repeat_receipt(context, ledger, reader, &proposal);
+            return repeat_receipt(context, state_machine, reader, &proposal);
         }
         self.grants.confirm_grant(self.clock.uptime(), header.grant);
         self.escalations.record_attesters(&proposal);

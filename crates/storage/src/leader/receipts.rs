@@ -2,27 +2,27 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::Address;
 use veract_protocol::{HashedBlock, Message, Proposal, ProposalHeader, Result, wire::Packet};
+use veract_state_machine::Address;
 
-use crate::{Context, ledger::Ledger, reader::Reader};
+use crate::{Context, reader::Reader, state_machine::LaneStateMachine};
 
 /// Answers a resent proposal that is certified. Once its block has left the cache the receipt has no
 /// proof. A refusal would cost a new grant, just when the leader is behind.
 pub fn repeat_receipt(
     context: &mut Context,
-    ledger: &Ledger,
+    state_machine: &LaneStateMachine,
     reader: &Reader,
     proposal: &Proposal,
 ) {
     context.count("storage_receipts_repeated", 1);
     let ProposalHeader { scheduler, grant, sequence, .. } = proposal.header;
-    let sent = ledger.find_proposal(grant, sequence).and_then(|location| {
-        let block = ledger.log.get_cached_block(location.height)?;
+    let sent = state_machine.find_proposal(grant, sequence).and_then(|location| {
+        let block = state_machine.log.get_cached_block(location.height)?;
         send_receipt(context, reader, &block, location.record_index, proposal).ok()
     });
     if sent.is_none() {
-        let scheduler = Address::for_node(scheduler, ledger.committed().lane);
+        let scheduler = Address::for_node(scheduler, state_machine.committed().lane);
         context.send(scheduler, Packet::Receipt { grant, sequence, proof: None });
     }
 }

@@ -9,29 +9,33 @@ use veract_protocol::{
     Hash, LaneId, Recovery, Registry, RegistryChange, get_term_epoch, limits::MAX_BATCH_ITEMS,
 };
 
-use crate::ledger::Ledger;
+use crate::state_machine::LaneStateMachine;
 
-/// Whether the leader of `term` has yet to record its epoch in `ledger`.
-pub fn is_recovery_due(ledger: &Ledger, term: u64) -> bool {
-    ledger.lane() == LaneId::CONTROL
-        && get_term_epoch(term) > ledger.registry_log.registry().recovery_epoch()
+/// Whether the leader of `term` has yet to record its epoch in `state_machine`.
+pub fn is_recovery_due(state_machine: &LaneStateMachine, term: u64) -> bool {
+    state_machine.lane() == LaneId::CONTROL
+        && get_term_epoch(term) > state_machine.registry_log.registry().recovery_epoch()
 }
 
 /// Returns the changes of the next block: those that only the `known` registry has, and once they
 /// all fit, the recovery.
-pub fn list_recovery_changes(ledger: &Ledger, known: &Registry, term: u64) -> Vec<RegistryChange> {
-    let (stored, epoch) = (ledger.registry_log.registry(), get_term_epoch(term));
+pub fn list_recovery_changes(
+    state_machine: &LaneStateMachine,
+    known: &Registry,
+    term: u64,
+) -> Vec<RegistryChange> {
+    let (stored, epoch) = (state_machine.registry_log.registry(), get_term_epoch(term));
     let mut lost = known.get_records_after(stored.version()).peekable();
     let is_continuation = known.recovery_epoch() < epoch
         && lost.peek().is_some_and(|first| **first == stored.build_record(first.change.clone()));
     let lost = lost.take(if is_continuation { MAX_BATCH_ITEMS } else { 0 });
     let mut changes = Vec::from_iter(lost.map(|record| record.change.clone()));
     if changes.len() < MAX_BATCH_ITEMS {
-        let restored = list_restored_changes(ledger).chain(&changes);
+        let restored = list_restored_changes(state_machine).chain(&changes);
         let missing_modules = restored.filter_map(get_added_module).collect();
         let recovery = Recovery { epoch, missing_modules };
         // Only the first recovery after a restore says so, because lanes go on after it.
-        let is_restore = ledger.restored_epoch >= Some(stored.recovery_epoch());
+        let is_restore = state_machine.restored_epoch >= Some(stored.recovery_epoch());
         changes.push(if is_restore {
             RegistryChange::Restore(recovery)
         } else {
@@ -41,18 +45,21 @@ pub fn list_recovery_changes(ledger: &Ledger, known: &Registry, term: u64) -> Ve
     changes
 }
 
-/// Returns the last upload of each module whose blob is in `ledger`, and which a recovery among
+/// Returns the last upload of each module whose blob is in `state_machine`, and which a recovery among
 /// `changes` declares missing, because it followed the restore of an earlier backup.
-pub fn list_surviving_uploads(ledger: &Ledger, changes: &[RegistryChange]) -> Vec<RegistryChange> {
+pub fn list_surviving_uploads(
+    state_machine: &LaneStateMachine,
+    changes: &[RegistryChange],
+) -> Vec<RegistryChange> {
     // A full block continues in the next one, whose records must keep their versions.
     if changes.is_empty() || changes.len() >= MAX_BATCH_ITEMS {
         return Vec::new();
     }
-    let stored = ledger.registry_log.registry();
+    let stored = state_machine.registry_log.registry();
     let recoveries = changes.iter().filter_map(RegistryChange::as_recovery);
     let mut modules =
         BTreeSet::from_iter(recoveries.flat_map(|recovery| &recovery.missing_modules));
-    for module in list_restored_changes(ledger).filter_map(get_added_module) {
+    for module in list_restored_changes(state_machine).filter_map(get_added_module) {
         modules.remove(&module);
     }
     let uploads = stored.get_records_after(0).filter_map(|record| {
@@ -63,11 +70,13 @@ pub fn list_surviving_uploads(ledger: &Ledger, changes: &[RegistryChange]) -> Ve
 }
 
 /// Returns, latest first, the changes that earlier blocks of the unfinished recovery have restored.
-fn list_restored_changes(ledger: &Ledger) -> impl Iterator<Item = &RegistryChange> {
-    let stored_epoch = ledger.registry_log.registry().recovery_epoch();
-    let committed = ledger.registry_log.get_records_after(0).iter().rev();
+fn list_restored_changes(
+    state_machine: &LaneStateMachine,
+) -> impl Iterator<Item = &RegistryChange> {
+    let stored_epoch = state_machine.registry_log.registry().recovery_epoch();
+    let committed = state_machine.registry_log.get_records_after(0).iter().rev();
     let restored = committed.take_while(move |located| {
-        let term = ledger.log.get_term(located.location.height());
+        let term = state_machine.log.get_term(located.location.height());
         term.is_some_and(|term| get_term_epoch(term) > stored_epoch)
     });
     restored.map(|located| &located.record.change)

@@ -1,11 +1,11 @@
 //! Sends the successors of a generation's grants until their schedulers have adopted them.
 
-use veract_machine::Address;
 use veract_protocol::{
     CertifiedGrant, Height, NodeId, Record, Result,
     admission::LaneState,
     wire::{LaneBase, Packet},
 };
+use veract_state_machine::Address;
 
 use crate::{
     Context,

@@ -6,10 +6,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_machine::Instant;
 use veract_protocol::{
     HashedBlock, MILLISECOND, NodeId, SECOND, ShardId, wire::SCHEDULER_HEARTBEAT_INTERVAL,
 };
+use veract_state_machine::Instant;
 
 use super::credits::measure_round_trip;
 use crate::{Context, penalties::Penalties};

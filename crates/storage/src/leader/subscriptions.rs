@@ -3,11 +3,11 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_machine::{Address, Instant, Pacer};
 use veract_protocol::{
     FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, SECOND, ShardId,
     wire::{Packet, SUBSCRIPTION_LEASE},
 };
+use veract_state_machine::{Address, Instant, Pacer};
 
 use crate::{Context, reader::Reader};
 

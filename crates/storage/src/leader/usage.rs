@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::Instant;
 use veract_protocol::{
     LaneId, NodeId, Registry, RegistryChange, SECOND,
     policy::{MeterReading, TokenBucket, find_usage},
 };
+use veract_state_machine::Instant;
 
 /// Units repeat their reports well within this time.
 const REPORT_VALIDITY: u64 = 10 * SECOND;

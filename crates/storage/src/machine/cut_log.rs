@@ -1,14 +1,14 @@
-//! The replica of the log of cuts, which follows all data lanes and appoints their leaders.
+//! The replica of the log of cuts, which follows all data lanes and selects their leaders.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
     HashedBlock, Height, LaneId, Registry, RegistryVersion, Result, wire::CutPacket,
 };
 use veract_replication::{Admission, Application, Replica};
+use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
@@ -89,7 +89,7 @@ impl CutMachine {
         let (replica, Lanes { lanes, cuts }) = (&mut self.replica, &mut self.committed);
         cuts.log.follow_replica(context, replica, lanes);
         *self.replica_state.lock() = ReplicaState::new(context, replica);
-        cuts.follow_appointments(context, replica, lanes);
+        cuts.follow_leader_instances(context, replica, lanes);
     }
 
     /// Advances the replica, and requests the blocks that it lacks.
@@ -179,7 +179,7 @@ impl StorageJob for CutMachine {
     fn flush(&mut self, context: &mut Context) {
         let Lanes { lanes, cuts } = &mut self.committed;
         if cuts.check_blocks(context, &mut self.replica, lanes)
-            || self.replica.has_witness_input()
+            || self.replica.has_certificate_query_input()
             || context.now >= self.step_deadline
             || context.registry.version() != self.registry_version
         {

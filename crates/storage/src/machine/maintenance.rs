@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Instant, TaskKind};
+use veract_log_store::{Store, StoreError};
 use veract_protocol::{MILLISECOND, SECOND};
-use veract_store::{Store, StoreError};
+use veract_state_machine::{Instant, TaskKind};
 
 use crate::{Completion, Context};
 
@@ -47,13 +47,13 @@ impl Maintenance {
         true
     }
 
-    pub fn finish_task(&mut self, context: &mut Context, result: veract_store::Result<()>) {
+    pub fn finish_task(&mut self, context: &mut Context, result: veract_log_store::Result<()>) {
         self.last_run = Some(context.now);
         report_background_error(context, result);
     }
 }
 
-pub fn report_background_error(context: &mut Context, result: veract_store::Result<()>) {
+pub fn report_background_error(context: &mut Context, result: veract_log_store::Result<()>) {
     match result {
         Err(error @ StoreError::Poisoned { .. }) => context.halt(error),
         Err(error) => tracing::warn!(%error, "background disk work failed and will be retried"),

@@ -1,20 +1,21 @@
 //! The machines of a storage node. Each job has its own, and so its own thread (docs/replication.md).
 
-mod appointed_lane;
 mod cut_log;
 mod job;
 mod maintenance;
 mod raft_lane;
 mod requests;
+mod selected_leader_lane;
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Instant, Machine, MachineStatus, Peer};
 use veract_protocol::{LaneId, Registry, Result, wire::Packet};
+use veract_state_machine::{Address, Instant, Machine, MachineStatus, Peer};
 
 use self::{
-    appointed_lane::AppointedLaneMachine, cut_log::CutMachine, job::StorageJob,
-    maintenance::report_background_error, raft_lane::RaftLaneMachine, requests::RequestMachine,
+    cut_log::CutMachine, job::StorageJob, maintenance::report_background_error,
+    raft_lane::RaftLaneMachine, requests::RequestMachine,
+    selected_leader_lane::SelectedLeaderLaneMachine,
 };
 use crate::{Completion, Context, Input, shared_lane::SharedNode};
 
@@ -36,7 +37,7 @@ impl StorageMachine {
             _ if registry.parameters().get_committing_lane(id) == id => {
                 Box::new(RaftLaneMachine::open(node, registry, id, seed)?)
             }
-            _ => Box::new(AppointedLaneMachine::new(id, node, is_speculative)),
+            _ => Box::new(SelectedLeaderLaneMachine::new(id, node, is_speculative)),
         }))
     }
 }

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use veract_machine::{Address, Instant, MachineStatus, Peer};
 use veract_protocol::{
     HashedBlock, Height, LaneId, NodeId, Registry, Result, SECOND, Timestamp, ensure,
 };
 use veract_replication::{Admission, Application, OtherRoles, Prepared, Replica};
+use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
@@ -26,11 +26,11 @@ const MAX_CONTROL_BLOCK_AGE: Timestamp = 10 * SECOND;
 
 impl Application for Lane {
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
-        self.shared.ledger.write().apply_block(block).map(|()| Admission::Applied)
+        self.shared.state_machine.write().apply_block(block).map(|()| Admission::Applied)
     }
 
     fn revert_after(&mut self, height: Height) {
-        self.shared.ledger.write().revert_after(height);
+        self.shared.state_machine.write().revert_after(height);
     }
 }
 
@@ -53,8 +53,8 @@ impl RaftLaneMachine {
         let shared = node.open_lane(registry, id, Arc::clone(&replica_state))?;
         // A recovery continues in the replica sets of `registry`, so it must be able to keep its records.
         ensure!(
-            !node.disk_origin.has_consent()
-                || registry.is_compatible_with(shared.ledger.read().registry_log.registry()),
+            !node.disk_origin.has_data_loss_override()
+                || registry.is_compatible_with(shared.state_machine.read().registry_log.registry()),
             Inadmissible,
             "the backup and a network.registry of this node are of different histories; to go on \
              with the backup's, rename that file beside the genesis file and beside the node's key, \
@@ -78,13 +78,13 @@ impl RaftLaneMachine {
     }
 
     fn is_current(&self) -> bool {
-        self.lane.shared.ledger.read().is_current()
+        self.lane.shared.state_machine.read().is_current()
     }
 
     fn handle_replication(&mut self, context: &mut Context, node: NodeId, message: Prepared) {
         let message = match self.is_control_lane() {
             true => {
-                let registry_log = self.lane.shared.ledger.read().registry_log.clone();
+                let registry_log = self.lane.shared.state_machine.read().registry_log.clone();
                 self.conviction_checker.filter_message(context, registry_log, node, message)
             }
             false => Some(message),
@@ -96,7 +96,7 @@ impl RaftLaneMachine {
 
     /// Retries the replay of a repaired log, and fetches the registry while the log cannot supply it.
     fn poll_lane(&mut self, context: &mut Context) {
-        if !self.is_current() && self.lane.shared.ledger.write().replay_log().is_ok() {
+        if !self.is_current() && self.lane.shared.state_machine.write().replay_log().is_ok() {
             context.count("storage_replays_after_repair", 1);
         }
         notify_waiting_machines(context, &self.lane.shared, &[]);
@@ -120,9 +120,9 @@ impl RaftLaneMachine {
             notify_waiting_machines(context, &shared, &[]);
         }
         shared.view.lock().leader_hint = replica.get_leader();
-        let mut ledger = shared.ledger.upgradable_read();
-        self.lane.follow_election(context, &ledger, replica.get_leading_term());
-        self.lane.announce_commits(context, &mut ledger);
+        let mut state_machine = shared.state_machine.upgradable_read();
+        self.lane.follow_election(context, &state_machine, replica.get_leading_term());
+        self.lane.announce_commits(context, &mut state_machine);
     }
 
     /// Hands the lane to the next replica if its workers may be unable to reach this one.
@@ -132,7 +132,7 @@ impl RaftLaneMachine {
         }
         self.next_service_check = context.now + TICK_INTERVAL;
         let is_served =
-            self.lane.count_unserved_shards(context, &self.lane.shared.ledger.read()) == 0;
+            self.lane.count_unserved_shards(context, &self.lane.shared.state_machine.read()) == 0;
         if let Some(duration) = self.outage.check_service(context.now, is_served) {
             context.count("storage_unserved_lane_moves", 1);
             self.replica.resign_leadership(duration);
@@ -153,19 +153,20 @@ impl RaftLaneMachine {
 
     fn run_leader(&mut self, context: &mut Context) {
         let shared = self.lane.shared.clone();
-        let mut ledger = shared.ledger.upgradable_read();
-        if ledger.restored_epoch != self.replica.get_restored_epoch() {
-            ledger
-                .with_upgraded(|ledger| ledger.restored_epoch = self.replica.get_restored_epoch());
+        let mut state_machine = shared.state_machine.upgradable_read();
+        if state_machine.restored_epoch != self.replica.get_restored_epoch() {
+            state_machine.with_upgraded(|state_machine| {
+                state_machine.restored_epoch = self.replica.get_restored_epoch()
+            });
         }
-        self.lane.run_leader(context, &ledger);
-        while self.lane.has_queued_records(&ledger)
+        self.lane.run_leader(context, &state_machine);
+        while self.lane.has_queued_records(&state_machine)
             && let Some(block) = self.replica.begin_block(context)
-            && let Some(block) = self.lane.build_block(context, &mut ledger, block)
+            && let Some(block) = self.lane.build_block(context, &mut state_machine, block)
         {
             self.replica.propose(block);
         }
-        self.lane.announce_status(context, &ledger);
+        self.lane.announce_status(context, &state_machine);
     }
 }
 
@@ -175,7 +176,7 @@ impl StorageJob for RaftLaneMachine {
             Input::Replication(node, message) => self.handle_replication(context, node, message),
             Input::Lane(input) => {
                 let shared = self.lane.shared.clone();
-                self.lane.handle_input(context, &shared.ledger.read(), from, input)
+                self.lane.handle_input(context, &shared.state_machine.read(), from, input)
             }
             Input::Registry(Some(registry)) => context.publish_registry(registry),
             Input::AcceptDataLoss => self.replica.accept_data_loss(),

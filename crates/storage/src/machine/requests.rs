@@ -9,11 +9,11 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, FairQueue, Instant, MachineStatus, Peer};
 use veract_protocol::{
     LaneId, RegistryVersion, Result, get_encoded_size,
     wire::{Packet, Request},
 };
+use veract_state_machine::{Address, FairQueue, Instant, MachineStatus, Peer};
 
 use super::job::StorageJob;
 use crate::{

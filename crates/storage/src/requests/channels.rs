@@ -1,10 +1,10 @@
 //! Answers a compute unit's poll of its channels into several lanes.
 
-use veract_machine::Instant;
 use veract_protocol::{
     ProcessId, Registry, Result, ShardId,
     wire::{ChannelAnswer, ChannelQuery, Response},
 };
+use veract_state_machine::Instant;
 
 use crate::{shared_lane::SharedNode, state_reader::StateReader};
 
@@ -35,22 +35,22 @@ fn read_answer(
     state: &mut StateReader,
 ) -> Result<ChannelAnswer> {
     let (lane, channels) = (state.lane, &query.channels);
-    let (latest, tail, status) = state.read(1 + channels.len(), |ledger| {
-        lane.get_reader(ledger)?;
+    let (latest, tail, status) = state.read(1 + channels.len(), |state_machine| {
+        lane.get_reader(state_machine)?;
         for (source, shard) in channels {
-            ledger.state.get_shard(*shard)?.prefetch_channel(*source);
+            state_machine.state.get_shard(*shard)?.prefetch_channel(*source);
         }
         let get_sequence = |(source, shard): &(ProcessId, ShardId)| {
-            Ok(ledger.state.get_shard(*shard)?.get_sequence(*source))
+            Ok(state_machine.state.get_shard(*shard)?.get_sequence(*source))
         };
         let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
         let mut tail = Vec::new();
         if !channels.is_empty() {
-            let heights = ledger.committed().height + 1..;
-            let blocks = heights.map_while(|height| ledger.get_tail_block(height));
+            let heights = state_machine.committed().height + 1..;
+            let blocks = heights.map_while(|height| state_machine.get_tail_block(height));
             blocks.for_each(|(_, undo)| tail.extend_from_slice(undo.deliveries()));
         }
-        Ok((latest, tail, lane.build_status(ledger, registry, now)))
+        Ok((latest, tail, lane.build_status(state_machine, registry, now)))
     })?;
     let mut sequences = foldhash::HashMap::from_iter(channels.iter().copied().zip(latest));
     state.item_count += tail.len();

@@ -1,12 +1,12 @@
 //! Proposals, receipts and fraud proofs.
 
-use veract_machine::Machine;
 use veract_protocol::{
     limits::MAX_PAYLOAD_BYTES,
     testing::derive_key,
     wire::{Packet, Request, Response},
     *,
 };
+use veract_state_machine::Machine;
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
 use crate::harness::{
@@ -120,7 +120,7 @@ fn delivery_that_one_member_escalates_is_requested_once_from_the_others() {
     };
     let unit = network.registry.get_committee(process.shard())[0];
     let attested = Attested::sign(&network.get_identity(unit), vec![Message::Delivery(delivery)]);
-    harness.send_packet(veract_machine::Peer::Node(unit), Packet::Deliver(attested)).unwrap();
+    harness.send_packet(veract_state_machine::Peer::Node(unit), Packet::Deliver(attested)).unwrap();
     harness.run_for(100 * MILLISECOND);
     let is_request = |packet: &&Packet| matches!(packet, Packet::RequestEscalation { source, .. } if *source == process);
     assert_eq!(harness.sent_packets.iter().filter(is_request).count(), 2);

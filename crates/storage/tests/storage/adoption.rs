@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Machine, Peer};
+use veract_log_store::Store;
 use veract_protocol::{
     AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
     NodeStatus, Premise, RegistryChange, SECOND, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
     wire::{CutPacket, Packet},
 };
-use veract_store::Store;
+use veract_state_machine::{Address, Machine, Peer};
 
 use crate::{
     harness::build_store,
@@ -219,10 +219,10 @@ fn network_opens_and_finishes_a_change_at_any_stage_in_each_lane() {
 
 /// Lane 0 has left the replica set of the removed node. Lane 1 has not, and that node cannot answer.
 #[test]
-fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_consent() {
+fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_data_loss_override() {
     let progress = [Progress::Finished, Progress::NotStarted];
     let (mut network, certified) = apply_changes(3, &[Change::Remove(1)], progress);
-    // The control lane has left that set too, and so needs no consent of its own.
+    // The control lane has left that set too, and so needs no data loss override of its own.
     network.append_block(LaneId::CONTROL, Vec::new());
     let node_ids = network.registry.get_replicas(LaneId::CUTS);
     let stores = [(); 2].map(|()| build_certified_store(&network, &certified));
@@ -252,5 +252,7 @@ fn first_cut_names_a_removed_member_and_adopts_every_block_with_the_operators_co
     }
     run_network(&mut nodes, 2 * SECOND, |_| true);
     assert!(nodes.iter().all(|node| node.context.registry.recovery_epoch() > 0));
-    stores.iter().for_each(|store| assert_blocks_are_adopted(store, &network, "with consent"));
+    stores
+        .iter()
+        .for_each(|store| assert_blocks_are_adopted(store, &network, "with a data loss override"));
 }

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
+use veract_log_store::{MemoryDisk, Store, StoreOptions};
 use veract_protocol::{
     MILLISECOND,
     limits::{MAX_PAYLOAD_BYTES, TARGET_BATCH_BYTES},
     testing::derive_key,
 };
-use veract_store::{MemoryDisk, Store, StoreOptions};
 
 use crate::harness::{Harness, LANE, SCHEDULER, build_network, build_proposal};
 

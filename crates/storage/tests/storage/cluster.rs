@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Address, Machine};
+use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     wire::Packet,
     *,
 };
-use veract_store::{LaneLog, Store};
+use veract_state_machine::{Address, Machine};
 
 use crate::{
     harness::{LANE, SCHEDULER, build_proposal, build_store},

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
+use veract_log_store::{MemoryDisk, Store, StoreImage, StoreOptions};
 use veract_protocol::testing::{TestNetwork, build_genesis, derive_key};
 use veract_protocol::*;
 use veract_storage::Prefix;
-use veract_store::{MemoryDisk, Store, StoreImage, StoreOptions};
 
 const HOUR: u64 = 3_600 * SECOND;
 

@@ -1,12 +1,12 @@
 //! The rules of the cuts that bind a lane's leader and a replica's reads.
 
-use veract_machine::{Address, Machine, Peer, TaskKind};
 use veract_protocol::{
     limits::MAX_PAYLOAD_BYTES,
     testing::{TestNetwork, build_genesis, derive_key},
     wire::{CutPacket, Packet, Request, Response},
     *,
 };
+use veract_state_machine::{Address, Machine, Peer, TaskKind};
 
 use crate::{
     cluster::Cluster,
@@ -41,7 +41,7 @@ fn lane_leader_starts_only_once_its_generation_is_certified() {
 
 /// It has forgotten the blocks that it sent to compute units, and would build others for their heights.
 #[test]
-fn restarted_node_does_not_resume_its_appointment() {
+fn restarted_node_does_not_resume_its_leader_instance() {
     let mut cluster = Cluster::start();
     let (index, generation) = (cluster.leader_index, cluster.get_generation(cluster.leader_index));
     cluster.send_proposal();
@@ -153,7 +153,7 @@ fn delivery_is_confirmed_only_once_it_is_certified() {
 
 /// Blocks of other lanes would otherwise depend on one that takes long to spread.
 #[test]
-fn no_block_is_executed_early_while_a_heavy_one_is_uncertified() {
+fn no_block_is_executed_early_while_a_large_one_is_uncertified() {
     for (payload_bytes, expected_count) in [(1, 2), (MAX_PAYLOAD_BYTES, 0)] {
         let (mut network, process) = build_network();
         let mut harness = Harness::new(&mut network, LANE);
@@ -174,7 +174,7 @@ fn no_block_is_executed_early_while_a_heavy_one_is_uncertified() {
 
 /// A cut that a majority cannot append would stop every lane.
 #[test]
-fn heavy_block_is_cut_only_once_a_majority_holds_it() {
+fn large_block_is_cut_only_once_a_majority_holds_it() {
     let mut cluster = Cluster::start();
     let cut_leader = Peer::Node(cluster.nodes[cluster.cut_leader_index].id);
     let cut_log = cluster.stores[cluster.cut_leader_index].open_lane(LaneId::CUTS);
@@ -184,7 +184,7 @@ fn heavy_block_is_cut_only_once_a_majority_holds_it() {
     let heights = [cluster.leader_index, cluster.cut_leader_index]
         .map(|index| cluster.open_log(index).get_last_height());
     assert_eq!(heights, [cluster.network.get_height(LANE) + 1; 2]);
-    assert_eq!(cut_log.get_last_height(), cut_height, "a cut covers the heavy block");
+    assert_eq!(cut_log.get_last_height(), cut_height, "a cut covers the large block");
     let packets = cluster.run_for(2 * SECOND, |_| true);
     assert!(packets.iter().any(|packet| matches!(packet, Packet::Receipt { .. })));
 }

@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use veract_machine::{Machine, Role};
+use veract_log_store::{Disk, MemoryDisk, Store, StoreOptions};
 use veract_protocol::testing::{build_identity, derive_key};
+use veract_state_machine::{Machine, Role};
 use veract_storage::StorageRole;
-use veract_store::{Disk, MemoryDisk, Store, StoreOptions};
 
 use crate::harness::{LANE, build_network};
 

@@ -73,7 +73,7 @@ fn child_does_not_count_if_its_parent_is_revoked_during_the_check() {
     let mut harness = Harness::new(&mut network, LaneId(0));
     let [first, second] = [members[0], members[1]].map(|unit| {
         let signed = Signed::new(&network.get_identity(unit), child);
-        (veract_machine::Peer::Node(unit), wire::Request::SubmitCheckpoint(signed))
+        (veract_state_machine::Peer::Node(unit), wire::Request::SubmitCheckpoint(signed))
     });
     assert!(matches!(
         harness.fetch_response(first.0, first.1),

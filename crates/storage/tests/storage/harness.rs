@@ -6,13 +6,13 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, Instant, Machine, Peer};
+use veract_log_store::{MemoryDisk, Store, StoreOptions};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     wire::{Packet, Request, Response},
     *,
 };
-use veract_store::{MemoryDisk, Store, StoreOptions};
+use veract_state_machine::{Address, Instant, Machine, Peer};
 
 use crate::node::Node;
 

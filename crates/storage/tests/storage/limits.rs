@@ -1,12 +1,12 @@
 //! What an anonymous client can make a storage node hold or forward.
 
-use veract_machine::Peer;
 use veract_protocol::{
     limits::{MAX_BLOB_BYTES, MAX_MODULE_COUNT, MAX_PAYLOAD_BYTES},
     testing::derive_key,
     wire::{Packet, Request},
     *,
 };
+use veract_state_machine::Peer;
 
 use crate::harness::{CLIENT, Harness, LANE, SCHEDULER, build_network, build_proposal};
 

@@ -1,10 +1,10 @@
 //! One of three replicas starts with a block that no honest leader admitted.
 
-use veract_machine::Address;
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
 };
+use veract_state_machine::Address;
 use veract_verifier::{FraudProof, Proof, ProofFile};
 
 use crate::{

@@ -1,11 +1,11 @@
 //! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
 
-use veract_machine::{Address, Peer};
 use veract_protocol::{
     testing::{TestNetwork, derive_key},
     wire::{CutPacket, Packet, Request, Response},
     *,
 };
+use veract_state_machine::{Address, Peer};
 
 use crate::{
     cluster::{Cluster, spawn_processes},

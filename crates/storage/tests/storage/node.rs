@@ -7,10 +7,10 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::{Address, Context, Effect, Machine, Peer, Role, TaskKind};
+use veract_log_store::Store;
 use veract_protocol::{LaneId, NodeId, Registry, Result, testing, wire::Packet};
+use veract_state_machine::{Address, Context, Effect, Machine, Peer, Role, TaskKind};
 use veract_storage::{Completion, Input, StorageMachine, StorageRole};
-use veract_store::Store;
 
 enum Event {
     Input(Address, Input),

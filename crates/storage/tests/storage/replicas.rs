@@ -2,9 +2,9 @@
 
 use std::{mem, rc::Rc, sync::Arc};
 
-use veract_machine::Peer;
+use veract_log_store::Store;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, SECOND};
-use veract_store::Store;
+use veract_state_machine::Peer;
 
 use crate::node::{Node, SentPacket};
 

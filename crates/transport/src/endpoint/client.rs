@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
-use veract_machine::Peer;
+use veract_state_machine::Peer;
 
 use super::Endpoint;
 use crate::error::TransportError;

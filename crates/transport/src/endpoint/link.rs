@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
-use veract_machine::Peer;
 use veract_protocol::NodeId;
+use veract_state_machine::Peer;
 
 use super::{Endpoint, LinkHistory};
 use crate::budget::Reservation;

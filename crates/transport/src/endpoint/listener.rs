@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use tokio::net::TcpStream;
-use veract_machine::Peer;
 use veract_protocol::PublicKey;
+use veract_state_machine::Peer;
 
 use super::Endpoint;
 use crate::error::{Refusal, TransportError};

@@ -16,8 +16,8 @@ use foldhash::HashMap;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio::runtime::Handle;
-use veract_machine::Peer;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
+use veract_state_machine::Peer;
 
 use self::link::Link;
 pub use self::link_history::LinkHistory;

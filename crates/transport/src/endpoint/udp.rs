@@ -13,8 +13,8 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use parking_lot::{Mutex, RwLock};
 use rustix::net::{RecvFlags, SendFlags, recvfrom, sendto};
-use veract_machine::Peer;
 use veract_protocol::NodeId;
+use veract_state_machine::Peer;
 
 use super::Endpoint;
 use super::path::{Action, Path};

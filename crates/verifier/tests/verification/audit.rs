@@ -256,7 +256,7 @@ fn recent_delivery_from_a_lost_slot_is_caught() {
 }
 
 #[test]
-fn liars_of_two_committee_versions_do_not_form_a_threshold() {
+fn byzantine_nodes_of_two_committee_versions_do_not_form_a_threshold() {
     let (mut network, target, delivery) = build_network();
     let old_committee = network.get_committee(delivery.source);
     network.chain.change_registry(
@@ -316,15 +316,17 @@ fn false_checkpoint_and_false_answer_are_caught() {
     );
 
     let (network, process) = Network::with_log(15);
-    let ([liar, honest, _], mut source) = (network.get_committee(process), network.build_source());
-    for (unit, state) in
-        [(liar, &network.build_false_state(process, 15)), (honest, network.get_state(process, 15))]
-    {
+    let ([byzantine_node, honest, _], mut source) =
+        (network.get_committee(process), network.build_source());
+    for (unit, state) in [
+        (byzantine_node, &network.build_false_state(process, 15)),
+        (honest, network.get_state(process, 15)),
+    ] {
         source
             .answers
             .insert((unit, process, 15), network.sign_statement(unit, network.build_answer(state)));
     }
     let report = network.audit_source(&source);
-    assert_violation(&report, Promise::P3, &format!("compute unit {liar} signs"));
+    assert_violation(&report, Promise::P3, &format!("compute unit {byzantine_node} signs"));
     assert_eq!(report.answer_count, 2);
 }

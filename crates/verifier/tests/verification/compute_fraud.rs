@@ -167,18 +167,18 @@ fn verdict_names_a_checkpoint_that_the_accused_did_not_sign() {
 #[test]
 fn one_signer_cannot_pass_off_a_false_checkpoint() {
     let (network, process) = build_network();
-    let [liar, honest, _] = network.get_committee(process);
+    let [byzantine_node, honest, _] = network.get_committee(process);
     let false_state = network.build_false_state(process, 20);
     let mut bundle =
         change_segment(&export_bundle(&network, process, SLOT, Level::Segment), |segment| {
             segment.objects.extend(false_state.export_objects(None).map(|(_, bytes)| bytes));
         });
-    let alone = network.sign_checkpoint(&false_state, &[liar]);
+    let alone = network.sign_checkpoint(&false_state, &[byzantine_node]);
     let altered = CountedCheckpoint {
         checkpoint: alone.checkpoint,
         ..network.checkpoints[&(process, 20)].clone()
     };
-    let repeated = network.sign_checkpoint(&false_state, &[liar, liar]);
+    let repeated = network.sign_checkpoint(&false_state, &[byzantine_node, byzantine_node]);
     let statements = build_statements(&network, process, honest, 0);
     for (checkpoint, cause) in
         [(alone, "below the quorum"), (altered, "did not sign"), (repeated, "repeated")]

@@ -124,7 +124,7 @@ fn evidence_of_another_history_convicts_nobody() {
 }
 
 #[test]
-fn liars_are_convicted_after_a_recovery() {
+fn byzantine_nodes_are_convicted_after_a_recovery() {
     let (mut network, file) = refute_kept_checkpoint();
     assert!(network.publish_proof(&file).unwrap().revoked_checkpoint.is_some());
 

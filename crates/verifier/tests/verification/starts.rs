@@ -258,7 +258,7 @@ fn build_publication_files() -> Files {
 }
 
 /// Returns an honest bundle without a record, from the checkpoint at `slot`, after a revocation of
-/// version 1 at slot 20. Both replacements sign it, and `has_former_substitutes` seats them earlier too.
+/// version 1 at slot 20. Both replacements sign it, and `has_former_substitutes` makes them members earlier too.
 pub fn build_recordless_file(slot: Slot, has_former_substitutes: bool) -> Vec<u8> {
     let (mut network, process) = Network::with_false_checkpoints(35, 20);
     let members = network.get_committee(process);

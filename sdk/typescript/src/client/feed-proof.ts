@@ -52,7 +52,7 @@ function checkSigners(context: CheckContext, { statements }: FeedPage, request: 
     areBytesEqual(encode(feedFilterCodec, query.filter), encode(feedFilterCodec, request.filter)),
     "a page has another filter",
   );
-  // The lowest is at most an honest member's. A unit without a seat may not follow the lane.
+  // The lowest is at most an honest member's. A unit without a committee membership may not follow the lane.
   const certifiedHeight = statements
     .filter(({ signer }) => signers.includes(signer))
     .map(({ statement }) => statement.certifiedHeight)

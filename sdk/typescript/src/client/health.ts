@@ -24,7 +24,7 @@ export interface Health {
   canSettle: boolean;
   /** The most severe first. */
   problems: Problem[];
-  /** The milliseconds for which this is current. With 0, the next survey is late, as when nodes are silent. */
+  /** The milliseconds for which this is current. With 0, the next certificate query is late, as when nodes are silent. */
   ttlMs: number;
 }
 

@@ -172,7 +172,7 @@ function startFeedGateway(
   });
 }
 
-test("a unit without a seat does not lower the end of a backfill", async (context) => {
+test("a unit without a committee membership does not lower the end of a backfill", async (context) => {
   const { registry } = honestClient;
   const units = registry.nodes.filter(({ role }) => role === "compute");
   const rows = encode(feedRowsCodec, []);

@@ -4,9 +4,9 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use veract_config::format_lane;
+use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{Hash, Height, LaneId, Registry, get_term_epoch};
 use veract_storage::{LanePrefix, Prefix};
-use veract_store::{LaneLog, StoreImage};
 
 use super::{list_all_lanes, open_backup};
 use crate::failure::{Classify, CommandResult, Failure};

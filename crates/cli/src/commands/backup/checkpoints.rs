@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use veract_log_store::{Disk, OfflineObjects, StoreImage};
 use veract_node::{CheckpointCopier, CopyError, CopySources};
 use veract_protocol::{LaneId, Registry};
-use veract_store::{Disk, OfflineObjects, StoreImage};
 
 use super::create_client;
 use crate::commands::block_on;

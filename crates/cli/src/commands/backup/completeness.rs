@@ -9,9 +9,9 @@ use futures::future::join_all;
 use veract_client::Client;
 use veract_cluster::fetch_local_report;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file};
+use veract_log_store::{DAMAGE_MARKER_NAME, Disk, StoreImage};
 use veract_protocol::{HashedBlock, Height, LaneId, NodeStatus, Record, Registry};
 use veract_storage::{LanePrefix, Prefix};
-use veract_store::{DAMAGE_MARKER_NAME, Disk, StoreImage};
 
 use super::former_lanes::list_unreplicated_lanes;
 use super::node_files::ignore_permanent_error;

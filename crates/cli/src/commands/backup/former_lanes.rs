@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veract_config::NodeConfig;
+use veract_log_store::Disk;
 use veract_protocol::{LaneId, Registry};
-use veract_store::Disk;
 
 use super::node_files::find_node_key;
 use super::open_image;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use veract_config::format_lane;
+use veract_log_store::LaneLog;
 use veract_protocol::{Height, LaneId};
-use veract_store::LaneLog;
 
 /// The first and last height of each lost range, by the name of its lane.
 #[derive(serde::Serialize)]

@@ -18,12 +18,12 @@ use veract_protocol::{
 use crate::commands::restore::format_lanes;
 use crate::failure::{CommandResult, Failure};
 
-/// If this host's clock is further ahead of the others, its consent has to be repeated once it runs.
+/// If this host's clock is further ahead of the others, its data loss override has to be repeated once it runs.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
 
 pub(super) struct LossCheck<'a> {
     registry: &'a Registry,
-    /// `None` if the node that gets the consent is stopped.
+    /// `None` if the node that gets the data loss override is stopped.
     own_report: Option<&'a NodeReport>,
     /// Present if that node was restored, and has not caught up since.
     backup: Option<&'a BackupRecord>,
@@ -216,7 +216,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn consent_joins_only_a_restore_that_its_own_lanes_have_not_finished() {
+    fn data_loss_override_joins_only_a_restore_that_its_own_lanes_have_not_finished() {
         let parameters = Parameters {
             lane_count: 2,
             shard_count: 2,

@@ -8,12 +8,12 @@ use serde::Serialize;
 use veract_client::Client;
 use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
 use veract_health::{
-    Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, Survey, is_version_mismatch,
+    Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan, is_version_mismatch,
 };
-use veract_machine::LATENCY_BUCKET_BOUNDS;
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
 };
+use veract_state_machine::LATENCY_BUCKET_BOUNDS;
 
 use crate::commands::block_on;
 use crate::failure::{CommandResult, Failure};
@@ -73,21 +73,22 @@ struct NodeSummary {
 
 pub fn run(options: &GlobalOptions) -> CommandResult {
     let registry = read_registry(&options.find_network_file()?)?;
-    let (survey, assessment) =
-        block_on(async { Ok(survey_network(&Client::new(registry)).await) })?;
-    let registry = &survey.registry;
-    let answers = survey.list_answers().map(|(node, answer)| (node, &answer.observation.report));
+    let (status_scan, assessment) =
+        block_on(async { Ok(scan_network(&Client::new(registry)).await) })?;
+    let registry = &status_scan.registry;
+    let answers =
+        status_scan.list_answers().map(|(node, answer)| (node, &answer.observation.report));
     let answers = Vec::from_iter(answers);
     let lanes = registry.parameters().lanes().chain([LaneId::CONTROL]);
     let nodes = registry.nodes().iter().filter(|node| node.status != NodeStatus::Removed);
-    let totals = survey.sum_counters();
+    let totals = status_scan.sum_counters();
     let summary = NetworkSummary {
         network_id: registry.network_id(),
         registry_version: registry.version(),
         is_registry_current: !answers.is_empty()
-            && survey.get_reported_version() <= registry.version(),
-        lanes: lanes.map(|lane| summarize_lane(&survey, lane, &answers)).collect(),
-        nodes: nodes.map(|node| summarize_node(node, &survey, &assessment)).collect(),
+            && status_scan.get_reported_version() <= registry.version(),
+        lanes: lanes.map(|lane| summarize_lane(&status_scan, lane, &answers)).collect(),
+        nodes: nodes.map(|node| summarize_node(node, &status_scan, &assessment)).collect(),
         assessment,
         disturbances: DISTURBANCE_COUNTERS
             .map(|(name, _)| (name, totals.get(name).copied().unwrap_or(0)))
@@ -108,17 +109,17 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
     }
 }
 
-async fn survey_network(client: &Client) -> (Survey, Assessment) {
+async fn scan_network(client: &Client) -> (StatusScan, Assessment) {
     let start_time = Instant::now();
     loop {
-        let survey = Survey::collect(client).await;
-        let assessment = survey.assess();
+        let status_scan = StatusScan::collect(client).await;
+        let assessment = status_scan.assess();
         let is_lasting = |kind| [ProblemKind::NodeDown, ProblemKind::DiskFull].contains(&kind);
         if assessment.healthy
             || assessment.problems.iter().any(|problem| is_lasting(problem.kind))
             || start_time.elapsed() >= HANDOVER_TIMEOUT
         {
-            return (survey, assessment);
+            return (status_scan, assessment);
         }
         tokio::time::sleep(RETRY_DELAY).await;
     }
@@ -200,8 +201,12 @@ pub fn load_latest_registry(options: &GlobalOptions) -> CommandResult<Arc<Regist
     })
 }
 
-fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)]) -> LaneSummary {
-    let registry = &survey.registry;
+fn summarize_lane(
+    status_scan: &StatusScan,
+    lane: LaneId,
+    answers: &[(&Node, &NodeReport)],
+) -> LaneSummary {
+    let registry = &status_scan.registry;
     let replica_ids = registry.get_replicas(lane);
     let replicas: Vec<(&Node, &LaneReport)> = answers
         .iter()
@@ -212,11 +217,12 @@ fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)
         .collect();
     let get_maximum =
         |name| replicas.iter().map(|(_, report)| report.get_gauge(name)).max().unwrap_or(0);
-    let leader = survey.lanes.get(&lane).and_then(|status| registry.get_node(status.leader?).ok());
+    let leader =
+        status_scan.lanes.get(&lane).and_then(|status| registry.get_node(status.leader?).ok());
     let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
     let (ready, gated): (Vec<&(_, _)>, Vec<_>) =
         members.partition(|(_, report)| report.unready_reason.is_none());
-    let has_objects = |node: &Node| !matches!(survey.answers.get(&node.id), Some(Ok(answer)) if answer.observation.is_refilling_objects());
+    let has_objects = |node: &Node| !matches!(status_scan.answers.get(&node.id), Some(Ok(answer)) if answer.observation.is_refilling_objects());
     LaneSummary {
         lane: format_lane(lane),
         site: super::set_site::get_lane_site_name(registry, lane),
@@ -231,8 +237,8 @@ fn summarize_lane(survey: &Survey, lane: LaneId, answers: &[(&Node, &NodeReport)
     }
 }
 
-fn summarize_node(node: &Node, survey: &Survey, assessment: &Assessment) -> NodeSummary {
-    let answer = survey.answers.get(&node.id).map(Result::as_ref);
+fn summarize_node(node: &Node, status_scan: &StatusScan, assessment: &Assessment) -> NodeSummary {
+    let answer = status_scan.answers.get(&node.id).map(Result::as_ref);
     let report = answer.and_then(Result::ok).map(|answer| &answer.observation.report);
     let mut backlog = BTreeMap::<String, u64>::new();
     for (name, &value) in

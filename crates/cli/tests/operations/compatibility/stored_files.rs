@@ -6,13 +6,13 @@ use std::sync::Arc;
 use tempfile::TempDir;
 use veract_config::{BackupRecord, read_registry, read_site_command};
 use veract_examples::find_module_by_hash;
+use veract_log_store::{DirectoryDisk, LaneLog, Store, StoreOptions};
 use veract_node::read_log_positions;
 use veract_protocol::{
     EntryFlags, LaneId, MembershipChange, NodeId, Record, Registry, RegistryChange,
     admission::{LaneState, ShardSnapshot},
 };
-use veract_storage::Ledger;
-use veract_store::{DirectoryDisk, LaneLog, Store, StoreOptions};
+use veract_storage::LaneStateMachine;
 
 use super::*;
 
@@ -38,8 +38,8 @@ impl StoredNode {
         self.directory.path().join(format!("lane-{lane}/{name}"))
     }
 
-    fn open_ledger(&self, log: LaneLog, lane: LaneId) -> Ledger {
-        Ledger::open(log, &self.registry, lane, NodeId(0)).unwrap()
+    fn open_state_machine(&self, log: LaneLog, lane: LaneId) -> LaneStateMachine {
+        LaneStateMachine::open(log, &self.registry, lane, NodeId(0)).unwrap()
     }
 }
 
@@ -70,7 +70,7 @@ fn released_admission_snapshots_are_read_and_equal_the_state_of_their_blocks() {
         let (height, bytes) = log.read_snapshot().unwrap().unwrap();
         assert_eq!(bytes[0], version);
 
-        let stored = node.open_ledger(log.clone(), lane).state;
+        let stored = node.open_state_machine(log.clone(), lane).state;
         assert_eq!(stored.metadata().height, height, "the snapshot of {name} is ignored");
         let shard = stored.get_shard(process.shard()).unwrap();
         assert!(shard.is_named_controller(process, controller));
@@ -90,10 +90,10 @@ fn older_admission_snapshots_are_rebuilt_from_their_blocks() {
         let log = store.open_lane(lane);
         let (height, bytes) = log.read_snapshot().unwrap().unwrap();
         assert_eq!(bytes[0], version);
-        let mut ledger = node.open_ledger(log, lane);
-        assert_eq!(ledger.state.metadata().height, 0);
-        ledger.replay_log().unwrap();
-        assert!(ledger.state.metadata().height >= height);
+        let mut state_machine = node.open_state_machine(log, lane);
+        assert_eq!(state_machine.state.metadata().height, 0);
+        state_machine.replay_log().unwrap();
+        assert!(state_machine.state.metadata().height >= height);
     }
 }
 
@@ -108,15 +108,15 @@ fn released_closed_genesis_and_its_site_command_apply() {
 }
 
 #[test]
-fn released_consent_to_the_loss_of_a_segment_applies() {
+fn released_data_loss_override_to_the_loss_of_a_segment_applies() {
     for (fixture, expected) in ["v4", "v5"].map(read_fixture) {
         let shard = expected.snapshot.unwrap().process.shard();
         // Each copy is opened once, because another test's fork can inherit its lock for a moment.
-        let lost_counts = [false, true].map(|has_consent| {
+        let lost_counts = [false, true].map(|has_data_loss_override| {
             let (node, name) = (StoredNode::new(&fixture), "accepted-losses");
             let lane = node.registry.get_lane(shard);
             fs::remove_file(node.get_lane_file(lane, "segments/0000000000.segment")).unwrap();
-            if has_consent {
+            if has_data_loss_override {
                 fs::copy(fixture.join(name), node.get_lane_file(lane, name)).unwrap();
             }
             node.open_store().open_lane(lane).count_lost_segments()
@@ -133,7 +133,7 @@ fn released_log_positions_and_backup_records_are_read() {
         assert!(!read_log_positions(registry.network_id(), &key_file).unwrap().is_empty());
         let backup = fixture.join("backup-files");
         assert_eq!(BackupRecord::read(&backup).unwrap().network_id, registry.network_id());
-        assert!(BackupRecord::read_consent(&backup).unwrap().is_some());
+        assert!(BackupRecord::read_data_loss_override(&backup).unwrap().is_some());
         let key = BackupRecord::read_node_key(&backup).unwrap().unwrap();
         assert_eq!(registry.find_node_by_key(&key).unwrap().id, NodeId(0));
     }

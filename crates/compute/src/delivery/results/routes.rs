@@ -7,8 +7,8 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
-use veract_machine::{Address, Instant};
 use veract_protocol::{ExecutionResult, NodeId, NodeRole, NodeStatus, Registry, SECOND, ShardId};
+use veract_state_machine::{Address, Instant};
 
 use crate::delivery::outbox::Outbox;
 
@@ -16,7 +16,7 @@ use crate::delivery::outbox::Outbox;
 /// and [`MIN_HOT_SHARE_FACTOR`] times the results of an average scheduler.
 const MIN_HOT_RESULT_RATE: u64 = 6_000;
 const MIN_HOT_SHARE_FACTOR: u64 = 4;
-/// Each group has one forwarder for each seat of a committee, so no single one can withhold a quorum.
+/// Each group has one forwarder for each committee membership of a committee, so no single one can withhold a quorum.
 const FORWARDER_GROUP_COUNT: usize = 2;
 
 /// A scheduler, and the shard whose holder it was when it was chosen.
@@ -103,7 +103,7 @@ impl ResultRoutes {
         let forwarder = hot_shard.and_then(|hot_shard| {
             let source = result.process.shard();
             let committee = registry.get_committee(source);
-            let seat_index = committee.iter().position(|member| *member == unit)?;
+            let committee_membership_index = committee.iter().position(|member| *member == unit)?;
             let count = FORWARDER_GROUP_COUNT * committee.len();
             let shards = || registry.parameters().get_shards(holder.lane);
             let later = shards().filter(|shard| *shard > hot_shard);
@@ -118,7 +118,7 @@ impl ResultRoutes {
                 forwarders.extend(scheduler.map(|scheduler| (scheduler, shard)));
             }
             let group_index = usize::from(source.0) % FORWARDER_GROUP_COUNT;
-            Some(forwarders[group_index * committee.len() + seat_index])
+            Some(forwarders[group_index * committee.len() + committee_membership_index])
         });
         Some(ResultRoute { forwarder, holder: (holder, result.cascade.shard()) })
     }

@@ -6,11 +6,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_machine::TaskKind;
 use veract_protocol::{
     Error, Feed, Height, MILLISECOND, Result, ShardId, ensure,
     wire::{LanePosition, PageQuery, Request, Response},
 };
+use veract_state_machine::TaskKind;
 
 use super::{
     early_slots::append_block,

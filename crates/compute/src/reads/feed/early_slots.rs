@@ -3,11 +3,11 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use veract_machine::TaskKind;
 use veract_protocol::{
     Error, HashedEntry, Result, Slot,
     wire::{LanePosition, PageQuery, ProcessFilter},
 };
+use veract_state_machine::TaskKind;
 
 use super::{
     failed_spawns::find_spawn,

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use veract_machine::TaskKind;
 use veract_protocol::{
     ProcessId, Result, Slot,
     wire::{Request, Response},
 };
+use veract_state_machine::TaskKind;
 
 use super::{rows::RowWriter, slot_code::SlotCode};
 use crate::{

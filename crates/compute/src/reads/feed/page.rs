@@ -10,7 +10,6 @@ use std::{
 
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 use parking_lot::Mutex;
-use veract_machine::{Instant, TaskKind};
 use veract_protocol::{
     Bytes, Error, Hash, Height, Result, SECOND, Signed, Slot, ensure, hash_object,
     wire::{
@@ -18,6 +17,7 @@ use veract_protocol::{
         Response,
     },
 };
+use veract_state_machine::{Instant, TaskKind};
 use veract_vm::HostError;
 
 use super::{

@@ -1,8 +1,8 @@
 //! Reads of slots whose checkpoints storage has freed.
 
 use veract_compute::ComputeOptions;
-use veract_machine::Peer;
 use veract_protocol::{wire::*, *};
+use veract_state_machine::Peer;
 
 use crate::harness::Harness;
 

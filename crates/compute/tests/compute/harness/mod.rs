@@ -7,12 +7,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use backend::Backend;
 use veract_compute::{Completion, ComputeMachine, ComputeOptions, ComputeRole};
-use veract_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
 use veract_protocol::{
     testing::START_TIME,
     wire::{Packet, Request, Response},
     *,
 };
+use veract_state_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
 use veract_vm::Vm;
 
 const STEP: u64 = MILLISECOND;
@@ -37,7 +37,7 @@ pub struct Harness {
     pub lagging_replicas: Vec<NodeId>,
     /// No feed starts at or below this height, as after an accepted loss of segments.
     pub lost_height: Height,
-    pub task_kinds: Vec<veract_machine::TaskKind>,
+    pub task_kinds: Vec<veract_state_machine::TaskKind>,
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
     options: ComputeOptions,

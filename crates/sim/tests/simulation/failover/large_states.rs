@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::Address;
 use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
 use veract_sim::{Conditions, Fault, Layout, Lie};
+use veract_state_machine::Address;
 
 use crate::support::Simulation;
 
@@ -131,7 +131,7 @@ fn busy_expiry_second_on_a_slow_link_is_paged_under_one_grant() {
     assert_eq!(simulation.world.get_count("storage_escalations_forwarded"), 0);
 }
 
-/// Every scheduler loads at a fifth of the rate that excuses the first from an escalation.
+/// Every scheduler loads at a fifth of the rate that extends the deadline of the first for an escalation.
 #[test]
 fn escalations_stop_replacing_holders_that_all_have_slow_links() {
     let mut simulation = build_large_shard(16, 0, 200_000);

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_examples::chain;
-use veract_machine::{Address, Peer};
 use veract_protocol::{CascadeId, MILLISECOND, NodeId, SECOND, ShardId, wire::Packet};
 use veract_sim::{Fault, Layout};
+use veract_state_machine::{Address, Peer};
 
 use crate::support::Simulation;
 

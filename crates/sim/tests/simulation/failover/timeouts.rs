@@ -1,8 +1,8 @@
 //! The timeouts of grants follow what the lane leader knows about the network.
 
-use veract_machine::Peer;
 use veract_protocol::{LaneId, MILLISECOND, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, World};
+use veract_state_machine::Peer;
 
 /// The lanes' new leaders would otherwise wait a second for the schedulers of that site.
 #[test]

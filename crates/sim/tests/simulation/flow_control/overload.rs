@@ -1,9 +1,9 @@
 //! More load than the links between the storage nodes carry.
 
 use veract_examples::chain;
-use veract_machine::{Address, Peer};
 use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
+use veract_state_machine::{Address, Peer};
 
 const RATE: u64 = 500;
 /// About twice what each lane needs at that rate.

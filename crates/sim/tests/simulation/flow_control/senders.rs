@@ -1,12 +1,12 @@
 //! One sender that fills its lane's links must not delay the other lanes.
 
-use veract_machine::Address;
 use veract_protocol::{
     Cursor, LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, Signed,
     testing::build_identity,
     wire::{Packet, Request},
 };
 use veract_sim::{CascadeLoad, Fault, Layout, Lie, World};
+use veract_state_machine::Address;
 
 use crate::support::Simulation;
 
@@ -102,7 +102,7 @@ fn cursors_of_one_unit_are_limited_in_size_and_rate() {
 }
 
 #[test]
-fn unit_appends_nothing_to_a_lane_in_which_it_has_no_seat() {
+fn unit_appends_nothing_to_a_lane_in_which_it_has_no_committee_membership() {
     let simulation = start_simulation(Layout { compute_count: 16, ..Layout::default() });
     let registry = simulation.world.oracle.registry();
     let units = simulation.world.list_nodes(NodeRole::Compute);

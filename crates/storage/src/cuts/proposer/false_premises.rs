@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::Instant;
 use veract_protocol::{BlockId, Height, NodeId};
+use veract_state_machine::Instant;
 
 use super::leader_monitor::LeaderMonitor;
 use crate::cuts::followed_lane::FollowedLane;

@@ -1,14 +1,14 @@
 //! What the cut leader knows about one lane's leader in the current generation.
 
-use veract_machine::Instant;
 use veract_protocol::{
-    Appointment, Height, LaneHead, SECOND,
+    Height, LaneHead, LeaderInstance, SECOND,
     wire::{InstructionId, LeaderReport},
 };
 use veract_replication::{
     TransferRate,
     timing::{HEARTBEAT_INTERVAL, RECONNECTION_TIMEOUT},
 };
+use veract_state_machine::Instant;
 
 use crate::clock::Uptime;
 
@@ -18,14 +18,14 @@ const START_TIMEOUT: u64 = SECOND;
 pub const AVERAGE_WEIGHT: u64 = 24;
 
 pub struct LeaderMonitor {
-    pub leader: Appointment,
+    pub leader: LeaderInstance,
     /// The silence after which the leader has failed.
     timeout: u64,
     /// When it has failed, unless a report or a block arrives.
     deadline: Uptime,
     /// Whether its connection has closed since its last report.
     is_disconnected: bool,
-    /// When it was appointed, last supplied a block, or had none to supply.
+    /// When it was selected, last supplied a block, or had none to supply.
     progressed_at: Uptime,
     pub received_height: Height,
     /// The highest of all reports.
@@ -40,17 +40,17 @@ pub struct LeaderMonitor {
     /// The latest report is known to have been current at this time, less one round trip.
     known_at: Instant,
     average_age: u64,
-    /// The age of the latest report on its arrival; 0 if a heavy push explains it.
+    /// The age of the latest report on its arrival; 0 if a large push explains it.
     pub report_delay: u64,
-    /// The size of a heavy push that no report has followed yet.
-    heavy_push_bytes: Option<usize>,
-    /// Until then, heavy pushes explain its delay.
-    excused_until: Instant,
+    /// The size of a large push that no report has followed yet.
+    large_push_bytes: Option<usize>,
+    /// Until then, large pushes explain its delay.
+    extended_deadline: Instant,
     transfer_rate: TransferRate,
 }
 
 impl LeaderMonitor {
-    pub fn new(leader: Appointment, timeout: u64) -> Self {
+    pub fn new(leader: LeaderInstance, timeout: u64) -> Self {
         Self {
             leader,
             timeout,
@@ -67,8 +67,8 @@ impl LeaderMonitor {
             known_at: 0,
             average_age: 0,
             report_delay: 0,
-            heavy_push_bytes: None,
-            excused_until: 0,
+            large_push_bytes: None,
+            extended_deadline: 0,
             transfer_rate: TransferRate::default(),
         }
     }
@@ -117,20 +117,20 @@ impl LeaderMonitor {
             }
             None => self.known_at = now,
         }
-        self.report_delay = if now < self.excused_until { 0 } else { now - self.known_at };
-        if let Some(byte_count) = self.heavy_push_bytes.take() {
+        self.report_delay = if now < self.extended_deadline { 0 } else { now - self.known_at };
+        if let Some(byte_count) = self.large_push_bytes.take() {
             // The report was sent within an interval after the push, and has waited behind it.
             self.transfer_rate
                 .record_transfer(byte_count, now - self.known_at + HEARTBEAT_INTERVAL);
         }
         let byte_count = report.push_bytes as usize;
-        self.heavy_push_bytes = (byte_count > 0).then_some(byte_count);
+        self.large_push_bytes = (byte_count > 0).then_some(byte_count);
         self.transfer_rate.get_timeout(byte_count)
     }
 
-    /// Extends the timeouts by `allowance`, for which a heavy push occupies the leader's links.
-    pub fn excuse_delay(&mut self, now: Instant, uptime: Uptime, allowance: u64) {
-        self.excused_until = self.excused_until.max(now + allowance);
+    /// Extends the timeouts by `allowance`, for which a large push occupies the leader's links.
+    pub fn extend_deadline(&mut self, now: Instant, uptime: Uptime, allowance: u64) {
+        self.extended_deadline = self.extended_deadline.max(now + allowance);
         self.record_answer(uptime + allowance);
         self.progressed_at = self.progressed_at.max(uptime + allowance);
     }
@@ -173,7 +173,7 @@ impl LeaderMonitor {
 
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
-        if now >= self.excused_until {
+        if now >= self.extended_deadline {
             self.average_age =
                 (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
         }

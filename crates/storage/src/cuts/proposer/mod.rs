@@ -1,8 +1,8 @@
 //! The cut leader's duties: proposes the largest closed cut, and starts the generations. They last
 //! for one term, and a new term continues the generation in its log.
 
-mod appointments;
 mod false_premises;
+mod leader_instances;
 mod leader_monitor;
 mod placement;
 mod supervisor;
@@ -12,12 +12,12 @@ use std::{
     sync::Arc,
 };
 
-use veract_machine::Instant;
 use veract_protocol::{
     Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
     extend_closed_heights, wire::CutPacket,
 };
 use veract_replication::Replica;
+use veract_state_machine::Instant;
 
 use self::{
     false_premises::find_false_signers,
@@ -28,11 +28,11 @@ use super::{
     adoption::Adoption,
     fetcher::Target,
     followed_lane::FollowedLane,
-    log::{CutLog, LedgerGraph},
+    log::{CutLog, LaneGraph},
 };
 use crate::{Context, reader::convert_store_error};
 
-/// A heavy block is cut after this long even if no majority has reported it.
+/// A large block is cut after this long even if no majority has reported it.
 const HOLDING_TIMEOUT: u64 = SECOND;
 
 /// What keeps the blocks of one lane out of the cuts.
@@ -40,7 +40,7 @@ const HOLDING_TIMEOUT: u64 = SECOND;
 struct LaneBacklog {
     /// Since when this node has had the block above the closed height.
     blocked_since: Option<Instant>,
-    /// The last heavy block that each replica has reported.
+    /// The last large block that each replica has reported.
     holdings: BTreeMap<NodeId, Height>,
 }
 
@@ -230,14 +230,15 @@ impl Proposer {
             };
             if lane.metadata().term != self.supervisor.generation {
                 limits[index] = closed_height;
-            } else if let Some(height) =
-                lane.heavy_heights().find(|height| *height > closed_height && !is_held(*height))
+            } else if let Some(height) = lane
+                .large_block_heights()
+                .find(|height| *height > closed_height && !is_held(*height))
             {
                 limits[index] = limits[index].min(height - 1);
             }
         }
         let previous_heights = self.closed_heights.clone();
-        extend_closed_heights(&LedgerGraph(lanes), &mut self.closed_heights, &limits);
+        extend_closed_heights(&LaneGraph(lanes), &mut self.closed_heights, &limits);
         for (index, backlog) in self.backlogs.iter_mut().enumerate() {
             let (closed_height, last_height) =
                 (self.closed_heights[index], lanes[index].last_height());

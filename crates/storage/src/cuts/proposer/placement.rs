@@ -5,14 +5,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{Appointment, LaneId, MILLISECOND, NodeId, Registry, SECOND, SiteId};
+use veract_protocol::{LaneId, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId};
 use veract_replication::{
     Replica,
     timing::{HEARTBEAT_INTERVAL, RETRY_INTERVAL, STABILITY_PERIOD},
 };
 
 use super::{
-    appointments::appoint_leaders,
+    leader_instances::select_leaders,
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
 };
 use crate::{Context, backoff::Backoff, clock::Uptime, outage_timer::OutageTimer};
@@ -49,13 +49,13 @@ pub enum MoveReason {
 /// What outlasts a lane's leaders.
 #[derive(Clone, Default)]
 struct LaneHistory {
-    appointed_at: Uptime,
+    selected_at: Uptime,
     /// The weighted time for which the leader's service has been poor.
     poor_time: u64,
     /// The previous leader, if it lost the lane for poor service.
     displaced_leader: Option<NodeId>,
     /// Active after a move that did not help.
-    futile_moves: Backoff,
+    ineffective_moves: Backoff,
     /// The consecutive leaders that have failed during their trial.
     quick_failure_count: u32,
     outage: OutageTimer,
@@ -71,7 +71,7 @@ pub struct Placement {
     /// The nodes that remember an exclusion, which may be of an earlier term.
     remembered_exclusions: BTreeSet<NodeId>,
     /// The processes that could lead, fastest first, and since when each has kept up.
-    candidates: Vec<Appointment>,
+    candidates: Vec<LeaderInstance>,
     candidate_times: BTreeMap<NodeId, Uptime>,
     /// The lanes that have better leaders, and since when that list is unchanged.
     misplaced_lanes: (Vec<usize>, Uptime),
@@ -88,8 +88,8 @@ fn get_median(mut values: Vec<u64>) -> Option<u64> {
 
 /// Keeps the `candidates` that are `is_preferred`, if those are more than half.
 fn retain_if_majority(
-    candidates: &mut Vec<Appointment>,
-    is_preferred: impl Fn(&Appointment) -> bool,
+    candidates: &mut Vec<LeaderInstance>,
+    is_preferred: impl Fn(&LeaderInstance) -> bool,
 ) {
     if 2 * candidates.iter().filter(|item| is_preferred(item)).count() > candidates.len() {
         candidates.retain(is_preferred);
@@ -98,7 +98,7 @@ fn retain_if_majority(
 
 /// Whether half of the replicas in `site` are `candidates`. The first of them to catch up would
 /// otherwise get all of that site's lanes.
-fn is_site_available(registry: &Registry, candidates: &[Appointment], site: SiteId) -> bool {
+fn is_site_available(registry: &Registry, candidates: &[LeaderInstance], site: SiteId) -> bool {
     let is_inside = |node: NodeId| registry.get_site(node) == Some(site);
     2 * candidates.iter().filter(|item| is_inside(item.node)).count()
         >= registry.get_replicas(LaneId::CUTS).iter().filter(|node| is_inside(**node)).count()
@@ -160,7 +160,7 @@ impl Placement {
     pub fn record_failure(&mut self, now: Uptime, index: usize, leader: NodeId) {
         if !self.is_excluded(now, leader) {
             let history = &mut self.histories[index];
-            let is_quick = now < history.appointed_at + TRIAL_PERIOD;
+            let is_quick = now < history.selected_at + TRIAL_PERIOD;
             history.quick_failure_count =
                 if is_quick { history.quick_failure_count + 1 } else { 0 };
         }
@@ -168,8 +168,8 @@ impl Placement {
     }
 
     /// Starts the trial of the new leader of the lane with `index`.
-    pub fn record_appointment(&mut self, now: Uptime, index: usize) {
-        (self.histories[index].appointed_at, self.histories[index].poor_time) = (now, 0);
+    pub fn record_leader_instance(&mut self, now: Uptime, index: usize) {
+        (self.histories[index].selected_at, self.histories[index].poor_time) = (now, 0);
         self.histories[index].outage.restart_timeout();
     }
 
@@ -214,10 +214,10 @@ impl Placement {
         for ((history, monitor), weight) in self.histories.iter_mut().zip(monitors).zip(weights) {
             let leader = monitor.leader.node;
             history.poor_time = if weight == 0 { 0 } else { history.poor_time + weight * elapsed };
-            let is_on_trial = now < history.appointed_at + TRIAL_PERIOD;
+            let is_on_trial = now < history.selected_at + TRIAL_PERIOD;
             history.displaced_leader.take_if(|node| *node != leader && !is_on_trial);
             if history.poor_time < POOR_SERVICE_PERIOD
-                || history.futile_moves.is_active(now)
+                || history.ineffective_moves.is_active(now)
                 || self.exclusions.get(&leader).is_some_and(|backoff| backoff.is_active(now))
             {
                 continue;
@@ -225,7 +225,7 @@ impl Placement {
             if let Some(predecessor) = history.displaced_leader.take_if(|node| *node != leader) {
                 self.exclusions.remove(&predecessor);
                 replica.exclude_node(context, predecessor, 0);
-                history.futile_moves.add_fault(now, MIN_BACKOFF);
+                history.ineffective_moves.add_fault(now, MIN_BACKOFF);
             } else {
                 tracing::info!(%leader, delay = monitor.get_delay(), unserved_shard_count = monitor.unserved_shard_count, "a lane leader serves poorly");
                 history.displaced_leader = Some(leader);
@@ -283,7 +283,7 @@ impl Placement {
         now: Uptime,
         registry: &Registry,
         current: &[NodeId],
-        leaders: &[Appointment],
+        leaders: &[LeaderInstance],
     ) -> Option<MoveReason> {
         let moved = (0..current.len()).filter(|index| current[*index] != leaders[*index].node);
         let members = registry.get_replicas(LaneId::CUTS);
@@ -318,7 +318,7 @@ impl Placement {
         replica: &Replica,
         current: &[NodeId],
         is_urgent: bool,
-    ) -> Option<Vec<Appointment>> {
+    ) -> Option<Vec<LeaderInstance>> {
         let mut candidates = self.candidates.clone();
         candidates.retain(|candidate| !self.is_excluded(now, candidate.node));
         if candidates.is_empty() && is_urgent {
@@ -333,7 +333,7 @@ impl Placement {
         }
         // Nodes often fail together. One rollback then replaces all that have just fallen silent.
         retain_if_majority(&mut candidates, |item| replica.has_answered_recently(item.node));
-        let is_stable = |candidate: &Appointment| {
+        let is_stable = |candidate: &LeaderInstance| {
             current.contains(&candidate.node)
                 || now >= self.candidate_times[&candidate.node] + STABILITY_PERIOD
         };
@@ -357,7 +357,7 @@ impl Placement {
         };
         let current =
             Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));
-        Some(appoint_leaders(&current, &candidates, replica.get_appointment().node, rank_node))
+        Some(select_leaders(&current, &candidates, replica.get_leader_instance().node, rank_node))
     }
 
     fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {

@@ -5,12 +5,12 @@
 
 use std::collections::BTreeSet;
 
-use veract_machine::{Address, Instant};
 use veract_protocol::{
-    Appointment, Cut, Generation, Height, LaneHead, LaneId, NodeId,
+    Cut, Generation, Height, LaneHead, LaneId, LeaderInstance, NodeId,
     wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
 };
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
+use veract_state_machine::{Address, Instant};
 
 use super::{
     leader_monitor::LeaderMonitor,
@@ -26,7 +26,7 @@ const TERM_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
 
 /// A generation that is due.
 pub struct NextGeneration {
-    pub leaders: Vec<Appointment>,
+    pub leaders: Vec<LeaderInstance>,
     /// Whether it may void blocks.
     pub is_rollback: bool,
 }
@@ -89,7 +89,7 @@ impl Supervisor {
         self.monitors.clear();
         for (index, leader) in cut.generation.leaders.iter().enumerate() {
             if previous_leaders.get(index) != Some(&leader.node) {
-                self.placement.record_appointment(self.uptime, index);
+                self.placement.record_leader_instance(self.uptime, index);
             }
             let timeout = self.placement.get_leader_timeout(index);
             self.monitors.push(LeaderMonitor::new(*leader, timeout));
@@ -119,7 +119,7 @@ impl Supervisor {
             // The lanes of one node share its links.
             for monitor in &mut self.monitors {
                 if allowance > 0 && monitor.leader.node == from {
-                    monitor.excuse_delay(context.now, self.uptime, allowance);
+                    monitor.extend_deadline(context.now, self.uptime, allowance);
                 }
             }
             self.distrusted_units.extend(&report.distrusted_units);
@@ -156,7 +156,7 @@ impl Supervisor {
         self.uptime += elapsed;
         self.placement.update_candidates(self.uptime, replica);
         if !is_certified {
-            // No leader starts before its appointment is certified.
+            // No leader starts before its selection is certified.
             return self.await_first_reports(now, LEADER_TIMEOUT);
         }
         self.detect_failures(now, replica);
@@ -212,7 +212,7 @@ impl Supervisor {
         context: &Context,
         replica: &Replica,
         is_urgent: bool,
-    ) -> Option<Vec<Appointment>> {
+    ) -> Option<Vec<LeaderInstance>> {
         let current = self.list_leaders();
         self.placement.choose_leaders(self.uptime, &context.registry, replica, &current, is_urgent)
     }
@@ -228,7 +228,7 @@ impl Supervisor {
             if replica.can_write_blocks(true) { 2 * replica.get_local_delay() } else { u64::MAX };
         for (index, monitor) in self.monitors.iter_mut().enumerate() {
             monitor.sample_age(now);
-            // A leader reports once its node has caught up with its appointment, and with the term.
+            // A leader reports once its node has caught up with its selection, and with the term.
             let height = if self.uptime < TERM_TIMEOUT { Height::MAX } else { self.start_height };
             if replica.is_catching_up(monitor.leader, height) {
                 monitor.record_answer(self.uptime);
@@ -243,7 +243,7 @@ impl Supervisor {
                 // One that has resigned during the election, for lack of a cut leader, is not at fault.
                 let has_resigned = self.start_height == 0
                     && monitor.reported_head.is_none()
-                    && (monitor.leader == replica.get_appointment()
+                    && (monitor.leader == replica.get_leader_instance()
                         || replica.is_catching_up(monitor.leader, Height::MAX));
                 if !has_resigned {
                     self.placement.record_failure(self.uptime, index, monitor.leader.node);

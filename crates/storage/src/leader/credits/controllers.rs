@@ -3,8 +3,8 @@
 
 use std::ops::RangeInclusive;
 
-use veract_machine::Instant;
 use veract_protocol::{MILLISECOND, SECOND, wire::Credit};
+use veract_state_machine::Instant;
 
 /// The time over which proposals are counted, and the longest interval between them.
 pub const RATE_PERIOD: u64 = 100 * MILLISECOND;
@@ -136,7 +136,7 @@ pub struct ProposalRate {
     /// The same over the last few periods, and in the last one, at any time.
     recent_entry_rate: u64,
     last_entry_rate: u64,
-    /// The recent peak of the interval that a steep burst has needed. If the interval fell with the lag,
+    /// The recent peak of the interval that a load spike has needed. If the interval fell with the lag,
     /// the queue would form again at once.
     burst_interval: u64,
 }
@@ -168,15 +168,15 @@ impl ProposalRate {
         2 * self.recent_entry_rate > 3 * self.usual_entry_rate
     }
 
-    pub fn is_steep_burst(&self) -> bool {
+    pub fn is_load_spike(&self) -> bool {
         self.burst_interval > 0
     }
 
     /// `queue_delay` is the lag beyond the nominal latency, and `entry_rate` a lower bound of the rate
-    /// in the current period. A steep burst starts with a queue at 2.5 times the usual rate.
+    /// in the current period. A load spike starts with a queue at 2.5 times the usual rate.
     pub fn record_queue_delay(&mut self, queue_delay: u64, entry_rate: u64) {
         let entry_rate = entry_rate.max(self.last_entry_rate);
-        if self.is_steep_burst() || 2 * entry_rate > 5 * self.usual_entry_rate {
+        if self.is_load_spike() || 2 * entry_rate > 5 * self.usual_entry_rate {
             self.burst_interval = queue_delay.clamp(self.burst_interval, MAX_BURST_INTERVAL);
         }
     }

@@ -12,7 +12,6 @@ use std::collections::{BTreeMap, VecDeque};
 
 use controllers::{Lag, ProposalRate, RATE_PERIOD, Window, compute_max_budget};
 use proposal_limiter::ProposalLimiter;
-use veract_machine::{Address, BaseLatency, Instant};
 use veract_protocol::{
     Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Proposal, ProposalHeader, Record,
     Registry, Result, SECOND,
@@ -22,14 +21,15 @@ use veract_protocol::{
     policy::TokenBucket,
     wire::{Credit, Packet},
 };
+use veract_state_machine::{Address, BaseLatency, Instant};
 
 use crate::{Context, clock::CommitLag};
 
 /// The lags beyond the nominal latency at which the proposal rate and the client window shrink.
 const PROPOSAL_LAG: u64 = 100 * MILLISECOND;
 const CLIENT_LAG: u64 = 350 * MILLISECOND;
-/// The latter in a steep burst, whose queue grows fast.
-const STEEP_CLIENT_LAG: u64 = 220 * MILLISECOND;
+/// The latter in a load spike, whose queue grows fast.
+const LOAD_SPIKE_CLIENT_LAG: u64 = 220 * MILLISECOND;
 /// Under a lasting load no commit is unhindered, so the nominal latency would follow the lag. In a busy
 /// lane it therefore rises by only one part in this many per period.
 const NOMINAL_GROWTH_DIVISOR: u64 = 2_000;
@@ -103,7 +103,7 @@ pub struct Credits {
     client_window: Window,
     /// The start of the consecutive reductions of `client_window` after which the lag has not fallen, and
     /// the lag at the last one.
-    futile_reductions: Option<(Instant, u64)>,
+    ineffective_reductions: Option<(Instant, u64)>,
     /// A lag that fewer client messages did not reduce, such as that of a disk that has become slow.
     residual_lag: u64,
     proposal_rate: ProposalRate,
@@ -274,8 +274,7 @@ impl Credits {
         self.window.update_limit(context.now, lag, MIN_WINDOW_BYTES, usages);
         self.update_client_window(context);
         let credit = self.get_credit();
-        (self.proposal_rate.is_steep_burst()
-            && 2 * credit.proposal_interval > 3 * previous_interval)
+        (self.proposal_rate.is_load_spike() && 2 * credit.proposal_interval > 3 * previous_interval)
             .then_some(credit)
     }
 
@@ -289,7 +288,7 @@ impl Credits {
         let now = context.now;
         self.residual_lag = self.residual_lag.min(self.commit.last_latency.max(lag));
         let margin =
-            if self.proposal_rate.is_steep_burst() { STEEP_CLIENT_LAG } else { CLIENT_LAG };
+            if self.proposal_rate.is_load_spike() { LOAD_SPIKE_CLIENT_LAG } else { CLIENT_LAG };
         let target = (self.commit.nominal_latency + margin).min(MAX_CLIENT_TARGET);
         // In a quiet lane whose load has not risen, a fault causes the lag.
         let is_loaded = self.nominal_latency_limit.is_some() || self.proposal_rate.is_burst();
@@ -301,14 +300,15 @@ impl Credits {
         let usages = self.usages.values().map(|usage| usage.client);
         match self.client_window.update_limit(now, client_lag, MIN_CLIENT_WINDOW_BYTES, usages) {
             None => {}
-            Some(false) => self.futile_reductions = None,
+            Some(false) => self.ineffective_reductions = None,
             Some(true) => {
                 context.count("storage_client_credit_reductions", 1);
-                let futile = self.futile_reductions.filter(|(_, last)| lag >= last - last / 8);
-                let start = futile.map_or(now, |(start, _)| start);
+                let ineffective =
+                    self.ineffective_reductions.filter(|(_, last)| lag >= last - last / 8);
+                let start = ineffective.map_or(now, |(start, _)| start);
                 let drain_time = DRAIN_COMMIT_COUNT * self.get_lag().min(MAX_CLIENT_TARGET / 2);
-                self.futile_reductions = (now < start + drain_time).then_some((start, lag));
-                if self.futile_reductions.is_none() {
+                self.ineffective_reductions = (now < start + drain_time).then_some((start, lag));
+                if self.ineffective_reductions.is_none() {
                     (self.residual_lag, self.client_window) = (lag, Window::default());
                 }
             }
