@@ -10,13 +10,13 @@ use veract_fuzz::{
     frames::{FIRST_READ_HEIGHT, encode_input, start_network},
     proofs::{VECTORS, find_segment},
 };
-use veract_state_machine::{Address, Peer};
+use veract_packets::{ChannelQuery, Packet, Request};
 use veract_protocol::{
     AdministratorCommand, Hash, LaneId, MembershipChange, NodeRole, SECOND, Signature, encode,
     hash_object,
-    wire::{ChannelQuery, Packet, Request},
 };
 use veract_sim::{Workload, World};
+use veract_state_machine::{Address, Peer};
 use veract_verifier::MAX_EXPANDED_BYTES;
 
 const MAX_SEED_BYTES: usize = 32 << 10;

@@ -6,12 +6,10 @@ use std::sync::{Arc, LazyLock};
 
 use veract_compute::ComputeMachine;
 use veract_fuzz::frames::{FIRST_READ_HEIGHT, decode_input, start_network};
-use veract_state_machine::Machine;
-use veract_protocol::{
-    LaneId, Registry,
-    wire::{Packet, Response},
-};
+use veract_packets::{Packet, Response};
+use veract_protocol::{LaneId, Registry};
 use veract_scheduler::SchedulerMachine;
+use veract_state_machine::Machine;
 use veract_storage::StorageMachine;
 
 static REGISTRY: LazyLock<Arc<Registry>> =

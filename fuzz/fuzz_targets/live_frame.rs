@@ -8,12 +8,10 @@
 use std::cell::RefCell;
 
 use veract_fuzz::frames::{decode_input, start_network};
-use veract_state_machine::Peer;
-use veract_protocol::{
-    MILLISECOND, NodeRole, SECOND,
-    wire::{Packet, Request},
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::World;
+use veract_state_machine::Peer;
 
 /// Virtual time after which the network is replaced, which bounds the size of its logs.
 const MAX_NETWORK_AGE: u64 = 100 * SECOND;

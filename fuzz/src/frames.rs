@@ -1,11 +1,9 @@
 //! Frames of a simulated network. An input is a sender byte, a receiver byte and an envelope.
 
-use veract_state_machine::{Address, Peer};
-use veract_protocol::{
-    LaneId, NodeId, Registry, SECOND, decode, encode,
-    wire::{Envelope, Packet},
-};
+use veract_packets::{Envelope, Packet};
+use veract_protocol::{LaneId, NodeId, Registry, SECOND, decode, encode};
 use veract_sim::{Layout, Workload, World};
+use veract_state_machine::{Address, Peer};
 
 /// The height at which the recorded block reads start.
 pub const FIRST_READ_HEIGHT: u64 = 10;

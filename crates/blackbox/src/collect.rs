@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_client::Client;
+use veract_packets::{Request, Response};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Entry, NodeId, ProcessId, Slot};
 use veract_verifier::{DEFAULT_MAX_FUEL, Verdict, Vm, verify_file};
 

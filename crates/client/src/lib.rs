@@ -45,5 +45,5 @@ pub use request::{
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;
-pub use veract_protocol::wire::{FeedRow, ProcessFilter, ResultFilter};
+pub use veract_packets::{FeedRow, ProcessFilter, ResultFilter};
 pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};

@@ -5,10 +5,8 @@ mod shards;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicBool};
 
-use veract_protocol::{
-    HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId,
-    wire::{Packet, Request},
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::{HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId};
 use veract_state_machine::{
     Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram,
 };

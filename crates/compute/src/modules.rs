@@ -6,10 +6,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_protocol::{
-    Error, Hash, LaneId, Result, SECOND, ensure, hash_object,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{Error, Hash, LaneId, Result, SECOND, ensure, hash_object};
 use veract_state_machine::{Instant, TaskKind};
 use veract_vm::{CompileClass, Vm, classify_module};
 

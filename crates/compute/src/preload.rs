@@ -5,10 +5,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, future::join_all, stream};
+use veract_packets::{EntryRange, Request, Response};
 use veract_protocol::{
-    Hash, HashedEntry, NodeId, ProcessId, Result, ShardId, Slot,
-    limits::MAX_BATCH_ITEMS,
-    wire::{EntryRange, Request, Response},
+    Hash, HashedEntry, NodeId, ProcessId, Result, ShardId, Slot, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, TaskKind};
 

@@ -9,9 +9,10 @@ use std::{
     },
 };
 
+use veract_packets::ChannelRange;
 use veract_protocol::{
     Delivery, Error, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId, Registry,
-    Result, SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES, wire::ChannelRange,
+    Result, SECOND, Slot, ensure, limits::TARGET_BATCH_BYTES,
 };
 use veract_state_machine::{Instant, TaskKind};
 use veract_vm::{Applied, HostError, Process};

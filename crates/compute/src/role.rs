@@ -2,9 +2,8 @@
 
 use std::sync::{Arc, OnceLock, atomic::AtomicBool};
 
-use veract_protocol::{
-    Error, Identity, LaneId, NodeRole, Registry, RegistryVersion, Result, wire::Packet,
-};
+use veract_packets::Packet;
+use veract_protocol::{Error, Identity, LaneId, NodeRole, Registry, RegistryVersion, Result};
 use veract_state_machine::{
     Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };

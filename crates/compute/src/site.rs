@@ -4,10 +4,8 @@
 //! sites instead, and the lane's leader and schedulers would follow its committee memberships into the site.
 
 use futures::future::join_all;
-use veract_protocol::{
-    NodeId, NodeStatus, Registry,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{NodeId, NodeStatus, Registry};
 use veract_state_machine::{Address, Instant};
 
 use crate::{

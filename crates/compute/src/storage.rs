@@ -3,10 +3,10 @@
 use std::ops::RangeInclusive;
 
 use futures::future::join_all;
+use veract_packets::{EntryRange, LaneStatus, Request, Response};
 use veract_protocol::{
     Error, Feed, Hash, HashedEntry, Height, LaneId, MILLISECOND, NodeId, ProcessId, Result, SECOND,
     ShardId, Slot, ensure, verify_entries,
-    wire::{EntryRange, LaneStatus, Request, Response},
 };
 use veract_state_machine::{Address, TaskKind};
 

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use veract_packets::{LaneStatus, Packet};
 use veract_protocol::{
     Feed, FeedBlock, HashedEntry, Height, MILLISECOND, NodeId, ShardId, Timestamp,
-    wire::{LaneStatus, Packet},
 };
 use veract_state_machine::{Address, Instant, LeaderTracker, Peer};
 

@@ -16,10 +16,8 @@ use std::{
 
 use futures::{StreamExt, channel::oneshot, future::BoxFuture, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use veract_protocol::{
-    Error, Identity, LaneId, Registry, Result,
-    wire::{Packet, Request, Response},
-};
+use veract_packets::{Packet, Request, Response};
+use veract_protocol::{Error, Identity, LaneId, Registry, Result};
 use veract_state_machine::{Address, Effect, Instant, Peer, TaskKind};
 use veract_vm::{HostError, Vm};
 

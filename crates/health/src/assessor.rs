@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use veract_client::Client;
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::{NodeId, NodeRole, NodeStatus, Registry};
 
 use crate::status_scan::{ANSWER_TIMEOUT, fetch_json};

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use veract_client::{Client, get_wall_time};
-use veract_protocol::wire::{LaneStatus, Request, Response};
+use veract_packets::{LaneStatus, Request, Response};
 use veract_protocol::{
     Error, LaneId, Node, NodeId, NodeRole, Registry, RegistryVersion, ReportQuery,
 };

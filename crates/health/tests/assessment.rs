@@ -7,8 +7,8 @@ use veract_health::{
     Answer, Assessment, LaneLatencies, Latency, Misconduct, Observation, ProblemKind, Severity,
     StatusScan, Volume,
 };
+use veract_packets::{Holder, LaneStatus};
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
-use veract_protocol::wire::{Holder, LaneStatus};
 use veract_protocol::{
     AdministratorCommand, Conviction, Genesis, Hash, LaneId, MembershipChange, Node, NodeId,
     NodeRole, Parameters, Registry, RegistryChange, SECOND, SiteAssignment,

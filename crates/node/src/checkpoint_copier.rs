@@ -8,7 +8,7 @@ use futures::future::join_all;
 use tokio::runtime::Handle;
 use veract_client::{Client, ClientError};
 use veract_log_store::{ObjectRepository, StoreError};
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
 };

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veract_config::{NodeConfig, read_key_file, read_registry};
-use veract_protocol::wire::{Envelope, Packet, Request};
+use veract_packets::{Envelope, Packet, Request};
 use veract_protocol::{LaneId, encode};
 use veract_transport::{Connector, TransportError};
 

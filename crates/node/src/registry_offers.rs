@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use veract_config::read_registry_updates;
-use veract_protocol::wire::{Envelope, Packet, Request};
+use veract_packets::{Envelope, Packet, Request};
 use veract_protocol::{LaneId, NodeId, Registry, RegistryUpdate, encode};
 use veract_state_machine::Role;
 use veract_transport::Connector;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::runtime::Handle;
 use veract_node::{Host, HostOptions};
-use veract_protocol::wire::{Envelope, Packet, Request};
+use veract_packets::{Envelope, Packet, Request};
 use veract_protocol::*;
 use veract_state_machine::*;
 use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};

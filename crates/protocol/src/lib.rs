@@ -11,7 +11,6 @@ mod certificate;
 mod checkpoint;
 mod compact;
 mod cut;
-mod cut_wire;
 mod encoding;
 mod entry;
 mod error;
@@ -39,7 +38,6 @@ mod signed;
 mod spawn;
 #[cfg(feature = "testing")]
 pub mod testing;
-pub mod wire;
 pub mod work;
 mod zip215;
 

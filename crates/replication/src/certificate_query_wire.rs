@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{Certificate, RegistryUpdate, RegistryVersion, decode, encode, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{Certificate, RegistryUpdate, RegistryVersion, decode, encode};
 
 /// The first byte of these messages. That of a message between replicas is a lower format version.
 const FORMAT_TAG: u8 = 128;

@@ -3,7 +3,8 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
-use veract_protocol::{CascadeId, PublicKey, SECOND, wire::Credit};
+use veract_packets::Credit;
+use veract_protocol::{CascadeId, PublicKey, SECOND};
 use veract_state_machine::{Instant, Pacer};
 
 /// The size of a message without payload. An owner's share is never smaller.

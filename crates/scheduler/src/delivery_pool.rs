@@ -10,9 +10,10 @@ use std::{
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use veract_packets::LaneBase;
 use veract_protocol::{
     Attested, CascadeId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise,
-    PublicKey, SECOND, wire::LaneBase,
+    PublicKey, SECOND,
 };
 use veract_state_machine::{FairQueue, Instant};
 

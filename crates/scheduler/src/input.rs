@@ -1,12 +1,12 @@
 //! The checks on incoming packets that need no scheduler state.
 
+use veract_packets::Packet;
 use veract_protocol::{
     Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
     Result,
     admission::{verify_client_messages, verify_deliveries},
     ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
-    wire::Packet,
 };
 use veract_state_machine::{Address, Peer};
 

@@ -3,14 +3,12 @@
 use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use veract_packets::{
+    Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL, SNAPSHOT_TIMEOUT,
+};
 use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
-    NodeId, Result, SECOND, ShardId, Timestamp,
-    limits::MAX_BATCH_ITEMS,
-    wire::{
-        Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL,
-        SNAPSHOT_TIMEOUT,
-    },
+    NodeId, Result, SECOND, ShardId, Timestamp, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
 

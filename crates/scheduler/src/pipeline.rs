@@ -6,9 +6,10 @@ use std::{
     sync::Arc,
 };
 
+use veract_packets::Packet;
 use veract_protocol::{
     Assignment, Error, MILLISECOND, Proposal, ProposalLink, RecordProof, SECOND, admission::Head,
-    limits::TARGET_BATCH_BYTES, merkle::Tree, wire::Packet,
+    limits::TARGET_BATCH_BYTES, merkle::Tree,
 };
 use veract_state_machine::{
     ASSIGNMENT_LATENCY, Address, COMMIT_LATENCY, Instant, LatencyHistogram, define_histogram,

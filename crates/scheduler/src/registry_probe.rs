@@ -2,9 +2,9 @@
 //!
 //! An entry's `module_missing` is final, so it must not come from a registry that lags an upload.
 
+use veract_packets::Request;
 use veract_protocol::{
     LaneId, LaneReport, Registry, RegistryVersion, ReportCollector, ReportQuery, Signed,
-    wire::Request,
 };
 use veract_state_machine::{Address, CONTROL_HEARTBEAT_INTERVAL, Instant};
 

@@ -2,7 +2,8 @@
 
 use std::convert::Infallible;
 
-use veract_protocol::{Identity, LaneId, Registry, Result, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{Identity, LaneId, Registry, Result};
 use veract_state_machine::{
     Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };

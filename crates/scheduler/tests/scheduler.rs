@@ -2,10 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
+use veract_packets::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL};
 use veract_protocol::{
     admission::{MessagePage, PageKey, ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
-    wire::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL},
     *,
 };
 use veract_scheduler::{SchedulerMachine, SchedulerRole};
@@ -425,7 +425,7 @@ fn leader_that_lacks_the_grant_gets_no_proposal() {
             certified_time: harness.network.time,
             time: harness.network.time,
             registry_version: harness.network.registry.version(),
-            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+            holders: vec![Some(veract_packets::Holder { scheduler: SCHEDULER, epoch })],
         };
         let packets = harness.run_round([(Peer::Node(other), Packet::Status(status))]);
         assert_eq!(list_targets(&packets).len(), expected_count, "at height {height}");
@@ -516,7 +516,7 @@ fn guests_use_of_a_new_module_waits_for_the_registries_of_scheduler_and_leader()
             certified_time: harness.network.time,
             time: harness.network.time,
             registry_version,
-            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+            holders: vec![Some(veract_packets::Holder { scheduler: SCHEDULER, epoch })],
         };
         let mut packets = harness.run_round([(harness.leader, Packet::Status(status))]);
         packets.extend(harness.run_round([]));
@@ -554,7 +554,7 @@ fn delivery_to_a_resumed_process_waits_until_the_leader_has_the_resumption() {
             certified_time: harness.network.time,
             time: harness.network.time,
             registry_version,
-            holders: vec![Some(wire::Holder { scheduler: SCHEDULER, epoch })],
+            holders: vec![Some(veract_packets::Holder { scheduler: SCHEDULER, epoch })],
         };
         let mut packets = harness.run_round([(harness.leader, Packet::Status(status))]);
         packets.extend(harness.run_round([]));

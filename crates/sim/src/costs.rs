@@ -1,8 +1,8 @@
 //! What work costs in CPU time. docs/simulator.md compares the result with real nodes.
 
+use veract_packets::Packet;
 use veract_protocol::{
     get_encoded_size,
-    wire::Packet,
     work::{Operation, take_work},
 };
 

@@ -1,13 +1,11 @@
 //! Dishonest nodes: production machines whose packets are replaced and signed again.
 
 use rand::RngExt;
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, Hash, HashedEntry,
     Height, Identity, LaneId, Message, NodeId, NodeRole, Premise, ProcessId, Proposal, ShardId,
-    Signed, StateValue, decode, encode,
-    limits::MAX_TIMESTAMP_SKEW,
-    testing::build_identity,
-    wire::{Packet, Request, Response},
+    Signed, StateValue, decode, encode, limits::MAX_TIMESTAMP_SKEW, testing::build_identity,
 };
 
 use crate::{Oracle, Random, World};

@@ -2,7 +2,8 @@
 
 use std::{any::Any, sync::Arc};
 
-use veract_protocol::{LaneId, Registry, Result, Timestamp, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, Registry, Result, Timestamp};
 use veract_state_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};
 
 pub type Completion = Box<dyn Any + Send>;

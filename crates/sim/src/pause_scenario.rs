@@ -1,8 +1,8 @@
 //! Ledgers that are paused, upgraded and resumed while transfers are in flight and nodes fail.
 
 use rand::RngExt;
+use veract_packets::Request;
 use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
-use veract_protocol::wire::Request;
 use veract_protocol::{MILLISECOND, SECOND, testing::derive_key};
 
 use crate::{Layout, World, fault::FaultGenerator, ledgers::Ledgers};

@@ -8,10 +8,10 @@ use std::{
     ops::Range,
 };
 
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Attested, CascadeId, ExecutionResult, HashedEntry, MILLISECOND, MessageId, NodeId, ProcessId,
     SECOND, Slot,
-    wire::{Packet, Request, Response},
 };
 use veract_state_machine::{Address, Instant, Peer};
 

@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{
-    Error, LaneId, NodeId, NodeRole, Registry, Result, Timestamp,
-    wire::{Packet, Request, Response},
-};
+use veract_packets::{Packet, Request, Response};
+use veract_protocol::{Error, LaneId, NodeId, NodeRole, Registry, Result, Timestamp};
 
 use crate::Instant;
 

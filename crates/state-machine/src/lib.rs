@@ -21,7 +21,8 @@ pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
 pub use scheduler_probe::ISOLATION_ROUND_COUNT;
-use veract_protocol::{LaneId, Registry, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, Registry};
 
 /// Microseconds on a clock that never goes back, from an arbitrary origin.
 pub type Instant = u64;

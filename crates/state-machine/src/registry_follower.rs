@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{
-    LaneId, MILLISECOND, NodeRole,
-    wire::{Packet, UnitReport},
-};
+use veract_packets::{Packet, UnitReport};
+use veract_protocol::{LaneId, MILLISECOND, NodeRole};
 
 use crate::{
     Address, Context, Instant, LeaderTracker, MachineStatus, Peer, scheduler_probe::SchedulerProbe,

@@ -3,10 +3,8 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::{
-    LaneId, NodeId, NodeRole, NodeStatus,
-    wire::{MAX_UNANSWERED_SCHEDULERS, Packet},
-};
+use veract_packets::{MAX_UNANSWERED_SCHEDULERS, Packet};
+use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus};
 
 use crate::{Address, Context};
 

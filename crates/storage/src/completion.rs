@@ -2,10 +2,8 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{
-    Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
-    wire::{CutPacket, LaneBase},
-};
+use veract_packets::{CutPacket, LaneBase};
+use veract_protocol::{Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result};
 use veract_state_machine::{Address, Effect, TaskKind};
 
 use crate::{

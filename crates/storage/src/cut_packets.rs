@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
+use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::compute_prefix_root,
-    wire::{CutPacket, Packet},
 };
 use veract_state_machine::{Address, Context, Instant};
 

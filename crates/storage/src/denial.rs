@@ -1,8 +1,8 @@
-//! Answers [`veract_protocol::wire::Request::DenyOrigin`] and [`veract_protocol::wire::Request::DenySlot`].
+//! Answers [`veract_packets::Request::DenyOrigin`] and [`veract_packets::Request::DenySlot`].
 
+use veract_packets::Response;
 use veract_protocol::{
     Identity, OriginClaim, OriginDenial, Registry, Result, Signed, SlotClaim, SlotDenial, ensure,
-    wire::Response,
 };
 
 use crate::{

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use veract_packets::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response};
 pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
@@ -13,7 +14,6 @@ use veract_protocol::{
         MAX_PROPOSAL_BYTES, check_limit,
     },
     policy::MeterReading,
-    wire::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response},
 };
 use veract_replication::{Prepared, Replica};
 use veract_state_machine::{Address, Peer};
@@ -56,7 +56,7 @@ pub enum LeaderInput {
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
-    UnitReport(NodeId, veract_protocol::wire::UnitReport),
+    UnitReport(NodeId, veract_packets::UnitReport),
     ReportUsage(NodeId, Vec<MeterReading>),
 }
 

@@ -126,11 +126,8 @@ impl JobQueue {
 
 #[cfg(test)]
 mod tests {
-    use veract_protocol::{
-        Error, Parameters,
-        testing::TestNetwork,
-        wire::{Packet, Response},
-    };
+    use veract_packets::{Packet, Response};
+    use veract_protocol::{Error, Parameters, testing::TestNetwork};
     use veract_state_machine::{Address, Effect};
 
     use super::*;

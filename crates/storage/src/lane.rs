@@ -4,10 +4,9 @@
 use std::sync::Arc;
 
 use parking_lot::RwLockUpgradableReadGuard;
+use veract_packets::{LaneBase, Packet};
 use veract_protocol::{
-    Block, BlockId, Error, HashedBlock, LaneId, NodeId, Result, ensure,
-    limits::MAX_BATCH_ITEMS,
-    wire::{LaneBase, Packet},
+    Block, BlockId, Error, HashedBlock, LaneId, NodeId, Result, ensure, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
 

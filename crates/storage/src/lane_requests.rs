@@ -2,10 +2,8 @@
 
 use std::{iter, mem, sync::Arc};
 
-use veract_protocol::{
-    Error, HashedBlock, LaneId, Result,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{Error, HashedBlock, LaneId, Result};
 use veract_state_machine::{Instant, Peer, TaskKind};
 
 use crate::{

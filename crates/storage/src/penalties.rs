@@ -5,10 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    LaneId, NodeId, SECOND,
-    wire::{Packet, Penalty},
-};
+use veract_packets::{Packet, Penalty};
+use veract_protocol::{LaneId, NodeId, SECOND};
 use veract_state_machine::Instant;
 
 use crate::Context;

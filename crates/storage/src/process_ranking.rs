@@ -2,9 +2,9 @@
 
 use std::cmp::Reverse;
 
+use veract_packets::PROCESS_PAGE_SIZE;
 use veract_protocol::{
     ProcessId, PublicKey, Registry, Result, admission::Head, ensure, limits::MAX_BATCH_ITEMS,
-    wire::PROCESS_PAGE_SIZE,
 };
 use veract_state_machine::Instant;
 

@@ -3,13 +3,13 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use veract_log_store::{LaneLog, StoreError};
+use veract_packets::EntryRange;
 use veract_protocol::{
     Assignment, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint, Cursor,
     Entry, Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate,
     LaneProof, LogPage, MessageId, NodeId, ProcessId, Record, RecordKey, RecordProof, Registry,
     RegistryUpdate, RegistryVersion, Result, ShardId, Signed, Slot,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
-    wire::EntryRange,
 };
 
 use crate::registry_log::{RegistryLog, select_update_prefix};

@@ -3,7 +3,8 @@
 //! A node connects only with the nodes in its registry. After the loss of its disk or a long
 //! partition it may not know the leader, or the members whose answers its restart gate needs.
 
-use veract_protocol::{LaneId, NodeId, wire::Request};
+use veract_packets::Request;
+use veract_protocol::{LaneId, NodeId};
 use veract_state_machine::{Address, CONTROL_HEARTBEAT_INTERVAL, Instant};
 
 use crate::Context;

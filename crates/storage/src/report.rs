@@ -1,12 +1,11 @@
-//! Answers [`veract_protocol::wire::Request::GetReport`].
+//! Answers [`veract_packets::Request::GetReport`].
 
 use std::sync::Arc;
 
+use veract_packets::{LaneStatus, Response};
 use veract_protocol::{
     Error, LaneId, LaneReport, MILLISECOND, Registry, RegistryVersion, ReportQuery, Result, Signed,
-    Timestamp, ensure,
-    limits::MAX_TIMESTAMP_SKEW,
-    wire::{LaneStatus, Response},
+    Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
 };
 
 use crate::{

@@ -5,12 +5,12 @@ mod channels;
 use std::sync::Arc;
 
 use veract_log_store::Store;
+use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, Parent, Registry, RegistryChange, Result, Signed,
     Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
-    wire::{Request, Response},
 };
 use veract_state_machine::Instant;
 

@@ -3,10 +3,8 @@
 use std::sync::Arc;
 
 use veract_log_store::Store;
-use veract_protocol::{
-    Identity, LaneId, Registry, Result,
-    wire::{Packet, Request},
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::{Identity, LaneId, Registry, Result};
 use veract_replication::{DiskOrigin, ObservedCertificates};
 use veract_state_machine::{Peer, Role};
 

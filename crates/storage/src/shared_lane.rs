@@ -7,10 +7,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 use veract_log_store::{LaneLog, Store};
+use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
     Error, Height, Identity, LaneCertificate, LaneId, NodeId, NodeRole, Registry, RegistryUpdate,
     RegistryVersion, Result, Timestamp, ensure,
-    wire::{Holder, LaneStatus},
 };
 use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica};
 use veract_state_machine::{Context, Instant, MachineStatus, Peer};

@@ -3,10 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use veract_protocol::{
-    Error, HashedBlock, ProcessId, Result, Slot, ensure,
-    wire::{MAX_SLOT_WAIT, Response},
-};
+use veract_packets::{MAX_SLOT_WAIT, Response};
+use veract_protocol::{Error, HashedBlock, ProcessId, Result, Slot, ensure};
 use veract_state_machine::Instant;
 
 use crate::{Context, step::Caller};

@@ -1,8 +1,9 @@
 //! The caller of a request, and the steps that remain until its response.
 
+use veract_packets::Response;
 use veract_protocol::{
     BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneId, RegistryChange, RegistryVersion,
-    Result, Signed, wire::Response,
+    Result, Signed,
 };
 use veract_state_machine::{Address, Context, Peer};
 

@@ -23,7 +23,7 @@ use crate::socket::{configure_socket, connect_any};
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
-pub const WIRE_VERSION: u16 = 5;
+pub const WIRE_VERSION: u16 = 6;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const MAX_HELLO_BYTES: usize = 1024;

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use veract_client::ClientError;
 use veract_cluster::Cluster;
 use veract_config::read_key_file;
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{
     AdministratorCommand, Error, Hash, MembershipChange, NodeId, NodeRole, ProcessId,
     RegistryChange, ShardId, Slot, StateAnswer, StateValue,

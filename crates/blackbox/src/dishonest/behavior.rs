@@ -1,7 +1,7 @@
 //! The ways in which a node deviates from the protocol. Every false statement has a valid signature.
 
 use rand::RngExt;
-use veract_protocol::wire::{Packet, Request, Response};
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Assignment, Attested, Entry, ExecutionResult, HashedEntry, Message, NodeRole, Proposal, Signed,
     StateValue,

@@ -11,7 +11,7 @@ use behavior::InputKind;
 use rand::SeedableRng;
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_node::Node;
-use veract_protocol::wire::Packet;
+use veract_packets::Packet;
 use veract_protocol::{Identity, LaneId, NodeRole, Registry};
 use veract_scheduler::SchedulerRole;
 use veract_state_machine::{Address, Context, Effect, Instant, Machine, MachineStatus, Peer, Role};

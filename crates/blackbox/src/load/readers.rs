@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use veract_client::{Client, ClientError, LogEntries};
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{Bytes, Entry, Error, NodeId, NodeRole, ProcessId, Slot, StateValue};
 
 use super::{READ_INTERVAL, READ_TIMEOUT, Recorder};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use veract_examples::STRESS;
-use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::*;
 use veract_state_machine::Peer;
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};

@@ -2,7 +2,7 @@
 
 use futures::future::try_join_all;
 use veract_examples::{COUNTER, STRESS};
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{Hash, ProcessId, ShardId};
 
 use crate::Fixture;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use veract_client::{Completion, EventKind, StreamOptions};
 use veract_examples::STRESS;
-use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::*;
 use veract_transport::Connector;
 use veract_vm::{Process, Vm};

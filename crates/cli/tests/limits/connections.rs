@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use veract_packets::{Envelope, Packet, Request};
 use veract_protocol::limits::{MAX_BATCH_ITEMS, MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES};
-use veract_protocol::wire::{Envelope, Packet, Request};
 use veract_protocol::{Bytes, CascadeId, Error, LaneId, MessageId, decode, encode};
 use veract_transport::{Connector, FrameReceiver, FrameSender};
 

@@ -2,8 +2,8 @@
 
 use veract_client::{ClientError, get_wall_time};
 use veract_examples::COUNTER;
+use veract_packets::Request;
 use veract_protocol::limits::{MAX_MODULE_BYTES, MAX_PAYLOAD_BYTES};
-use veract_protocol::wire::Request;
 use veract_protocol::{Body, ClientMessage, Error, LaneId, SECOND, Status};
 
 use crate::capped_cluster::{CappedCluster, get_root_status};

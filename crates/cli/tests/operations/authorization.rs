@@ -5,7 +5,7 @@ use std::time::Duration;
 use veract_client::{Client, ClientError};
 use veract_cluster::Layout;
 use veract_config::read_key_file;
-use veract_protocol::wire::{Envelope, Packet};
+use veract_packets::{Envelope, Packet};
 use veract_protocol::*;
 use veract_transport::{Connector, Refusal, TransportError};
 

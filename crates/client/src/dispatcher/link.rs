@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use veract_packets::{Envelope, Packet};
 use veract_protocol::limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES};
-use veract_protocol::wire::{Envelope, Packet};
 use veract_protocol::{CascadeId, Error, LaneId, NodeId, decode};
 use veract_transport::FrameSender;
 

@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use veract_protocol::wire::{Holder, LaneStatus};
+use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
     CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, ShardId, Slot, Timestamp,
 };

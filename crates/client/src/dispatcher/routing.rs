@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use veract_packets::LaneStatus;
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
-use veract_protocol::wire::LaneStatus;
 use veract_protocol::{CascadeId, Error, NodeId, ShardId};
 use veract_transport::FrameSender;
 

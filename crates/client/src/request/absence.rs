@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::{
     Error, LaneId, ProcessId, RESTORE_REMEDY, Registry, ReportCollector, ReportQuery, ReportQuorum,
     Slot,

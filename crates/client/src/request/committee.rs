@@ -3,9 +3,9 @@
 use std::time::Instant;
 
 use bytes::Bytes;
+use veract_packets::{Request, Response};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Body, DryRunAnswer, Error, FiredTimer, Hash, HashedEntry, NodeId, Outcome, ProcessCode,
     ProcessEvent, ProcessId, PublicKey, Registry, Signed, Slot, StateAnswer, StateValue, Statement,

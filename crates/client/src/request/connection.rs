@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, FutureExt, Shared};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
-use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::{Error, LaneId, NodeId, Registry, Result, decode, encode};
 use veract_transport::{FrameReceiver, FrameSender, TransportError};
 

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
+use veract_packets::{Request, Response};
 use veract_protocol::limits::{MAX_MODULE_BYTES, MAX_TIMESTAMP_SKEW, check_limit};
 use veract_protocol::policy::UploadSignature;
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     AdministratorCommand, Error, Hash, LaneId, PublicKey, Registry, RegistryChange, RegistryRecord,
     RegistryUpdate, RegistryVersion, SecretKey, Timestamp, ensure, hash_object,

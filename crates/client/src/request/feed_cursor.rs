@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use veract_protocol::wire::{LanePosition, ProcessFilter};
+use veract_packets::{LanePosition, ProcessFilter};
 use veract_protocol::{Error, Registry, Result, ShardId, ensure};
 
 /// The first four bytes of the network id, the owner and the module; 0 for an absent one.

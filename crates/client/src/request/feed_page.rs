@@ -1,8 +1,6 @@
 //! One page of a feed: the rows that the threshold of a shard's committee has signed.
 
-use veract_protocol::wire::{
-    FeedPage, FeedRow, LanePosition, PageOutcome, PageQuery, Request, Response,
-};
+use veract_packets::{FeedPage, FeedRow, LanePosition, PageOutcome, PageQuery, Request, Response};
 use veract_protocol::{Error, NodeId, Registry, Result, Timestamp, decode, ensure, hash_object};
 
 use super::failover::Failover;

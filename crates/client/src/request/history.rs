@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::{
     LaneId, NodeId, RESTORE_REMEDY, RecoveryEpoch, Registry, RegistryUpdate, Result, ensure,
     get_term_epoch,

@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 
 use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
+use veract_packets::{Request, Response};
 use veract_protocol::admission::Head;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     CertifiedGrant, CountedCheckpoint, Error, Feed, Hash, HashedBlock, Height, LaneId, MessageId,
     ProcessId, Registry, ShardId, Slot, ensure,

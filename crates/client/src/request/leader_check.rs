@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::Instant;
-use veract_protocol::wire::{LaneStatus, Request};
+use veract_packets::{LaneStatus, Request};
 use veract_protocol::{Hash, Height, LaneId, ProcessId, ReportQuery};
 
 use super::failover::Failover;

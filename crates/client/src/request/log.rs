@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::{
     Assignment, Error, HashedEntry, LogPage, ProcessId, Provenance, Registry, Slot, ensure,
 };

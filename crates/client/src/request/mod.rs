@@ -44,7 +44,7 @@ pub use process_feed::{FeedItem, ProcessFeed};
 pub use results::{ResultLink, ResultPage, ResultReader};
 pub use search::ProcessPage;
 pub use source::NetworkSource;
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, Slot};
 use veract_transport::resolve_address;
 
@@ -65,7 +65,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 macro_rules! expect_response {
     ($response:expr, $variant:ident) => {
         match $response {
-            veract_protocol::wire::Response::$variant(content) => Ok(content),
+            veract_packets::Response::$variant(content) => Ok(content),
             _ => Err(veract_protocol::Error::Malformed(
                 concat!("response is not ", stringify!($variant)).to_owned(),
             )),

@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::time::Instant;
 
 use bytes::Bytes;
+use veract_packets::{Request, Response};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{Error, Hash, LaneId, NodeId, ProcessId, ensure};
 
 use super::control::check_object;

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use veract_packets::{ProcessFilter, Request, Response};
 use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
-use veract_protocol::wire::{ProcessFilter, Request, Response};
 use veract_protocol::{
     Assignment, ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange,
     RegistryVersion, SecretKey, Slot,

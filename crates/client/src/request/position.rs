@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::{Error, Hash, HashedEntry, ProcessId, Registry, Slot};
 use veract_verifier::{Cursor, HistoryChange, LogDivergence};
 

@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use tokio::task::JoinSet;
-use veract_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES, check_limit};
-use veract_protocol::wire::{
+use veract_packets::{
     FeedPage, FeedRow, LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter, Request,
     ResultFilter, SINGLE_SLOT_PAGE_BYTES,
 };
+use veract_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES, check_limit};
 use veract_protocol::{Height, LaneId, Registry, ShardId, Timestamp, get_encoded_size};
 
 use super::feed_cursor::FeedCursor;

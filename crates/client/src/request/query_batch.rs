@@ -13,8 +13,8 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use smallvec::SmallVec;
 use tokio::sync::{Semaphore, oneshot};
+use veract_packets::{MAX_BATCHED_QUERY_BYTES, MAX_BATCHED_QUERY_COUNT, Request, Response};
 use veract_protocol::admission::Head;
-use veract_protocol::wire::{MAX_BATCHED_QUERY_BYTES, MAX_BATCHED_QUERY_COUNT, Request, Response};
 use veract_protocol::{
     Error, Hash, NodeId, NodeRole, Outcome, ProcessId, Registry, RegistryVersion, ShardId,
     SignatureBatch, Signed, Slot, StateAnswer, StateValue, Statement, ensure, hash_object,

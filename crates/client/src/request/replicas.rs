@@ -1,7 +1,7 @@
 //! Leader discovery, and requests to the storage nodes of a lane.
 
 use rand::seq::SliceRandom;
-use veract_protocol::wire::{LaneStatus, Packet, Request, Response};
+use veract_packets::{LaneStatus, Packet, Request, Response};
 use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry};
 
 use super::connection::TrafficClass;

@@ -3,8 +3,8 @@
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use veract_packets::Request;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::Request;
 use veract_protocol::{
     Attested, Error, ExecutionResult, Hash, HashedEntry, ProcessId, Registry, RegistryVersion,
     Slot, Timestamp,

@@ -1,8 +1,8 @@
 //! Lists processes by owner and module. Storage gives no proof that a list is complete.
 
 use futures::stream::{self, StreamExt, TryStreamExt};
+use veract_packets::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::admission::Head;
-use veract_protocol::wire::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::{Hash, ProcessId, PublicKey, Registry, ShardId, ensure};
 
 use super::{Requester, expect_response};

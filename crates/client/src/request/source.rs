@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tokio::runtime::Handle;
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
     Error, ExecutionResult, Hash, Height, LaneId, LaneProof, LogPage, MessageId, NodeId,

@@ -6,8 +6,8 @@ use std::time::Instant;
 
 use foldhash::HashSet;
 use futures::stream::{self, BoxStream, SelectAll, Stream, StreamExt};
+use veract_packets::{Request, Response};
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::wire::{Request, Response};
 use veract_protocol::{
     Error, LaneId, MessageId, NodeId, ProcessId, Slot, ensure, get_encoded_size,
 };

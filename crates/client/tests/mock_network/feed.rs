@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veract_client::{Client, ClientError, FeedRow};
-use veract_protocol::wire::LanePosition;
+use veract_packets::LanePosition;
 use veract_protocol::{Hash, ShardId};
 
 use crate::model::PageAlteration;

@@ -1,6 +1,6 @@
 //! Readers and a leader that has lost its lane.
 
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{LaneId, NodeId};
 
 use crate::feed::read_rows;

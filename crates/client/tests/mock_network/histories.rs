@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use veract_client::Client;
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{Error, NodeId, RegistryChange, RegistryUpdate, hash_object};
 
 use crate::model::{INITIAL_LEADER, Model};

@@ -5,9 +5,9 @@
 use std::collections::{HashMap, HashSet};
 
 use veract_client::get_wall_time;
+use veract_packets::*;
 use veract_protocol::admission::Head;
 use veract_protocol::testing::{TestNetwork, derive_key};
-use veract_protocol::wire::*;
 use veract_protocol::*;
 use veract_state_machine::Peer;
 

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use veract_client::ClientError;
-use veract_protocol::wire::Response;
+use veract_packets::Response;
 use veract_protocol::{Bytes, hash_object};
 
 use crate::model::build_process;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_client::{ClientError, ErrorKind, NetworkSource};
-use veract_protocol::wire::Response;
+use veract_packets::Response;
 use veract_protocol::{Error, LaneId, MessageId, NodeId, ShardId, Slot};
 use veract_verifier::{DataSource, LogDetail};
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_client::{EventKind, NetworkSource, StreamOptions};
-use veract_protocol::wire::Request;
+use veract_packets::Request;
 use veract_protocol::*;
 use veract_verifier::DataSource;
 

@@ -1,8 +1,8 @@
 //! Nothing is invalid on the word of a deposed leader.
 
 use veract_client::{ClientError, get_wall_time};
+use veract_packets::Holder;
 use veract_protocol::testing::derive_key;
-use veract_protocol::wire::Holder;
 use veract_protocol::{Body, ClientMessage, Error, NodeId, SECOND};
 
 use crate::model::{INITIAL_LEADER, Model, SchedulerBehavior, build_process};

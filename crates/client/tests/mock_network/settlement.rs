@@ -1,7 +1,7 @@
 //! Settlement: out-of-order, missing and false results.
 
 use veract_client::{Cascade, ClientError, EventKind, StreamOptions};
-use veract_protocol::wire::Holder;
+use veract_packets::Holder;
 use veract_protocol::{Attested, NodeId, NodeRole, ShardId};
 
 use crate::model::build_process;

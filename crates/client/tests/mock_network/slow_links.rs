@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use veract_packets::Request;
 use veract_protocol::testing::derive_key;
-use veract_protocol::wire::Request;
 
 use crate::model::{INITIAL_LEADER, build_process};
 use crate::proxy::{Link, Uplink};

@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use veract_client::{ClientError, Completion, EventKind, StreamOptions, get_wall_time};
+use veract_packets::{Holder, Request};
 use veract_protocol::testing::derive_key;
-use veract_protocol::wire::{Holder, Request};
 use veract_protocol::{Body, ClientMessage, Error, NodeId, SECOND};
 use veract_verifier::{Vm, verify_fraud_proof};
 

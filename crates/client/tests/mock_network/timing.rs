@@ -4,9 +4,9 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use veract_client::{Client, get_wall_time};
+use veract_packets::{Holder, Request, Response};
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::testing::derive_key;
-use veract_protocol::wire::{Holder, Request, Response};
 use veract_protocol::{Message, NodeId, SECOND, ShardId};
 
 use crate::model::{INITIAL_LEADER, Model, build_process};

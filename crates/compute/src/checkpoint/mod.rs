@@ -8,10 +8,8 @@ use std::sync::Arc;
 use futures::{channel::oneshot, future::Shared};
 pub use publish::{CheckpointCounted, Waiter, publish_checkpoint, publish_without_objects};
 pub use restore::restore_latest;
-use veract_protocol::{
-    CountedCheckpoint, Hash, NodeId, Parent, ProcessId, Result, SECOND,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{CountedCheckpoint, Hash, NodeId, Parent, ProcessId, Result, SECOND};
 use veract_state_machine::TaskKind;
 use veract_vm::StateManifest;
 

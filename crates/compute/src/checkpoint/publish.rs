@@ -6,9 +6,9 @@ use futures::{
     future,
     stream::{self, FuturesUnordered},
 };
+use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Checkpoint, LaneId, MILLISECOND, NodeId, Parent, ProcessId, Result, SECOND, Signed,
-    wire::{Request, Response},
 };
 use veract_state_machine::TaskKind;
 use veract_vm::{Process, StateManifest};

@@ -3,10 +3,10 @@
 use std::{collections::VecDeque, ops::RangeInclusive};
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Checkpoint, CountedCheckpoint, Error, Hash, HashedEntry, LaneId, NodeId, Parent,
     ProcessId, Result, Slot, ensure,
-    wire::{Request, Response},
 };
 use veract_state_machine::TaskKind;
 use veract_vm::{Process, RestoreError, StateRestore};

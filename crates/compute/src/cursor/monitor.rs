@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    Height, LaneId, NodeId, RegistryVersion, Result, SECOND, ShardId, wire::Packet,
-};
+use veract_packets::Packet;
+use veract_protocol::{Height, LaneId, NodeId, RegistryVersion, Result, SECOND, ShardId};
 use veract_state_machine::{Address, Instant};
 
 use super::{format::CursorReader, recovery::fetch_cursors};

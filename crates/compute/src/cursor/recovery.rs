@@ -3,11 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::try_join_all;
+use veract_packets::{PROCESS_PAGE_SIZE, Request, Response};
 use veract_protocol::{
     Committee, Error, Hash, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot,
-    ensure,
-    limits::MAX_BATCH_ITEMS,
-    wire::{PROCESS_PAGE_SIZE, Request, Response},
+    ensure, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::TaskKind;
 

@@ -5,7 +5,8 @@ use std::{
     mem,
 };
 
-use veract_protocol::{Cursor, Height, MILLISECOND, SECOND, ShardId, Signed, wire::Request};
+use veract_packets::Request;
+use veract_protocol::{Cursor, Height, MILLISECOND, SECOND, ShardId, Signed};
 use veract_state_machine::Instant;
 
 use super::format::{CursorUpdate, SeriesPosition, ShardCursor};

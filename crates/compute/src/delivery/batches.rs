@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    Attested, Hash, Identity, MILLISECOND, Message, Parent, Premise, ShardId, wire::Packet,
-};
+use veract_packets::Packet;
+use veract_protocol::{Attested, Hash, Identity, MILLISECOND, Message, Parent, Premise, ShardId};
 use veract_state_machine::{Address, Instant};
 
 use super::{channel::Channel, is_attester, split_batches};

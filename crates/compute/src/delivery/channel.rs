@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
+use veract_packets::ChannelRange;
 use veract_protocol::{
     Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
-    wire::ChannelRange,
 };
 use veract_state_machine::Instant;
 

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{Attested, MILLISECOND, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{Attested, MILLISECOND, SECOND};
 use veract_state_machine::Address;
 
 use super::{

@@ -4,12 +4,10 @@ use std::collections::BTreeSet;
 
 use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
+use veract_packets::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS};
 use veract_protocol::{
     Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Parent, Premise,
-    ProcessId, Registry, ShardId, Slot, Timestamp,
-    limits::MAX_BATCH_ITEMS,
-    prefetch_value,
-    wire::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS},
+    ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
 };
 use veract_state_machine::{Address, Instant};
 

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
+use veract_packets::{ChannelAnswer, ChannelQuery, Request, Response};
 use veract_protocol::{
     LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, Registry, Result, SECOND, Timestamp, ensure,
-    wire::{ChannelAnswer, ChannelQuery, Request, Response},
 };
 use veract_state_machine::Instant;
 

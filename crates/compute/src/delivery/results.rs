@@ -6,12 +6,12 @@ use std::collections::VecDeque;
 
 use foldhash::HashSet;
 use routes::{ResultRoute, ResultRoutes};
+use veract_packets::Packet;
 use veract_protocol::{
     Attestable, Attested, ExecutionResult, Identity, MILLISECOND, Origins, Parent, bind_origin,
     compute_attestation_digest,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     merkle::Tree,
-    wire::Packet,
 };
 use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 

@@ -1,9 +1,7 @@
 //! What a unit knows about the schedulers and the leader of a target lane.
 
-use veract_protocol::{
-    Height, LaneId, NodeId,
-    wire::{Holder, LaneStatus, compute_holder_digest},
-};
+use veract_packets::{Holder, LaneStatus, compute_holder_digest};
+use veract_protocol::{Height, LaneId, NodeId};
 use veract_state_machine::Address;
 
 pub struct Route {

@@ -5,10 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    Error, ProcessId, Result, SECOND, ShardId, Slot,
-    wire::{ChannelQuery, Request, Response},
-};
+use veract_packets::{ChannelQuery, Request, Response};
+use veract_protocol::{Error, ProcessId, Result, SECOND, ShardId, Slot};
 use veract_vm::Applied;
 
 use super::{

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 
 use foldhash::HashMap;
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
@@ -13,7 +14,6 @@ use veract_protocol::{
         ANSWER_FACTOR, BULK_BYTES_PER_SECOND, ContentionMeter, Meter, MeterReading, Onset,
         OwnerPolicy, Policy, Runaway, TokenBucket,
     },
-    wire::{Packet, Request, Response},
 };
 use veract_state_machine::{Address, Instant};
 

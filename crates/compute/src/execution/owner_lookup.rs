@@ -3,11 +3,8 @@
 //! A unit otherwise learns an owner only from the loaded state, which is too late for its turn and
 //! for its pause.
 
-use veract_protocol::{
-    ProcessId, PublicKey, Result,
-    limits::MAX_BATCH_ITEMS,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{ProcessId, PublicKey, Result, limits::MAX_BATCH_ITEMS};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::{Registry, Slot, limits::TARGET_BATCH_BYTES, wire::EntryRange};
+use veract_packets::EntryRange;
+use veract_protocol::{Registry, Slot, limits::TARGET_BATCH_BYTES};
 use veract_state_machine::TaskKind;
 use veract_vm::Vm;
 

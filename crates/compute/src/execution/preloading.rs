@@ -1,6 +1,7 @@
 //! Lists resident states for other members, and accepts the states that were loaded from their lists.
 
-use veract_protocol::{Height, ProcessId, ShardId, Slot, limits::MAX_BATCH_ITEMS, wire::Response};
+use veract_packets::Response;
+use veract_protocol::{Height, ProcessId, ShardId, Slot, limits::MAX_BATCH_ITEMS};
 
 use super::{Executor, record::Activity};
 use crate::preload::PreloadedState;

@@ -8,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use smallvec::SmallVec;
+use veract_packets::Packet;
 use veract_protocol::{
     CascadeId, MILLISECOND, NodeId, Registry, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{Meter, MeterReading, Runaway},
-    wire::Packet,
 };
 use veract_state_machine::{Address, Instant};
 

@@ -3,11 +3,8 @@
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
 
-use veract_protocol::{
-    NodeStatus, Registry, Result, ShardId,
-    limits::check_limit,
-    wire::{Packet, Response, UnitReport},
-};
+use veract_packets::{Packet, Response, UnitReport};
+use veract_protocol::{NodeStatus, Registry, Result, ShardId, limits::check_limit};
 use veract_state_machine::{Address, Instant};
 
 use super::{LaneUnit, build_sink};

@@ -1,10 +1,10 @@
 //! Carries out the plan of a read and signs the answer.
 
+use veract_packets::Response;
 use veract_protocol::{
     Attestable, Attested, Delivery, DryRunAnswer, Error, MessageId, Parent, Result, SECOND, Signed,
     Slot, StateAnswer, StateValue, get_encoded_size, hash_object,
     limits::{MAX_ANSWER_BYTES, check_limit},
-    wire::Response,
 };
 use veract_state_machine::TaskKind;
 use veract_vm::{DryRun, HostError};

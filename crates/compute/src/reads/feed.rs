@@ -24,10 +24,10 @@ use page::{EventQueue, FeedEvent, PageTask, check_deadline};
 use parking_lot::Mutex;
 use slots::SlotCache;
 use states::StateCache;
+use veract_packets::{LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter};
 use veract_protocol::{
     Error, Registry, Result, SECOND, ShardId, ensure, get_encoded_size,
     limits::{TARGET_BATCH_BYTES, check_limit},
-    wire::{LanePosition, MAX_FILTER_BYTES, PageQuery, ProcessFilter},
 };
 use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 

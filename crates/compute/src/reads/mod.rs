@@ -25,9 +25,9 @@ pub use replayed::ResultRun;
 pub use snapshots::is_fork_due;
 use snapshots::{Origin, SnapshotCache};
 use unfinished::UnfinishedReplays;
+use veract_packets::{ChannelRange, Request, Response};
 use veract_protocol::{
     Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
-    wire::{ChannelRange, Request, Response},
 };
 use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 

@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use veract_packets::{ChannelRange, MAX_BATCHED_QUERY_BYTES, Request};
 use veract_protocol::{
     Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, ensure,
     limits::{MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, check_limit},
-    wire::{ChannelRange, MAX_BATCHED_QUERY_BYTES, Request},
 };
 use veract_state_machine::TaskKind;
 

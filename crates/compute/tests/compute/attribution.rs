@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use veract_packets::Packet;
 use veract_protocol::{
     policy::{OwnerLimits, PolicyAction, find_usage},
     testing::derive_key,
-    wire::Packet,
     *,
 };
 

@@ -87,7 +87,7 @@ fn checkpoint_is_used_although_each_holder_fails_once() {
     let (mut harness, process) = build_checkpointed_process();
     let request_count = std::cell::Cell::new(0);
     harness.is_lost = Box::new(move |_, _, packet| {
-        matches!(packet, wire::Packet::Request { request, .. } if matches!(**request, wire::Request::GetObjects(_)))
+        matches!(packet, veract_packets::Packet::Request { request, .. } if matches!(**request, veract_packets::Request::GetObjects(_)))
             && request_count.replace(request_count.get() + 1) < 3
     });
     harness.restart_unit(harness.list_members(process)[0]);
@@ -172,10 +172,10 @@ fn revocation_discards_derived_states_and_rebuilds_the_chain() {
     let response = harness.send_read(
         deceived,
         process,
-        wire::Request::ReadState { process, slot: 800, query: None },
+        veract_packets::Request::ReadState { process, slot: 800, query: None },
     );
     assert!(
-        matches!(response, Ok(wire::Response::State(answer)) if answer.statement.value == StateValue::Root(forged_root))
+        matches!(response, Ok(veract_packets::Response::State(answer)) if answer.statement.value == StateValue::Root(forged_root))
     );
 
     culprits.iter().for_each(|culprit| harness.stop_unit(*culprit));
@@ -201,8 +201,10 @@ fn results_name_the_checkpoint_from_which_they_follow() {
     harness.restart_all_units();
     harness.run_for(SECOND);
     for unit in harness.list_units() {
-        let request = wire::Request::GetResults(vec![(process, 900)]);
-        let Ok(wire::Response::Results(results)) = harness.send_read(unit, process, request) else {
+        let request = veract_packets::Request::GetResults(vec![(process, 900)]);
+        let Ok(veract_packets::Response::Results(results)) =
+            harness.send_read(unit, process, request)
+        else {
             panic!("unit {unit} returned no results")
         };
         results.verify(&harness.backend.network.registry).unwrap();
@@ -228,7 +230,7 @@ fn timer_names_its_origin_after_a_pause() {
         let origins = Rc::new(RefCell::new(Vec::new()));
         let recorded_origins = origins.clone();
         harness.is_lost = Box::new(move |_, _, packet| {
-            if let wire::Packet::Deliver(attested) = packet {
+            if let veract_packets::Packet::Deliver(attested) = packet {
                 recorded_origins.borrow_mut().push(attested.get_origin(0));
             }
             false
@@ -252,8 +254,9 @@ fn checkpoint_that_another_chain_has_counted_is_no_parent_of_the_live_state() {
     let was_submitted = is_submitted.clone();
     // The live chain starts at slot 400, and its first submission waits for a timeout.
     harness.is_lost = Box::new(move |_, _, packet| {
-        let wire::Packet::Request { request, .. } = packet else { return false };
-        matches!(**request, wire::Request::SubmitCheckpoint(_)) && !was_submitted.replace(true)
+        let veract_packets::Packet::Request { request, .. } = packet else { return false };
+        matches!(**request, veract_packets::Request::SubmitCheckpoint(_))
+            && !was_submitted.replace(true)
     });
     harness.restart_unit(unit);
     harness.send_command(process, "echo");

@@ -1,4 +1,5 @@
-use veract_protocol::{wire::Packet, *};
+use veract_packets::Packet;
+use veract_protocol::*;
 use veract_state_machine::Peer;
 
 use crate::harness::Harness;
@@ -58,7 +59,7 @@ fn lost_delivery_is_retried() {
 fn new_holder_or_epoch_gets_pending_messages_within_one_poll() {
     for scheduler in [NodeId(0), NodeId(1)] {
         let (mut harness, target) = lose_one_delivery();
-        harness.backend.holder = wire::Holder { scheduler, epoch: 2 };
+        harness.backend.holder = veract_packets::Holder { scheduler, epoch: 2 };
         harness.run_until(45 * MILLISECOND, |harness| harness.get_head_slot(target) == 2);
     }
 }

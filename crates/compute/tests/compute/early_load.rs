@@ -14,9 +14,10 @@ fn state_that_was_loaded_for_a_void_block_is_never_used() {
     let kept = harness.backend.network.clone();
     harness.is_feed_pushed = false;
     harness.is_lost = Box::new(|_, _, packet| match packet {
-        wire::Packet::Request { request, .. } => {
-            !matches!(**request, wire::Request::ReadEntries(_) | wire::Request::GetBlob(_))
-        }
+        veract_packets::Packet::Request { request, .. } => !matches!(
+            **request,
+            veract_packets::Request::ReadEntries(_) | veract_packets::Request::GetBlob(_)
+        ),
         _ => true,
     });
     for command in ["timer 1000 echo", "echo void"] {

@@ -95,10 +95,10 @@ fn members_whose_budgets_hold_different_messages_do_not_deadlock() {
     harness.stop_unit(members[0]);
     harness.restart_unit(members[1]);
     harness.is_lost = Box::new(move |_, _, packet| {
-        let wire::Packet::Request { request, .. } = packet else { return false };
+        let veract_packets::Packet::Request { request, .. } = packet else { return false };
         match &**request {
-            wire::Request::ReadLog { process, .. } => *process == sources[1],
-            wire::Request::ReadEntries(ranges) => {
+            veract_packets::Request::ReadLog { process, .. } => *process == sources[1],
+            veract_packets::Request::ReadEntries(ranges) => {
                 ranges.iter().any(|range| range.process == sources[1])
             }
             _ => false,
@@ -133,9 +133,9 @@ fn only_expensive_reads_use_their_worker_pool() {
     harness.run_for(100 * MILLISECOND);
     let (unit, sender) = (harness.list_members(process)[0], PublicKey([1; 32]));
     for (request, expected_kind) in [
-        (wire::Request::ReadState { process, slot: 1, query: None }, TaskKind::Read),
+        (veract_packets::Request::ReadState { process, slot: 1, query: None }, TaskKind::Read),
         (
-            wire::Request::DryRun { process, slot: 1, sender, payload: "spin 9".into() },
+            veract_packets::Request::DryRun { process, slot: 1, sender, payload: "spin 9".into() },
             TaskKind::ExpensiveRead,
         ),
     ] {

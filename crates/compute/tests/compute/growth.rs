@@ -1,7 +1,8 @@
 //! Guests that add much memory at once.
 
 use veract_compute::ComputeOptions;
-use veract_protocol::{testing::derive_key, wire::*, *};
+use veract_packets::*;
+use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
 

@@ -6,7 +6,8 @@ mod expect_failure;
 
 use veract_compute::ComputeOptions;
 use veract_examples::STRESS;
-use veract_protocol::{testing::derive_key, wire::*, *};
+use veract_packets::*;
+use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
 use crate::spawns;

@@ -1,9 +1,9 @@
 use veract_compute::ComputeOptions;
 use veract_examples::STRESS;
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     policy::{Meter, OwnerLimits, PolicyAction, Runaway, Scope, Usage},
     testing::derive_key,
-    wire::{Packet, Request},
     *,
 };
 

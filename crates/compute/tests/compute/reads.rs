@@ -1,10 +1,7 @@
 pub mod feed;
 
-use veract_protocol::{
-    testing::derive_key,
-    wire::{Packet, Request, Response},
-    *,
-};
+use veract_packets::{Packet, Request, Response};
+use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
 

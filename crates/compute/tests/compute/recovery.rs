@@ -1,9 +1,7 @@
 use std::{cell::Cell, rc::Rc};
 
-use veract_protocol::{
-    wire::{Packet, Request},
-    *,
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::*;
 
 use crate::harness::Harness;
 
@@ -89,7 +87,7 @@ fn timer_of_an_idle_process_fires_once_under_a_new_committee() {
     let members = harness.list_members(process);
     members[..2].iter().for_each(|member| harness.replace_unit(*member));
     harness.stop_unit(members[2]);
-    harness.backend.holder = wire::Holder { scheduler: NodeId(1), epoch: 2 };
+    harness.backend.holder = veract_packets::Holder { scheduler: NodeId(1), epoch: 2 };
     harness.run_for(4 * SECOND);
     assert_eq!(
         harness.get_counter("compute_process_loads"),

@@ -1,10 +1,10 @@
 //! The order of a spawn and of the other messages to its child.
 
 use veract_examples::STRESS;
+use veract_packets::Packet;
 use veract_protocol::{
     policy::{PolicyAction, Scope},
     testing::derive_key,
-    wire::Packet,
     *,
 };
 

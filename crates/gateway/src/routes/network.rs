@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
 use veract_health::{Assessment, Assessor, Problem, TimedAssessment};
-use veract_protocol::wire::LaneStatus;
+use veract_packets::LaneStatus;
 use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
 
 use crate::encoding::Base64;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{Client, ClientError, FeedItem, ProcessFeed, ProcessFilter, ResultFilter};
-use veract_protocol::wire::FeedPage;
+use veract_packets::FeedPage;
 use veract_protocol::{Hash, PublicKey, get_encoded_size};
 
 use super::results::RESULT_OVERHEAD_BYTES;

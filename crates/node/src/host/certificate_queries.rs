@@ -12,7 +12,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use veract_log_store::Store;
-use veract_protocol::wire::{Envelope, Packet};
+use veract_packets::{Envelope, Packet};
 use veract_protocol::{Certificate, LaneId, NodeId, NodeRole, Registry, RegistryVersion, encode};
 use veract_replication::{CertificateQueryAnswer, CertificateQueryMessage, ObservedCertificates};
 use veract_state_machine::{Peer, Role};

@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use veract_protocol::wire::{Packet, Request};
+use veract_packets::{Packet, Request};
 use veract_protocol::{LaneId, encode};
 
 /// An envelope's two lane ids precede the packet's variant tag.
@@ -43,7 +43,7 @@ pub(super) fn is_client_frame(frame: &[u8]) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use veract_protocol::wire::Envelope;
+    use veract_packets::Envelope;
 
     use super::*;
 

@@ -6,8 +6,8 @@ use std::sync::atomic::Ordering;
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use veract_packets::{Envelope, Packet};
 use veract_protocol::limits::MAX_FRAME_BYTES;
-use veract_protocol::wire::{Envelope, Packet};
 use veract_protocol::{NodeId, PublicKey, decode, encode};
 use veract_state_machine::{Address, Machine, Peer, Role};
 use veract_transport::{Contact, Handler, TransportError};
@@ -207,7 +207,8 @@ impl<R: Role> Lane<R> {
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use veract_protocol::{LaneId, wire::Request};
+    use veract_packets::Request;
+    use veract_protocol::LaneId;
 
     use super::*;
 

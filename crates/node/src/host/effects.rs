@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::encode;
-use veract_protocol::wire::{Envelope, Packet, Request, Response};
 use veract_state_machine::{Effect, Machine, Peer, Role, TaskKind};
 
 use super::inbox::Event;

@@ -19,7 +19,7 @@ use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{SetOnce, watch};
 use veract_config::{LaneReport, NodeReport};
-use veract_protocol::wire::Envelope;
+use veract_packets::Envelope;
 use veract_protocol::{Identity, LaneId, MILLISECOND, NodeId, NodeRole, Registry, Timestamp};
 use veract_state_machine::{Instant, Peer, Role};
 use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
-use veract_protocol::wire::{Envelope, Packet, Request, Response};
+use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::{Error, Result, decode, encode};
 use veract_state_machine::{Peer, Role};
 

@@ -19,7 +19,7 @@ use veract_health::{
     list_local_problems,
 };
 use veract_log_store::{DirectoryDisk, Store};
-use veract_protocol::wire::{Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{Error, NodeId, Result};
 use veract_state_machine::Role;
 use veract_transport::Endpoint;

@@ -2,9 +2,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use veract_packets::Packet;
 use veract_protocol::{
     Certificate, Height, NodeId, Registry, Signature, SignatureBatch, Signed, Statement,
-    wire::Packet,
 };
 use veract_state_machine::{Context, TaskKind};
 

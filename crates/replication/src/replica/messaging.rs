@@ -7,7 +7,8 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use veract_protocol::{HashedBlock, MILLISECOND, NodeId, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{HashedBlock, MILLISECOND, NodeId};
 use veract_state_machine::Context;
 
 use super::{Completion, Replica, to_node_id, to_raft_id};

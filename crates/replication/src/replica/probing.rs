@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{MILLISECOND, NodeId, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeId};
 use veract_state_machine::{Context, Instant};
 
 use super::Replica;

@@ -9,7 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use raft::ProgressState;
-use veract_protocol::{LaneId, MILLISECOND, NodeId, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, MILLISECOND, NodeId};
 use veract_state_machine::Context;
 
 use super::{Completion, Replica, leader::Leadership, messaging::RESPONSE_TIMEOUT, to_raft_id};

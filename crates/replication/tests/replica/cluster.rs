@@ -7,11 +7,11 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_log_store::MemoryDisk;
+use veract_packets::Packet;
 use veract_protocol::{
     Bytes, Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, NodeRole, Parameters, Record,
     Recovery, Registry, RegistryChange, SECOND, get_term_epoch,
     testing::{START_TIME, build_genesis},
-    wire::Packet,
 };
 use veract_replication::{Completion, Replica};
 use veract_state_machine::{Context, Effect, TaskKind};

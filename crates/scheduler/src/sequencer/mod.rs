@@ -10,13 +10,13 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use drain::Drains;
 use paging::MissingPages;
+use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND};
 use veract_protocol::{
     ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, PublicKey,
     RegistryVersion, Result, SECOND, ShardId, Timestamp,
     admission::{ShardSnapshot, ShardState},
     ensure,
     policy::ClientLimiter,
-    wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND},
 };
 use veract_state_machine::{Address, FairQueue, Instant, Peer};
 

@@ -5,10 +5,10 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use veract_packets::Packet;
 use veract_protocol::{
     Error, MILLISECOND, Message, MessageId, Result, SECOND, ShardId, Timestamp,
     admission::{MAX_PAGE_ITEMS, MessagePage, PageKey, ShardSnapshot},
-    wire::Packet,
 };
 use veract_state_machine::{Address, Instant};
 

@@ -1,6 +1,7 @@
 //! Continues under the successor of a grant, after undoing what a new generation has voided.
 
-use veract_protocol::{Grant, wire::LaneBase};
+use veract_packets::LaneBase;
+use veract_protocol::Grant;
 
 use super::{Rejections, Sequencer, Submission};
 use crate::{Context, delivery_pool::PremiseFilter, pipeline::PendingProposal};

@@ -6,13 +6,11 @@ mod responses;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, seq::IndexedRandom};
+use veract_packets::{LanePosition, LaneStatus, Packet, PageQuery, Request};
 use veract_protocol::{
     AdministratorCommand, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole,
-    ProcessId, RecoveryEpoch, Registry, Slot, hash_object,
-    limits::MAX_BATCH_ITEMS,
-    policy::PolicyCommand,
-    testing::derive_key,
-    wire::{LanePosition, LaneStatus, Packet, PageQuery, Request},
+    ProcessId, RecoveryEpoch, Registry, Slot, hash_object, limits::MAX_BATCH_ITEMS,
+    policy::PolicyCommand, testing::derive_key,
 };
 use veract_state_machine::{Address, Instant, Peer};
 

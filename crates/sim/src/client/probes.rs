@@ -3,12 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::RngExt;
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     Body, ClientMessage, LaneReport, MessageId, ProcessId, Refusal, ReportCollector, ReportQuery,
-    SECOND, Signed,
-    admission::EXPIRY_MARGIN,
-    testing::derive_key,
-    wire::{Packet, Request},
+    SECOND, Signed, admission::EXPIRY_MARGIN, testing::derive_key,
 };
 
 use crate::{World, oracle::CertifiedFacts};

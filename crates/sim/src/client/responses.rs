@@ -1,8 +1,8 @@
 //! What a client does with the packets that it receives.
 
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Assignment, Attested, ExecutionResult, NodeId, Registry, Signed, StateAnswer, StateValue,
-    wire::{Packet, Request, Response},
 };
 use veract_state_machine::{Address, Peer};
 use veract_verifier::{ComputeStatement, Cosigned, Refutation};

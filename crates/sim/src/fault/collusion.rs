@@ -1,11 +1,10 @@
 //! Two members of a committee make a false checkpoint count, until a watcher refutes it. They
 //! also attest a premise that does not exist.
 
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     Attested, BlockId, Body, CascadeId, Delivery, Hash, Height, LaneId, Message, NodeId, NodeRole,
-    NodeStatus, Premise, ProcessId, Signed,
-    testing::build_identity,
-    wire::{Packet, Request},
+    NodeStatus, Premise, ProcessId, Signed, testing::build_identity,
 };
 use veract_state_machine::Address;
 use veract_verifier::{ComputeStatement, Refutation};

@@ -1,10 +1,10 @@
 //! The administrator.
 
 use rand::RngExt;
+use veract_packets::Request;
 use veract_protocol::{
     AdministratorCommand, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus,
     testing::{build_descriptor, derive_key},
-    wire::Request,
 };
 
 use super::generator::ROLES;

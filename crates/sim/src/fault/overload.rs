@@ -1,10 +1,10 @@
 //! Traffic that exceeds a quota.
 
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     Attested, Body, Bytes, CascadeId, Delivery, Message, NodeId, ProcessId,
     limits::MAX_PAYLOAD_BYTES,
     testing::{build_identity, derive_key},
-    wire::{Packet, Request},
 };
 use veract_state_machine::Address;
 

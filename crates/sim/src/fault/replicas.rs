@@ -1,9 +1,7 @@
 //! Invalid votes, lost blocks, and the operator who overrides the restart gate.
 
-use veract_protocol::{
-    Bytes, Height, LaneId, NodeId, Signature, decode,
-    wire::{CutPacket, Packet},
-};
+use veract_packets::{CutPacket, Packet};
+use veract_protocol::{Bytes, Height, LaneId, NodeId, Signature, decode};
 use veract_state_machine::{Address, Peer};
 
 use crate::{Fault, World};

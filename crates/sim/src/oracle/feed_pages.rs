@@ -1,9 +1,7 @@
 //! Compares the pages of unfiltered feeds with the certified blocks.
 
-use veract_protocol::{
-    HashedEntry, ProcessId, Slot, decode,
-    wire::{FeedPage, FeedRow, LanePosition, PageOutcome, PageQuery, PageStatement},
-};
+use veract_packets::{FeedPage, FeedRow, LanePosition, PageOutcome, PageQuery, PageStatement};
+use veract_protocol::{HashedEntry, ProcessId, Slot, decode};
 
 use super::{
     Oracle,

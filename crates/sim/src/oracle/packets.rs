@@ -1,11 +1,11 @@
 //! Compares what nodes send with the true history. A node that passes has signed nothing that a
 //! fraud proof could use.
 
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Assignment, Attestable, Attested, Checkpoint, DryRunAnswer, ExecutionResult, Feed, FeedBlock,
     Hash, HashedBlock, HashedEntry, Height, LaneId, LogPage, NodeId, ProcessId, Proposal,
     RegistryVersion, Slot, StateAnswer, StateValue,
-    wire::{Packet, Request, Response},
 };
 use veract_vm::Process;
 

@@ -13,10 +13,10 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng};
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     LaneId, NodeId, NodeRole, Registry, SECOND, Timestamp,
     testing::{START_TIME, build_genesis},
-    wire::{Packet, Request},
 };
 use veract_state_machine::{Address, Instant, Peer, TaskKind};
 

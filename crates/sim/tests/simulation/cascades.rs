@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_examples::chain::encode_route;
-use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, NodeRole, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, MILLISECOND, MessageId, NodeId, NodeRole, SECOND};
 use veract_sim::{CutKind, Fault, Layout, Lie, World};
 use veract_state_machine::Peer;
 

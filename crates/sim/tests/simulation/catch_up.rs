@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    LaneId, MILLISECOND, NodeId, NodeRole, SECOND,
-    wire::{CutPacket, Packet, Request},
-};
+use veract_packets::{CutPacket, Packet, Request};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 use veract_sim::{CutKind, Fault, Layout};
 use veract_state_machine::{Address, Peer};
 

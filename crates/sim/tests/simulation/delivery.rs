@@ -1,7 +1,8 @@
 //! Outboxes, timers and reads while compute units and their targets fail.
 
 use veract_examples::market::MESSAGES_PER_BID;
-use veract_protocol::{MILLISECOND, NodeRole, Parameters, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeRole, Parameters, SECOND};
 use veract_sim::{Conditions, Fault, Layout};
 
 use crate::support::Simulation;

@@ -6,9 +6,9 @@ mod timeouts;
 
 use std::collections::BTreeSet;
 
+use veract_packets::Packet;
 use veract_protocol::{
     Body, ClientMessage, MILLISECOND, MembershipChange, NodeRole, SECOND, testing::derive_key,
-    wire::Packet,
 };
 use veract_sim::{CutKind, Fault, Layout, Lie, World};
 use veract_state_machine::Peer;

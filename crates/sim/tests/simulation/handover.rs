@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rand::seq::IndexedRandom;
 use veract_examples::{PlannedSpawn, chain};
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     CascadeId, LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId,
     testing::derive_key,
-    wire::{Packet, Request},
 };
 use veract_sim::{CutKind, Fault, Layout, World};
 use veract_state_machine::Peer;

@@ -2,9 +2,8 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
-use veract_protocol::{
-    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, wire::Packet,
-};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
 use veract_state_machine::{Address, Peer};
 

@@ -1,10 +1,7 @@
 //! Oversized lists, long registries and full disks.
 
-use veract_protocol::{
-    CascadeId, LaneId, MILLISECOND, NodeRole, SECOND,
-    limits::MAX_BATCH_ITEMS,
-    wire::{Packet, Request},
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::{CascadeId, LaneId, MILLISECOND, NodeRole, SECOND, limits::MAX_BATCH_ITEMS};
 use veract_sim::Fault;
 
 use crate::support::Simulation;

@@ -1,6 +1,7 @@
 //! Failover decisions under backlogs, slow leaders and leader changes.
 
-use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{CutKind, Fault, Lie};
 use veract_state_machine::Peer;
 

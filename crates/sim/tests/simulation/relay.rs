@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{CascadeId, MILLISECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{CascadeId, MILLISECOND};
 use veract_sim::{Layout, Workload, World};
 use veract_state_machine::{Address, Peer};
 

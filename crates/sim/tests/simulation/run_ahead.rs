@@ -1,11 +1,8 @@
 //! Slow handlers, spawns and processes that no unit has loaded run ahead of their certificates too.
 
 use veract_examples::{PlannedSpawn, STRESS};
-use veract_protocol::{
-    MILLISECOND, NodeRole, ProcessId, SECOND, ShardId,
-    testing::derive_key,
-    wire::{EntryRange, Packet, Request, Response},
-};
+use veract_packets::{EntryRange, Packet, Request, Response};
+use veract_protocol::{MILLISECOND, NodeRole, ProcessId, SECOND, ShardId, testing::derive_key};
 use veract_sim::{Fault, Layout};
 
 use crate::support::Simulation;

@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{MILLISECOND, NodeId, NodeRole, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeId, NodeRole, SECOND};
 use veract_sim::{CutKind, Fault, Layout, Lie};
 use veract_state_machine::{Address, Peer};
 

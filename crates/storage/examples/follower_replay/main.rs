@@ -10,9 +10,10 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 use clap::Parser;
 use cpu_time::ThreadTime;
 use veract_log_store::{DirectoryDisk, Store, StoreOptions};
+use veract_packets::CutPacket;
 use veract_protocol::{
     Bytes, HashedBlock, LaneId, MILLISECOND, NodeId, Parameters, Registry, SECOND, decode, encode,
-    get_encoded_size, testing::build_genesis, wire::CutPacket,
+    get_encoded_size, testing::build_genesis,
 };
 use veract_storage::{LaneStateMachine, verify_scheduler_signatures};
 

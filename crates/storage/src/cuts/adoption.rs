@@ -9,10 +9,10 @@ use std::{
 };
 
 use veract_log_store::Store;
+use veract_packets::{CutPacket, LaneTail, Packet};
 use veract_protocol::{
     Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId,
     extend_closed_heights,
-    wire::{CutPacket, LaneTail, Packet},
 };
 use veract_replication::{
     GateStatus, Replica, excludes_later_sets, is_restart_quorum,

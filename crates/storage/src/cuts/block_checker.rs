@@ -5,9 +5,8 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{
-    Bytes, LaneId, Registry, admission::verify_scheduler_signatures, wire::CutPacket,
-};
+use veract_packets::CutPacket;
+use veract_protocol::{Bytes, LaneId, Registry, admission::verify_scheduler_signatures};
 use veract_state_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 
 use super::{block_appender::BlockAppender, followed_lane::FollowedLane};

@@ -6,7 +6,8 @@
 use std::collections::VecDeque;
 
 use veract_log_store::LaneLog;
-use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId, wire::CutPacket};
+use veract_packets::CutPacket;
+use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId};
 use veract_replication::{Replica, read_batch};
 use veract_state_machine::{Instant, TaskKind};
 

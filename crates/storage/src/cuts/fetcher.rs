@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use veract_packets::CutPacket;
 use veract_protocol::{
     Cut, HashedBlock, Height, LaneHead, LeaderInstance, MILLISECOND, NodeId, Result, SECOND,
-    encode, ensure, hash_object, wire::CutPacket,
+    encode, ensure, hash_object,
 };
 use veract_replication::Replica;
 use veract_state_machine::Instant;

@@ -6,9 +6,10 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use veract_log_store::LaneLog;
+use veract_packets::LaneBase;
 use veract_protocol::{
     BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Result,
-    Timestamp, wire::LaneBase,
+    Timestamp,
 };
 
 use super::block_appender::{AppendedBlock, BlockAppender};

@@ -6,10 +6,10 @@
 use std::{mem, sync::Arc};
 
 use veract_log_store::{LaneLog, Store};
+use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
     LaneId, Result, Timestamp, ensure, extend_closed_heights,
-    wire::{CutPacket, Packet},
 };
 use veract_replication::{Admission, Replica};
 use veract_state_machine::Address;

@@ -23,10 +23,8 @@ pub use followed_lane::FollowedLane;
 pub use log::{CutLog, has_head};
 use proposer::Proposer;
 pub use pusher::Pusher;
-use veract_protocol::{
-    Bytes, Height, LaneId, MILLISECOND, NodeId,
-    wire::{CutPacket, LaneBase, Packet},
-};
+use veract_packets::{CutPacket, LaneBase, Packet};
+use veract_protocol::{Bytes, Height, LaneId, MILLISECOND, NodeId};
 use veract_replication::{GateStatus, Replica};
 use veract_state_machine::{Instant, TaskKind};
 

@@ -3,10 +3,9 @@
 
 use std::collections::VecDeque;
 
+use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
 use veract_protocol::{
-    Block, BlockMetadata, Bytes, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId,
-    SECOND,
-    wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
+    Block, BlockMetadata, Bytes, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId, SECOND,
 };
 use veract_replication::{read_batch, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use veract_packets::{Packet, Response};
 use veract_protocol::{
     Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
     Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
@@ -10,7 +11,6 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, MAX_TIMESTAMP_SKEW, TARGET_BATCH_BYTES},
     policy::PolicyCommand,
     policy::RecordLimiter,
-    wire::{Packet, Response},
 };
 use veract_state_machine::{Address, FairQueue, Instant, Peer};
 

@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use veract_packets::Packet;
 use veract_protocol::{
     LaneId, NodeId, NodeRole, Registry, RegistryChange, RegistryVersion, SECOND, ShardId,
-    wire::Packet,
 };
 use veract_state_machine::Address;
 

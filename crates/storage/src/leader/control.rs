@@ -2,10 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use veract_packets::{Packet, UnitReport};
 use veract_protocol::{
     MILLISECOND, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion,
     SECOND, ShardId,
-    wire::{Packet, UnitReport},
 };
 use veract_state_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 

@@ -3,13 +3,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use veract_packets::Packet;
 use veract_protocol::{
     Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, ShardId,
     Timestamp,
     admission::{EXPIRY_MARGIN, LaneState, check_module},
     limits::MAX_TIMESTAMP_SKEW,
     policy::ClientLimiter,
-    wire::Packet,
 };
 use veract_state_machine::{Address, Peer};
 

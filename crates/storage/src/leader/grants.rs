@@ -4,10 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use veract_packets::{Packet, SCHEDULER_HEARTBEAT_INTERVAL};
 use veract_protocol::{
     Grant, Hash, Height, LaneId, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
     admission::{ActiveGrant, LaneState},
-    wire::{Packet, SCHEDULER_HEARTBEAT_INTERVAL},
 };
 use veract_state_machine::Address;
 

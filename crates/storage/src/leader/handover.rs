@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
+use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT};
 use veract_protocol::{
     CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId,
     admission::{MAX_PAGE_ITEMS, PageKey, ShardSnapshot},
     get_encoded_size,
-    wire::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT},
 };
 use veract_state_machine::{Address, Instant, Peer};
 

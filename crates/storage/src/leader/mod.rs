@@ -29,12 +29,11 @@ use recovery::is_recovery_due;
 use renewals::Renewals;
 use subscriptions::Subscriptions;
 use usage::UsageCollector;
+use veract_packets::{LaneBase, Packet, Response};
 use veract_protocol::{
     Block, BlockId, Error, Evidence, Grant, HashedBlock, Height, LaneId, NodeId, NodeRole,
     Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
-    admission::check_premises,
-    ensure, get_encoded_size,
-    wire::{LaneBase, Packet, Response},
+    admission::check_premises, ensure, get_encoded_size,
 };
 use veract_state_machine::{Address, Instant, Peer};
 

@@ -2,7 +2,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_protocol::{HashedBlock, Message, Proposal, ProposalHeader, Result, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{HashedBlock, Message, Proposal, ProposalHeader, Result};
 use veract_state_machine::Address;
 
 use crate::{Context, reader::Reader, state_machine::LaneStateMachine};

@@ -1,10 +1,7 @@
 //! Sends the successors of a generation's grants until their schedulers have adopted them.
 
-use veract_protocol::{
-    CertifiedGrant, Height, NodeId, Record, Result,
-    admission::LaneState,
-    wire::{LaneBase, Packet},
-};
+use veract_packets::{LaneBase, Packet};
+use veract_protocol::{CertifiedGrant, Height, NodeId, Record, Result, admission::LaneState};
 use veract_state_machine::Address;
 
 use crate::{

@@ -6,9 +6,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{
-    HashedBlock, MILLISECOND, NodeId, SECOND, ShardId, wire::SCHEDULER_HEARTBEAT_INTERVAL,
-};
+use veract_packets::SCHEDULER_HEARTBEAT_INTERVAL;
+use veract_protocol::{HashedBlock, MILLISECOND, NodeId, SECOND, ShardId};
 use veract_state_machine::Instant;
 
 use super::credits::measure_round_trip;

@@ -3,10 +3,8 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_protocol::{
-    FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, SECOND, ShardId,
-    wire::{Packet, SUBSCRIPTION_LEASE},
-};
+use veract_packets::{Packet, SUBSCRIPTION_LEASE};
+use veract_protocol::{FeedBlock, HashedBlock, Height, MILLISECOND, NodeId, SECOND, ShardId};
 use veract_state_machine::{Address, Instant, Pacer};
 
 use crate::{Context, reader::Reader};

@@ -4,9 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use veract_protocol::{
-    HashedBlock, Height, LaneId, Registry, RegistryVersion, Result, wire::CutPacket,
-};
+use veract_packets::CutPacket;
+use veract_protocol::{HashedBlock, Height, LaneId, Registry, RegistryVersion, Result};
 use veract_replication::{Admission, Application, Replica};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 

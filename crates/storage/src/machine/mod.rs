@@ -9,7 +9,8 @@ mod selected_leader_lane;
 
 use std::sync::Arc;
 
-use veract_protocol::{LaneId, Registry, Result, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, Registry, Result};
 use veract_state_machine::{Address, Instant, Machine, MachineStatus, Peer};
 
 use self::{

@@ -9,10 +9,8 @@ use std::{
     sync::Arc,
 };
 
-use veract_protocol::{
-    LaneId, RegistryVersion, Result, get_encoded_size,
-    wire::{Packet, Request},
-};
+use veract_packets::{Packet, Request};
+use veract_protocol::{LaneId, RegistryVersion, Result, get_encoded_size};
 use veract_state_machine::{Address, FairQueue, Instant, MachineStatus, Peer};
 
 use super::job::StorageJob;

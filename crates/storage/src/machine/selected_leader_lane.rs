@@ -4,7 +4,8 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{LaneId, NodeId, wire::CutPacket};
+use veract_packets::CutPacket;
+use veract_protocol::{LaneId, NodeId};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
 use super::job::StorageJob;

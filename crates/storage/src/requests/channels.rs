@@ -1,9 +1,7 @@
 //! Answers a compute unit's poll of its channels into several lanes.
 
-use veract_protocol::{
-    ProcessId, Registry, Result, ShardId,
-    wire::{ChannelAnswer, ChannelQuery, Response},
-};
+use veract_packets::{ChannelAnswer, ChannelQuery, Response};
+use veract_protocol::{ProcessId, Registry, Result, ShardId};
 use veract_state_machine::Instant;
 
 use crate::{shared_lane::SharedNode, state_reader::StateReader};

@@ -1,11 +1,7 @@
 //! Proposals, receipts and fraud proofs.
 
-use veract_protocol::{
-    limits::MAX_PAYLOAD_BYTES,
-    testing::derive_key,
-    wire::{Packet, Request, Response},
-    *,
-};
+use veract_packets::{Packet, Request, Response};
+use veract_protocol::{limits::MAX_PAYLOAD_BYTES, testing::derive_key, *};
 use veract_state_machine::Machine;
 use veract_verifier::{FraudProof, Proof, ProofFile};
 

@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use veract_log_store::Store;
+use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
     NodeStatus, Premise, RegistryChange, SECOND, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
-    wire::{CutPacket, Packet},
 };
 use veract_state_machine::{Address, Machine, Peer};
 

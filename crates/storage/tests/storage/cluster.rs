@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use veract_log_store::{LaneLog, Store};
+use veract_packets::Packet;
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
-    wire::Packet,
     *,
 };
 use veract_state_machine::{Address, Machine};

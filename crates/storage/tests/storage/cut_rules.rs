@@ -1,9 +1,9 @@
 //! The rules of the cuts that bind a lane's leader and a replica's reads.
 
+use veract_packets::{CutPacket, Packet, Request, Response};
 use veract_protocol::{
     limits::MAX_PAYLOAD_BYTES,
     testing::{TestNetwork, build_genesis, derive_key},
-    wire::{CutPacket, Packet, Request, Response},
     *,
 };
 use veract_state_machine::{Address, Machine, Peer, TaskKind};
@@ -138,8 +138,11 @@ fn delivery_is_confirmed_only_once_it_is_certified() {
     let proposal = lanes.build_delivery([None; 2]);
     let Message::Delivery(delivery) = &proposal.entries[0].message else { unreachable!() };
     let channels = vec![(delivery.source, delivery.target.shard())];
-    let request =
-        Request::PollChannels(vec![wire::ChannelQuery { lane: LANE, holder_digest: 0, channels }]);
+    let request = Request::PollChannels(vec![veract_packets::ChannelQuery {
+        lane: LANE,
+        holder_digest: 0,
+        channels,
+    }]);
     harness.paused_machines.insert(LaneId::CUTS);
     harness.send_packet(SCHEDULER, Packet::Propose(proposal.into())).unwrap();
     for expected in [0, 1] {

@@ -1,6 +1,7 @@
 //! Denials of origins and slots.
 
-use veract_protocol::{wire::*, *};
+use veract_packets::*;
+use veract_protocol::*;
 
 use crate::harness::{CLIENT, Harness, build_network};
 
@@ -73,11 +74,11 @@ fn child_does_not_count_if_its_parent_is_revoked_during_the_check() {
     let mut harness = Harness::new(&mut network, LaneId(0));
     let [first, second] = [members[0], members[1]].map(|unit| {
         let signed = Signed::new(&network.get_identity(unit), child);
-        (veract_state_machine::Peer::Node(unit), wire::Request::SubmitCheckpoint(signed))
+        (veract_state_machine::Peer::Node(unit), veract_packets::Request::SubmitCheckpoint(signed))
     });
     assert!(matches!(
         harness.fetch_response(first.0, first.1),
-        Ok(wire::Response::IsCounted(false))
+        Ok(veract_packets::Response::IsCounted(false))
     ));
 
     // A worker checks the parent with the registry of this round.
@@ -96,6 +97,6 @@ fn child_does_not_count_if_its_parent_is_revoked_during_the_check() {
     assert!(matches!(responses[..], [Err(Error::StaleRegistry(_))]), "{responses:?}");
     assert!(matches!(
         harness.fetch_response(second.0, second.1),
-        Ok(wire::Response::IsCounted(false))
+        Ok(veract_packets::Response::IsCounted(false))
     ));
 }

@@ -7,9 +7,9 @@ use std::{
 };
 
 use veract_log_store::{MemoryDisk, Store, StoreOptions};
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
-    wire::{Packet, Request, Response},
     *,
 };
 use veract_state_machine::{Address, Instant, Machine, Peer};

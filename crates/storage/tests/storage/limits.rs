@@ -1,9 +1,9 @@
 //! What an anonymous client can make a storage node hold or forward.
 
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     limits::{MAX_BLOB_BYTES, MAX_MODULE_COUNT, MAX_PAYLOAD_BYTES},
     testing::derive_key,
-    wire::{Packet, Request},
     *,
 };
 use veract_state_machine::Peer;
@@ -122,7 +122,9 @@ fn request_for_many_large_objects_reads_only_those_in_its_response() {
     harness.fetch_response(unit, Request::PutObjects(vec![object.clone()])).unwrap();
     let response =
         harness.fetch_response(CLIENT, Request::GetObjects(vec![hash_object(&object); 256]));
-    assert!(matches!(response, Ok(wire::Response::Objects(objects)) if objects == [Some(object)]));
+    assert!(
+        matches!(response, Ok(veract_packets::Response::Objects(objects)) if objects == [Some(object)])
+    );
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
     let peak_kib = status.split_whitespace().skip_while(|word| *word != "VmHWM:").nth(1).unwrap();
     assert!(peak_kib.parse::<u64>().unwrap() < 2 << 20, "peak memory is {peak_kib} KiB");
@@ -136,9 +138,9 @@ fn wait_for_a_slot_ends_with_its_certificate_or_a_timeout() {
     let message = network.sign_message(&derive_key("client"), process, b"");
     harness.send_packet(SCHEDULER, build_proposal(&mut network, [message])).unwrap();
     harness.flush_machine();
-    assert!(matches!(harness.take_responses()[..], [Ok(wire::Response::Done)]));
+    assert!(matches!(harness.take_responses()[..], [Ok(veract_packets::Response::Done)]));
     harness.run_for(5 * MILLISECOND);
-    assert!(matches!(harness.take_responses()[..], [Ok(wire::Response::Done)]));
-    harness.run_for(wire::MAX_SLOT_WAIT);
+    assert!(matches!(harness.take_responses()[..], [Ok(veract_packets::Response::Done)]));
+    harness.run_for(veract_packets::MAX_SLOT_WAIT);
     assert!(matches!(harness.take_responses()[..], [Err(Error::NotFound(_))]));
 }

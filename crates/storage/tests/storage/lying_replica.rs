@@ -54,8 +54,11 @@ fn is_pushed_block_stored(is_altered: bool) -> bool {
     network.append_proposal(proposal);
     let block = network.lanes[&LANE].last().unwrap().clone();
     let blocks = vec![block.bytes().clone()];
-    let push =
-        wire::Packet::Cuts(wire::CutPacket::Push { lane: LANE, blocks, forward_to: Vec::new() });
+    let push = veract_packets::Packet::Cuts(veract_packets::CutPacket::Push {
+        lane: LANE,
+        blocks,
+        forward_to: Vec::new(),
+    });
     let from = Address::for_node(cluster.nodes[cluster.leader_index].id, LaneId::CUTS);
     let index = cluster.cut_leader_index;
     cluster.nodes[index].receive_packet(from, LaneId::CUTS, push).unwrap();

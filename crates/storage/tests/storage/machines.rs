@@ -1,8 +1,8 @@
 //! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
 
+use veract_packets::{CutPacket, Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, derive_key},
-    wire::{CutPacket, Packet, Request, Response},
     *,
 };
 use veract_state_machine::{Address, Peer};
@@ -22,7 +22,7 @@ fn list_reads(process: ProcessId) -> Vec<Request> {
         Request::WaitForSlot { process, slot: 1 },
         Request::ListProcesses { count: 4_096 },
         Request::FindProcesses { first: process, owner: Some(owner) },
-        Request::PollChannels(vec![wire::ChannelQuery {
+        Request::PollChannels(vec![veract_packets::ChannelQuery {
             lane: LANE,
             holder_digest: 0,
             channels: vec![(process, shard)],

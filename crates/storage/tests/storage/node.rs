@@ -8,7 +8,8 @@ use std::{
 };
 
 use veract_log_store::Store;
-use veract_protocol::{LaneId, NodeId, Registry, Result, testing, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{LaneId, NodeId, Registry, Result, testing};
 use veract_state_machine::{Address, Context, Effect, Machine, Peer, Role, TaskKind};
 use veract_storage::{Completion, Input, StorageMachine, StorageRole};
 

@@ -1,8 +1,8 @@
 //! Proposals whose attestations depend on a block.
 
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
-    wire::{Packet, Request, Response},
     *,
 };
 

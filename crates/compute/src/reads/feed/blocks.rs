@@ -6,10 +6,8 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_protocol::{
-    Error, Feed, Height, MILLISECOND, Result, ShardId, ensure,
-    wire::{LanePosition, PageQuery, Request, Response},
-};
+use veract_packets::{LanePosition, PageQuery, Request, Response};
+use veract_protocol::{Error, Feed, Height, MILLISECOND, Result, ShardId, ensure};
 use veract_state_machine::TaskKind;
 
 use super::{

@@ -3,10 +3,8 @@
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use veract_protocol::{
-    Error, HashedEntry, Result, Slot,
-    wire::{LanePosition, PageQuery, ProcessFilter},
-};
+use veract_packets::{LanePosition, PageQuery, ProcessFilter};
+use veract_protocol::{Error, HashedEntry, Result, Slot};
 use veract_state_machine::TaskKind;
 
 use super::{

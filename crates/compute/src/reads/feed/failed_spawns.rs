@@ -2,10 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{
-    ProcessId, Result, Slot,
-    wire::{Request, Response},
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{ProcessId, Result, Slot};
 use veract_state_machine::TaskKind;
 
 use super::{rows::RowWriter, slot_code::SlotCode};

@@ -7,7 +7,8 @@ use std::{
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
-use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot, wire::ProcessFilter};
+use veract_packets::ProcessFilter;
+use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot};
 use veract_vm::{Process, limits::MAX_LISTED_UPGRADE_COUNT};
 
 use super::{

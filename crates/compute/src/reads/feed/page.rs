@@ -10,12 +10,11 @@ use std::{
 
 use futures::{FutureExt, StreamExt, channel::oneshot, stream};
 use parking_lot::Mutex;
+use veract_packets::{
+    EntryRange, FeedPage, LanePosition, PageOutcome, PageQuery, PageStatement, Request, Response,
+};
 use veract_protocol::{
     Bytes, Error, Hash, Height, Result, SECOND, Signed, Slot, ensure, hash_object,
-    wire::{
-        EntryRange, FeedPage, LanePosition, PageOutcome, PageQuery, PageStatement, Request,
-        Response,
-    },
 };
 use veract_state_machine::{Instant, TaskKind};
 use veract_vm::HostError;

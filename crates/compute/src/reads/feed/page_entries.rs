@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{HashedEntry, Height, ProcessId, Timestamp, wire::LanePosition};
+use veract_packets::LanePosition;
+use veract_protocol::{HashedEntry, Height, ProcessId, Timestamp};
 
 use super::slot_code::SlotCode;
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
+use veract_packets::{FeedRow, LanePosition, PageQuery};
 use veract_protocol::{
     Action, Bytes, EntryFlags, ExecutionResult, HashedEntry, ProcessId, Slot, get_encoded_size,
     limits::TARGET_BATCH_BYTES,
-    wire::{FeedRow, LanePosition, PageQuery},
 };
 use veract_vm::{Applied, HostError, Vm};
 

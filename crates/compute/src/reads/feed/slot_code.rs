@@ -1,6 +1,7 @@
 //! The owner and module by which a feed selects a slot.
 
-use veract_protocol::{Hash, HashedEntry, PublicKey, Status, wire::ProcessFilter};
+use veract_packets::ProcessFilter;
+use veract_protocol::{Hash, HashedEntry, PublicKey, Status};
 use veract_vm::Process;
 
 /// Whose slot it is, and which code ran it.

@@ -2,7 +2,8 @@
 //! range, size and nonce are.
 
 use foldhash::HashMap;
-use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot, wire::ProcessFilter};
+use veract_packets::ProcessFilter;
+use veract_protocol::{ExecutionResult, Hash, HashedEntry, ProcessId, Slot};
 
 use super::slot_code::SlotCode;
 use crate::delivery::estimate_result_size;

@@ -1,7 +1,8 @@
 //! Reads of slots whose checkpoints storage has freed.
 
 use veract_compute::ComputeOptions;
-use veract_protocol::{wire::*, *};
+use veract_packets::*;
+use veract_protocol::*;
 use veract_state_machine::Peer;
 
 use crate::harness::Harness;

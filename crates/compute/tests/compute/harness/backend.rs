@@ -5,10 +5,10 @@ use std::{
     ops::RangeInclusive,
 };
 
+use veract_packets::{ChannelQuery, Holder, LaneStatus, Request, Response};
 use veract_protocol::{
     admission::{ShardState, verify_deliveries},
     testing::TestNetwork,
-    wire::{ChannelQuery, Holder, LaneStatus, Request, Response},
     *,
 };
 
@@ -187,7 +187,7 @@ impl Backend {
                 let processes = self.logs.range(first..).map(|(process, _)| *process);
                 let page = processes
                     .filter(|id| id.shard() == first.shard())
-                    .take(wire::PROCESS_PAGE_SIZE);
+                    .take(veract_packets::PROCESS_PAGE_SIZE);
                 Response::Processes(
                     page.map(|id| (id, get_shard(id.shard()).get_head(id))).collect(),
                 )

@@ -7,11 +7,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use backend::Backend;
 use veract_compute::{Completion, ComputeMachine, ComputeOptions, ComputeRole};
-use veract_protocol::{
-    testing::START_TIME,
-    wire::{Packet, Request, Response},
-    *,
-};
+use veract_packets::{Packet, Request, Response};
+use veract_protocol::{testing::START_TIME, *};
 use veract_state_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
 use veract_vm::Vm;
 

@@ -1,10 +1,7 @@
 //! Sends commands to `stress` processes and reads their states.
 
-use veract_protocol::{
-    testing::derive_key,
-    wire::{Request, Response},
-    *,
-};
+use veract_packets::{Request, Response};
+use veract_protocol::{testing::derive_key, *};
 use veract_vm::{Applied, Process};
 
 use super::Harness;

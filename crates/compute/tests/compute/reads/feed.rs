@@ -2,7 +2,8 @@
 
 use veract_compute::ComputeOptions;
 use veract_examples::{COUNTER, STRESS};
-use veract_protocol::{testing::derive_key, wire::*, *};
+use veract_packets::*;
+use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
 

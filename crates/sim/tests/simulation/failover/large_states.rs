@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{Conditions, Fault, Layout, Lie};
 use veract_state_machine::Address;
 

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_examples::chain;
-use veract_protocol::{CascadeId, MILLISECOND, NodeId, SECOND, ShardId, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{CascadeId, MILLISECOND, NodeId, SECOND, ShardId};
 use veract_sim::{Fault, Layout};
 use veract_state_machine::{Address, Peer};
 

@@ -1,7 +1,8 @@
 //! More load than the links between the storage nodes carry.
 
 use veract_examples::chain;
-use veract_protocol::{MILLISECOND, NodeRole, SECOND, wire::Packet};
+use veract_packets::Packet;
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, Workload, World};
 use veract_state_machine::{Address, Peer};
 

@@ -1,9 +1,8 @@
 //! One sender that fills its lane's links must not delay the other lanes.
 
+use veract_packets::{Packet, Request};
 use veract_protocol::{
-    Cursor, LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, Signed,
-    testing::build_identity,
-    wire::{Packet, Request},
+    Cursor, LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, Signed, testing::build_identity,
 };
 use veract_sim::{CascadeLoad, Fault, Layout, Lie, World};
 use veract_state_machine::Address;

@@ -1,9 +1,8 @@
 //! Storage nodes and schedulers keep every channel in memory.
 
 use veract_examples::chain;
-use veract_protocol::{
-    SECOND, admission::ShardSnapshot, limits::MAX_TTL, testing::derive_key, wire::Packet,
-};
+use veract_packets::Packet;
+use veract_protocol::{SECOND, admission::ShardSnapshot, limits::MAX_TTL, testing::derive_key};
 use veract_sim::{Fault, Layout};
 
 use crate::support::Simulation;

@@ -1,9 +1,7 @@
 //! What the cut leader knows about one lane's leader in the current generation.
 
-use veract_protocol::{
-    Height, LaneHead, LeaderInstance, SECOND,
-    wire::{InstructionId, LeaderReport},
-};
+use veract_packets::{InstructionId, LeaderReport};
+use veract_protocol::{Height, LaneHead, LeaderInstance, SECOND};
 use veract_replication::{
     TransferRate,
     timing::{HEARTBEAT_INTERVAL, RECONNECTION_TIMEOUT},

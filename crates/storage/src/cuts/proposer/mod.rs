@@ -12,9 +12,10 @@ use std::{
     sync::Arc,
 };
 
+use veract_packets::CutPacket;
 use veract_protocol::{
     Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
-    extend_closed_heights, wire::CutPacket,
+    extend_closed_heights,
 };
 use veract_replication::Replica;
 use veract_state_machine::Instant;

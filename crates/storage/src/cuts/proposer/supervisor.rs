@@ -5,10 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use veract_protocol::{
-    Cut, Generation, Height, LaneHead, LaneId, LeaderInstance, NodeId,
-    wire::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet},
-};
+use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
+use veract_protocol::{Cut, Generation, Height, LaneHead, LaneId, LeaderInstance, NodeId};
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Address, Instant};
 

@@ -3,7 +3,8 @@
 
 use std::ops::RangeInclusive;
 
-use veract_protocol::{MILLISECOND, SECOND, wire::Credit};
+use veract_packets::Credit;
+use veract_protocol::{MILLISECOND, SECOND};
 use veract_state_machine::Instant;
 
 /// The time over which proposals are counted, and the longest interval between them.

@@ -12,14 +12,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use controllers::{Lag, ProposalRate, RATE_PERIOD, Window, compute_max_budget};
 use proposal_limiter::ProposalLimiter;
+use veract_packets::{Credit, Packet};
 use veract_protocol::{
     Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, Proposal, ProposalHeader, Record,
-    Registry, Result, SECOND,
-    admission::ActiveGrant,
-    ensure, get_encoded_size,
-    limits::check_limit,
-    policy::TokenBucket,
-    wire::{Credit, Packet},
+    Registry, Result, SECOND, admission::ActiveGrant, ensure, get_encoded_size,
+    limits::check_limit, policy::TokenBucket,
 };
 use veract_state_machine::{Address, BaseLatency, Instant};
 

@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{Hash, NodeId, ProposalHeader, SECOND, ShardId, wire::Credit};
+use veract_packets::Credit;
+use veract_protocol::{Hash, NodeId, ProposalHeader, SECOND, ShardId};
 use veract_state_machine::Instant;
 
 /// A stalled link delivers at once what a scheduler has signed in up to 1.5 s.

@@ -1,6 +1,7 @@
 //! What nodes and clients send each other. Any packet may be lost, so senders retry.
 
 mod credit;
+mod cuts;
 mod result_feed;
 mod units;
 
@@ -9,11 +10,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
+pub use cuts::*;
 pub use result_feed::*;
 pub use units::*;
 
-pub use crate::cut_wire::*;
-use crate::{
+use veract_protocol::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
     FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
@@ -248,20 +249,20 @@ pub struct EntryRange {
 /// with millions of processes would otherwise silence it, and so lose the grant again.
 pub const SNAPSHOT_ITEMS_PER_ROUND: usize = 5_000;
 /// Both sides abandon the transfer of a grant's state once no part has been loaded for this long.
-pub const SNAPSHOT_TIMEOUT: u64 = 4 * crate::SECOND;
+pub const SNAPSHOT_TIMEOUT: u64 = 4 * veract_protocol::SECOND;
 
 /// Time between the heartbeats of a scheduler to a lane leader.
-pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * crate::MILLISECOND;
+pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * veract_protocol::MILLISECOND;
 
 /// Time after which a subscription that is not renewed ends.
-pub const SUBSCRIPTION_LEASE: u64 = 2 * crate::SECOND;
+pub const SUBSCRIPTION_LEASE: u64 = 2 * veract_protocol::SECOND;
 /// See [`Request::FindProcesses`].
 pub const PROCESS_PAGE_SIZE: usize = 1_024;
 /// The queries in one [`Request::RunQueries`], and the payload of each.
 pub const MAX_BATCHED_QUERY_COUNT: usize = 128;
 pub const MAX_BATCHED_QUERY_BYTES: usize = 1 << 10;
 /// Time for which a replica holds a [`Request::WaitForSlot`].
-pub const MAX_SLOT_WAIT: u64 = crate::SECOND / 2;
+pub const MAX_SLOT_WAIT: u64 = veract_protocol::SECOND / 2;
 
 /// The current grant of a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, serde::Serialize)]
@@ -365,16 +366,16 @@ pub enum Request {
     GetResults(Vec<(ProcessId, Slot)>),
 
     /// To any replica of a lane. `Report`, once every block in the replica's log is certified.
-    GetReport(crate::ReportQuery),
+    GetReport(veract_protocol::ReportQuery),
     /// `States`: the heads of the processes of `shards` in one page of the unit's resident states.
     /// Only from compute units.
     ListStates { shards: Vec<ShardId>, first_index: u32 },
     /// To any replica of the process's lane. `Denial`, unless the lane has recorded that checkpoint.
-    DenyOrigin(crate::OriginClaim),
+    DenyOrigin(veract_protocol::OriginClaim),
     /// To any replica of the lane of `first`. `Processes`: the [`PROCESS_PAGE_SIZE`] lowest spawned
     /// processes of its shard from `first` on, or of those with `owner`, in ascending order.
     FindProcesses { first: ProcessId, owner: Option<PublicKey> },
-    /// To any compute unit. `State`, with the [`crate::ProcessCode`].
+    /// To any compute unit. `State`, with the [`veract_protocol::ProcessCode`].
     ReadCode { process: ProcessId, slot: Slot },
     /// To any replica, about the lanes that one Raft log commits. `ChannelAnswers`: one for each query,
     /// unless the replica cannot serve its lane.
@@ -389,11 +390,15 @@ pub enum Request {
     /// To any replica of the process's lane. `CertifiedCheckpoint`: the last one at `slot`, revoked or not.
     ProveCheckpoint { process: ProcessId, slot: Slot },
     /// To any replica of the process's lane. `SlotDenial`, unless its log has the slot.
-    DenySlot(crate::SlotClaim),
+    DenySlot(veract_protocol::SlotClaim),
     /// Like `ChangePolicy`, for a key whose permissions may have changed since its last command.
-    ChangeConfirmedPolicy(PolicyCommand, crate::policy::PolicyConfirmation),
+    ChangeConfirmedPolicy(PolicyCommand, veract_protocol::policy::PolicyConfirmation),
     /// Like `ChangeConfirmedPolicy`, with the assignment of a spawn that the command's signer owns.
-    ChangeOwnerPolicy(PolicyCommand, Option<crate::policy::PolicyConfirmation>, Box<Assignment>),
+    ChangeOwnerPolicy(
+        PolicyCommand,
+        Option<veract_protocol::policy::PolicyConfirmation>,
+        Box<Assignment>,
+    ),
     /// To any replica. `Done` if a committed block requires this registry version of all later
     /// proposals. Otherwise the error `Unavailable`, and an idle leader appends a block.
     EnforceRegistryVersion(RegistryVersion),
@@ -427,18 +432,18 @@ pub enum Response {
     State(Signed<StateAnswer>),
     DryRun(Signed<DryRunAnswer>),
     Results(Attested<ExecutionResult>),
-    Report(Box<Signed<crate::LaneReport>>),
+    Report(Box<Signed<veract_protocol::LaneReport>>),
     States {
         heads: Vec<(ProcessId, Slot, Hash)>,
         next_index: Option<u32>,
     },
-    Denial(Box<Signed<crate::OriginDenial>>),
+    Denial(Box<Signed<veract_protocol::OriginDenial>>),
     ChannelAnswers(Vec<Option<ChannelAnswer>>),
     FeedPage(FeedPage),
     Answers(
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCHED_QUERY_COUNT, _>")]
         Vec<Option<Signed<StateAnswer>>>,
     ),
-    CertifiedCheckpoint(Box<crate::CertifiedCheckpoint>),
-    SlotDenial(Box<Signed<crate::SlotDenial>>),
+    CertifiedCheckpoint(Box<veract_protocol::CertifiedCheckpoint>),
+    SlotDenial(Box<Signed<veract_protocol::SlotDenial>>),
 }

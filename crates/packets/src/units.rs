@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Holder, LaneStatus};
-use crate::{Hash, LaneId, NodeId, ProcessId, ShardId, limits::deserialize_list};
+use crate::{Holder, LaneStatus};
+use veract_protocol::{Hash, LaneId, NodeId, ProcessId, ShardId, limits::deserialize_list};
 
 /// The longest list in [`UnitReport::Isolated`].
 pub const MAX_UNANSWERED_SCHEDULERS: usize = 12;
@@ -51,6 +51,6 @@ pub struct ChannelAnswer {
 
 /// Identifies a list of holders. A collision could only misroute messages until the next grant.
 pub fn compute_holder_digest(holders: &[Option<Holder>]) -> u64 {
-    let Hash(bytes) = crate::hash_object(&crate::encode(&holders));
+    let Hash(bytes) = veract_protocol::hash_object(&veract_protocol::encode(&holders));
     u64::from_le_bytes(*bytes.first_chunk().expect("a hash has 32 bytes"))
 }

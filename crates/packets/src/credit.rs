@@ -2,9 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{MILLISECOND, limits::TARGET_BATCH_BYTES};
+use veract_protocol::{MILLISECOND, limits::TARGET_BATCH_BYTES};
 
-/// Times are microseconds, and sizes are those of [`crate::Message::estimate_size`].
+/// Times are microseconds, and sizes are those of [`veract_protocol::Message::estimate_size`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Credit {
     /// The least average time between proposals while one is uncertified.

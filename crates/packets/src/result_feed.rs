@@ -7,7 +7,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{
+use veract_protocol::{
     BlockHeader, Domain, ExecutionResult, Hash, Height, NodeRole, PublicKey, ShardId, Signed,
     Statement, Timestamp,
 };

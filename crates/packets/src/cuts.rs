@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId};
+use veract_protocol::{Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CutPacket {
