@@ -3,6 +3,7 @@
 //! Each model has a `Mutation` type that removes one rule. The tests require a counterexample for
 //! every mutation, which shows both that the rule is necessary and that the properties can fail.
 
+pub mod archive;
 pub mod cuts;
 pub mod gate;
 pub mod grants;

@@ -98,7 +98,7 @@ pub(crate) struct Poll {
 }
 
 /// Returns how many of `member_count` disks may be rolled back and not yet caught up at once.
-pub(crate) fn get_rollback_tolerance(member_count: usize) -> usize {
+pub fn get_rollback_tolerance(member_count: usize) -> usize {
     if member_count < 5 { 1 } else { (member_count / 5).max(2) }
 }
 

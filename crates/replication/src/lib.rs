@@ -24,7 +24,7 @@ use std::sync::Arc;
 
 use borsh::BorshSerialize;
 pub use certificate_query_wire::{CertificateQueryAnswer, CertificateQueryMessage};
-pub use gate::{DiskOrigin, is_restart_quorum};
+pub use gate::{DiskOrigin, get_rollback_tolerance, is_restart_quorum};
 pub use later_sets::excludes_later_sets;
 pub use log::read_batch;
 pub use observed_certificates::ObservedCertificates;
