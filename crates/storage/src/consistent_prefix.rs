@@ -10,14 +10,14 @@ use std::{
 
 use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{
-    Block, Cut, EntryFlags, Generation, HashedBlock, Height, LaneId, Message, NodeId, ProcessId,
-    PublicKey, RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp, ensure,
-    get_first_term, get_term_epoch,
+    Block, Cut, EntryFlags, Generation, HashedBlock, Height, LaneHead, LaneId, Message, NodeId,
+    ProcessId, PublicKey, RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp,
+    ensure, get_first_term, get_term_epoch,
 };
 
 use crate::{
     LaneStateMachine,
-    cuts::{CutLog, has_head},
+    cuts::{CutLog, has_head, read_last_cut},
     reader::{Reader, convert_store_error},
     state_machine::get_required_version,
 };
@@ -57,11 +57,22 @@ impl<'a> Prefix<'a> {
         for (image, ..) in copies.iter().filter(|(_, lane, _)| *lane == LaneId::CUTS) {
             CutLog::open(image.store(), parameters.lane_count.into());
         }
-        let mut lanes = BTreeMap::new();
-        for lane in BTreeSet::from_iter(copies.iter().map(|(_, lane, _)| *lane)) {
+        let (mut lanes, mut last_cut) = (BTreeMap::new(), None::<(&StoreImage, Cut)>);
+        // The log of cuts has a higher id than the data lanes, whose selection follows from it.
+        for lane in BTreeSet::from_iter(copies.iter().map(|(_, lane, _)| *lane)).into_iter().rev() {
             let lane_copies = Vec::from_iter(copies.iter().filter(|copy| copy.1 == lane).copied());
-            let replica_count = registry.get_replicas(lane).len();
-            lanes.insert(lane, select_copy(lane, &lane_copies, replica_count)?);
+            let selected = match &last_cut {
+                Some((image, cut)) => {
+                    select_cut_copy(&cut.heads[usize::from(lane.0)], image, &lane_copies)?
+                }
+                None => select_raft_copy(lane, &lane_copies, registry.get_replicas(lane).len())?,
+            };
+            if lane == LaneId::CUTS {
+                let lane_count = parameters.lane_count.into();
+                let cut = read_last_cut(&selected.log, selected.height, lane_count)?;
+                last_cut = cut.map(|(_, cut)| (selected.image, cut));
+            }
+            lanes.insert(lane, selected);
         }
         let (registry, registry_update) = match lanes.get(&LaneId::CONTROL) {
             Some(control) => replay_registry(&control.log, registry)?,
@@ -224,7 +235,7 @@ impl<'a> Prefix<'a> {
     }
 
     /// Whether a cut has committed the lanes. Before that, the first cut finds their closed prefix.
-    fn has_generation(&self) -> bool {
+    pub fn has_generation(&self) -> bool {
         let has_generation = |log: &LaneLog| {
             log.find_height_before_term(Generation::MIN_NUMBER) < log.get_last_height()
         };
@@ -273,8 +284,42 @@ impl<'a> Prefix<'a> {
     }
 }
 
-/// Returns the copy of `lane` that would win an election, which has every certified block of the others.
-fn select_copy<'a>(
+/// Returns the copy of a data lane that has `head`, which the last cut of `cut_image` names. The terms
+/// of the copies decide nothing: a later generation may never have been certified.
+fn select_cut_copy<'a>(
+    head: &LaneHead,
+    cut_image: &StoreImage,
+    copies: &[LaneCopy<'a>],
+) -> Result<LanePrefix<'a>> {
+    let logs = copies.iter().map(|(image, lane, _)| (*image, image.store().open_lane(*lane)));
+    let get_rank = |(image, log): &(&StoreImage, LaneLog)| {
+        (has_head(log, head), std::ptr::eq(*image, cut_image))
+    };
+    let (image, log) = logs.clone().max_by_key(get_rank).expect("the lane has a copy");
+    let height = log.get_last_height();
+    for (_, other) in logs {
+        // A lane's leader commits a cut's blocks before its node has stored that cut.
+        let shared_height = other.get_committed_height().min(head.height).min(height);
+        check_shared_prefix(head.lane, &log, &other, shared_height)?;
+    }
+    Ok(LanePrefix { image, log, height, final_height: height.min(head.height) })
+}
+
+/// Fails unless `log` has the first `height` blocks of `other`.
+fn check_shared_prefix(lane: LaneId, log: &LaneLog, other: &LaneLog, height: Height) -> Result<()> {
+    ensure!(
+        height <= log.get_last_height()
+            && log.get_root(height).map_err(convert_store_error)?
+                == other.get_root(height).map_err(convert_store_error)?,
+        Inadmissible,
+        "the backups hold different histories of lane {lane} at height {height}"
+    );
+    Ok(())
+}
+
+/// Returns the copy of the Raft log `lane` that would win an election, which has every certified
+/// block of the others.
+fn select_raft_copy<'a>(
     lane: LaneId,
     copies: &[LaneCopy<'a>],
     replica_count: usize,
@@ -288,13 +333,7 @@ fn select_copy<'a>(
     let (mut final_height, mut same_term_heights) = (0, Vec::new());
     for (other, (.., node_key)) in logs.iter().zip(copies) {
         let committed_height = other.get_committed_height();
-        ensure!(
-            committed_height <= height
-                && log.get_root(committed_height).map_err(convert_store_error)?
-                    == other.get_root(committed_height).map_err(convert_store_error)?,
-            Inadmissible,
-            "the backups hold different histories of lane {lane} at height {committed_height}"
-        );
+        check_shared_prefix(lane, log, other, committed_height)?;
         final_height = final_height.max(committed_height);
         let (other_term, other_height) = get_position(other);
         same_term_heights.extend((other_term == term).then_some((other_height, *node_key)));

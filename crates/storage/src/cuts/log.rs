@@ -56,7 +56,7 @@ pub fn has_head(log: &LaneLog, head: &LaneHead) -> bool {
 }
 
 /// Returns the last cut at or below `height`, with its block. It blocks only after a restart.
-fn read_last_cut(
+pub fn read_last_cut(
     log: &LaneLog,
     height: Height,
     lane_count: usize,

@@ -20,7 +20,7 @@ use block_checker::{BlockChecker, MAX_INLINE_BYTES};
 use block_server::{BlockRequest, BlockServer};
 use fetcher::Fetcher;
 pub use followed_lane::FollowedLane;
-pub use log::{CutLog, has_head};
+pub use log::{CutLog, has_head, read_last_cut};
 use proposer::Proposer;
 pub use pusher::Pusher;
 use veract_packets::{CutPacket, LaneBase, Packet};

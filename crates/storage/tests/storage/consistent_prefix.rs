@@ -9,6 +9,48 @@ use veract_storage::Prefix;
 
 const HOUR: u64 = 3_600 * SECOND;
 
+fn build_image(network: &TestNetwork) -> StoreImage {
+    let (disk, network_id) = (Arc::new(MemoryDisk::new(0)), network.registry.network_id());
+    let store = Store::open(disk.clone(), network_id, StoreOptions::default()).unwrap();
+    for (lane, blocks) in &network.lanes {
+        blocks.iter().for_each(|block| store.open_lane(*lane).append(block.clone()));
+    }
+    store.sync().unwrap();
+    StoreImage::open(disk, network_id).unwrap()
+}
+
+#[test]
+fn uncertified_generation_of_a_partitioned_leader_replaces_no_certified_block() {
+    let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+    let (lane, mut majority) = (LaneId(0), TestNetwork::new(parameters));
+    majority.generation = Generation::MIN_NUMBER;
+    majority.append_block(lane, Vec::from([Record::Blob("shared".into())]));
+    majority.append_cut();
+    let mut partitioned = majority.clone();
+    partitioned.generation += 1;
+    partitioned.append_block(lane, Vec::from([Record::Blob("uncertified".into())]));
+    partitioned.append_cut();
+    for _ in 0..2 {
+        majority.append_block(lane, Vec::from([Record::Blob("certified".into())]));
+        majority.append_cut();
+    }
+    for is_committed in [false, true] {
+        let images = [&majority, &partitioned].map(build_image);
+        let majority_log = images[0].store().open_lane(lane);
+        majority_log.set_committed_height(if is_committed { 3 } else { 1 });
+        let mut copies = Vec::from_iter(
+            images.iter().flat_map(|image| [lane, LaneId::CUTS].map(|lane| (image, lane, None))),
+        );
+        for _ in 0..2 {
+            copies.reverse();
+            let prefix = Prefix::select(&copies, &majority.registry).unwrap();
+            assert_eq!(prefix.get_effective_height(lane), Ok(3));
+            assert_eq!(prefix.lanes[&lane].log.get_root(3), majority_log.get_root(3));
+            assert_eq!(prefix.count_excluded_blocks(), 0);
+        }
+    }
+}
+
 /// Returns how many blocks a restore excludes if lane 1 has a delivery from `source_slot` of a process
 /// with one slot in lane 0, and one block an hour later. Lane 0 is two hours ahead.
 fn count_excluded_blocks(source_slot: Slot, is_from_earlier_release: bool) -> u64 {
@@ -42,13 +84,7 @@ fn count_excluded_blocks(source_slot: Slot, is_from_earlier_release: bool) -> u6
     network.time += HOUR;
     network.grant_lane(LaneId(1), NodeId(0));
 
-    let (disk, network_id) = (Arc::new(MemoryDisk::new(0)), network.registry.network_id());
-    let store = Store::open(disk.clone(), network_id, StoreOptions::default()).unwrap();
-    for (lane, blocks) in &network.lanes {
-        blocks.iter().for_each(|block| store.open_lane(*lane).append(block.clone()));
-    }
-    store.sync().unwrap();
-    let image = StoreImage::open(disk, network_id).unwrap();
+    let image = build_image(&network);
     let copies = Vec::from_iter(network.lanes.keys().map(|lane| (&image, *lane, None)));
     let mut prefix = Prefix::select(&copies, &network.registry).unwrap();
     prefix.exclude_orphaned_deliveries().unwrap();

@@ -14,7 +14,7 @@ use crate::failure::{Classify, CommandResult, Failure};
 /// Where one lane of the base ends.
 pub(super) struct BaseEnd {
     lane: LaneId,
-    /// The term and height of the last block. A block of a later term may replace uncommitted ones.
+    /// The term and height of the last block that counts. A block of a later term may replace uncommitted ones.
     position: (Option<u64>, Height),
     committed_height: Height,
     committed_root: Hash,
@@ -27,8 +27,12 @@ pub(super) fn read_base_ends(base: &Path, registry: &Registry) -> CommandResult<
     let copies = Vec::from_iter(lanes.map(|lane| (&image, lane, None)));
     let prefix = Prefix::select(&copies, registry).or_check_failed()?;
     let read_end = |(&lane, selected): (&LaneId, &LanePrefix)| {
-        let (position, committed_height) =
-            (get_position(&selected.log), selected.log.get_committed_height());
+        let committed_height = selected.log.get_committed_height();
+        // Under cuts, the log of cuts decides which later blocks of a data lane count.
+        let is_raft_log =
+            registry.parameters().get_committing_lane(lane) == lane || !prefix.has_generation();
+        let height = if is_raft_log { selected.log.get_last_height() } else { committed_height };
+        let position = (selected.log.get_term(height), height);
         let committed_root = selected.log.get_root(committed_height).or_check_failed()?;
         Ok(BaseEnd { lane, position, committed_height, committed_root })
     };
