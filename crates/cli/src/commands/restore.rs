@@ -4,6 +4,7 @@
 //! gates know that it was restored, and wait until its peers can refill it or an operator accepts
 //! the loss.
 
+mod ownership;
 mod registry;
 
 use std::cmp::Reverse;
@@ -13,10 +14,11 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file, read_registry};
-use veract_log_store::{ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
+use veract_log_store::{RESTORE_MARKER_NAME, ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 use veract_protocol::{LaneId, NodeRole, PublicKey, RecoveryEpoch, Registry};
 use veract_storage::Prefix;
 
+use self::ownership::transfer_ownership;
 use self::registry::LatestRegistry;
 use super::backup::{
     LostHeights, create_client, describe_copy_error, list_all_lanes, list_node_lanes,
@@ -111,6 +113,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let created_at = backups.iter().map(|backup| backup.record.created_at).min().unwrap_or(0);
     let record = BackupRecord::new(network_id, created_at, heights);
     record.write(&config.data_directory)?;
+    transfer_ownership(&config, &config.data_directory.join(RESTORE_MARKER_NAME))?;
 
     let excluded_count = prefix.count_excluded_blocks();
     let mut result = serde_json::json!(record);

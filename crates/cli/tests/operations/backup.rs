@@ -218,3 +218,25 @@ fn workers_restart_at_a_recovery_without_their_program_file() {
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
     assert_eq!(run_json(path, &send)["slot"], 2);
 }
+
+#[test]
+fn restored_files_belong_to_the_owner_of_the_key() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let cluster = start_cluster(crate::user::MINIMAL_LAYOUT);
+    let (path, config) = (&cluster.directory().0, "--config nodes/storage-0/node.toml");
+    run_json(path, &format!("backup {config} --out saved"));
+    cluster.kill_all_nodes().unwrap();
+    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+    // Only root can change an owner. Any other user restores its own node.
+    let key_file = path.join("nodes/storage-0/node.key");
+    _ = chown(&key_file, Some(65_534), Some(65_534));
+    run_json(path, &format!("restore saved {config}"));
+    let get_owner = |path: &Path| path.metadata().unwrap().uid();
+    for name in ["", "store.lock", "backup.toml", "wal", "wal/0000000000000000.wal"] {
+        assert_eq!(
+            get_owner(&path.join("data/storage-0").join(name)),
+            get_owner(&key_file),
+            "{name}"
+        );
+    }
+}
