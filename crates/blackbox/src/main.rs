@@ -50,7 +50,7 @@ struct LocalArguments {
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
     /// Copy the logs of the nodes to this directory at the end
-    #[arg(long, value_name = "DIRECTORY")]
+    #[arg(long, value_name = "DIRECTORY", value_parser = parse_local_path)]
     log_directory: Option<PathBuf>,
 }
 
@@ -107,6 +107,10 @@ fn main() -> ExitCode {
         eprintln!("error: {error:#}");
         ExitCode::from(2)
     })
+}
+
+fn parse_local_path(text: &str) -> veract_config::Result<PathBuf> {
+    veract_config::check_local_path(text.as_ref()).map(|()| text.into())
 }
 
 fn print_report(run: impl Future<Output = Result<Report>>) -> Result<ExitCode> {

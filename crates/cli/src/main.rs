@@ -14,6 +14,7 @@ mod message_template;
 mod options;
 mod output;
 mod output_file;
+mod path_arguments;
 mod retry;
 mod submission;
 mod trace_display;
@@ -21,7 +22,7 @@ mod verification;
 
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 const EXIT_CODES: &str = "Exit codes: 0 success, 1 a verification or check failed, \
                           2 bad usage or input, 3 unavailable or outcome unknown.";
@@ -37,7 +38,9 @@ struct Cli {
 }
 
 fn main() -> ExitCode {
-    let Cli { options, command } = Cli::parse();
+    let matches = path_arguments::restrict_path_arguments(Cli::command()).get_matches();
+    let Cli { options, command } =
+        Cli::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     match command.run(&options) {
         Ok(()) => ExitCode::SUCCESS,
         Err(failure) => {

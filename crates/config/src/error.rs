@@ -21,6 +21,8 @@ pub enum ConfigError {
     MissingKeyFile(PathBuf),
     #[error("{} has no backup.toml, so it is no backup or its copy was interrupted", .0.display())]
     IncompleteBackup(PathBuf),
+    #[error("{path} {cause}. For a local file of that name, write ./{path}")]
+    NonlocalPath { path: PathBuf, cause: &'static str },
     #[error("invalid network layout: {0}")]
     InvalidLayout(String),
 }

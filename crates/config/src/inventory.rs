@@ -83,6 +83,8 @@ impl Inventory {
     pub fn read(path: &Path) -> Result<Self> {
         let inventory: Self = read_toml(path)?;
         check_version(path, inventory.version.unwrap_or(INVENTORY_VERSION), INVENTORY_VERSION)?;
+        (inventory.data_directory.as_deref().map_or(Ok(()), crate::check_local_path))
+            .map_err(|error| ConfigError::invalid_file(path, error))?;
         Ok(inventory)
     }
 

@@ -7,6 +7,7 @@ mod error;
 mod file;
 mod inventory;
 mod key_file;
+mod local_path;
 mod network_file;
 mod node_config;
 mod report;
@@ -21,6 +22,7 @@ pub use file::{
 };
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
+pub use local_path::check_local_path;
 pub use network_file::{
     apply_registry_file, apply_registry_updates, encode_registry_file, get_node_registry_path,
     get_registry_path, read_genesis_registry, read_registry, read_registry_updates,

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::file::{check_version, read_toml};
+use crate::{ConfigError, Result, check_local_path};
 
 pub(crate) const NODE_CONFIG_VERSION: u32 = 1;
 
@@ -73,11 +73,12 @@ impl NodeConfig {
         let mut config: Self = read_toml(path)?;
         check_version(path, config.version, NODE_CONFIG_VERSION)?;
         let directory = path.parent().unwrap_or(path);
-        [&mut config.network_file, &mut config.key_file, &mut config.data_directory]
-            .into_iter()
-            .chain(&mut config.added_volumes)
-            .chain(&mut config.pid_file)
-            .for_each(|path| *path = directory.join(&*path));
+        let paths = [&mut config.network_file, &mut config.key_file, &mut config.data_directory];
+        for entry in paths.into_iter().chain(&mut config.added_volumes).chain(&mut config.pid_file)
+        {
+            check_local_path(entry).map_err(|error| ConfigError::invalid_file(path, error))?;
+            *entry = directory.join(&*entry);
+        }
         Ok(config)
     }
 

@@ -168,3 +168,36 @@ fn dispute_check_without_any_answer_gives_no_verdict() {
     cluster.kill_node("compute-2").unwrap();
     assert_failure(path, &check, 3, "no verdict: none of the compute units");
 }
+
+#[test]
+fn no_path_argument_or_setting_takes_a_url_for_a_local_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, url) = (directory.path(), "s3://bucket/monday");
+    for command in [
+        "backup --config node.toml --out",
+        "backup --config node.toml --out saved --base",
+        "restore --config node.toml",
+        "cluster up --dir",
+        "key generate --out",
+        "new",
+        "network init inventory.toml --out",
+        "audit --network",
+        "bench market --trace",
+    ] {
+        assert_failure(path, &format!("{command} {url}"), 2, "is a URL or a remote location");
+    }
+    assert_failure(path, "backup --config node.toml --out -", 2, "standard input or output");
+    assert_failure(path, "key generate --out=~/user.key", 2, "no shell has expanded");
+    assert_eq!(fs::read_dir(path).unwrap().count(), 0);
+
+    let inventory = format!("data_directory = '{url}'\nnodes = []");
+    fs::write(path.join("inventory.toml"), inventory).unwrap();
+    assert_failure(path, "network init inventory.toml --out network", 2, "is a URL");
+    let config = format!(
+        "version = 1\nnetwork_file = 'network.toml'\nkey_file = 'node.key'\ndata_directory = 'data'\n\
+         added_volumes = ['{url}']\nlisten_address = '127.0.0.1:0'\nhttp_listen_address = '127.0.0.1:0'"
+    );
+    fs::write(path.join("node.toml"), config).unwrap();
+    assert_failure(path, "node --config node.toml", 2, "is a URL");
+    run_json(path, "key generate --out ./nas:user.key");
+}
