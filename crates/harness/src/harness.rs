@@ -285,7 +285,7 @@ impl Harness {
             previous: process.log_hash(),
             slot: process.slot() + 1,
             timestamp: self.time,
-            flags: EntryFlags::new(&message, is_module_missing, false),
+            flags: EntryFlags::new(self.shard_count, is_module_missing, false),
             message,
         });
         let previous_timer = process.timer();

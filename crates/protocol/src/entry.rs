@@ -4,9 +4,7 @@ use std::{io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{
-    Body, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value,
-};
+use crate::{Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value};
 
 /// Returns the log hash of `process` at slot 0.
 pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Hash {
@@ -14,8 +12,11 @@ pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Ha
 }
 
 /// What an entry's result depends on besides its message and time. A replay reads it from the log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
-pub struct EntryFlags(u8);
+///
+/// The low byte holds the flags. With [`EntryFlags::VERSION_6`], a byte of marks and the shard count
+/// follow. No mark is defined, so decoding refuses each.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EntryFlags(u32);
 
 impl EntryFlags {
     /// A guest's spawn or upgrade whose module the proposal's registry version lacks. It fails on
@@ -23,44 +24,77 @@ impl EntryFlags {
     pub const MODULE_MISSING: Self = Self(1);
     /// The process was paused. The slot fires no timer, and defers a message instead of handling it.
     pub const PAUSED: Self = Self(2);
-    /// An upgrade whose limits grow with the state. Every upgrade has it, except in older logs.
+    /// An upgrade's limits grow with the state.
     pub const SCALED_LIMITS: Self = Self(4);
-    /// A delivered upgrade, which fails if a process has sent it and the two modules' interfaces are
-    /// incompatible. Every delivered upgrade has it, except in older logs.
+    /// A process's upgrade fails if the two modules' interfaces are incompatible.
     pub const CHECKED_INTERFACE: Self = Self(8);
-    /// Messages and timers run in the order of their arrival and wake times. Every entry has it, except in older logs.
+    /// Messages and timers run in the order of their arrival and wake times.
     pub const ARRIVAL_ORDER: Self = Self(16);
-    /// The slot follows version 5 of the VM's rules. Every entry has it, except in older logs.
+    /// With `ARRIVAL_ORDER`, the slot follows version 5 of the VM's rules.
     pub const VERSION_5: Self = Self(32);
+    /// The slot follows the VM's current rules. Every entry has it, except in older logs.
+    pub const VERSION_6: Self = Self(64);
 
-    pub fn new(message: &Message, is_module_missing: bool, is_paused: bool) -> Self {
-        let select = |flag: Self, is_set| flag.0 * u8::from(is_set);
-        let is_upgrade = message.body().is_some_and(Body::is_upgrade);
+    /// The four flags from `SCALED_LIMITS` to `VERSION_5`. `VERSION_6` implies them, and excludes their bits.
+    const LEGACY_BITS: u32 = 0b11_1100;
+    /// The bits of the flags and marks that may accompany a shard count.
+    const CURRENT_BITS: u32 = Self::MODULE_MISSING.0 | Self::PAUSED.0 | Self::VERSION_6.0;
+
+    /// Returns the flags of a new entry in a network with `shard_count` shards.
+    pub fn new(shard_count: u16, is_module_missing: bool, is_paused: bool) -> Self {
+        let select = |flag: Self, is_set| flag.0 * u32::from(is_set);
         Self(
-            Self::ARRIVAL_ORDER.0
-                | Self::VERSION_5.0
+            Self::VERSION_6.0
                 | select(Self::MODULE_MISSING, is_module_missing)
                 | select(Self::PAUSED, is_paused)
-                | select(Self::SCALED_LIMITS, is_upgrade)
-                | select(Self::CHECKED_INTERFACE, is_upgrade && message.source().is_some()),
+                | u32::from(shard_count) << u16::BITS,
         )
     }
 
+    /// Whether these flags have or imply `flag`.
     pub fn contains(self, flag: Self) -> bool {
-        self.0 & flag.0 != 0
+        let implied_bits = if self.0 & Self::VERSION_6.0 == 0 { 0 } else { Self::LEGACY_BITS };
+        (self.0 | implied_bits) & flag.0 != 0
     }
 
     pub fn is_module_missing(self) -> bool {
         self.contains(Self::MODULE_MISSING)
     }
+
+    /// The version of the VM's rules, from 3 to 6. Those of version 3 also serve the earlier ones.
+    pub fn version(self) -> u8 {
+        let flags = [Self::ARRIVAL_ORDER, Self::VERSION_5, Self::VERSION_6];
+        3 + flags.into_iter().take_while(|flag| self.contains(*flag)).count() as u8
+    }
+
+    /// The network's shard count when the entry was signed; `None` before version 6.
+    pub fn shard_count(self) -> Option<u16> {
+        self.contains(Self::VERSION_6).then_some((self.0 >> u16::BITS) as u16)
+    }
+}
+
+impl BorshSerialize for EntryFlags {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self.contains(Self::VERSION_6) {
+            true => self.0.serialize(writer),
+            false => (self.0 as u8).serialize(writer),
+        }
+    }
 }
 
 impl BorshDeserialize for EntryFlags {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        match u8::deserialize_reader(reader)? {
-            bits @ 0..64 => Ok(Self(bits)),
-            _ => Err(io::Error::new(io::ErrorKind::InvalidData, "an entry has an unknown flag")),
+        let first_byte = u8::deserialize_reader(reader)?;
+        if u32::from(first_byte) < Self::VERSION_6.0 {
+            return Ok(Self(first_byte.into()));
         }
+        let (marks, shard_count) = <(u8, u16)>::deserialize_reader(reader)?;
+        let bits = u32::from(u16::from_le_bytes([first_byte, marks]));
+        if bits & !Self::CURRENT_BITS != 0 {
+            let text = format!("an entry has the unknown flags {first_byte} or marks {marks}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, text));
+        }
+        Ok(Self(bits | u32::from(shard_count) << u16::BITS))
     }
 }
 

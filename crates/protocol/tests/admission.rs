@@ -216,3 +216,35 @@ fn log_parts_are_small_and_rebuild_the_heads_and_process_counts() {
         processes.into_iter().all(|id| (copy.get_head(id), copy.get_sequence(id)) == (head, 7))
     );
 }
+
+#[test]
+fn entry_with_another_shard_count_is_refused() {
+    let shard_count = Parameters::default().shard_count;
+    for entry_count in [0, shard_count - 1, shard_count, shard_count + 1] {
+        let (mut network, process) = start_process();
+        let message = sign_message(&mut network, process);
+        let flags = EntryFlags::new(entry_count, false, false);
+        let entry = HashedEntry::new(Entry { flags, ..network.build_entry(message).into_entry() });
+        let proposal = network.build_proposal(vec![entry]);
+        match admission::verify_proposal(&network.registry, &proposal) {
+            Ok(()) => assert_eq!(entry_count, shard_count),
+            Err(error) => assert!(error.to_string().contains("has the shard count"), "{error}"),
+        }
+    }
+}
+
+#[test]
+fn only_known_flags_and_marks_are_decoded() {
+    assert_eq!(encode(&EntryFlags::new(800, false, true)), [66, 0, 0x20, 0x03]);
+    for (bits, marks) in
+        (64..=u8::MAX).flat_map(|bits| (0..=u8::MAX).map(move |marks| (bits, marks)))
+    {
+        let expected =
+            (bits < 68 && marks == 0).then(|| EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0));
+        assert_eq!(
+            decode(&[bits, marks, 0x20, 0x03]).ok(),
+            expected,
+            "flags {bits}, marks {marks}"
+        );
+    }
+}

@@ -71,8 +71,11 @@ impl Generator {
             }),
         };
         let (previous, slot) = (Hash(self.draw_bytes()), self.draw_number());
-        let fields = (previous, slot, self.draw_number(), self.0.random::<bool>(), message);
-        decode(&encode(&fields)).unwrap()
+        let flags = match self.0.random() {
+            true => EntryFlags::new(self.draw_number() as u16, self.0.random(), self.0.random()),
+            false => decode(&[self.0.random_range(0..2)]).unwrap(),
+        };
+        HashedEntry::new(Entry { previous, slot, timestamp: self.draw_number(), flags, message })
     }
 
     fn draw_evidence(&mut self) -> Evidence {
@@ -240,4 +243,25 @@ fn encoding_of_version_1_is_unchanged() {
         "9866fe1cc7a1db5aba011fd86841c53bd9f881224e87535cbd8ae9bf37c6772b"
     );
     assert_eq!(HashedBlock::new(Block::clone(&block)).bytes(), block.bytes());
+}
+
+#[test]
+fn entry_of_version_6_adds_at_most_one_byte() {
+    let mut generator = Generator(StdRng::seed_from_u64(0));
+    let (mut block, entry) = (generator.draw_block(0), generator.draw_entry().into_entry());
+    let mut records = std::iter::repeat_with(|| generator.draw_record());
+    let Some(Record::Proposal(proposal)) =
+        records.find(|record| matches!(record, Record::Proposal(_)))
+    else {
+        unreachable!("the iterator is endless")
+    };
+    let mut measure_block = |flags| {
+        let mut proposal = proposal.clone();
+        proposal.entries = vec![HashedEntry::new(Entry { flags, ..entry.clone() })];
+        block.records = vec![Record::Proposal(proposal)];
+        HashedBlock::new(block.clone()).bytes().len()
+    };
+    let legacy_size = measure_block(decode(&[16 | 32]).unwrap());
+    let sizes = [127, 16_383].map(|count| measure_block(EntryFlags::new(count, false, false)));
+    assert_eq!(sizes, [legacy_size, legacy_size + 1]);
 }

@@ -400,27 +400,25 @@ fn pause_admits_only_the_operations_of_a_controller() {
 }
 
 #[test]
-fn scheduler_can_neither_invent_a_pause_nor_withhold_the_limits_of_an_upgrade() {
-    let Fixture { mut network, process, module, .. } = Fixture::new();
-    let check_entry = |network: &mut TestNetwork, action, flag_bits: u8| {
-        let flags: EntryFlags = borsh::from_slice(&[flag_bits]).unwrap();
+fn scheduler_can_neither_invent_a_pause_nor_withhold_the_current_rules() {
+    let Fixture { mut network, process, .. } = Fixture::new();
+    let check_entry = |network: &mut TestNetwork, flags| {
         let message = network.sign_message(&derive_key("owner"), process, b"");
-        let entry =
-            network.build_entry(ClientMessage { body: Body::new(action, ""), ..message }.into());
+        let entry = network.build_entry(message.into());
         let entry = HashedEntry::new(Entry { flags, ..entry.into_entry() });
         let proposal = network.build_proposal(vec![entry]);
         admission::check_flags(&network.registry, &proposal, |_| Some(get_key("owner"))).is_ok()
     };
-    let [paused, scaled, ordered] = [2, 4, 16 | 32];
-    assert!(check_entry(&mut network, Action::Message, ordered));
-    for incomplete_bits in [0, 16, 32] {
-        assert!(!check_entry(&mut network, Action::Message, incomplete_bits));
+    let shard_count = network.registry.parameters().shard_count;
+    let [unpaused, paused] =
+        [false, true].map(|is_paused| EntryFlags::new(shard_count, false, is_paused));
+    assert!(check_entry(&mut network, unpaused));
+    for legacy_bits in 0..64 {
+        assert!(!check_entry(&mut network, decode(&[legacy_bits]).unwrap()));
     }
-    assert!(check_entry(&mut network, Action::Upgrade(module), ordered | scaled));
-    assert!(!check_entry(&mut network, Action::Upgrade(module), ordered));
-    assert!(!check_entry(&mut network, Action::Message, ordered | paused));
+    assert!(!check_entry(&mut network, paused));
     network.change_policy("owner", Pause(Scope::Process(process))).unwrap();
-    assert!(check_entry(&mut network, Action::Message, ordered | paused));
+    assert!(check_entry(&mut network, paused));
 }
 
 #[test]
@@ -487,28 +485,6 @@ fn owners_pause_applies_after_a_spawn_in_the_same_proposal_unless_its_module_is_
         let proposal = network.build_proposal(entries.into());
         let result = admission::check_flags(&network.registry, &proposal, |_| None);
         assert_eq!(result.is_ok(), is_module_missing, "{result:?}");
-    }
-}
-
-#[test]
-fn scheduler_cannot_withhold_the_interface_check_of_a_delivered_upgrade() {
-    let Fixture { mut network, process, module, .. } = Fixture::new();
-    let entry = network.build_entry(Message::Delivery(Delivery {
-        source: process,
-        source_slot: 1,
-        outbox_index: 0,
-        target: process,
-        sequence: 1,
-        cascade: CascadeId([0; 16]),
-        body: Body::new(Action::Upgrade(module), ""),
-    }));
-    // `SCALED_LIMITS`, `ARRIVAL_ORDER` and `VERSION_5`.
-    let unchecked_flags = borsh::from_slice(&[4 | 16 | 32]).unwrap();
-    for (flags, is_admissible) in [(entry.flags, true), (unchecked_flags, false)] {
-        let entry = HashedEntry::new(Entry { flags, ..entry.clone().into_entry() });
-        let proposal = network.build_proposal(vec![entry]);
-        let result = admission::check_flags(&network.registry, &proposal, |_| None);
-        assert_eq!(result.is_ok(), is_admissible);
     }
 }
 

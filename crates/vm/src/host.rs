@@ -48,8 +48,9 @@ pub struct SlotContext {
     pub timestamp: Timestamp,
     /// The microseconds by which the entry's timestamp exceeds `timestamp`.
     pub delay: u64,
-    /// Whether the entry has the flags `ARRIVAL_ORDER` and `VERSION_5`.
-    pub is_version_5: bool,
+    /// The entry's [`veract_protocol::EntryFlags::version`]. In a query it is 6 after an entry of that
+    /// version, and otherwise 3.
+    pub version: u8,
 }
 
 /// One call of the guest's entry point.

@@ -144,6 +144,8 @@ pub struct Process {
     /// `None` unless messages wait for a spawn.
     pub(crate) early_messages: Option<Arc<EarlyMessages>>,
     pub(crate) has_failed_spawn: bool,
+    /// Whether the last entry had `VERSION_6`, whose rules then apply to queries.
+    pub(crate) is_version_6: bool,
 }
 
 impl Process {
@@ -164,6 +166,7 @@ impl Process {
             channels: Channels::default(),
             early_messages: None,
             has_failed_spawn: false,
+            is_version_6: false,
         }
     }
 

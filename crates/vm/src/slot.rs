@@ -60,9 +60,9 @@ pub(crate) fn apply_entry(
 ) -> Result<(Applied, u64), HostError> {
     check_continuity(&process.record, entry)?;
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
-    (executor.flags, executor.max_growth_bytes) = (entry.flags, max_growth_bytes);
+    executor.set_flags(entry.flags);
+    executor.max_growth_bytes = max_growth_bytes;
     let is_ordered = entry.flags.contains(EntryFlags::ARRIVAL_ORDER);
-    executor.context.is_version_5 = is_ordered && entry.flags.contains(EntryFlags::VERSION_5);
     let input = match &entry.message {
         Message::Client(message) => Some((Controller::Key(message.sender), &message.body)),
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
@@ -70,7 +70,7 @@ pub(crate) fn apply_entry(
     };
     executor.is_timer_entry = input.is_none();
     let outcome = match input {
-        Some((sender, body)) if process.guest.is_none() && executor.context.is_version_5 => {
+        Some((sender, body)) if process.guest.is_none() && executor.context.version >= 5 => {
             executor.run_unspawned_slot(process, sender, body)?
         }
         _ if is_ordered => executor.run_ordered_slot(&mut process.guest, input)?,
@@ -79,11 +79,13 @@ pub(crate) fn apply_entry(
     if let Some(GuestState { timers, .. }) = &mut process.guest {
         (process.early_messages, process.has_failed_spawn) = (None, false);
         // A moved timer is due within 1 µs, unless the guest has cancelled it.
-        let SlotContext { is_version_5, timestamp, .. } = executor.context;
-        if is_version_5 && !timers.has_due_timer(timestamp.saturating_add(1)) {
+        let SlotContext { version, timestamp, .. } = executor.context;
+        if version >= 5 && !timers.has_due_timer(timestamp.saturating_add(1)) {
             timers.progress = None;
         }
     }
+    (process.record.shard_count, process.is_version_6) =
+        (executor.context.shard_count, entry.flags.contains(EntryFlags::VERSION_6));
     let total_fuel = executor.total_fuel;
     let cost =
         total_fuel + executor.comparison_cost + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
@@ -120,6 +122,9 @@ pub(crate) fn run_query(
     check_payload(&payload)?;
     let timestamp = guest.get_queue_timestamp().unwrap_or(process.timestamp());
     let mut executor = Executor::new(vm, &process.record, process.slot(), timestamp, fuel_budget);
+    if process.is_version_6 {
+        executor.set_flags(EntryFlags::new(process.record.shard_count, false, false));
+    }
     executor.max_growth_bytes = max_growth_bytes;
     Ok(executor.run_and_discard(guest, Call::new(CallKind::Query, Sender::None, payload))?.0)
 }
@@ -138,8 +143,7 @@ pub(crate) fn run_dry_run(
     let mut state = process.guest.clone();
     // The message would wait, and the deferred ones decide which timers fire before it.
     let has_queue = state.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
-    executor.flags = if has_queue { EntryFlags::PAUSED } else { EntryFlags::ARRIVAL_ORDER };
-    executor.context.is_version_5 = true;
+    executor.set_flags(EntryFlags::new(vm.parameters.shard_count, false, has_queue));
     let outcome = executor.run_ordered_slot(&mut state, Some(input))?;
     Ok(DryRun {
         outcome,
@@ -245,7 +249,7 @@ impl<'a> Executor<'a> {
             slot,
             timestamp,
             delay: 0,
-            is_version_5: false,
+            version: EntryFlags::default().version(),
         };
         Self {
             vm,
@@ -263,6 +267,11 @@ impl<'a> Executor<'a> {
             comparison_cost: 0,
             has_moved_timer: false,
         }
+    }
+
+    fn set_flags(&mut self, flags: EntryFlags) {
+        (self.flags, self.context.version) = (flags, flags.version());
+        self.context.shard_count = self.context.shard_count.max(flags.shard_count().unwrap_or(0));
     }
 
     /// Fires the due timers, then handles `input`, which is `None` for a timer entry.

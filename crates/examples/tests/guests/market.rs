@@ -216,7 +216,8 @@ fn close_timeout_counts_from_the_end_of_a_pause() {
     vm.load_module(veract_examples::AUCTION.bytes).unwrap();
     let mut apply_message = |message, timestamp, is_paused| {
         let (previous, slot) = (auction.log_hash(), auction.slot() + 1);
-        let flags = EntryFlags::new(&message, false, is_paused);
+        let flags =
+            EntryFlags::new(veract_protocol::Parameters::default().shard_count, false, is_paused);
         let entry = HashedEntry::new(Entry { previous, slot, timestamp, flags, message });
         vm.apply(&mut auction, &entry).unwrap().deliveries
     };

@@ -63,8 +63,14 @@ pub fn check_authorization(
         );
     }
     for (entry, member_mask) in entries.iter().zip(member_masks) {
-        let message_id = entry.message_id();
-        entry.message.validate(registry.parameters().shard_count)?;
+        let (message_id, shard_count) = (entry.message_id(), registry.parameters().shard_count);
+        entry.message.validate(shard_count)?;
+        let entry_count = entry.flags.shard_count().unwrap_or(shard_count);
+        ensure!(
+            entry_count == shard_count,
+            Inadmissible,
+            "the entry of message {message_id} has the shard count {entry_count}, expected {shard_count}"
+        );
         ensure!(
             entry.flags.is_module_missing() == check_module(registry, version, &entry.message)?,
             Inadmissible,

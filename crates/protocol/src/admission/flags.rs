@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Body, EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure};
+use crate::{EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure};
 
-/// Refuses a proposal that withholds the VM's current rules or an upgrade's limits or check, or whose flag
-/// `paused` contradicts the registry. `find_owner` returns the owner of a process.
+/// Refuses a proposal that withholds the VM's current rules, or whose flag `paused` contradicts the
+/// registry. `find_owner` returns the owner of a process.
 ///
 /// A proposal with an older version may have that flag without a pause, and may lack it for a pause that
 /// began after its version. The lane accepts such a version only for a short time.
@@ -18,24 +18,9 @@ pub fn check_flags(
     let mut new_owners = BTreeMap::new();
     for entry in &proposal.entries {
         ensure!(
-            entry.flags.contains(EntryFlags::ARRIVAL_ORDER)
-                && entry.flags.contains(EntryFlags::VERSION_5),
+            entry.flags.contains(EntryFlags::VERSION_6),
             Inadmissible,
-            "the entry of message {} lacks the flag arrival_order or version_5",
-            entry.message_id()
-        );
-        let is_upgrade = entry.message.body().is_some_and(Body::is_upgrade);
-        ensure!(
-            entry.flags.contains(EntryFlags::SCALED_LIMITS) == is_upgrade,
-            Inadmissible,
-            "exactly the entry of an upgrade has scaled limits, unlike that of message {}",
-            entry.message_id()
-        );
-        ensure!(
-            entry.flags.contains(EntryFlags::CHECKED_INTERFACE)
-                == (is_upgrade && entry.message.source().is_some()),
-            Inadmissible,
-            "exactly the entry of a delivered upgrade has a checked interface, unlike that of message {}",
+            "the entry of message {} lacks the flag version_6",
             entry.message_id()
         );
         let (process, is_paused) = (entry.process(), entry.flags.contains(EntryFlags::PAUSED));

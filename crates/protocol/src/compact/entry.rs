@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use borsh::BorshDeserialize;
 
 use super::primitives::{create_data_error, read_number, write_number, write_value};
-use crate::{Body, ClientMessage, Delivery, Entry, Message, Payload, Timer};
+use crate::{Body, ClientMessage, Delivery, Entry, EntryFlags, Message, Payload, Timer};
 
 /// The flags, `previous`, the slot, the timestamp, and a timer's three fields.
 pub const MIN_ENTRY_BYTES: usize = 1 + 32 + 1 + 8 + 24 + 1 + 8;
@@ -15,13 +15,15 @@ const KIND_MASK: u8 = 0b11;
 const CLIENT_KIND: u8 = 0;
 const DELIVERY_KIND: u8 = 1;
 const TIMER_KIND: u8 = 2;
-/// The canonical byte of `Entry::flags` follows. Otherwise it is 0.
+/// The canonical `Entry::flags` follow. Without this flag or `SHARD_COUNT_FLAG`, they are 0.
 const MARK_FLAG: u8 = 1 << 2;
 /// The body is canonical. Otherwise it is a plain message: a length and the payload.
 const FULL_BODY_FLAG: u8 = 1 << 3;
 /// A delivery has an `outbox_index`. Otherwise it is 0.
 const OUTBOX_INDEX_FLAG: u8 = 1 << 4;
-const FLAGS_END: u8 = 1 << 5;
+/// The shard count of an entry follows whose only flag is `VERSION_6`. It excludes `MARK_FLAG`.
+const SHARD_COUNT_FLAG: u8 = 1 << 5;
+const FLAGS_END: u8 = 1 << 6;
 
 /// Decodes the entry that starts at one of [`crate::HashedBlock::entry_offsets`].
 pub struct CompactEntry(pub Entry);
@@ -43,9 +45,13 @@ pub fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
     if message.body().is_some_and(|body| !body.is_plain()) {
         flags |= FULL_BODY_FLAG;
     }
-    match *entry_flags == crate::EntryFlags::default() {
-        true => output.push(flags),
-        false => write_value(output, &(flags | MARK_FLAG, entry_flags)),
+    match entry_flags.shard_count() {
+        None if *entry_flags == EntryFlags::default() => output.push(flags),
+        Some(shard_count) if *entry_flags == EntryFlags::new(shard_count, false, false) => {
+            output.push(flags | SHARD_COUNT_FLAG);
+            write_number(output, shard_count.into());
+        }
+        _ => write_value(output, &(flags | MARK_FLAG, entry_flags)),
     }
     write_value(output, previous);
     write_number(output, *slot);
@@ -86,7 +92,13 @@ pub fn read_entry<R: Read>(
     read_payload: impl FnOnce(&mut R, u32) -> io::Result<Payload>,
 ) -> io::Result<Entry> {
     let flags = u8::deserialize_reader(input)?;
-    let entry_flags = if flags & MARK_FLAG == 0 { Default::default() } else { read_value(input)? };
+    let create_error = || create_data_error(format!("entry has the unknown flags {flags:#04x}"));
+    let entry_flags = match flags & (MARK_FLAG | SHARD_COUNT_FLAG) {
+        0 => EntryFlags::default(),
+        MARK_FLAG => read_value(input)?,
+        SHARD_COUNT_FLAG => EntryFlags::new(read_number(input)?, false, false),
+        _ => return Err(create_error()),
+    };
     let (previous, slot) = (read_value(input)?, read_number(input)?);
     let (timestamp, target) = (read_value(input)?, read_value(input)?);
     let read_body = |input: &mut R| match flags & FULL_BODY_FLAG {
@@ -119,7 +131,7 @@ pub fn read_entry<R: Read>(
             wake_time: read_value(input)?,
             source_slot: read_number(input)?,
         }),
-        _ => return Err(create_data_error(format!("entry has the unknown flags {flags:#04x}"))),
+        _ => return Err(create_error()),
     };
     Ok(Entry { previous, slot, timestamp, flags: entry_flags, message })
 }

@@ -48,6 +48,19 @@ pub fn build_identity(registry: &Registry, node_id: NodeId) -> Identity {
     Identity::new(registry, node_id, secret_key)
 }
 
+/// Returns the flags that a scheduler gave `message` before version 6.
+pub fn build_version_5_flags(
+    message: &Message,
+    is_module_missing: bool,
+    is_paused: bool,
+) -> EntryFlags {
+    let is_upgrade = message.body().is_some_and(Body::is_upgrade);
+    let is_checked = is_upgrade && message.source().is_some();
+    let flags = [is_module_missing, is_paused, is_upgrade, is_checked, true, true];
+    let bits = flags.into_iter().rfold(0, |bits, is_set| bits << 1 | u8::from(is_set));
+    crate::decode(&[bits]).expect("an entry may have each of these flags")
+}
+
 /// Builds certified lanes without running nodes.
 #[derive(Clone)]
 pub struct TestNetwork {
@@ -56,6 +69,8 @@ pub struct TestNetwork {
     pub time: Timestamp,
     /// The term of new blocks in data lanes.
     pub generation: u64,
+    /// Whether new entries have version 5, as in an earlier release.
+    pub is_version_5: bool,
     pub lanes: BTreeMap<LaneId, Vec<Arc<HashedBlock>>>,
     heads: ShardState,
     /// The header of the next proposal in each lane.
@@ -77,6 +92,7 @@ impl TestNetwork {
             registry,
             time: START_TIME,
             generation: 1,
+            is_version_5: false,
             lanes: BTreeMap::new(),
             heads,
             next_headers: BTreeMap::new(),
@@ -174,11 +190,17 @@ impl TestNetwork {
         let head = self.heads.get_head(message.target());
         let is_module_missing =
             check_module(&self.registry, self.registry.version(), &message).unwrap_or(false);
+        let flags = match self.is_version_5 {
+            true => build_version_5_flags(&message, is_module_missing, false),
+            false => {
+                EntryFlags::new(self.registry.parameters().shard_count, is_module_missing, false)
+            }
+        };
         let entry = HashedEntry::new(Entry {
             previous: head.log_hash,
             slot: head.slot + 1,
             timestamp: self.time,
-            flags: crate::EntryFlags::new(&message, is_module_missing, false),
+            flags,
             message,
         });
         self.heads.append_entry(&entry, head);

@@ -234,7 +234,8 @@ impl Sequencer {
                 "the lane's leader may not have the pause or its end yet".into(),
             ));
         }
-        let flags = veract_protocol::EntryFlags::new(&message, is_module_missing, is_paused);
+        let shard_count = registry.parameters().shard_count;
+        let flags = veract_protocol::EntryFlags::new(shard_count, is_module_missing, is_paused);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
         let cascade = message.source().map(|_| message.get_cascade(message_id));

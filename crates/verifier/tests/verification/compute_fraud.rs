@@ -15,7 +15,13 @@ pub const SLOT: Slot = 24;
 
 /// Returns a log whose slot [`SLOT`] sends a message and whose next slot sets a timer.
 pub fn build_network() -> (Network, ProcessId) {
-    let (mut network, process) = Network::with_log(SLOT - 1);
+    add_relay_log(Network::new())
+}
+
+/// Adds a process whose log sends a message and sets a timer.
+pub fn add_relay_log(mut network: Network) -> (Network, ProcessId) {
+    let process = network.spawn_process(0);
+    network.extend_log(process, SLOT - 1);
     network.send_message(process, &process.0);
     network.send_message(process, &(network.chain.time + SECOND).to_le_bytes());
     network.extend_log(process, 30);

@@ -97,6 +97,28 @@ fn build_link_files() -> Files {
     files.map(|(name, file)| (name.to_owned(), file)).into()
 }
 
+/// Entries of version 6, alone and after those of version 5.
+fn build_version_6_files() -> Files {
+    let mut network = Network::new();
+    network.chain.is_version_5 = true;
+    let process = network.spawn_process(0);
+    network.extend_log(process, 4);
+    network.chain.is_version_5 = false;
+    network.extend_log(process, 12);
+    let export_file = |network: &Network, slot, level| {
+        network.encode_proof(Proof::Bundle(Box::new(export_bundle(network, process, slot, level))))
+    };
+    let message = network.sign_message(process, b"");
+    let assignment =
+        Proof::Assignment(Box::new(network.chain.clone().append_messages(vec![message])));
+    let files = [
+        ("assignment of version 6", network.encode_proof(assignment)),
+        ("bundle with entries of versions 5 and 6", export_file(&network, 12, Level::Full)),
+        ("bundle from a root of version 6", export_file(&network, 12, Level::Segment)),
+    ];
+    files.map(|(name, file)| (name.to_owned(), file)).into()
+}
+
 fn build_compute_files() -> Files {
     let (network, process) = compute_fraud::build_network();
     let [signer, second_signer, outsider] = network.get_committee(process);
@@ -284,4 +306,11 @@ fn committed_files_with_linked_proposals_keep_their_verdicts() {
 fn committed_files_across_a_recovery_keep_their_verdicts() {
     let vectors = build_vectors(&crate::recoveries::build_files());
     assert_same_verdicts(&load_vectors("proof-files-recovery.json", || vectors));
+}
+
+#[test]
+fn committed_files_with_entries_of_version_6_keep_their_verdicts() {
+    assert_same_verdicts(&load_vectors("proof-files-4.json", || {
+        build_vectors(&build_version_6_files())
+    }));
 }

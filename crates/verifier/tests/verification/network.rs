@@ -172,13 +172,14 @@ impl Network {
             .export_objects(None)
             .map(|(_, bytes)| bytes.to_vec())
             .collect();
-        // The last three objects are a leaf, its group and the root. Each ends with its last child's hash.
+        // The last three objects are a leaf, its group and the root. A group ends with its last leaf's hash.
         let [.., leaf, group, root] = objects.as_mut_slice() else {
             panic!("the state has no memory")
         };
+        let offset = root.windows(32).position(|window| window == hash_object(group).0).unwrap();
         *leaf.last_mut().unwrap() ^= 1;
         *group.last_chunk_mut().unwrap() = hash_object(leaf).0;
-        *root.last_chunk_mut().unwrap() = hash_object(group).0;
+        root[offset..][..32].copy_from_slice(&hash_object(group).0);
         let state_root = hash_object(root);
         veract_vm::restore_process(state_root, |hash| {
             objects.iter().find(|bytes| hash_object(bytes) == hash)

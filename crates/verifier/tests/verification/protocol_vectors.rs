@@ -285,7 +285,10 @@ fn build_rotation_vector() -> Value {
 }
 
 fn build_vectors() -> Value {
-    let (mut network, process) = compute_fraud::build_network();
+    // The golden logs and `proof-files-4.json` have entries of version 6.
+    let mut network = Network::new();
+    network.chain.is_version_5 = true;
+    let (mut network, process) = compute_fraud::add_relay_log(network);
     let signatures = build_edge_case_messages(&network, process).map(|(name, message, is_valid)| {
         json!({ "name": name, "public_key": message.sender, "digest": message.compute_id(), "signature": message.signature, "valid": is_valid })
     });

@@ -19,7 +19,7 @@ impl Executor<'_> {
         input: Option<(Controller, &Body)>,
     ) -> Result<Outcome, HostError> {
         let older_copy = (input.and_then(|(_, body)| body.deferral()))
-            .filter(|deferral| self.context.is_version_5 && !ArrivalQueue::is_origin_of(*deferral));
+            .filter(|deferral| self.context.version >= 5 && !ArrivalQueue::is_origin_of(*deferral));
         let scanned = older_copy.and_then(|copy| Some((copy, get_copy_scan(state.as_ref()?)?)));
         let Some((Deferral { timestamp, .. }, scan)) = scanned else {
             return self.run_timers_and_input(state, input, Timestamp::MAX);

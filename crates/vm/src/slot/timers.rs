@@ -49,7 +49,7 @@ impl Executor<'_> {
             let is_repeated = is_new && id.wake_time <= latest_wake_time;
             let is_polling = may_poll && is_repeated && id.wake_time == self.context.timestamp;
             // A loop whose every call ends a slot shows only in the length of the wait.
-            let is_loop = if self.context.is_version_5 {
+            let is_loop = if self.context.version >= 5 {
                 (is_repeated && (progress.has_loop || self.has_moved_timer))
                     || (is_polling && detector.has_loop())
                     || progress.is_stalled()
@@ -92,7 +92,7 @@ impl Executor<'_> {
                 break;
             }
         }
-        if self.context.is_version_5 {
+        if self.context.version >= 5 {
             guest.timers.progress = if guest.timers.has_due_timer(cutoff) {
                 progress.record_slot(has_progress, self.has_moved_timer);
                 Some(progress.into())

@@ -26,9 +26,11 @@ pub struct RootObject {
     /// What version 4 adds. In a root of that version it is present.
     arrival_queue: Option<ArrivalQueue>,
     backlog: Backlog,
+    /// Whether the root has version 6, which has the fields of version 5 even if they are empty.
+    is_version_6: bool,
 }
 
-/// What version 5 adds. A root has that version unless this has the default value.
+/// What version 5 adds. An earlier entry's root has that version unless this has the default value.
 #[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
 struct Backlog {
     early_pages: Vec<Hash>,
@@ -68,6 +70,7 @@ struct TimersRecord {
 impl RootObject {
     pub fn from_process(process: &Process) -> Self {
         let (record, channels) = (process.record, process.channels.clone());
+        let is_version_6 = process.is_version_6;
         let Some(guest) = &process.guest else {
             let extension = Extension { unspawned_channels: channels, ..Extension::default() };
             return Self {
@@ -81,6 +84,7 @@ impl RootObject {
                     has_failed_spawn: process.has_failed_spawn,
                     ..Backlog::default()
                 },
+                is_version_6,
             };
         };
         let extension = Extension {
@@ -112,7 +116,15 @@ impl RootObject {
                 .map(|(index, group)| (index as u16, get_group_hashes(group).hash))
                 .collect(),
         };
-        Self { record, guest: Some(guest), extension, deferred, arrival_queue, backlog }
+        Self {
+            record,
+            guest: Some(guest),
+            extension,
+            deferred,
+            arrival_queue,
+            backlog,
+            is_version_6,
+        }
     }
 
     /// Returns the process, given the children of this root; `None` if its timers or messages are invalid.
@@ -122,7 +134,8 @@ impl RootObject {
         timer_pages: Vec<Arc<TimerPage>>,
         early_pages: Vec<Arc<MessagePage>>,
     ) -> Option<Process> {
-        let Self { record, guest, extension, deferred, arrival_queue, backlog } = self;
+        let Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 } =
+            self;
         let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
         else {
             let early_messages = match early_pages.is_empty() {
@@ -135,6 +148,7 @@ impl RootObject {
                 channels: extension.unspawned_channels,
                 early_messages,
                 has_failed_spawn: backlog.has_failed_spawn,
+                is_version_6,
             });
         };
         let wake_time = wakeup.map(|wakeup| wakeup.wake_time);
@@ -163,6 +177,7 @@ impl RootObject {
             channels,
             early_messages: None,
             has_failed_spawn: false,
+            is_version_6,
         })
     }
 
@@ -184,9 +199,11 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { record, guest, extension, deferred, arrival_queue, backlog } = self;
-        if *backlog != Backlog::default() {
-            encode(&(ROOT_TAG, 5_u8, record, guest, extension, deferred, arrival_queue, backlog))
+        let Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 } =
+            self;
+        if *is_version_6 || *backlog != Backlog::default() {
+            let version = 5 + u8::from(*is_version_6);
+            encode(&(ROOT_TAG, version, record, guest, extension, deferred, arrival_queue, backlog))
         } else if let Some(queue) = arrival_queue {
             encode(&(ROOT_TAG, 4_u8, record, guest, extension, deferred, queue))
         } else if !deferred.is_empty() {
@@ -211,14 +228,16 @@ impl RootObject {
                 arrival_queue = Some(queue);
                 fields
             }),
-            [ROOT_TAG, 5, body @ ..] => decode(body).map(|(fields, additions)| {
+            [ROOT_TAG, 5 | 6, body @ ..] => decode(body).map(|(fields, additions)| {
                 (arrival_queue, backlog) = additions;
                 fields
             }),
-            _ => return Err("expected a root object of VM version 1 to 5".to_owned()),
+            _ => return Err("expected a root object of VM version 1 to 6".to_owned()),
         };
         let ((record, guest), (extension, deferred)) = fields.map_err(|error| error.to_string())?;
-        let root = Self { record, guest, extension, deferred, arrival_queue, backlog };
+        let is_version_6 = bytes[1] == 6;
+        let root =
+            Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 };
         if (bytes[1] == 2 && root.extension == Extension::default())
             || (bytes[1] == 3 && root.deferred.is_empty())
             || (bytes[1] == 5 && root.backlog == Backlog::default())

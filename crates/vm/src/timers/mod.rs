@@ -155,8 +155,8 @@ impl TimerChanges {
     }
 
     /// Adds `delay` to the wake time of the last operation, if that starts a timer.
-    pub fn postpone_timeout(&mut self, &SlotContext { delay, is_version_5, .. }: &SlotContext) {
-        if delay == 0 || !(is_version_5 || self.has_capacity()) {
+    pub fn postpone_timeout(&mut self, &SlotContext { delay, version, .. }: &SlotContext) {
+        if delay == 0 || !(version >= 5 || self.has_capacity()) {
             return;
         }
         let Some((id, Some(_))) = self.operations.last_mut() else { return };

@@ -24,6 +24,7 @@ import {
   checkWellFormed,
   entryCodec,
   EntryFlag,
+  getEntryShardCount,
   getShard,
   getSource,
   type HashedEntry,
@@ -145,6 +146,11 @@ function checkAuthorization(
   for (const entry of run) {
     const { message, slot } = entry;
     checkWellFormed(message, shardCount);
+    ensureEqual(
+      "shard count of an entry",
+      getEntryShardCount(entry.flags) ?? shardCount,
+      shardCount,
+    );
     const isModuleMissing = (entry.flags & EntryFlag.moduleMissing) !== 0;
     const module = message.kind === "timer" ? undefined : getModule(message.body);
     ensureEqual(

@@ -17,6 +17,7 @@ import {
   defineStruct,
   defineUnion,
   u16,
+  u32,
   u64,
   u8,
 } from "./codec.js";
@@ -62,7 +63,10 @@ const creatorCodec = defineUnion({
   client: defineStruct({ sender: publicKeyCodec, nonce: u64 }),
   delivery: defineStruct(originFields),
 });
-/** The bits of an entry's `flags`. */
+/**
+ * The bits of an entry's `flags`. With `version6`, bits 8 to 15 are marks, of which none is defined,
+ * and the bits from 16 on are the shard count.
+ */
 export const EntryFlag = {
   moduleMissing: 1,
   paused: 2,
@@ -70,14 +74,41 @@ export const EntryFlag = {
   checkedInterface: 8,
   arrivalOrder: 16,
   version5: 32,
+  version6: 64,
 } as const;
+/** The flags from `scaledLimits` to `version5`. `version6` implies them, and excludes their bits. */
+const LEGACY_BITS = 0b11_1100;
+const CURRENT_BITS = EntryFlag.moduleMissing | EntryFlag.paused | EntryFlag.version6;
+
+/** Whether `flags` have or imply `flag`. */
+export function hasFlag(flags: number, flag: number): boolean {
+  return ((flags & EntryFlag.version6 ? flags | LEGACY_BITS : flags) & flag) !== 0;
+}
+
+/** Returns the version of the VM's rules, from 3 to 6. Those of version 3 also serve the earlier ones. */
+export function getEntryVersion(flags: number): number {
+  if (flags & EntryFlag.version6) return 6;
+  if (!(flags & EntryFlag.arrivalOrder)) return 3;
+  return flags & EntryFlag.version5 ? 5 : 4;
+}
+
+/** Returns the network's shard count when the entry was signed, which entries before version 6 lack. */
+export function getEntryShardCount(flags: number): number | undefined {
+  return flags & EntryFlag.version6 ? flags >>> 16 : undefined;
+}
+
 export const entryFlagsCodec: Codec<number> = {
   read(reader) {
     const flags = u8.read(reader);
-    ensureAtMost("flags of an entry", flags, 63);
-    return flags;
+    if (flags < EntryFlag.version6) return flags;
+    const marks = u8.read(reader);
+    ensure(
+      (flags & ~CURRENT_BITS) === 0 && marks === 0,
+      () => `an entry has the unknown flags ${flags} or marks ${marks}`,
+    );
+    return flags + u16.read(reader) * 2 ** 16;
   },
-  write: (writer, flags) => u8.write(writer, flags),
+  write: (writer, flags) => (flags & EntryFlag.version6 ? u32 : u8).write(writer, flags),
 };
 const linkFields = { previous: hashCodec, slot: u64, timestamp: u64, flags: entryFlagsCodec };
 export const entryCodec = defineStruct({ ...linkFields, message: messageCodec });

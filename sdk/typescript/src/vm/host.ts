@@ -77,8 +77,8 @@ export interface Transaction {
   wakeTime?: bigint;
   /** The microseconds by which the entry's timestamp exceeds `timestamp`. */
   delay?: bigint;
-  /** Whether the entry has the flags `arrivalOrder` and `version5`. */
-  isVersion5?: boolean;
+  /** The entry's version. In a query it is 6 after an entry of that version, and otherwise 3, the default. */
+  version?: number;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
 }
@@ -217,10 +217,10 @@ export class HostCall {
 
   /** The request leaves only now, however long ago the guest's time is. */
   #postponeTimeout(): void {
-    const { delay = 0n, timers, isVersion5 } = this.transaction;
+    const { delay = 0n, timers, version = 3 } = this.transaction;
     const timer = this.timerOperations.at(-1);
     if (delay === 0n || !timer?.payload || timer.wakeTime + delay >= MAX_TIMESTAMP) return;
-    if (!isVersion5 && timers.startedCount + this.#startedCount >= MAX_TIMER_COUNT) return;
+    if (version < 5 && timers.startedCount + this.#startedCount >= MAX_TIMER_COUNT) return;
     const id = { wakeTime: timer.wakeTime + delay, sequence: timer.sequence };
     this.timerOperations.pop();
     this.#isPending?.set(formatTimerId(timer), false);

@@ -5,6 +5,8 @@ import type { Hex } from "../protocol/bytes.js";
 import type { NetworkParameters } from "../protocol/genesis.js";
 import {
   getCascadeId,
+  getEntryShardCount,
+  getEntryVersion,
   getShard,
   hashDelivery,
   type HashedEntry,
@@ -70,6 +72,10 @@ export class Process {
   checkpointSlot = 0n;
   /** The message that wakes the process for its earliest timer. */
   timer: Timer | null = null;
+  /** The largest of the genesis and the entries. */
+  #shardCount: number;
+  /** Whether the last entry had version 6, whose rules then apply to queries. */
+  #isVersion6 = false;
   #fuelSinceCheckpoint = 0n;
   #executedFuel = 0n;
   #spawned: SpawnedState | undefined;
@@ -82,6 +88,7 @@ export class Process {
     private readonly environment: Environment,
     readonly id: Hex,
   ) {
+    this.#shardCount = environment.parameters.shardCount;
     this.position = {
       slot: 0n,
       logHash: hashLogStart({ networkId: environment.networkId, process: id }),
@@ -101,8 +108,9 @@ export class Process {
     getObject: ObjectLookup,
   ): Promise<Process> {
     const root = decodeRootObject(getObject(stateRoot));
-    const parameters = { ...environment.parameters, shardCount: root.shardCount };
-    const process = new Process({ ...environment, parameters }, root.process);
+    const process = new Process(environment, root.process);
+    process.#shardCount = root.shardCount;
+    process.#isVersion6 = root.isVersion6;
     process.position = root.position;
     process.checkpointSlot = root.checkpointSlot;
     process.#fuelSinceCheckpoint = root.fuelSinceCheckpoint;
@@ -149,7 +157,8 @@ export class Process {
     const spawned = this.#spawned;
     return hashRootObject({
       process: this.id,
-      shardCount: this.environment.parameters.shardCount,
+      shardCount: this.#shardCount,
+      isVersion6: this.#isVersion6,
       position: this.position,
       checkpointSlot: this.checkpointSlot,
       fuelSinceCheckpoint: this.#fuelSinceCheckpoint,
@@ -179,7 +188,10 @@ export class Process {
     ensureEqual("previous log hash of the next entry", entry.previous, this.position.logHash);
     const previousTimestamp = this.position.timestamp;
     this.position = { slot, logHash, timestamp };
-    const executor = this.#createExecutor();
+    const version = getEntryVersion(entry.flags);
+    this.#isVersion6 = version === 6;
+    this.#shardCount = Math.max(this.#shardCount, getEntryShardCount(entry.flags) ?? 0);
+    const executor = this.#createExecutor(version);
     const outcome = await executor.runSlot(entry, this.#earlyMessages);
     this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
@@ -226,17 +238,14 @@ export class Process {
 
   /** Runs the guest's query handler, and discards its effects. */
   runQuery(payload: Uint8Array): Promise<Outcome> {
-    return this.#createExecutor().runQuery(payload);
+    return this.#createExecutor(this.#isVersion6 ? 6 : 3).runQuery(payload);
   }
 
-  #createExecutor(): Executor {
-    const {
-      parameters: { shardCount },
-      loadModule,
-    } = this.environment;
+  #createExecutor(version: number): Executor {
+    const { loadModule } = this.environment;
     const { slot, timestamp } = this.position;
     return new Executor(
-      { process: this.id, shardCount, slot, timestamp, loadModule },
+      { process: this.id, shardCount: this.#shardCount, slot, timestamp, version, loadModule },
       this.#spawned,
     );
   }

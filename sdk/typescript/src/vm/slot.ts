@@ -10,7 +10,7 @@ import {
 } from "../protocol/body.js";
 import { concatenateBytes, EMPTY_BYTES, encodePayload, type Hex } from "../protocol/bytes.js";
 import { bytes, defineStruct, encode } from "../protocol/codec.js";
-import { EntryFlag, type HashedEntry, MAX_FUEL_PER_MESSAGE } from "../protocol/message.js";
+import { EntryFlag, type HashedEntry, hasFlag, MAX_FUEL_PER_MESSAGE } from "../protocol/message.js";
 import {
   findPrincipalTimer,
   type FiredTimer,
@@ -81,6 +81,7 @@ export interface SlotContext extends Pick<
   Transaction,
   "process" | "shardCount" | "slot" | "timestamp"
 > {
+  version: number;
   loadModule: (hash: Hex) => Promise<CompiledModule>;
 }
 
@@ -91,7 +92,7 @@ function createOutcome(status: Outcome["status"], text = ""): Outcome {
 /** A state may outgrow the limits of one message, and must remain upgradable. */
 async function computeTransferLimits({ spawn, guest }: RunningState, flags: number) {
   const memoryLimit = spawn.memoryPages * PAGE_BYTES;
-  if (!(flags & EntryFlag.scaledLimits))
+  if (!hasFlag(flags, EntryFlag.scaledLimits))
     return { fuelLimit: MAX_FUEL_PER_MESSAGE, maxStateBytes: memoryLimit };
   const { memory } = await guest.getState();
   return {
@@ -116,7 +117,6 @@ export class Executor {
   #sentBytes = 0;
   /** The microseconds by which the entry's timestamp exceeds the one that the guest sees. */
   #delay = 0n;
-  #isVersion5 = false;
   #isTimerEntry = false;
   /** Whether a timer in a loop has got a later wake time than it asked for. */
   #hasMovedTimer = false;
@@ -128,18 +128,17 @@ export class Executor {
 
   /** Fires the due timers, then handles the message of `entry`. */
   async runSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
-    const isOrdered = (entry.flags & EntryFlag.arrivalOrder) !== 0;
-    this.#isVersion5 = isOrdered && (entry.flags & EntryFlag.version5) !== 0;
+    const isOrdered = this.context.version >= 4;
     this.#isTimerEntry = entry.message.kind === "timer";
     if (this.state && isOrdered) {
       const outcome = await this.#runOrderedSlot(this.state, entry);
       // A moved timer is due within 1 µs, unless the guest has cancelled it.
       const { timers } = this.state;
-      if (this.#isVersion5 && !timers.findDueTimer(this.context.timestamp + 1n))
+      if (this.context.version >= 5 && !timers.findDueTimer(this.context.timestamp + 1n))
         timers.progress = null;
       return outcome;
     }
-    return this.#isVersion5
+    return this.context.version >= 5
       ? this.#runUnspawnedSlot(entry, earlyMessages)
       : this.#runUnorderedSlot(entry);
   }
@@ -198,7 +197,12 @@ export class Executor {
 
   async #runOrderedSlot(state: SpawnedState, entry: HashedEntry): Promise<Outcome> {
     const copy = entry.message.kind === "timer" ? undefined : entry.message.body.deferral;
-    if (!this.#isVersion5 || !copy || isFromArrivalQueue(copy) || state.deferred.length === 0)
+    if (
+      this.context.version < 5 ||
+      !copy ||
+      isFromArrivalQueue(copy) ||
+      state.deferred.length === 0
+    )
       return this.#runTimersAndInput(state, entry);
     const scan = state.copyScan ?? startCopyScan(state.deferred);
     const outcome = await this.#runTimersAndInput(
@@ -319,11 +323,12 @@ export class Executor {
       const isRepeated = isNew && id.wakeTime <= latestWakeTime;
       const isPolling = mayPoll && isRepeated && id.wakeTime === this.context.timestamp;
       // A loop whose every call ends a slot shows only in the length of the wait.
-      const isLoop = this.#isVersion5
-        ? (isRepeated && (progress.hasLoop || this.#hasMovedTimer)) ||
-          (isPolling && detector.hasLoop()) ||
-          isProgressStalled(progress)
-        : isRepeated || isStalled(state);
+      const isLoop =
+        this.context.version >= 5
+          ? (isRepeated && (progress.hasLoop || this.#hasMovedTimer)) ||
+            (isPolling && detector.hasLoop()) ||
+            isProgressStalled(progress)
+          : isRepeated || isStalled(state);
       if (recordTimer(progress, id)) hasProgress = true;
       if (id.wakeTime > latestWakeTime) latestWakeTime = id.wakeTime;
       hasDefaultFired ||= isDefault;
@@ -353,7 +358,7 @@ export class Executor {
       )
         break;
     }
-    if (!this.#isVersion5) return;
+    if (this.context.version < 5) return;
     const { timers } = state;
     if (timers.findDueTimer(cutoff))
       timers.progress = recordSlot(progress, hasProgress, this.#hasMovedTimer);
@@ -397,7 +402,7 @@ export class Executor {
       return createOutcome("unauthorized", "the sender is not the controller");
     if (action.kind === "upgrade") {
       if (flags & EntryFlag.moduleMissing) return createOutcome("module_missing");
-      if (flags & EntryFlag.checkedInterface && input.senderKind === SenderKind.process) {
+      if (hasFlag(flags, EntryFlag.checkedInterface) && input.senderKind === SenderKind.process) {
         const oldModule = await this.context.loadModule(spawn.module);
         const newModule = await this.context.loadModule(action.module);
         if (listIncompatibilities(oldModule.moduleInterface, newModule.moduleInterface).length > 0)
@@ -508,7 +513,7 @@ export class Executor {
       timers: new TimerView(timers),
       wakeTime,
       delay: this.#delay,
-      isVersion5: this.#isVersion5,
+      version: this.context.version,
       exportedState,
     });
     this.totalFuel += result.outcome.fuelUsed;

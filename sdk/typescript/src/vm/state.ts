@@ -97,7 +97,7 @@ const rootCodec = defineStruct({
 type Extension = Decoded<typeof extensionCodec>;
 export type RootObject = Decoded<typeof rootCodec> &
   Extension &
-  Decoded<typeof backlogCodec> & { deferred: DeferredQueues };
+  Decoded<typeof backlogCodec> & { deferred: DeferredQueues; isVersion6: boolean };
 /** A successful replacement of a process's code. */
 export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
@@ -109,6 +109,7 @@ function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
 }
 
 function getVersion(root: RootObject): number {
+  if (root.isVersion6) return 6;
   if (root.earlyPages.length > 0 || root.hasFailedSpawn || root.timerProgress || root.copyScan)
     return 5;
   if (root.arrivalQueue) return 4;
@@ -121,7 +122,7 @@ export function hashRootObject(root: RootObject): Hex {
   const extension = version >= 2 ? encode(extensionCodec, root) : [];
   const deferred = version >= 3 ? encode(deferredQueuesCodec, root.deferred) : [];
   const queue = root.arrivalQueue ? encode(arrivalQueueCodec, root.arrivalQueue) : [];
-  const backlog = version === 5 ? encode(backlogCodec, root) : queue;
+  const backlog = version >= 5 ? encode(backlogCodec, root) : queue;
   return hashObject(
     concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred, backlog]),
   );
@@ -130,18 +131,19 @@ export function hashRootObject(root: RootObject): Hex {
 export function decodeRootObject(object: Uint8Array): RootObject {
   const [tag, version = 0] = object;
   ensure(
-    tag === ROOT_TAG && version >= 1 && version <= 5,
-    "the state root is not a root object of version 1 to 5",
+    tag === ROOT_TAG && version >= 1 && version <= 6,
+    "the state root is not a root object of version 1 to 6",
   );
   const reader = new Reader(object.subarray(2));
   const root = {
+    isVersion6: version === 6,
     ...rootCodec.read(reader),
     ...(version >= 2
       ? extensionCodec.read(reader)
       : { unspawnedChannels: [], isRetired: false, upgrades: [], timers: null }),
     deferred: version >= 3 ? deferredQueuesCodec.read(reader) : [],
     arrivalQueue: version === 4 ? arrivalQueueCodec.read(reader) : null,
-    ...(version === 5
+    ...(version >= 5
       ? backlogCodec.read(reader)
       : { earlyPages: [], hasFailedSpawn: false, timerProgress: null, copyScan: null }),
   };

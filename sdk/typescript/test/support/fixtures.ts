@@ -26,6 +26,7 @@ export const fileVectors = readJson("docs/spec/vectors/proof-files.json") as Fil
 for (const name of [
   "proof-files-2.json",
   "proof-files-3.json",
+  "proof-files-4.json",
   "proof-files-slots.json",
   "proof-files-recovery.json",
 ])

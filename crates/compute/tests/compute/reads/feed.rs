@@ -386,7 +386,7 @@ pub fn read_slots_after_old_spawn(is_message_old: bool) -> Vec<Slot> {
     let message = backend.network.sign_message(&key, spawn.target, b"echo").into();
     let flags = match is_message_old {
         true => EntryFlags::default(),
-        false => EntryFlags::new(&message, false, false),
+        false => EntryFlags::new(backend.network.registry.parameters().shard_count, false, false),
     };
     backend.schedule_with_flags(spawn.into(), EntryFlags::MODULE_MISSING);
     backend.schedule_with_flags(message, flags);

@@ -14,6 +14,7 @@ mod timeouts;
 use std::collections::VecDeque;
 
 use rand::prelude::*;
+use veract_protocol::testing::build_version_5_flags;
 use veract_protocol::{
     Action, Body, Controller, Entry, EntryFlags, HashedEntry, Message, ProcessId, ReplyRequest,
     Status,
@@ -97,7 +98,7 @@ impl Scheduler {
 
     fn schedule_message(&mut self, message: Message) {
         let entry = self.process.build_entry(message).into_entry();
-        let flags = EntryFlags::new(&entry.message, false, self.is_paused);
+        let flags = build_version_5_flags(&entry.message, false, self.is_paused);
         let flags = if self.is_version_4 { remove_version_5(flags) } else { flags };
         let applied = self.process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
         self.fired_count += applied.result.timers.len();

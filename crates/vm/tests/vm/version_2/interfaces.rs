@@ -1,6 +1,7 @@
 //! The comparison of interface descriptions in a controlling process's upgrade.
 
 use serde_json::json;
+use veract_protocol::testing::build_version_5_flags;
 use veract_protocol::{
     Action, Body, Controller, Entry, EntryFlags, HashedEntry, ReplyRequest, Status,
 };
@@ -51,7 +52,7 @@ fn incompatible_upgrade_by_a_process_fails_except_in_an_older_log() {
         let entry = process.build_entry(process.build_delivery(PEER, body)).into_entry();
         let flags = match is_older_log {
             true => EntryFlags::SCALED_LIMITS,
-            false => remove_version_5(EntryFlags::new(&entry.message, false, false)),
+            false => remove_version_5(build_version_5_flags(&entry.message, false, false)),
         };
         let applied = process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
         let reply = applied.deliveries[0].1.body.action();
@@ -61,7 +62,7 @@ fn incompatible_upgrade_by_a_process_fails_except_in_an_older_log() {
 
     process.deliver_body(Body::new(Action::SetController(Some(Controller::Key(OWNER))), ""));
     let upgrade = process.build_message(Body::new(Action::Upgrade(load_module(ORIGINAL)), ""));
-    let flags = remove_version_5(EntryFlags::new(&upgrade, false, false));
+    let flags = remove_version_5(build_version_5_flags(&upgrade, false, false));
     let entry = Entry { flags, ..process.build_entry(upgrade).into_entry() };
     process.apply_entry(HashedEntry::new(entry));
     assert_eq!(process.process.module(), Some(load_module(ORIGINAL)));

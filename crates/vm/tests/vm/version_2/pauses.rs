@@ -1,6 +1,7 @@
 //! Entries of a paused process without the flag `ARRIVAL_ORDER`, and the limits of an upgrade.
 
 use rand::prelude::*;
+use veract_protocol::testing::build_version_5_flags;
 use veract_protocol::{
     Action, Body, CascadeId, Controller, Delivery, Entry, EntryFlags, HashedEntry, Message,
     ProcessId, ReplyRequest, Status, decode, encode,
@@ -16,7 +17,8 @@ impl TestProcess {
     /// `ARRIVAL_ORDER`, which are newer than the golden logs.
     fn schedule_message(&mut self, message: impl Into<Message>, is_paused: bool) -> Applied {
         let entry = self.build_entry(message.into()).into_entry();
-        let flags = super::remove_version_5(EntryFlags::new(&entry.message, false, is_paused));
+        let flags =
+            super::remove_version_5(build_version_5_flags(&entry.message, false, is_paused));
         let newer_bits = encode(&[EntryFlags::CHECKED_INTERFACE, EntryFlags::ARRIVAL_ORDER]);
         let flags = decode(&[encode(&flags)[0] & !(newer_bits[0] | newer_bits[1])]).unwrap();
         self.apply_entry(HashedEntry::new(Entry { flags, ..entry }))

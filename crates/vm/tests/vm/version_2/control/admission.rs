@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use rand::prelude::*;
+use veract_protocol::testing::build_version_5_flags;
 use veract_protocol::{
     Action, Body, Controller, Entry, EntryFlags, HashedEntry, Message, NetworkId, ProcessId,
     PublicKey, admission::ShardState,
@@ -54,7 +55,7 @@ fn admission_state_has_the_controller_after_any_transfers_and_pauses() {
             let flags = match step < upgrade_step {
                 true if is_paused => EntryFlags::PAUSED,
                 true => EntryFlags::default(),
-                false => EntryFlags::new(&message, false, is_paused),
+                false => build_version_5_flags(&message, false, is_paused),
             };
             let entry =
                 HashedEntry::new(Entry { flags, ..process.build_entry(message).into_entry() });
