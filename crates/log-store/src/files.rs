@@ -43,6 +43,8 @@ pub(crate) struct Files {
     pub pacer: Arc<Pacer>,
     pub removed: Arc<RemovedFiles>,
     pub damage_counter: DamageCounter,
+    /// Whether [`Self::open_file`] reads through the page cache.
+    is_cached: bool,
 }
 
 impl Files {
@@ -53,7 +55,17 @@ impl Files {
             pacer: Arc::default(),
             removed: Arc::default(),
             damage_counter: DamageCounter::default(),
+            is_cached: true,
         }
+    }
+
+    /// Returns the same files, which it opens with [`Disk::open_uncached_file`]. Every scrub reads those.
+    pub fn bypass_cache(&self) -> Self {
+        Self { is_cached: false, ..self.clone() }
+    }
+
+    pub fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if self.is_cached { self.disk.open_file(name) } else { self.disk.open_uncached_file(name) }
     }
 
     /// Leaves the disk to the message path between two steps of background work.
@@ -109,7 +121,7 @@ impl Files {
 
     /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.
     pub fn read_value<T: BorshDeserialize>(&self, name: &str, format: Format) -> Result<Option<T>> {
-        let bytes = ignore_damage(self.disk.open_file(name).and_then(|file| file.read_all()));
+        let bytes = ignore_damage(self.open_file(name).and_then(|file| file.read_all()));
         let bytes = bytes.map_err(add_file_name(name))?;
         self.parse_envelope(name, format, &bytes.unwrap_or_default())
     }
@@ -122,7 +134,7 @@ impl Files {
         format: Format,
     ) -> io::Result<(Arc<dyn DiskFile>, T)> {
         let create_error = || create_damage_error(format!("file {name} has no valid footer"));
-        let file = self.disk.open_file(name)?;
+        let file = self.open_file(name)?;
         let footer_end = file.get_length()?.checked_sub(4).ok_or_else(create_error)?;
         let footer_length: u32 = borsh::from_slice(&file.read_range(footer_end, 4)?)?;
         let footer_start = footer_end.checked_sub(footer_length.into()).ok_or_else(create_error)?;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -27,6 +27,9 @@ const SPACE_CHECK_DIVISOR: u64 = 16;
 /// A maintenance call that had other work scrubs this fraction of the usual amount.
 const BUSY_SCRUB_DIVISOR: usize = 8;
 
+/// A maintenance call scrubs this many lanes, because each costs several reads of the device.
+const MAX_SCRUBBED_LANE_COUNT: usize = 8;
+
 /// While sealing is overdue, a maintenance call visits every lane up to this many times.
 const MAX_PASS_COUNT: usize = 16;
 
@@ -38,6 +41,8 @@ pub struct Store {
     /// Held by whoever changes the log's files. It has the position of the log's scrub.
     wal_maintenance: Mutex<FileEnd>,
     object_maintenance: Mutex<()>,
+    /// The index of the next lane to scrub, modulo the lane count.
+    scrub_lane_index: AtomicUsize,
     /// The result of the last free space check.
     was_full: AtomicBool,
     /// The write-ahead log's byte count at the last free space check.
@@ -105,6 +110,7 @@ impl Store {
             lanes: RwLock::new(lanes),
             wal_maintenance: Mutex::default(),
             object_maintenance: Mutex::default(),
+            scrub_lane_index: AtomicUsize::new(0),
             was_full: AtomicBool::new(false),
             checked_wal_bytes: AtomicU64::new(0),
             is_sealing_stalled: AtomicBool::new(false),
@@ -262,8 +268,11 @@ impl Store {
         let divisor = if results.contains(&Ok(true)) { BUSY_SCRUB_DIVISOR } else { 1 };
         let scrub_bytes = self.shared.options.scrub_bytes / divisor;
         results.extend([self.scrub_wal(scrub_bytes).map(|()| false), self.maintain_wal()]);
-        let scrub_lane = |lane: &LaneLog| lane.scrub(scrub_bytes / lanes.len()).map(|()| false);
-        results.extend(lanes.iter().map(scrub_lane));
+        let lane_count = lanes.len().min(MAX_SCRUBBED_LANE_COUNT);
+        let first_index = self.scrub_lane_index.fetch_add(lane_count, Ordering::Relaxed);
+        results.extend((first_index..first_index + lane_count).map(|index| {
+            lanes[index % lanes.len()].scrub(scrub_bytes / lane_count).map(|()| false)
+        }));
         results.into_iter().try_for_each(|result| result.map(drop))
     }
 

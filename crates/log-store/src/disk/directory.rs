@@ -14,6 +14,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::directory_sync::get_parent;
+use super::uncached::UncachedFile;
 use super::volume::{Volume, VolumeFile};
 use super::{Disk, DiskFile, Placement, VolumeStatus, WriteTimes};
 use crate::error::is_resource_exhaustion;
@@ -162,6 +163,11 @@ impl Disk for DirectoryDisk {
             result => result?,
         };
         Ok(Arc::new(VolumeFile { file, volume }))
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let volume = self.find_volume(name)?;
+        Ok(Arc::new(UncachedFile::open(&volume.path.join(name), volume.clone())?))
     }
 
     fn create_file(&self, name: &str, placement: Placement) -> io::Result<Arc<dyn DiskFile>> {

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -42,8 +41,8 @@ struct FileState {
     synced_length: usize,
     /// The durable contents of each sector that was written since the last sync.
     original_sectors: BTreeMap<usize, Vec<u8>>,
-    /// The durable contents of each sector whose writeback failed. As on Linux, reads return the
-    /// cached contents until those are discarded, and no later fsync writes them.
+    /// The durable contents of each sector whose writeback failed, or that the device has damaged. As on
+    /// Linux, reads return the cached contents until those are discarded, and no later fsync writes them.
     unwritten_sectors: BTreeMap<usize, Vec<u8>>,
     is_name_durable: bool,
 }
@@ -52,6 +51,7 @@ struct MemoryFile {
     disk: MemoryDisk,
     state: Arc<Mutex<FileState>>,
     generation: u64,
+    is_cached: bool,
 }
 
 impl MemoryDisk {
@@ -104,6 +104,15 @@ impl MemoryDisk {
         })
     }
 
+    /// Flips one bit of the synced byte at `offset` of file `name`, and leaves the page cache intact.
+    pub fn flip_device_bit(&self, name: &str, offset: usize) {
+        let disk = self.0.lock();
+        let FileState { bytes, unwritten_sectors, .. } = &mut *disk.files[name].lock();
+        let sector = offset / SECTOR_BYTES;
+        let copy_sector = || bytes.chunks(SECTOR_BYTES).nth(sector).unwrap_or_default().to_vec();
+        unwritten_sectors.entry(sector).or_insert_with(copy_sector)[offset % SECTOR_BYTES] ^= 1;
+    }
+
     /// Shortens a random non-empty file whose name contains `name_filter`, and returns its name.
     pub fn truncate_random_file(&self, name_filter: &str) -> Option<String> {
         self.damage_random_file(name_filter, |file, random| {
@@ -131,6 +140,13 @@ impl MemoryDisk {
     /// following power loss falls inside a store call.
     pub fn fail_after_operations(&self, operation_count: u64) {
         self.0.lock().remaining_operation_count = Some(operation_count);
+    }
+
+    fn open_handle(&self, name: &str, is_cached: bool) -> io::Result<Arc<dyn DiskFile>> {
+        let disk = self.0.lock();
+        let state = disk.files.get(name).ok_or(ErrorKind::NotFound)?.clone();
+        let generation = disk.generation;
+        Ok(Arc::new(MemoryFile { disk: self.clone(), state, generation, is_cached }))
     }
 
     fn damage_random_file(
@@ -182,9 +198,20 @@ impl FileState {
         self.bytes[offset..end].copy_from_slice(bytes);
     }
 
-    fn discard_cache(&mut self, range: Range<u64>) {
-        let sectors = range.start as usize / SECTOR_BYTES..range.end as usize / SECTOR_BYTES;
-        for (sector, mut original) in self.unwritten_sectors.extract_if(sectors, |_, _| true) {
+    /// Replaces the cached bytes from `offset` on, which `buffer` holds, with those of the device.
+    fn overlay_device_bytes(&self, offset: usize, buffer: &mut [u8]) {
+        let end = offset + buffer.len();
+        let sectors = offset / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
+        for (sector, original) in self.unwritten_sectors.range(sectors) {
+            let start = sector * SECTOR_BYTES;
+            for index in start.max(offset)..end.min(start + SECTOR_BYTES) {
+                buffer[index - offset] = original.get(index - start).copied().unwrap_or(0);
+            }
+        }
+    }
+
+    fn discard_cache(&mut self) {
+        for (sector, mut original) in std::mem::take(&mut self.unwritten_sectors) {
             if let Some(current) = self.bytes.chunks_mut(SECTOR_BYTES).nth(sector) {
                 original.resize(current.len(), 0);
                 current.copy_from_slice(&original);
@@ -193,7 +220,7 @@ impl FileState {
     }
 
     fn tear_unsynced_writes(&mut self, random: &mut StdRng) {
-        self.discard_cache(0..u64::MAX);
+        self.discard_cache();
         let (loss_probability, length) = match random.random_range(0..4) {
             0 => (0.0, self.bytes.len()),
             1 => (0.3, random.random_range(self.synced_length..=self.bytes.len())),
@@ -215,9 +242,11 @@ impl FileState {
 
 impl Disk for MemoryDisk {
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
-        let disk = self.0.lock();
-        let state = disk.files.get(name).ok_or(ErrorKind::NotFound)?.clone();
-        Ok(Arc::new(MemoryFile { disk: self.clone(), state, generation: disk.generation }))
+        self.open_handle(name, true)
+    }
+
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_handle(name, false)
     }
 
     fn create_file(&self, name: &str, _placement: Placement) -> io::Result<Arc<dyn DiskFile>> {
@@ -284,6 +313,9 @@ impl DiskFile for MemoryFile {
         let state = self.state.lock();
         let range = offset as usize..offset as usize + buffer.len();
         buffer.copy_from_slice(state.bytes.get(range).ok_or(ErrorKind::UnexpectedEof)?);
+        if !self.is_cached {
+            state.overlay_device_bytes(offset as usize, buffer);
+        }
         Ok(())
     }
 
@@ -311,11 +343,7 @@ impl DiskFile for MemoryFile {
     }
 
     fn discard_cache(&self) {
-        self.discard_cached_range(0..u64::MAX);
-    }
-
-    fn discard_cached_range(&self, range: Range<u64>) {
-        self.state.lock().discard_cache(range);
+        self.state.lock().discard_cache();
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

@@ -6,10 +6,10 @@ mod memory;
 mod overlay;
 mod read_only;
 mod statistics;
+mod uncached;
 mod volume;
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -46,6 +46,12 @@ pub struct VolumeStatus {
 pub trait Disk: Send + Sync {
     /// Opens an existing file for reading and writing.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
+
+    /// Opens an existing file, to read its synced bytes from the device and not from the page cache.
+    /// The handle reads ahead, so it may miss later writes: use it for one pass.
+    fn open_uncached_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        self.open_file(name).inspect(|file| file.discard_cache())
+    }
 
     /// Creates an empty file, replacing any other of that name. The name is not durable until the
     /// file is renamed.
@@ -94,9 +100,6 @@ pub trait DiskFile: Send + Sync {
 
     /// Lets the operating system reuse the cache pages of all synced bytes.
     fn discard_cache(&self) {}
-
-    /// Like [`Self::discard_cache`], for the pages within `range`, which is not empty.
-    fn discard_cached_range(&self, _range: Range<u64>) {}
 
     /// Makes later reads return only what is durable, also if the fsync fails.
     ///

@@ -106,7 +106,7 @@ impl DiskFile for ReadOnlyFile {
     }
 }
 
-fn refuse_write<T>() -> io::Result<T> {
+pub(super) fn refuse_write<T>() -> io::Result<T> {
     Err(ErrorKind::ReadOnlyFilesystem.into())
 }
 

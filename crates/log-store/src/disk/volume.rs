@@ -2,8 +2,6 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::num::NonZeroU64;
-use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -148,11 +146,7 @@ impl DiskFile for VolumeFile {
     }
 
     fn discard_cache(&self) {
-        discard_pages(&self.file, 0, None);
-    }
-
-    fn discard_cached_range(&self, range: Range<u64>) {
-        discard_pages(&self.file, range.start, NonZeroU64::new(range.end - range.start));
+        discard_pages(&self.file);
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {
@@ -168,12 +162,12 @@ impl DiskFile for VolumeFile {
     }
 }
 
-/// Drops the clean pages from `offset` on, up to `length` or the end of `file`.
+/// Drops the clean pages of the whole `file`. For a range, Linux would keep every folio that crosses its ends.
 #[cfg_attr(not(target_os = "linux"), allow(unused_variables))]
-fn discard_pages(file: &File, offset: u64, length: Option<NonZeroU64>) {
+pub(super) fn discard_pages(file: &File) {
     // It fails only for a pipe or invalid arguments.
     #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fadvise(file, offset, length, rustix::fs::Advice::DontNeed);
+    let _ = rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed);
 }
 
 /// Returns the free and the total bytes.

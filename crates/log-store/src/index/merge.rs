@@ -87,7 +87,7 @@ impl RowCursor {
             if self.next_page_index == self.extent.get_page_count() {
                 return Ok(false);
             }
-            self.page = self.run.read_page(self.extent, self.next_page_index)?;
+            self.page = self.run.read_page(&*self.run.file, self.extent, self.next_page_index)?;
             self.next_page_index += 1;
             self.row_offset = 0;
         }

@@ -173,14 +173,22 @@ impl Index {
         let mut scrub_page = self.scrub_page.lock();
         let (mut skipped_count, mut read_bytes) = (*scrub_page, 0);
         for run in self.get_runs().iter() {
-            let name = self.get_run_name(&run.sources);
-            if ignore_unreadable(Run::open(&self.files, &self.cache, &name))?.is_none() {
-                run.mark_damaged();
+            let page_count: u64 = run.tables.iter().map(|extent| extent.get_page_count()).sum();
+            if skipped_count > page_count {
+                skipped_count -= page_count;
+                continue;
             }
+            let name = self.get_run_name(&run.sources);
+            let uncached = Run::open(&self.files.bypass_cache(), &self.cache, &name);
+            let Some(Run { file, .. }) = ignore_unreadable(uncached)? else {
+                run.mark_damaged();
+                *scrub_page += page_count - std::mem::take(&mut skipped_count);
+                continue;
+            };
             for &extent in &run.tables {
                 for page_index in skipped_count..extent.get_page_count() {
                     *scrub_page += 1;
-                    let page = ignore_unreadable(run.read_page(extent, page_index))?;
+                    let page = ignore_unreadable(run.read_page(&*file, extent, page_index))?;
                     read_bytes += page.map_or(max_bytes, |page| page.len());
                     if read_bytes >= max_bytes {
                         return Ok(());

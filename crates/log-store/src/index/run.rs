@@ -134,10 +134,15 @@ impl Run {
         }
     }
 
-    /// Reads a page's rows from the disk. Damage marks the run for rebuilding.
-    pub(super) fn read_page(&self, extent: TableExtent, page_index: u64) -> io::Result<Arc<[u8]>> {
+    /// Reads a page's rows from `file`, a handle of this run. Damage marks the run for rebuilding.
+    pub(super) fn read_page(
+        &self,
+        file: &dyn DiskFile,
+        extent: TableExtent,
+        page_index: u64,
+    ) -> io::Result<Arc<[u8]>> {
         let (offset, length) = extent.locate_page(page_index);
-        let bytes = self.file.read_range(offset, length);
+        let bytes = file.read_range(offset, length);
         let result = bytes.and_then(|bytes| Ok(parse_record(&bytes, offset)?.into()));
         if result.as_ref().is_err_and(is_unreadable) {
             self.mark_damaged();
@@ -147,7 +152,7 @@ impl Run {
 
     fn get_page(&self, extent: TableExtent, page_index: u64) -> io::Result<Arc<[u8]>> {
         let key = (self.id, extent.locate_page(page_index).0);
-        let load_page = || Ok((self.read_page(extent, page_index)?, MAX_PAGE_BYTES));
+        let load_page = || Ok((self.read_page(&*self.file, extent, page_index)?, MAX_PAGE_BYTES));
         self.cache.pages.get_or_load(key, load_page)
     }
 

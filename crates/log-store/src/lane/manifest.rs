@@ -92,7 +92,7 @@ impl Manifest {
     /// Rewrites the copies if one is unreadable or differs from `self`.
     pub fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
         let is_intact = self.segments.is_empty()
-            || match Self::read_copies(files, lane) {
+            || match Self::read_copies(&files.bypass_cache(), lane) {
                 Err(StoreError::Io { .. }) => false,
                 copies => copies?.iter().all(|copy| copy.as_ref() == Some(self)),
             };

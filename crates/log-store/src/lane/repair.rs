@@ -19,7 +19,8 @@ use crate::segment::{IndexedBlock, Segment, SegmentBuilder};
 /// A segment that has to be rewritten. Damage is not stored: after a restart it is found again.
 #[derive(Default)]
 pub(super) struct SegmentDamage {
-    /// Unreadable blocks without a replacement. Empty if only derived data is damaged.
+    /// Unreadable blocks without a replacement. Empty if only derived data is damaged, or if the page
+    /// cache still has the blocks.
     missing_heights: HeightSet,
     replacements: BTreeMap<Height, Arc<IndexedBlock>>,
     /// Whether the file is missing, cannot be opened or holds other blocks.
@@ -83,7 +84,10 @@ impl LaneLog {
         let heights = self.get_manifest().get_heights(segment_number);
         let find_damage = || -> io::Result<_> {
             Ok(match ignore_unreadable(self.open_segment(segment_number))? {
-                Some(segment) => (find_unreadable_heights(&segment)?, false),
+                Some(segment) => match find_unreadable_heights(&segment)? {
+                    None => (self.is_damaged_on_device(segment_number)?.then(BTreeSet::new), false),
+                    unreadable_heights => (unreadable_heights, false),
+                },
                 None => (Some(heights.clone().collect()), true),
             })
         };
@@ -112,6 +116,11 @@ impl LaneLog {
             lane,
             heights: bounds.map_or(heights, |(first, last)| *first..=*last),
         }
+    }
+
+    fn is_damaged_on_device(&self, segment_number: u32) -> io::Result<bool> {
+        let segment = self.open_uncached_segment(segment_number);
+        Ok(ignore_unreadable(segment.and_then(|segment| segment.verify_frames()))?.is_none())
     }
 
     /// Returns the first damaged segment if no block of it is missing.

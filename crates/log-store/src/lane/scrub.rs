@@ -1,9 +1,10 @@
-//! Reads a lane's files in a cycle, to find damage before a majority of replicas has it.
+//! Reads a lane's files from the device in a cycle, to find damage before a majority of replicas has it.
 
 use std::io;
 
 use super::LaneLog;
 use crate::error::{Result, is_unreadable};
+use crate::segment::Segment;
 
 /// The next frame to check.
 #[derive(Default)]
@@ -46,13 +47,19 @@ impl LaneLog {
         pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id)
     }
 
+    pub(super) fn open_uncached_segment(&self, segment_number: u32) -> io::Result<Segment> {
+        let files = self.0.shared.files.bypass_cache();
+        self.get_manifest().open_segment(&files, self.0.id, segment_number)
+    }
+
     /// Returns whether it reached the end of the cursor's segment.
     fn scrub_frames(
         &self,
         cursor: &mut ScrubCursor,
         remaining_bytes: &mut usize,
     ) -> io::Result<bool> {
-        let (segment, mut buffer) = (self.open_segment(cursor.segment_number)?, Vec::new());
+        let segment = self.open_uncached_segment(cursor.segment_number)?;
+        let mut buffer = Vec::new();
         while cursor.frame_index < segment.get_frame_count() {
             if *remaining_bytes == 0 {
                 return Ok(false);

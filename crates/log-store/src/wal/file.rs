@@ -129,7 +129,7 @@ pub(super) struct WalFile {
 
 impl WalFile {
     pub fn open(files: &Files, sequence: u64) -> io::Result<Self> {
-        let handle = files.disk.open_file(&get_file_name(sequence))?;
+        let handle = files.open_file(&get_file_name(sequence))?;
         Ok(Self { sequence, length: handle.get_length()?, handle })
     }
 

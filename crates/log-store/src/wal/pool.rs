@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 
 use super::WalPosition;
 use super::file::{FileEnd, WalFile, get_file_name, is_header_damaged};
-use super::scrub::PAGE_BYTES;
 use crate::StoreOptions;
 use crate::disk::Placement;
 use crate::error::ignore_unreadable;
@@ -16,6 +15,8 @@ use crate::files::Files;
 /// Each restart adds a small file, so the file count needs a limit of its own.
 const MAX_SMALL_FILE_COUNT: usize = 32;
 const FILE_GROWTH_FACTOR: u64 = 4;
+/// The kernel writes a whole page without reading the device first.
+const PAGE_BYTES: u64 = 4096;
 
 /// A file that receives no more records.
 #[derive(Clone, Copy)]
@@ -110,9 +111,9 @@ impl FilePool {
     pub(super) fn scrub_spare_files(&self) -> io::Result<()> {
         let spare_files = self.state.lock().spare_files.clone();
         for file in spare_files {
-            file.handle.discard_cached_range(0..PAGE_BYTES);
-            if ignore_unreadable(file.read_start())?.is_some_and(|bytes| !is_header_damaged(&bytes))
-            {
+            let uncached = WalFile::open(&self.files.bypass_cache(), file.sequence);
+            let start = ignore_unreadable(uncached.and_then(|file| file.read_start()))?;
+            if start.is_some_and(|bytes| !is_header_damaged(&bytes)) {
                 continue;
             }
             // The lock keeps the writer from taking the file during the write.

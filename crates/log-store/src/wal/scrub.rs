@@ -9,9 +9,6 @@ use crate::checksum::{RECORD_HEADER_BYTES, scan_records};
 use crate::error::{create_damage_error, is_unreadable};
 use crate::files::Files;
 
-/// The page cache is discarded in whole pages.
-pub(super) const PAGE_BYTES: u64 = 4096;
-
 impl Wal {
     /// Checks about `max_bytes` of the durable records from `cursor` on, and advances `cursor`. No
     /// file may be released meanwhile.
@@ -76,15 +73,13 @@ impl Wal {
 /// Returns their length.
 fn verify_records(files: &Files, end: FileEnd, offset: u64, max_bytes: u64) -> io::Result<u64> {
     // Opening the file anew shows whether it still has its name.
-    let file = WalFile::open(files, end.sequence)?.handle;
+    let file = WalFile::open(&files.bypass_cache(), end.sequence)?.handle;
     let payload_length: u32 = borsh::from_slice(&file.read_range(offset, size_of::<u32>())?)?;
     let record_length = RECORD_HEADER_BYTES as u64 + u64::from(payload_length);
     let (salt, max_bytes) = if offset == 0 { (0, 0) } else { (end.sequence, max_bytes) };
-    let range = offset - offset % PAGE_BYTES..end.offset.min(offset + record_length.max(max_bytes));
-    // The read fills the cache again, which keeps commits to a recycled file from reading the disk.
-    file.discard_cached_range(range.clone());
-    let bytes = file.read_range(range.start, (range.end - range.start) as usize)?;
-    let last_record = scan_records(&bytes[(offset - range.start) as usize..], 0, salt).last();
+    let end_offset = end.offset.min(offset + record_length.max(max_bytes));
+    let bytes = file.read_range(offset, (end_offset - offset) as usize)?;
+    let last_record = scan_records(&bytes, 0, salt).last();
     let length = last_record.map(|(_, end)| end as u64);
     length.ok_or_else(|| create_damage_error("record checksum mismatch"))
 }

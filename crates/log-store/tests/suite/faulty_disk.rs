@@ -1,7 +1,6 @@
 //! A disk whose calls fail with `EIO`, before or after they take effect.
 
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -143,10 +142,6 @@ impl DiskFile for FaultyFile {
 
     fn discard_cache(&self) {
         self.inner.discard_cache();
-    }
-
-    fn discard_cached_range(&self, range: Range<u64>) {
-        self.inner.discard_cached_range(range);
     }
 
     fn truncate(&self, length: u64) -> io::Result<()> {

@@ -7,6 +7,7 @@ mod concurrency;
 mod contract;
 mod crash;
 mod damage;
+mod device_damage;
 mod faulty_disk;
 mod imitation;
 mod io_errors;
