@@ -58,8 +58,8 @@ fn read_fixture(name: &str) -> (PathBuf, Expected) {
     (directory, expected.unwrap())
 }
 
-fn list_fixtures() -> [(PathBuf, Expected); 5] {
-    ["v1", "v2", "v3", "v4", "v5"].map(read_fixture)
+fn list_fixtures() -> [(PathBuf, Expected); 6] {
+    ["v1", "v2", "v3", "v4", "v5", "v6"].map(read_fixture)
 }
 
 /// Git does not keep the mode that key files need, so every copy is private.

@@ -15,7 +15,7 @@ function verifyFixtureFile(fixture: string, name: string): Promise<Verdict> {
   return verifyProofFile(genesis, readFileSync(join(directory, name)));
 }
 
-for (const fixture of ["v1", "v2", "v3", "v4", "v5"]) {
+for (const fixture of ["v1", "v2", "v3", "v4", "v5", "v6"]) {
   test(`the assignment and the bundle of fixture ${fixture} verify`, async () => {
     const { states } = readJson(`${FIXTURES_DIRECTORY}/${fixture}/expected.json`) as {
       states: [{ process: string; slot: number; state_root: string }];
@@ -30,7 +30,7 @@ for (const fixture of ["v1", "v2", "v3", "v4", "v5"]) {
   });
 }
 
-for (const fixture of ["v2", "v3", "v4", "v5"]) {
+for (const fixture of ["v2", "v3", "v4", "v5", "v6"]) {
   test(`the cascade bundle and the fraud proof of fixture ${fixture} verify`, async () => {
     const cascade = await verifyFixtureFile(fixture, "cascade.bundle");
     assert(cascade.kind === "cascade");

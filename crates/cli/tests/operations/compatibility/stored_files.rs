@@ -61,7 +61,7 @@ fn export_parts(state: &LaneState, version: u8) -> Vec<ShardSnapshot> {
 
 #[test]
 fn released_admission_snapshots_are_read_and_equal_the_state_of_their_blocks() {
-    for (name, version) in [("v4", 3), ("v5", 4)] {
+    for (name, version) in [("v4", 3), ("v5", 4), ("v6", 4)] {
         let (fixture, expected) = read_fixture(name);
         let ControlledProcess { process, controller } = expected.snapshot.unwrap();
         let node = StoredNode::new(&fixture);
@@ -108,8 +108,8 @@ fn released_closed_genesis_and_its_site_command_apply() {
 }
 
 #[test]
-fn released_data_loss_override_to_the_loss_of_a_segment_applies() {
-    for (fixture, expected) in ["v4", "v5"].map(read_fixture) {
+fn released_data_loss_override_for_a_segment_applies() {
+    for (fixture, expected) in ["v4", "v5", "v6"].map(read_fixture) {
         let shard = expected.snapshot.unwrap().process.shard();
         // Each copy is opened once, because another test's fork can inherit its lock for a moment.
         let lost_counts = [false, true].map(|has_data_loss_override| {
@@ -127,7 +127,7 @@ fn released_data_loss_override_to_the_loss_of_a_segment_applies() {
 
 #[test]
 fn released_log_positions_and_backup_records_are_read() {
-    for (fixture, _) in ["v4", "v5"].map(read_fixture) {
+    for (fixture, _) in ["v4", "v5", "v6"].map(read_fixture) {
         let registry = read_registry(&fixture.join("network.toml")).unwrap();
         let key_file = fixture.join("nodes/storage-0/node.key");
         assert!(!read_log_positions(registry.network_id(), &key_file).unwrap().is_empty());
@@ -141,7 +141,7 @@ fn released_log_positions_and_backup_records_are_read() {
 
 #[test]
 fn released_logs_have_the_later_entry_flags_state_roots_and_registry_changes() {
-    for (name, has_version_5) in [("v4", false), ("v5", true)] {
+    for (name, has_version_5) in [("v4", false), ("v5", true), ("v6", true)] {
         let node = StoredNode::new(&read_fixture(name).0);
         let store = node.open_store();
         let (mut flags, mut state_roots) = (Vec::new(), Vec::new());
@@ -175,9 +175,9 @@ fn released_logs_have_the_later_entry_flags_state_roots_and_registry_changes() {
                 },
                 _ => None,
             });
-        let expected: &[_] = match has_version_5 {
-            false => &["recovery"],
-            true => &["restore", "set_sites_v2", "convict"],
+        let expected: &[_] = match name {
+            "v5" => &["restore", "set_sites_v2", "convict"],
+            _ => &["recovery"],
         };
         assert_eq!(Vec::from_iter(changes), expected);
     }
