@@ -1,11 +1,31 @@
-# A lane once stayed without a leader after a restore that one host had missed
+# A restore was recorded twice, and a lane stayed without a leader
 
-**Found by** a model developer, in one run of `cargo test --workspace` beside a second one. **It is open.**
+**Found by** a model developer, in one run of `cargo test --workspace` beside a second one.
 
-**How it showed.** `host_that_missed_a_restore_supplies_no_lane_to_its_waiting_replicas` erases the stale host's disk, and gives the lane's restored replicas consent.
-After 120 s, `storage-0` still reported that its lane 1 "has missed a restore of the whole network". The run kept no node logs.
+**How it showed.** In `host_that_missed_a_restore_supplies_no_lane_to_its_waiting_replicas`, `storage-0` reported for 120 s that its lane 1 "has missed a restore of the whole
+network". The run kept no node logs, and 48 more runs, 16 at a time, passed.
 
-**Cause.** Unknown. That status needs a replica without a leader whose disk does not count as restored, and whose log ends in an epoch before the restore.
-An untested guess is that the erased replica copied a prefix of the restored log, and then lost its leader.
+| Hypothesis | Verdict |
+| --- | --- |
+| The erased replica copied a prefix of the restored log, and then lost its leader | Wrong. The two restored replicas elect without it, and the erased host is no replica of lane 1. |
+| The erased host's earlier poll answer raised the others' minimum log position | Wrong for the same reason. Such a replica also polls again after a second. |
+| **The registry got a second `Restore` after lane 1 had continued** | Confirmed |
 
-**Attempts.** 48 more runs of that test, 16 at a time, all passed. No fix was tried, and the test is unchanged. There is no expected failure, since the case does not repeat.
+A script ran the test's steps on a release build and kept the logs: 360 runs, three at a time, at a load average of 5 to 44. One failed, with the same message:
+
+| Second | Event |
+| --- | --- |
+| 45.601 | The control lane has a leader in epoch 1. Five of its six running members pass their gates within 4 ms, and the registry gets `Restore`. |
+| 45.767 | `storage-1` ends its poll with a loss, and starts epoch 2. |
+| 46.208 | All replicas of lane 1 have passed their gates in epoch 1. |
+| 46.250 | `storage-1` leads the control lane, and records epoch 2. Lane 1 never elects again. |
+
+**Cause.** A recovery is recorded as a `Restore` if all polled logs are from backups, and the registry has no later epoch than they have. The poll took that epoch from
+each log's last block. Between the first block of epoch 1 and its certificate, every log is still marked as restored and already ends in epoch 1. A poll whose answers all
+fall into those milliseconds sees backups of epoch 1. A second `Restore` follows, and a data log of epoch 1 that has passed its gate counts as one that missed it.
+No data was lost. The host that had missed the restore played no part.
+
+**Fix.** A poll answer carries the epoch that its log had when the node started. Using only the poller's own needs no new field, but fails if the poller restarts in that interval.
+Exempting the data logs of a process that started from a backup was rejected: such a process can miss a true second restore.
+
+**Test.** `blocks_of_the_first_recovery_do_not_count_as_a_later_backup` widens the interval with slow fsyncs. The test on real nodes is unchanged.

@@ -69,6 +69,8 @@ pub(crate) struct PollAnswer {
     /// Whether an operator has accepted data loss on the member, which is not past its gate yet.
     pub is_overridden: bool,
     pub origin: DiskOrigin,
+    /// The epoch of the log at the member's start. A leader may have extended the log since.
+    pub initial_epoch: RecoveryEpoch,
     pub term: u64,
     pub last: Position,
     /// The latest replica set that the log shows to be certified.
@@ -213,11 +215,11 @@ impl Poll {
         })
     }
 
-    /// Returns the lowest epoch of the logs that answered, if all that have blocks are from backups.
+    /// Returns the lowest epoch of the backups, if all logs that answered and have blocks are from one.
     pub fn find_restored_epoch(&self) -> Option<RecoveryEpoch> {
         let answers = self.answers.values().filter(|answer| answer.last.height > 0);
-        let epochs = answers
-            .map(|answer| answer.origin.is_restored().then(|| get_term_epoch(answer.last.term)));
+        let epochs =
+            answers.map(|answer| answer.origin.is_restored().then_some(answer.initial_epoch));
         epochs.min().flatten()
     }
 
@@ -319,6 +321,7 @@ mod tests {
             is_ready,
             is_overridden: false,
             origin: DiskOrigin::Live,
+            initial_epoch: 0,
             term: 0,
             last: Position::default(),
             certified_membership: 0,

@@ -20,7 +20,9 @@ const LEADERLESS_TIMEOUT: u64 = SECOND;
 impl Replica {
     /// Tells the restart gate of this replica and of its peers where the log comes from. `Live` does
     /// not override the store's own knowledge of lost records.
-    pub fn with_disk_origin(self, disk_origin: DiskOrigin) -> Self {
+    pub fn with_disk_origin(mut self, disk_origin: DiskOrigin) -> Self {
+        let last = self.log().get_last();
+        self.epochs.initial = (last.height > 0).then(|| get_term_epoch(last.term));
         if disk_origin == DiskOrigin::Live { self } else { Self { disk_origin, ..self } }
     }
 
@@ -67,6 +69,10 @@ impl Replica {
             is_overridden: (self.is_gate_overridden || self.is_data_loss_accepted)
                 && !self.is_past_gate(),
             origin: self.disk_origin,
+            initial_epoch: self
+                .epochs
+                .initial
+                .unwrap_or(get_term_epoch(self.log().get_last().term)),
             term: self.raft.term,
             last: self.log().get_last(),
             certified_membership: self.log().infer_certified_membership(),

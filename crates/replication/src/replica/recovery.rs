@@ -16,6 +16,8 @@ pub(super) struct Epochs {
     recorded: RecoveryEpoch,
     /// That of the registry's last whole-network restore.
     last_restore: RecoveryEpoch,
+    /// That of the log when [`Replica::with_disk_origin`] was called, unless it had no block.
+    pub initial: Option<RecoveryEpoch>,
     /// That of the backups, if the control lane's last poll with a loss found only restored logs.
     restored: Option<RecoveryEpoch>,
     /// The last one that the control lane's replica in this process has started.

@@ -1,7 +1,8 @@
 //! Members whose disks a backup has filled.
 
 use veract_log_store::DiskSnapshot;
-use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
+use veract_protocol::testing::{START_TIME, build_genesis};
+use veract_protocol::{LaneId, MILLISECOND, Parameters, Registry, SECOND, get_term_epoch};
 use veract_replication::{DiskOrigin, GateStatus};
 
 use crate::{
@@ -183,6 +184,33 @@ fn needless_data_loss_override_starts_no_recovery() {
     cluster.start_node(1);
     cluster.wait_until_converged(2 * SECOND);
     assert_eq!(get_term_epoch(cluster.get_replica(1).get_term()), 0);
+}
+
+/// A leader records a whole-network restore if the backups' epoch is the registry's. A second such record
+/// would stop every data lane that has continued after the first.
+#[test]
+fn blocks_of_the_first_recovery_do_not_count_as_a_later_backup() {
+    let mut cluster = Cluster::new(7, LaneId::CONTROL, 1);
+    let parameters = Parameters { replication_factor: Some(3), ..Parameters::default() };
+    cluster.registry = Registry::new(build_genesis(parameters, 4, 5, 7)).unwrap().into();
+    (0..7).for_each(|index| cluster.start_node(index));
+    cluster.commit_blocks(3);
+    cluster.run_for(10 * MILLISECOND);
+    let backup = cluster.nodes[0].disk.take_snapshot();
+    cluster.nodes.iter_mut().for_each(|node| node.sync_latency = 100 * MILLISECOND);
+    restore_tier(&mut cluster, &backup, &[0, 1, 2, 3, 4, 5, 6]);
+    cluster.kill_node(6);
+    let get_epoch = |cluster: &Cluster, index| {
+        get_term_epoch(cluster.get_process(index).get_last_metadata().term)
+    };
+    cluster.wait_until(5 * SECOND, |cluster| (0..6).all(|index| get_epoch(cluster, index) > 0));
+    let first_epoch = get_epoch(&cluster, 0);
+
+    // Every log has the first block of that epoch, and no member has passed its gate.
+    cluster.start_node(6);
+    cluster.wait_until_converged(10 * SECOND);
+    assert!(get_epoch(&cluster, 6) > first_epoch, "the late member has started no recovery");
+    assert_eq!(cluster.get_replica(6).get_restored_epoch(), Some(0));
 }
 
 #[test]
