@@ -22,14 +22,15 @@ impl Admissions {
         Self { administrator_key_file: directory.administrator_key_file(), ..Self::default() }
     }
 
-    /// Admits `owner` if the network is closed, and lifts its bounds on strangers, which bidders are.
+    /// Admits `owner` if the network is closed or has revoked it, and lifts its bounds on strangers, which bidders are.
     pub async fn admit_owner(&self, client: &Client, owner: PublicKey) -> Result<()> {
-        if !client.registry().policy().is_closed() {
+        let registry = client.registry();
+        if !registry.policy().is_closed() && !registry.policy().is_revoked(&owner) {
             return Ok(());
         }
         if !self.administrator_key_file.exists() {
             return Err(BenchError::InvalidInput(format!(
-                "the network is closed, and {} does not exist; put it there, or run `veract policy open`",
+                "the network is closed or has revoked the benchmark's key, and {} does not exist; put it there, or run `veract policy open`",
                 self.administrator_key_file.display()
             )));
         }

@@ -249,38 +249,140 @@ fn large_messages_yield_only_while_other_owners_are_busy() {
 }
 
 #[test]
-fn revoked_key_replaces_no_code_and_keeps_its_remedies() {
+fn unadmitted_controller_replaces_code_only_while_the_owner_is_admitted() {
     let mut fixture = Fixture::new();
-    let [owner, controller, heir] = ["owner", "controller", "heir"].map(get_key);
+    let [owner, heir] = ["owner", "heir"].map(get_key);
     let upgrade = Action::Upgrade(fixture.module);
     let pass_control = |controller| Action::SetController(Some(controller));
     for action in [SetAdmitted(owner, true), SetAdmitted(heir, true), SetClosed(true)] {
         fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
     }
     fixture.send_action("controller", upgrade.clone()).unwrap();
-    // "unlisted" stands for any new key to which the revoked owner has passed control.
-    for (revoked, sender) in [(controller, "controller"), (owner, "owner"), (owner, "unlisted")] {
-        fixture.network.change_policy(ADMINISTRATOR, SetAdmitted(revoked, false)).unwrap();
-        for action in [
-            upgrade.clone(),
-            pass_control(Controller::Key(get_key("unlisted"))),
-            pass_control(Controller::Process(fixture.process)),
-        ] {
-            assert_error(fixture.send_action(sender, action), "not admitted");
-        }
-        for action in
-            [pass_control(Controller::Key(heir)), Action::SetController(None), Action::Retire]
-        {
-            fixture.send_action(sender, action).unwrap();
-        }
+    fixture.network.change_policy(ADMINISTRATOR, SetAdmitted(owner, false)).unwrap();
+    for action in [
+        upgrade.clone(),
+        pass_control(Controller::Key(get_key("unlisted"))),
+        pass_control(Controller::Process(fixture.process)),
+    ] {
+        assert_error(fixture.send_action("controller", action), "not admitted");
+    }
+    for action in [pass_control(Controller::Key(heir)), Action::SetController(None), Action::Retire]
+    {
+        fixture.send_action("controller", action).unwrap();
     }
     fixture.send_action("heir", upgrade).unwrap();
+}
+
+#[test]
+fn revoked_key_has_only_the_rights_of_a_stranger() {
+    for (is_closed, revoked) in [(false, "owner"), (true, "owner"), (false, "user"), (true, "user")]
+    {
+        let mut fixture = Fixture::new();
+        let [owner, heir, key] = ["owner", "heir", revoked].map(get_key);
+        let setup = [SetAdmitted(owner, true), SetAdmitted(heir, true), SetClosed(is_closed)];
+        for action in setup.into_iter().chain([SetAdmitted(key, false)]) {
+            fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+        }
+        for action in [
+            Action::Upgrade(fixture.module),
+            Action::SetController(Some(Controller::Key(heir))),
+            Action::SetController(None),
+            Action::Retire,
+        ] {
+            assert_error(fixture.send_action(revoked, action.clone()), "was revoked");
+            fixture.send_action("heir", action).unwrap();
+        }
+        assert_error(fixture.spawn_process(revoked), "was revoked");
+
+        let bounds = StrangerBounds { max_payload_bytes: Some(8), messages_per_second: Some(10) };
+        let action = UpdateStrangerBounds(Scope::Owner(owner), bounds);
+        fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+        assert_error(fixture.send_bytes(revoked, 9), "above the limit of 8");
+        assert!((100..=110).contains(&fixture.count_admitted(revoked, 8)));
+
+        let registry = &fixture.network.registry;
+        for scope in [Scope::Process(fixture.process), Scope::Owner(key)] {
+            for action in [
+                Pause(scope),
+                Resume(scope),
+                SetStrangerBounds(scope, Some(bounds)),
+                UpdateStrangerBounds(scope, bounds),
+                ResetStrangerBounds(scope),
+                Unthrottle(key),
+            ] {
+                let command =
+                    PolicyCommand::sign(registry.history_id(), &derive_key(revoked), 0, action);
+                let version = Some(registry.version());
+                assert_error(registry.policy().check_new_command(&command, version), "was revoked");
+            }
+        }
+    }
+}
+
+#[test]
+fn stored_commands_of_a_revoked_key_apply_until_the_administrator_lifts_them() {
+    let mut fixture = Fixture::new();
+    let owner = get_key("owner");
+    for action in [SetClosed(true), SetAdmitted(owner, false)] {
+        fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+    }
+    let bounds = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(0) };
     for scope in [Scope::Process(fixture.process), Scope::Owner(owner)] {
         fixture.network.change_policy("owner", Pause(scope)).unwrap();
         assert_error(fixture.send_bytes("heir", 0), "paused by the owner");
-        fixture.network.change_policy("owner", Resume(scope)).unwrap();
+        fixture.network.change_policy(ADMINISTRATOR, Resume(scope)).unwrap();
+        fixture.network.change_policy("owner", SetStrangerBounds(scope, Some(bounds))).unwrap();
+        assert_error(fixture.send_bytes("heir", 0), "only from its owner");
+        fixture.network.change_policy(ADMINISTRATOR, ResetStrangerBounds(scope)).unwrap();
+        fixture.send_bytes("heir", 0).unwrap();
     }
     assert_error(fixture.network.change_policy("owner", Unthrottle(owner)), "not admitted");
+}
+
+#[test]
+fn owner_resets_only_its_own_bounds() {
+    let mut fixture = Fixture::new();
+    for scope in [Scope::Process(fixture.process), Scope::Owner(get_key("owner"))] {
+        for (signer, limit) in [(ADMINISTRATOR, 64), ("owner", 8)] {
+            let bounds = StrangerBounds { max_payload_bytes: Some(limit), ..Default::default() };
+            fixture.network.change_policy(signer, UpdateStrangerBounds(scope, bounds)).unwrap();
+        }
+        fixture.network.change_policy("owner", ResetStrangerBounds(scope)).unwrap();
+        assert_error(fixture.send_bytes("stranger", 65), "above the limit of 64");
+        fixture.network.change_policy(ADMINISTRATOR, ResetStrangerBounds(scope)).unwrap();
+        fixture.send_bytes("stranger", 65).unwrap();
+    }
+}
+
+#[test]
+fn omitted_bound_keeps_its_value() {
+    let payload = StrangerBounds { max_payload_bytes: Some(768), messages_per_second: None };
+    let rate = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(5) };
+    let signers = [["owner"; 2], [ADMINISTRATOR; 2], ["owner", ADMINISTRATOR]];
+    for ([first, second], scope_indexes) in
+        signers.into_iter().flat_map(|keys| [[0, 0], [0, 1], [1, 0], [1, 1]].map(|row| (keys, row)))
+    {
+        for order in [[payload, rate], [rate, payload]] {
+            let mut fixture = Fixture::new();
+            let [owner, user] = ["owner", "user"].map(get_key);
+            for action in [SetAdmitted(owner, true), SetAdmitted(user, true), SetClosed(true)] {
+                fixture.network.change_policy(ADMINISTRATOR, action).unwrap();
+            }
+            let scopes = [Scope::Owner(owner), Scope::Process(fixture.process)];
+            let [first_action, second_action] =
+                [0, 1].map(|step| UpdateStrangerBounds(scopes[scope_indexes[step]], order[step]));
+            fixture.network.change_policy(first, first_action).unwrap();
+            if order[0] == rate {
+                assert_error(fixture.send_bytes("stranger", 16_385), "above the limit of 16384");
+                fixture.send_bytes("user", 16_385).unwrap();
+            } else {
+                assert!((640..=710).contains(&fixture.count_admitted("stranger", 768)));
+            }
+            fixture.network.change_policy(second, second_action).unwrap();
+            assert_error(fixture.send_bytes("stranger", 769), "above the limit of 768");
+            assert!((45..=55).contains(&fixture.count_admitted("stranger", 768)));
+        }
+    }
 }
 
 #[test]

@@ -1,10 +1,11 @@
 //! A policy command applies at most once, and never after its refusal.
 
+use serde_json::json;
 use veract_client::{Client, ClientError};
 use veract_config::read_key_file;
 use veract_protocol::SecretKey;
 use veract_protocol::policy::{
-    OwnerLimits, PolicyAction, PolicyCommand, PolicyConfirmation, Scope,
+    OwnerLimits, PolicyAction, PolicyCommand, PolicyConfirmation, Scope, StrangerBounds,
 };
 
 use crate::Fixture;
@@ -141,4 +142,30 @@ async fn command_with_a_later_sequence_has_an_unknown_outcome() {
     let command = PolicyCommand::sign(network_id, &fixture.key, 1, PolicyAction::Pause(scope));
     let error = fixture.client.submit_policy_command(command).await.unwrap_err();
     assert_eq!(error.kind(), veract_client::ErrorKind::Unavailable, "{error}");
+}
+
+#[tokio::test]
+async fn bound_command_keeps_omitted_bounds_and_the_administrator_lifts_any() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&veract_examples::COUNTER, 0).await;
+    let rate = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(0) };
+    let action = PolicyAction::UpdateStrangerBounds(Scope::Process(process), rate);
+    fixture.client.change_policy(&fixture.key, action).await.unwrap();
+    let (process, key_file) =
+        (process.to_string(), fixture.cluster.directory().administrator_key_file());
+    let command = ["policy", "bound", &process, "--key", key_file.to_str().unwrap()];
+    let [payload, rate] = ["max_payload_bytes", "messages_per_second"];
+    for (options, expected) in [
+        (&["--payload-bytes", "9"][..], json!({ payload: 9, rate: 0, "inherited": [] })),
+        (&["--reset"], json!({ payload: null, rate: null, "inherited": [payload, rate] })),
+        (&["--payload-bytes", "9"], json!({ payload: 9, rate: null, "inherited": [rate] })),
+        (&["--messages-per-second", "5"], json!({ payload: 9, rate: 5, "inherited": [] })),
+        (
+            &["--payload-bytes", "7", "--unlimited"],
+            json!({ payload: 7, rate: null, "inherited": [] }),
+        ),
+    ] {
+        let result = fixture.run_json(&[&command[..], options].concat());
+        assert_eq!(result["stranger_bounds"], expected, "{options:?}");
+    }
 }

@@ -173,7 +173,7 @@ fn new_network_is_closed_and_the_administrator_limits_owners() {
 }
 
 #[test]
-fn revoked_owner_neither_upgrades_nor_spawns_and_still_pauses() {
+fn revoked_owner_changes_nothing_and_its_process_spawns_after_an_admission() {
     let cluster = start_cluster(SMALL_LAYOUT);
     let path = &cluster.directory().0;
     let owner = generate_key(path, "owner");
@@ -187,8 +187,10 @@ fn revoked_owner_neither_upgrades_nor_spawns_and_still_pauses() {
     assert_failure(path, &upgrade, 2, "is not admitted");
     let spawn = format!("spawn {} inherit", veract_examples::STRESS.hash());
     run_json(path, &build_send(&process, "owner", &spawn));
-    assert_eq!(run_json(path, &format!("pause {process} --key owner.key"))["paused"], true);
-    assert_eq!(run_json(path, &format!("resume {process} --key owner.key"))["paused"], false);
+    let bound = "policy bound --messages-per-second 0";
+    for command in ["pause", "resume", bound, "policy bound --reset", "retire"] {
+        assert_failure(path, &format!("{command} {process} --key owner.key"), 2, "was revoked");
+    }
     wait_until_still(path, &process);
     let report = run_json(path, "audit --delivery-timeout 0");
     assert_eq!([&report["held_count"], &report["delivery_count"]], [1, 0]);

@@ -206,7 +206,7 @@ impl Requester {
             registry.apply_record(&registry.build_record(change))?;
             confirmation
                 .map_or(Ok(()), |confirmation| confirmation.verify(network_id, &command))?;
-            registry.policy().check_permission_version(&command, confirmed_version)
+            registry.policy().check_new_command(&command, confirmed_version)
         };
         check_command().map_err(ClientError::Rejected)?;
         let cause = format!("a storage node refused a valid command: {claim}");
@@ -300,10 +300,8 @@ impl Requester {
 }
 
 fn find_target_process(action: PolicyAction) -> Option<ProcessId> {
-    match action {
-        PolicyAction::Pause(Scope::Process(process))
-        | PolicyAction::Resume(Scope::Process(process))
-        | PolicyAction::SetStrangerBounds(Scope::Process(process), _) => Some(process),
-        _ => None,
+    match action.get_scope()? {
+        Scope::Process(process) => Some(process),
+        Scope::Owner(_) => None,
     }
 }

@@ -2,7 +2,9 @@
 
 use foldhash::HashMap;
 
-use super::{ContentionMeter, DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket};
+use super::{
+    Bound, ContentionMeter, DEFAULT_STRANGER_BYTES_PER_SECOND, OwnerPolicy, Policy, TokenBucket,
+};
 use crate::{
     Message, ProcessId, PublicKey, Result, SECOND, ShardId,
     admission::{Head, ShardState},
@@ -54,7 +56,7 @@ impl Charge {
             ),
             Quota::UnadmittedBytes(owner, shard) => format!(
                 "keys that are not admitted may send {rate} bytes per second to owner {owner} in \
-                 shard {shard}, until that owner runs `veract policy bound`"
+                 shard {shard}, until that owner runs `veract policy bound --messages-per-second`"
             ),
         }
     }
@@ -87,7 +89,7 @@ impl ClientLimiter {
 
     /// Checks the rules for `message` that do not depend on time. `state` is that of its shard.
     pub fn check_rules(policy: &Policy, state: &ShardState, message: &Message) -> Result<()> {
-        if (policy.is_closed() || policy.has_restrictions())
+        if policy.has_message_rules()
             && let Message::Client(client_message) = message
             && let Some(owner) = find_owner(&state.get_head(message.target()), message)
         {
@@ -141,7 +143,7 @@ impl ClientLimiter {
             if let Some(owner) = &head.owner {
                 self.contention.add_messages(now, *owner, 1);
             }
-            if !policy.is_closed() && !policy.has_restrictions() {
+            if !policy.has_message_rules() {
                 return;
             }
         }
@@ -158,7 +160,9 @@ impl ClientLimiter {
                 *max_excess = None;
             }
             match message {
-                Message::Client(client) if Some(client.sender) == find_owner(head, message) => {}
+                Message::Client(client)
+                    if find_owner(head, message)
+                        .is_some_and(|owner| !policy.is_stranger(&client.sender, &owner)) => {}
                 Message::Client(client) => {
                     let excess_time = bucket.get_excess_time(token_count);
                     if max_excess.is_none_or(|(time, _)| time <= excess_time) {
@@ -220,14 +224,15 @@ fn list_policy_charges(
     });
     let stranger_charge = owner.and_then(|owner| {
         let Message::Client(message) = message else { return None };
-        match policy.find_stranger_bounds(target, owner) {
-            _ if message.sender == owner => None,
-            Some(bounds) => Some(Charge {
+        match policy.get_stranger_bounds(Some(target), owner).messages_per_second {
+            _ if !policy.is_stranger(&message.sender, &owner) => None,
+            Bound::AtMost(rate) => Some(Charge {
                 quota: Quota::StrangerMessages(target),
-                rate: bounds.messages_per_second?.into(),
+                rate: rate.into(),
                 token_count: 1,
             }),
-            None => (!policy.is_admitted(&message.sender)).then_some(Charge {
+            Bound::Unlimited => None,
+            Bound::Inherited => (!policy.is_admitted(&message.sender)).then_some(Charge {
                 quota: Quota::UnadmittedBytes(owner, target.shard()),
                 rate: DEFAULT_STRANGER_BYTES_PER_SECOND,
                 token_count: size,

@@ -25,27 +25,13 @@ impl std::fmt::Display for Scope {
     }
 }
 
-/// What all keys but its owner may together send to one process. `None` is unlimited.
+/// What all keys but its owner may together send to one process. The action says what `None` means.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize,
 )]
 pub struct StrangerBounds {
     pub max_payload_bytes: Option<u32>,
     pub messages_per_second: Option<u32>,
-}
-
-impl StrangerBounds {
-    /// Returns the lower value of each field, or `None` if neither of `bounds` is set.
-    pub(super) fn intersect(bounds: [Option<Self>; 2]) -> Option<Self> {
-        let find_minimum = |values: [Option<u32>; 2]| values.into_iter().flatten().min();
-        bounds.into_iter().flatten().reduce(|left, right| Self {
-            max_payload_bytes: find_minimum([left.max_payload_bytes, right.max_payload_bytes]),
-            messages_per_second: find_minimum([
-                left.messages_per_second,
-                right.messages_per_second,
-            ]),
-        })
-    }
 }
 
 /// The administrator's limits for one owner. `None` is unlimited unless stated otherwise.
@@ -66,7 +52,7 @@ pub enum PolicyAction {
     Pause(Scope),
     /// The administrator's command also lifts the owner's pause of the same scope.
     Resume(Scope),
-    /// `None` restores the default.
+    /// Replaces both bounds of the signer, of which `None` is unlimited. Without any, it inherits both.
     SetStrangerBounds(Scope, Option<StrangerBounds>),
     /// Lifts the throttles of an owner's runaways, which are then metered from zero.
     Unthrottle(PublicKey),
@@ -75,6 +61,31 @@ pub enum PolicyAction {
     SetAdmitted(PublicKey, bool),
     /// In a closed network only admitted keys and their processes add code and processes.
     SetClosed(bool),
+    /// Like `SetLimits`, and keeps the limits that are `None`.
+    UpdateLimits(PublicKey, OwnerLimits),
+    // An owner or the administrator signs the following.
+    /// Changes the signer's bounds, and keeps those that are `None`.
+    UpdateStrangerBounds(Scope, StrangerBounds),
+    /// Removes the signer's bounds. The administrator's command also removes the owner's of the same scope.
+    ResetStrangerBounds(Scope),
+}
+
+impl PolicyAction {
+    /// Returns the processes that it concerns; `None` if only the administrator signs it.
+    pub fn get_scope(&self) -> Option<Scope> {
+        match *self {
+            Self::Pause(scope)
+            | Self::Resume(scope)
+            | Self::SetStrangerBounds(scope, _)
+            | Self::UpdateStrangerBounds(scope, _)
+            | Self::ResetStrangerBounds(scope) => Some(scope),
+            Self::Unthrottle(owner) => Some(Scope::Owner(owner)),
+            Self::SetLimits(..)
+            | Self::UpdateLimits(..)
+            | Self::SetAdmitted(..)
+            | Self::SetClosed(_) => None,
+        }
+    }
 }
 
 /// An action signed by an owner or by the administrator.

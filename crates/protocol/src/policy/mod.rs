@@ -3,6 +3,7 @@
 //! The policy only delays or refuses. No log, state root or proof depends on it, so each node applies
 //! the latest version that it knows, and replicas and verifiers do not check it.
 
+mod bounds;
 mod bucket;
 mod client_limiter;
 mod command;
@@ -15,6 +16,7 @@ mod update;
 mod usage;
 mod view;
 
+pub use bounds::{Bound, Bounds};
 pub use bucket::TokenBucket;
 pub use client_limiter::ClientLimiter;
 pub use command::*;
@@ -55,8 +57,8 @@ pub struct OwnerPolicy {
     pub is_paused_by_administrator: bool,
     pub limits: OwnerLimits,
     /// What this key has set for all of its processes.
-    pub stranger_bounds: Option<StrangerBounds>,
-    pub administrator_stranger_bounds: Option<StrangerBounds>,
+    pub stranger_bounds: Bounds,
+    pub administrator_stranger_bounds: Bounds,
     pub runaways: OrdSet<Runaway>,
     pub module_count: u64,
     /// From the last [`Usage::Processes`].
@@ -93,7 +95,7 @@ impl OwnerPolicy {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ProcessPolicy {
     pub is_paused: bool,
-    pub stranger_bounds: Option<StrangerBounds>,
+    pub stranger_bounds: Bounds,
 }
 
 /// The payload of a controller's operation during the administrator's pause.
@@ -189,6 +191,11 @@ impl Policy {
         self.owners.get(owner)
     }
 
+    fn list_signers(&self, process: ProcessId) -> Vec<PublicKey> {
+        let keys = (process, PublicKey([0; 32]))..=(process, PublicKey([u8::MAX; 32]));
+        self.processes.range(keys).map(|((_, signer), _)| *signer).collect()
+    }
+
     /// Returns the `sequence` of the next command of `signer`.
     pub fn get_next_sequence(&self, signer: &PublicKey) -> u64 {
         self.find_owner(signer).map_or(0, |policy| policy.command_count)
@@ -204,6 +211,18 @@ impl Policy {
         !self.is_closed
             || *key == self.administrator
             || self.find_owner(key).is_some_and(|policy| policy.is_admitted)
+    }
+
+    /// Whether `key` has only the rights of a stranger, even to what it owns or controls.
+    pub fn is_revoked(&self, key: &PublicKey) -> bool {
+        self.has_revocations
+            && *key != self.administrator
+            && self.find_owner(key).is_some_and(|policy| policy.is_revoked)
+    }
+
+    /// Whether [`Self::check_message`] can refuse any message, or a bound can limit its rate.
+    fn has_message_rules(&self) -> bool {
+        self.is_closed || self.has_revocations || self.has_restrictions()
     }
 
     /// Whether [`Self::is_output_held`] is true for any message of `owner`.
@@ -257,21 +276,6 @@ impl Policy {
         let is_by_administrator = policy.is_paused_by_administrator;
         (is_by_administrator || policy.is_paused_by_owner)
             .then_some(Pause { scope: Scope::Owner(owner), is_by_administrator })
-    }
-
-    /// Returns the intersection of the administrator's and the owner's bounds for `process`. Those of
-    /// one signer are what it has set for that process, or else for all processes of `owner`.
-    pub fn find_stranger_bounds(
-        &self,
-        process: ProcessId,
-        owner: PublicKey,
-    ) -> Option<StrangerBounds> {
-        let find_bounds = |signer| self.processes.get(&(process, signer))?.stranger_bounds;
-        let rules = self.find_owner(&owner);
-        StrangerBounds::intersect([
-            find_bounds(self.administrator).or_else(|| rules?.administrator_stranger_bounds),
-            find_bounds(owner).or_else(|| rules?.stranger_bounds),
-        ])
     }
 
     /// Returns why the outbox and the timer of `process` may be waiting, if a rule can hold them.
@@ -336,28 +340,7 @@ impl Policy {
             false => Some(describe_unadmitted_key(*sender)),
         };
         // An admitted owner may choose a controller that has no admission of its own.
-        let may_replace_code = || {
-            let is_revoked = self.find_owner(sender).is_some_and(|policy| policy.is_revoked);
-            self.is_admitted(sender) || (self.is_admitted(&owner) && !is_revoked)
-        };
-        let find_stranger_refusal = || {
-            let default = StrangerBounds {
-                max_payload_bytes: Some(DEFAULT_STRANGER_PAYLOAD_BYTES),
-                messages_per_second: None,
-            };
-            let bounds = self.find_stranger_bounds(*target, owner);
-            let bounds = bounds.or((!self.is_admitted(sender)).then_some(default))?;
-            if bounds.messages_per_second == Some(0) {
-                return Some(format!("process {target} accepts messages only from its owner"));
-            }
-            let (size, limit) = (body.count_variable_bytes(), bounds.max_payload_bytes? as usize);
-            (size > limit).then(|| {
-                format!(
-                    "payload size in bytes is {size}, above the limit of {limit} that process \
-                     {target} has for senders other than its owner"
-                )
-            })
-        };
+        let may_replace_code = || self.is_admitted(sender) || self.is_admitted(&owner);
         // A pause is the time to fix the code, but an owner must not fill the log past the administrator's.
         let is_exempt = |pause: &Pause| {
             body.is_control()
@@ -367,11 +350,16 @@ impl Policy {
         let refusal = match self.find_pause(*target, Some(owner)).filter(|pause| !is_exempt(pause))
         {
             Some(pause) => Some(pause.to_string()),
+            None if (body.spawn().is_some() || body.is_control()) && self.is_revoked(sender) => {
+                Some(describe_revoked_key(*sender))
+            }
             None if body.spawn().is_some() => find_spawn_refusal(),
             None if self.can_replace_code(body) && !may_replace_code() => {
                 Some(describe_unadmitted_key(*sender))
             }
-            None if *sender != owner => find_stranger_refusal(),
+            None if self.is_stranger(sender, &owner) => {
+                self.find_stranger_refusal((*target, owner), sender, body.count_variable_bytes())
+            }
             None => None,
         };
         refusal.map_or(Ok(()), |cause| Err(crate::Error::Refused(cause)))
@@ -382,6 +370,13 @@ fn describe_unadmitted_key(key: PublicKey) -> String {
     format!(
         "key {key} is not admitted to this closed network; its administrator can run `veract \
          policy admit {key}`"
+    )
+}
+
+fn describe_revoked_key(key: PublicKey) -> String {
+    format!(
+        "key {key} is not admitted, because it was revoked or replaced as the administrator's; the \
+         administrator can run `veract policy admit {key}`"
     )
 }
 

@@ -1,13 +1,24 @@
-//! Keeps a refused command from applying later.
+//! Refuses the commands of revoked keys, and keeps a refused command from applying later.
 //!
 //! A refusal leaves the command's sequence number free, and anyone who saw the command can submit it
 //! again. So the control lane's leader takes it only if its signer has gained no permission since it
-//! signed. Stored records are not checked again, because earlier releases lack this rule.
+//! signed. Stored records are not checked again, because earlier releases lack these rules.
 
-use super::{Policy, PolicyAction, PolicyCommand, Scope};
+use super::{Policy, PolicyAction, PolicyCommand, Scope, describe_revoked_key};
 use crate::{PublicKey, RegistryVersion, Result, ensure};
 
 impl Policy {
+    /// Checks the rules for `command` that apply only before it is stored.
+    pub fn check_new_command(
+        &self,
+        command: &PolicyCommand,
+        confirmed_version: Option<RegistryVersion>,
+    ) -> Result<()> {
+        let signer = command.signer;
+        ensure!(!self.is_revoked(&signer), Unauthorized, "{}", describe_revoked_key(signer));
+        self.check_permission_version(command, confirmed_version)
+    }
+
     /// Refuses `command` if the administrator may have lifted a refusal of it since its signer's last
     /// command, and since the `confirmed_version` of any [`super::PolicyConfirmation`].
     pub fn check_permission_version(
@@ -39,7 +50,6 @@ impl Policy {
         action: PolicyAction,
     ) {
         match action {
-            // A revoked key may still stop and protect its processes.
             PolicyAction::SetAdmitted(key, _) | PolicyAction::Resume(Scope::Owner(key)) => {
                 self.record_permission_change(version, key)
             }

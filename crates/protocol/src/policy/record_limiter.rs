@@ -126,7 +126,7 @@ pub fn verify_ownership(
 }
 
 fn is_listed(rules: Option<&OwnerPolicy>) -> bool {
-    rules.is_some_and(|rules| rules.is_admitted || rules.is_revoked)
+    rules.is_some_and(|rules| rules.is_admitted)
 }
 
 /// Whether `command` pauses what its signer has not paused yet, within the bounds on standing pauses.

@@ -16,7 +16,7 @@ impl Policy {
             self.update_process(process, previous, |moved| *moved = ProcessPolicy::default());
             self.update_process(process, key, |merged| {
                 merged.is_paused |= rule.is_paused;
-                merged.stranger_bounds = rule.stranger_bounds.or(merged.stranger_bounds);
+                merged.stranger_bounds = rule.stranger_bounds.inherit_from(merged.stranger_bounds);
             });
         }
         if previous != key && !self.find_owner(&previous).is_some_and(|policy| policy.is_admitted) {

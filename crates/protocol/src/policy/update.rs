@@ -1,8 +1,9 @@
 //! Applies registry records to the policy.
 
 use super::{
-    OwnerLimits, OwnerPolicy, Pause, Policy, PolicyAction, PolicyCommand, ProcessPolicy, Scope,
-    UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT, Usage, describe_unadmitted_key,
+    Bound, Bounds, OwnerLimits, OwnerPolicy, Pause, Policy, PolicyAction, PolicyCommand,
+    ProcessPolicy, Scope, UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT, Usage,
+    describe_unadmitted_key,
 };
 use crate::{NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure};
 
@@ -108,6 +109,7 @@ impl Policy {
 
     /// Whether `signer`, which is not admitted, may have processes that it needs to stop or protect.
     fn is_former_owner(&self, signer: &PublicKey) -> bool {
+        // Stored commands of earlier releases may be of a revoked key. `check_new_command` refuses new ones.
         // Any key can claim to own a process of the open period, so those claims have a total.
         self.find_owner(signer).is_some_and(|policy| policy.is_revoked)
             || (self.has_been_open && self.owner_command_count < UNPACED_OWNER_COMMAND_COUNT)
@@ -131,16 +133,7 @@ impl Policy {
             "key {signer} has signed {UNPACED_COMMAND_COUNT_PER_OWNER} policy commands or more, \
              and signs no others while the administrator pauses its processes"
         );
-        let scope = match action {
-            PolicyAction::Pause(scope)
-            | PolicyAction::Resume(scope)
-            | PolicyAction::SetStrangerBounds(scope, _) => Some(scope),
-            PolicyAction::Unthrottle(owner) => Some(Scope::Owner(owner)),
-            PolicyAction::SetLimits(..)
-            | PolicyAction::SetAdmitted(..)
-            | PolicyAction::SetClosed(_) => None,
-        };
-        let pause = match scope {
+        let pause = match action.get_scope() {
             Some(Scope::Process(process)) => self.find_pause(process, Some(signer)),
             Some(Scope::Owner(owner)) => {
                 ensure!(
@@ -170,16 +163,11 @@ impl Policy {
                 self.update_process(process, signer, |policy| policy.is_paused = true)
             }
             PolicyAction::Resume(Scope::Process(process)) => {
-                let keys = (process, PublicKey([0; 32]))..=(process, PublicKey([u8::MAX; 32]));
-                let signers = self.processes.range(keys).map(|((_, signer), _)| *signer);
-                for other in Vec::from_iter(signers) {
+                for other in self.list_signers(process) {
                     if is_administrator || other == signer {
                         self.update_process(process, other, |policy| policy.is_paused = false);
                     }
                 }
-            }
-            PolicyAction::SetStrangerBounds(Scope::Process(process), bounds) => {
-                self.update_process(process, signer, |policy| policy.stranger_bounds = bounds)
             }
             PolicyAction::Pause(Scope::Owner(owner)) => {
                 self.update_owner(owner, |policy| match is_administrator {
@@ -190,17 +178,15 @@ impl Policy {
             PolicyAction::Resume(Scope::Owner(owner)) => self.update_owner(owner, |policy| {
                 (policy.is_paused_by_administrator, policy.is_paused_by_owner) = (false, false)
             }),
-            PolicyAction::SetStrangerBounds(Scope::Owner(owner), bounds) => {
-                self.update_owner(owner, |policy| {
-                    if signer == owner {
-                        policy.stranger_bounds = bounds;
-                    }
-                    // A key that is replaced as the administrator's can still change its own bounds.
-                    if is_administrator {
-                        policy.administrator_stranger_bounds = bounds.filter(|_| signer != owner);
-                    }
-                })
+            PolicyAction::SetStrangerBounds(scope, values) => {
+                let bounds = values.map(|values| Bounds::new(values, Bound::Unlimited));
+                self.change_bounds(signer, scope, |_| bounds.unwrap_or_default())
             }
+            PolicyAction::UpdateStrangerBounds(scope, values) => {
+                let changed = Bounds::new(values, Bound::Inherited);
+                self.change_bounds(signer, scope, |kept| changed.inherit_from(kept))
+            }
+            PolicyAction::ResetStrangerBounds(scope) => self.reset_bounds(signer, scope),
             PolicyAction::Unthrottle(owner) => {
                 self.update_owner(owner, |policy| policy.runaways.clear())
             }
@@ -211,6 +197,16 @@ impl Policy {
                     "bytes_per_second and max_cascade_bytes must be positive"
                 );
                 self.update_owner(owner, |policy| policy.limits = limits)
+            }
+            PolicyAction::UpdateLimits(owner, changed) => {
+                let kept = self.find_owner(&owner).map(|rules| rules.limits).unwrap_or_default();
+                let limits = OwnerLimits {
+                    bytes_per_second: changed.bytes_per_second.or(kept.bytes_per_second),
+                    max_processes: changed.max_processes.or(kept.max_processes),
+                    max_modules: changed.max_modules.or(kept.max_modules),
+                    max_cascade_bytes: changed.max_cascade_bytes.or(kept.max_cascade_bytes),
+                };
+                self.apply_action(signer, PolicyAction::SetLimits(owner, limits))?
             }
             PolicyAction::SetAdmitted(key, is_admitted) => {
                 key.validate()?;
@@ -229,8 +225,8 @@ impl Policy {
         let is_restricted = policy.is_paused_by_administrator
             || policy.is_paused_by_owner
             || policy.limits != OwnerLimits::default()
-            || policy.stranger_bounds.is_some()
-            || policy.administrator_stranger_bounds.is_some()
+            || policy.stranger_bounds.is_set()
+            || policy.administrator_stranger_bounds.is_set()
             || !policy.runaways.is_empty();
         match is_restricted {
             true => self.restricted_owners.insert(owner),

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::{OwnerLimits, Policy, Runaway, StrangerBounds};
+use super::{Bounds, OwnerLimits, Policy, Runaway};
 use crate::{ProcessId, PublicKey};
 
 #[derive(Debug, Serialize)]
@@ -23,8 +23,8 @@ pub struct OwnerView {
     pub at_process_limit: bool,
     pub module_count: u64,
     /// The intersection of the owner's bounds and `administrator_stranger_bounds`.
-    pub stranger_bounds: Option<StrangerBounds>,
-    pub administrator_stranger_bounds: Option<StrangerBounds>,
+    pub stranger_bounds: Option<Bounds>,
+    pub administrator_stranger_bounds: Option<Bounds>,
     pub runaways: Vec<Runaway>,
     /// Why the owner's processes are held, if they may be.
     pub hold: Option<String>,
@@ -37,7 +37,7 @@ pub struct ProcessView {
     pub process: ProcessId,
     pub signer: PublicKey,
     pub paused: bool,
-    pub stranger_bounds: Option<StrangerBounds>,
+    pub stranger_bounds: Option<Bounds>,
 }
 
 impl Policy {
@@ -48,17 +48,15 @@ impl Policy {
         let owners = owners.map(|(key, policy)| OwnerView {
             owner: *key,
             admitted: self.is_admitted(key),
-            revoked: policy.is_revoked,
+            revoked: self.is_revoked(key),
             paused_by_owner: policy.is_paused_by_owner,
             paused_by_administrator: policy.is_paused_by_administrator,
             limits: policy.limits,
             at_process_limit: policy.is_at_process_limit(),
             module_count: policy.module_count,
-            stranger_bounds: StrangerBounds::intersect([
-                policy.stranger_bounds,
-                policy.administrator_stranger_bounds,
-            ]),
-            administrator_stranger_bounds: policy.administrator_stranger_bounds,
+            stranger_bounds: Some(self.get_stranger_bounds(None, *key)).filter(Bounds::is_set),
+            administrator_stranger_bounds: Some(policy.administrator_stranger_bounds)
+                .filter(Bounds::is_set),
             runaways: policy.runaways.iter().copied().collect(),
             hold: self.describe_owner_hold(*key),
             next_sequence: policy.command_count,
@@ -70,7 +68,7 @@ impl Policy {
             process,
             signer,
             paused: policy.is_paused,
-            stranger_bounds: policy.stranger_bounds,
+            stranger_bounds: Some(policy.stranger_bounds).filter(Bounds::is_set),
         });
         PolicyView {
             closed: self.is_closed,

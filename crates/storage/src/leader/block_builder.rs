@@ -252,7 +252,7 @@ impl Draft<'_> {
             Pending::Policy { command, confirmed_version, spawn_time, caller } => {
                 let policy = self.registry.policy();
                 if !policy.has_command(&command)
-                    && let Err(error) = policy.check_permission_version(&command, confirmed_version)
+                    && let Err(error) = policy.check_new_command(&command, confirmed_version)
                 {
                     return caller.send_response(context, Err(error));
                 }

@@ -1,6 +1,6 @@
 /** Signs and submits policy commands. */
 
-import { InvalidInputError, UnavailableError } from "../errors.js";
+import { describeError, InvalidInputError, UnavailableError } from "../errors.js";
 import { encodeBase64, type Hex } from "../protocol/bytes.js";
 import { encode } from "../protocol/codec.js";
 import type { SecretKey } from "../protocol/keys.js";
@@ -9,6 +9,7 @@ import {
   hashPolicyCommand,
   hashPolicyConfirmation,
   type PolicyAction,
+  policyActionCodec,
   policyCommandCodec,
   policyConfirmationCodec,
   type PolicyScope,
@@ -59,6 +60,11 @@ export async function changePolicy(
   key: SecretKey,
   action: PolicyAction,
 ): Promise<Registry> {
+  try {
+    encode(policyActionCodec, action);
+  } catch (error) {
+    throw new InvalidInputError(`invalid policy action: ${describeError(error)}`);
+  }
   const signer = key.publicKey;
   const listSignatures = (registry: Registry) => registry.policy.signatures.get(signer) ?? [];
   // Under an old sequence number, an equal earlier command would pass for this one.

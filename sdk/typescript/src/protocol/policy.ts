@@ -1,8 +1,10 @@
 /** Pauses, throttles, limits and admission. No log or proof depends on them. */
 
+import { ensure } from "../errors.js";
 import type { Hex } from "./bytes.js";
 import {
   bool,
+  type Codec,
   type Decoded,
   defineOption,
   defineStruct,
@@ -35,7 +37,28 @@ const limitsCodec = defineStruct({
   maxModules: defineOption(u64),
   maxCascadeBytes: defineOption(u64),
 });
-const actionCodec = defineUnion({
+
+type Update<T> = { [Name in keyof T]?: NonNullable<T[Name]> | undefined };
+
+/** Encodes an omitted field as `codec` does `null`, which there means unlimited and here unchanged. */
+function defineUpdate<T extends object>(codec: Codec<T>, names: (keyof T)[]): Codec<Update<T>> {
+  return {
+    read(reader) {
+      const fields = Object.entries(codec.read(reader)).filter(([, value]) => value !== null);
+      return Object.fromEntries(fields) as Update<T>;
+    },
+    write(writer, update) {
+      for (const [name, value] of Object.entries(update)) {
+        ensure(names.includes(name as keyof T), `${name} is not one of ${names.join(", ")}`);
+        ensure(value !== null, `${name} is null; omit it to keep its value`);
+      }
+      const fields = names.map((name) => [name, update[name] ?? null]);
+      codec.write(writer, Object.fromEntries(fields) as T);
+    },
+  };
+}
+
+export const policyActionCodec = defineUnion({
   pause: defineStruct({ scope: scopeCodec }),
   resume: defineStruct({ scope: scopeCodec }),
   setStrangerBounds: defineStruct({ scope: scopeCodec, bounds: defineOption(boundsCodec) }),
@@ -43,8 +66,22 @@ const actionCodec = defineUnion({
   setLimits: defineStruct({ owner: publicKeyCodec, limits: limitsCodec }),
   setAdmitted: defineStruct({ owner: publicKeyCodec, isAdmitted: bool }),
   setClosed: defineStruct({ isClosed: bool }),
+  updateLimits: defineStruct({
+    owner: publicKeyCodec,
+    limits: defineUpdate(limitsCodec, [
+      "bytesPerSecond",
+      "maxProcesses",
+      "maxModules",
+      "maxCascadeBytes",
+    ]),
+  }),
+  updateStrangerBounds: defineStruct({
+    scope: scopeCodec,
+    bounds: defineUpdate(boundsCodec, ["maxPayloadBytes", "messagesPerSecond"]),
+  }),
+  resetStrangerBounds: defineStruct({ scope: scopeCodec }),
 });
-const commandFields = { signer: publicKeyCodec, sequence: u64, action: actionCodec };
+const commandFields = { signer: publicKeyCodec, sequence: u64, action: policyActionCodec };
 export const policyCommandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
 export const policyConfirmationCodec = defineStruct({
   registryVersion: u64,
@@ -63,7 +100,7 @@ export const usageCodec = defineStruct({
 });
 
 export type PolicyScope = Decoded<typeof scopeCodec>;
-export type PolicyAction = Decoded<typeof actionCodec>;
+export type PolicyAction = Decoded<typeof policyActionCodec>;
 export type PolicyCommand = Decoded<typeof policyCommandCodec>;
 export type Runaway = Decoded<typeof runawayCodec>;
 

@@ -4,7 +4,15 @@ import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { Client, computeNetworkId, isPaused, parseGenesis, SecretKey } from "@veract/sdk";
+import {
+  Client,
+  computeNetworkId,
+  InvalidInputError,
+  isPaused,
+  parseGenesis,
+  type PolicyAction,
+  SecretKey,
+} from "@veract/sdk";
 import { Connection } from "../../src/client/connection.js";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
@@ -41,6 +49,38 @@ test("the administrator admits an owner, who pauses and resumes a process", asyn
   assert.match(stdout, /"max_processes": ?9\b/);
   assert(!isPaused((await client.resume(key, scope)).policy, process, owner));
   assert.equal((await client.sendMessage(key, process, "")).slot, 2n);
+});
+
+test("an update keeps omitted values, and a revoked key changes none", async () => {
+  const key = SecretKey.generate();
+  const owner = key.publicKey;
+  const scope = { kind: "owner", owner } as const;
+  const readRules = async () => {
+    const { stdout } = await cluster.runCommand("policy", "show", "--owner", owner);
+    return JSON.stringify(JSON.parse(stdout));
+  };
+  await client.changePolicy(administrator, { kind: "setAdmitted", owner, isAdmitted: true });
+  for (const limits of [{ maxProcesses: 9n }, { maxModules: 8n }])
+    await client.changePolicy(administrator, { kind: "updateLimits", owner, limits });
+  for (const bounds of [{ maxPayloadBytes: 7 }, { messagesPerSecond: 6 }])
+    await client.changePolicy(key, { kind: "updateStrangerBounds", scope, bounds });
+  for (const [kind, bounds] of [
+    ["updateStrangerBounds", { payloadBytes: 1 }],
+    ["updateStrangerBounds", { maxPayloadBytes: null }],
+    ["setStrangerBounds", { messagesPerSecond: 1 }],
+  ] as const)
+    await assert.rejects(
+      client.changePolicy(key, { kind, scope, bounds } as PolicyAction),
+      InvalidInputError,
+    );
+  await client.changePolicy(administrator, { kind: "setAdmitted", owner, isAdmitted: false });
+  const reset = { kind: "resetStrangerBounds", scope } as const;
+  await assert.rejects(client.changePolicy(key, reset), /was revoked/);
+  const rules = await readRules();
+  for (const field of ['processes":9', 'modules":8', 'payload_bytes":7', 'messages_per_second":6'])
+    assert(rules.includes(field), rules);
+  await client.changePolicy(administrator, reset);
+  assert.match(await readRules(), /"stranger_bounds":null/);
 });
 
 test("the genesis of a closed network has the id that the command line gives it", async () => {

@@ -1,5 +1,6 @@
 //! `veract policy`.
 
+mod bound;
 mod scope;
 mod show;
 
@@ -7,7 +8,7 @@ use clap::value_parser;
 pub use scope::ScopeArguments;
 use serde_json::json;
 use veract_client::Client;
-use veract_protocol::policy::{OwnerLimits, Policy, PolicyAction, StrangerBounds};
+use veract_protocol::policy::{OwnerLimits, PolicyAction};
 use veract_protocol::{ProcessId, PublicKey};
 
 use crate::commands::network::administrator::save_policy_command;
@@ -34,15 +35,15 @@ pub struct Arguments {
 enum Command {
     /// List the pauses, throttles, limits, bounds and admitted keys
     Show(show::Arguments),
-    /// Bound what all keys but the owner's send to a process (owner or administrator)
-    Bound(BoundArguments),
+    /// Bound what all keys but the owner's send to a process; omitted bounds are kept (owner or administrator)
+    Bound(bound::Arguments),
     /// Let an owner's throttled runaways run until they pass the limit again (owner or administrator)
     Unthrottle(OwnerArguments),
     /// Change the limits of an owner; omitted ones are kept (administrator)
     Limit(LimitArguments),
     /// Let a key upload and spawn in a closed network (administrator)
     Admit(OwnerArguments),
-    /// Withdraw an admission; the key's processes keep running, but no longer spawn or upgrade (administrator)
+    /// Leave a key only the rights of a stranger; its processes keep running (administrator)
     Revoke(OwnerArguments),
     /// Let only admitted keys upload and spawn (administrator)
     Close(SignerArguments),
@@ -68,25 +69,6 @@ struct OwnerArguments {
 }
 
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("bounds").required(true).multiple(true))]
-struct BoundArguments {
-    /// Largest payload [default: unlimited]
-    #[arg(long, value_name = "BYTES", group = "bounds")]
-    payload_bytes: Option<u32>,
-    /// Rate of all strangers together, for each process; 0 admits only the owner [default: unlimited]
-    #[arg(long, value_name = "RATE", group = "bounds")]
-    messages_per_second: Option<u32>,
-    /// Set no bound, not even the default of a closed network
-    #[arg(long, group = "bounds", conflicts_with_all = ["payload_bytes", "messages_per_second", "reset"])]
-    unlimited: bool,
-    /// Restore the default
-    #[arg(long, group = "bounds", conflicts_with_all = ["payload_bytes", "messages_per_second"])]
-    reset: bool,
-    #[command(flatten)]
-    scope: ScopeArguments,
-}
-
-#[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("limits").required(true).multiple(true))]
 struct LimitArguments {
     /// Stored bytes per second; a message counts as its payload and 256 bytes
@@ -109,29 +91,23 @@ struct LimitArguments {
 }
 
 impl LimitArguments {
-    fn build_action(&self, policy: &Policy) -> PolicyAction {
-        let current = policy.find_owner(&self.owner.owner).filter(|_| !self.reset);
-        let current = current.map(|rules| rules.limits).unwrap_or_default();
+    fn build_action(&self) -> PolicyAction {
         let limits = OwnerLimits {
-            bytes_per_second: self.bytes_per_second.or(current.bytes_per_second),
-            max_processes: self.processes.or(current.max_processes),
-            max_modules: self.modules.or(current.max_modules),
-            max_cascade_bytes: self.cascade_bytes.or(current.max_cascade_bytes),
+            bytes_per_second: self.bytes_per_second,
+            max_processes: self.processes,
+            max_modules: self.modules,
+            max_cascade_bytes: self.cascade_bytes,
         };
-        PolicyAction::SetLimits(self.owner.owner, limits)
+        let build = if self.reset { PolicyAction::SetLimits } else { PolicyAction::UpdateLimits };
+        build(self.owner.owner, limits)
     }
 }
 
 impl SignerArguments {
-    /// Signs and applies the action that `build_action` derives from the current policy.
-    fn apply_action(
-        &self,
-        options: &GlobalOptions,
-        build_action: impl FnMut(&Policy) -> PolicyAction,
-    ) -> CommandResult {
+    fn apply_action(&self, options: &GlobalOptions, action: PolicyAction) -> CommandResult {
         let key = self.key.read_key()?;
         self.timeout.run_client(options, async |client| {
-            let version = client.change_policy_with(&key, build_action).await?;
+            let version = client.change_policy(&key, action).await?;
             save_policy_command(client, options, &key, version).await;
             options.output.print_result(&json!({ "registry_version": version }), || {
                 format!("applied in registry version {version}")
@@ -144,16 +120,10 @@ impl SignerArguments {
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let (signer, action) = match arguments.command {
         Command::Show(arguments) => return show::run(arguments, options),
+        Command::Bound(arguments) => return bound::run(arguments, options),
         Command::Limit(limits) => {
-            return limits.owner.signer.apply_action(options, |policy| limits.build_action(policy));
-        }
-        Command::Bound(BoundArguments {
-            payload_bytes, messages_per_second, reset, scope, ..
-        }) => {
-            let bounds = StrangerBounds { max_payload_bytes: payload_bytes, messages_per_second };
-            let action =
-                PolicyAction::SetStrangerBounds(scope.get_scope(), (!reset).then_some(bounds));
-            (scope.signer, action)
+            let action = limits.build_action();
+            (limits.owner.signer, action)
         }
         Command::Unthrottle(OwnerArguments { owner, signer }) => {
             (signer, PolicyAction::Unthrottle(owner))
@@ -162,19 +132,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             (signer, PolicyAction::SetAdmitted(owner, true))
         }
         Command::Revoke(OwnerArguments { owner, signer }) => {
-            return signer.apply_action(options, |policy| {
-                if !policy.is_closed() {
-                    options.output.print_progress(format_args!(
-                        "warning: the network is open, so the revocation takes effect with `veract policy close`"
-                    ));
-                }
-                PolicyAction::SetAdmitted(owner, false)
-            });
+            (signer, PolicyAction::SetAdmitted(owner, false))
         }
         Command::Close(signer) => (signer, PolicyAction::SetClosed(true)),
         Command::Open(signer) => (signer, PolicyAction::SetClosed(false)),
     };
-    signer.apply_action(options, |_| action)
+    signer.apply_action(options, action)
 }
 
 /// Warns if the policy may hold what `process` sends. A failure to find out is not reported.

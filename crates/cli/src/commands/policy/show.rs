@@ -1,6 +1,6 @@
 //! `veract policy show`.
 
-use veract_protocol::policy::{OwnerView, PolicyView, StrangerBounds};
+use veract_protocol::policy::{Bound, Bounds, OwnerView, PolicyView};
 use veract_protocol::{ProcessId, PublicKey};
 
 use crate::connection::TimeoutArguments;
@@ -53,7 +53,10 @@ fn format_policy(view: &PolicyView, selected_owner: Option<PublicKey>) -> String
         let pause = rules.paused.then(|| "paused".to_owned());
         add_section(
             format!("process {}, signed by {}", rules.process, rules.signer),
-            pause.into_iter().chain(rules.stranger_bounds.map(format_bounds)).collect(),
+            pause
+                .into_iter()
+                .chain(rules.stranger_bounds.map(|bounds| format_bounds(bounds, "inherited")))
+                .collect(),
         );
     }
     lines.join("\n")
@@ -67,10 +70,12 @@ fn list_owner_rules(owner: &OwnerView, is_closed: bool) -> Vec<String> {
         (owner.limits.max_cascade_bytes, "bytes per cascade"),
     ];
     let mut rules = vec![format!("uploaded modules: {}", owner.module_count)];
+    rules.extend(owner.revoked.then(|| "revoked".to_owned()));
     rules.extend(is_closed.then(|| format!("admitted: {}", owner.admitted)));
     rules.extend(
         limits.iter().filter_map(|(limit, unit)| Some(format!("limit: {} {unit}", (*limit)?))),
     );
+    let format_bounds = |bounds| format_bounds(bounds, "default");
     rules.extend(owner.stranger_bounds.map(format_bounds));
     let administrator_bounds = owner.administrator_stranger_bounds.map(format_bounds);
     rules.extend(
@@ -81,8 +86,12 @@ fn list_owner_rules(owner: &OwnerView, is_closed: bool) -> Vec<String> {
     rules
 }
 
-fn format_bounds(bounds: StrangerBounds) -> String {
-    let [payload_bytes, rate] = [bounds.max_payload_bytes, bounds.messages_per_second]
-        .map(|bound| bound.map_or("unlimited".to_owned(), |bound| bound.to_string()));
+pub(super) fn format_bounds(bounds: Bounds, inherited_text: &str) -> String {
+    let [payload_bytes, rate] =
+        [bounds.max_payload_bytes, bounds.messages_per_second].map(|bound| match bound {
+            Bound::AtMost(maximum) => maximum.to_string(),
+            Bound::Unlimited => "unlimited".to_owned(),
+            Bound::Inherited => inherited_text.to_owned(),
+        });
     format!("strangers: {payload_bytes} payload bytes, {rate} messages per second")
 }
