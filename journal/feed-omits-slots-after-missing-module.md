@@ -7,11 +7,19 @@ A page that began after the spawn had neither message.
 
 **Cause.** A unit took a head without an owner for a log without a spawn. A spawn whose module is missing sets no owner.
 
-**Fix.** The unit also searches the log if the process's state records a failed spawn, or if the slot lacks the flag `version_5`, before which no state records one. A new message to a wrong id still costs no search.
+**First fix, which was incomplete.** The unit also searched the log if the process's state recorded a failed spawn, or if the slot lacked the flag `version_5`, before which no state records one.
+That missed a new message to a process whose spawn had failed without that flag. Its state and head equalled those of a wrong id, and a search for each of those would let any stranger slow every feed.
 
-**Tests.** `slots_after_a_spawn_without_its_module_appear_once_from_any_position` and `resumed_feed_has_an_old_slot_after_a_spawn_without_its_module`.
+**Fix.** The head has the slot of the log's first spawn, failed or not. A unit reads that one entry, and nothing for a wrong id. That replaced five places that guessed from states, flags and caches whether a search was needed.
 
-**Cost.** One read of the log for each such process in a page, whoever owns it.
+| Heads of admission snapshots 3 and 4, which lack the slot | Verdict |
+| --- | --- |
+| Rebuild the snapshot from the blocks | The first start would replay the whole history, and a lane that has accepted a loss of segments cannot. |
+| Read each ownerless log at start-up | Start-up would depend on the indexes, and on the number of wrong ids that strangers have used. |
+| Search from slot 1 on demand | The search would grow with every later message to an old wrong id. |
+| **Take the head's slot as an upper bound** | The search covers only the slots from before the upgrade, or up to a later spawn. |
 
-**Still open.** A message with `version_5` to a process whose spawn failed so without that flag. Its state and head then equal those of a wrong id, and a search for each of those
-would let any stranger slow every feed. The slot runs no code. The expected failure is `resumed_feed_has_a_new_slot_after_an_old_spawn_without_its_module`.
+**Tests.** `slots_after_a_spawn_without_its_module_appear_once_from_any_position`, `resumed_feed_has_a_new_slot_after_an_old_spawn_without_its_module`, which was the expected failure,
+`head_names_the_first_spawn_even_if_it_has_failed` and `head_of_a_version_4_snapshot_bounds_the_first_spawn`.
+
+**Cost.** A head has 9 more encoded bytes.

@@ -248,3 +248,46 @@ fn only_known_flags_and_marks_are_decoded() {
         );
     }
 }
+
+/// Appends a message, or a spawn without its module, for each of `kinds`.
+fn append_to_log(state: &mut admission::ShardState, process: ProcessId, kinds: &[&str]) {
+    for &kind in kinds {
+        let head = state.get_head(process);
+        let mut message = build_delivery(process, head.slot + 1);
+        if let (Message::Delivery(delivery), "spawn") = (&mut message, kind) {
+            let spawn = Spawn::new(Hash::ZERO, PublicKey([1; 32]));
+            delivery.body = Body::new(Action::Spawn(spawn), "");
+        }
+        let (slot, previous, flags) = (head.slot + 1, head.log_hash, EntryFlags::MODULE_MISSING);
+        let entry = Entry { slot, previous, timestamp: 0, flags, message };
+        state.append_entry(&HashedEntry::new(entry), head);
+    }
+}
+
+#[test]
+fn head_names_the_first_spawn_even_if_it_has_failed() {
+    let network = TestNetwork::new(Parameters::default());
+    let mut state = admission::ShardState::new(network.registry.network_id());
+    let process = ProcessId([0; 24]);
+    append_to_log(&mut state, process, &["message", "message"]);
+    assert!(state.get_head(process).get_spawn_slots(3).is_empty());
+    // The head of a lagging replica says nothing about later slots.
+    assert!(state.get_head(process).get_spawn_slots(4).contains(&3));
+    append_to_log(&mut state, process, &["spawn", "message", "spawn"]);
+    let head = state.get_head(process);
+    assert!(head.owner.is_none() && head.get_spawn_slots(3).is_empty());
+    assert_eq!([4, 9].map(|end_slot| head.get_spawn_slots(end_slot)), [3..4, 3..4]);
+}
+
+#[test]
+fn head_of_a_version_4_snapshot_bounds_the_first_spawn() {
+    let network = TestNetwork::new(Parameters::default());
+    let mut state = admission::ShardState::new(network.registry.network_id());
+    let process = ProcessId([0; 24]);
+    let head = (2_u64, Hash::ZERO, 0_u64, 0_u64, false, None::<PublicKey>);
+    state.import_snapshot(decode(&encode(&(0_u8, vec![(process, head)]))).unwrap());
+    append_to_log(&mut state, process, &["message", "message"]);
+    assert_eq!(state.get_head(process).get_spawn_slots(5), 1..3);
+    append_to_log(&mut state, process, &["spawn", "message"]);
+    assert_eq!(state.get_head(process).get_spawn_slots(7), 1..6);
+}

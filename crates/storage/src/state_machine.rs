@@ -24,9 +24,9 @@ use crate::{
 /// covers it before a majority holds it, so it delays only its own lane.
 pub const LARGE_BLOCK_BYTES: usize = 512 << 10;
 /// Version of [`Snapshot`].
-const SNAPSHOT_VERSION: u8 = 4;
+const SNAPSHOT_VERSION: u8 = 5;
 /// A snapshot of another version is ignored and rebuilt from the blocks.
-const READABLE_SNAPSHOT_VERSIONS: [u8; 2] = [3, SNAPSHOT_VERSION];
+const READABLE_SNAPSHOT_VERSIONS: [u8; 3] = [3, 4, SNAPSHOT_VERSION];
 /// A snapshot is due after the lane's share of this many canonical block bytes, plus
 /// [`SNAPSHOT_BYTES_PER_ITEM`] per state item. So a restart replays in proportion to the state, and
 /// snapshots add about a tenth to the writes.

@@ -264,7 +264,16 @@ impl Model {
     fn get_head(&self, process: ProcessId) -> Head {
         let slot = self.results.keys().filter(|(other, _)| *other == process).count() as Slot;
         let log_hash = self.results.get(&(process, slot)).map_or(Hash::ZERO, |last| last.log_hash);
-        Head { slot, log_hash, timestamp: 0, timer_slot: 0, is_spawned: slot > 0, owner: None }
+        Head {
+            slot,
+            log_hash,
+            timestamp: 0,
+            timer_slot: 0,
+            is_spawned: slot > 0,
+            owner: None,
+            spawn_slot: slot.min(1),
+            is_spawn_slot_exact: true,
+        }
     }
 
     /// A query of one byte outputs it. Any other gets the state root.

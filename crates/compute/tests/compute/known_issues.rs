@@ -26,12 +26,6 @@ fn cascade_of_a_spawn_has_no_message_of_a_stranger() {
 }
 
 #[test]
-fn resumed_feed_has_a_new_slot_after_an_old_spawn_without_its_module() {
-    let slots = crate::reads::feed::read_slots_after_old_spawn(false);
-    expect_failure!(assert!(slots == [2]));
-}
-
-#[test]
 fn request_to_a_child_id_that_a_client_has_read_runs() {
     let mut harness = Harness::new();
     let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));

@@ -1,5 +1,6 @@
 //! The admission rules that depend on a shard's log: continuity, time and deduplication.
 
+use std::ops::Range;
 use std::{collections::BTreeMap, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -36,24 +37,69 @@ pub struct Head {
     pub is_spawned: bool,
     /// The owner in the spawn; `None` unless `is_spawned`.
     pub owner: Option<PublicKey>,
+    /// The slot of the log's first spawn, even a failed one, or 0 if it has none.
+    pub spawn_slot: Slot,
+    /// False if the head descends from a [`HeadV4`]. The first spawn, if any, is then at or before `spawn_slot`.
+    pub is_spawn_slot_exact: bool,
+}
+
+impl Head {
+    /// Returns the slots before `end_slot` that may hold the log's first spawn.
+    pub fn get_spawn_slots(&self, end_slot: Slot) -> Range<Slot> {
+        match self.spawn_slot {
+            1.. if self.is_spawn_slot_exact => self.spawn_slot..end_slot.min(self.spawn_slot + 1),
+            _ if self.slot + 1 < end_slot => 1..end_slot,
+            _ => 1..end_slot.min(self.spawn_slot + 1),
+        }
+    }
+}
+
+/// A [`Head`] in a stored snapshot of version 3 or 4.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct HeadV4 {
+    slot: Slot,
+    log_hash: Hash,
+    timestamp: Timestamp,
+    timer_slot: Slot,
+    is_spawned: bool,
+    owner: Option<PublicKey>,
+}
+
+impl From<HeadV4> for Head {
+    fn from(HeadV4 { slot, log_hash, timestamp, timer_slot, is_spawned, owner }: HeadV4) -> Self {
+        let (spawn_slot, is_spawn_slot_exact) = (slot, false);
+        Self {
+            slot,
+            log_hash,
+            timestamp,
+            timer_slot,
+            is_spawned,
+            owner,
+            spawn_slot,
+            is_spawn_slot_exact,
+        }
+    }
 }
 
 /// Part of a [`ShardState`] in transferable form.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ShardSnapshot {
-    Heads(Vec<(ProcessId, Head)>),
+    /// Only stored snapshots of versions 3 and 4 have these.
+    HeadsV4(Vec<(ProcessId, HeadV4)>),
     Channels(Vec<(ProcessId, u64)>),
     /// Each client message's slot and expiry time.
     ClientMessages(Vec<(MessageId, (Slot, Timestamp))>),
     /// Only stored snapshots of version 3 have these: each controller, with the first slot that names it.
     FirstControllerSlots(Vec<((ProcessId, Controller), Slot)>),
     Controllers(Vec<NamedController>),
+    Heads(Vec<(ProcessId, Head)>),
 }
 
 impl ShardSnapshot {
     pub fn item_count(&self) -> usize {
         match self {
             Self::Heads(items) => items.len(),
+            Self::HeadsV4(items) => items.len(),
             Self::Channels(items) => items.len(),
             Self::ClientMessages(items) => items.len(),
             Self::FirstControllerSlots(items) => items.len(),
@@ -66,6 +112,7 @@ impl ShardSnapshot {
         let start = self.item_count().saturating_sub(max_count);
         match self {
             Self::Heads(items) => Self::Heads(items.split_off(start)),
+            Self::HeadsV4(items) => Self::HeadsV4(items.split_off(start)),
             Self::Channels(items) => Self::Channels(items.split_off(start)),
             Self::ClientMessages(items) => Self::ClientMessages(items.split_off(start)),
             Self::FirstControllerSlots(items) => Self::FirstControllerSlots(items.split_off(start)),
@@ -197,6 +244,8 @@ impl ShardState {
             timer_slot: 0,
             is_spawned: false,
             owner: None,
+            spawn_slot: 0,
+            is_spawn_slot_exact: true,
         })
     }
 
@@ -346,6 +395,9 @@ impl ShardState {
             Message::Timer(timer) => head.timer_slot = timer.source_slot,
         }
         self.controllers.append_entry(entry);
+        if entry.message.spawn().is_some() && (head.spawn_slot == 0 || !head.is_spawn_slot_exact) {
+            head.spawn_slot = entry.slot;
+        }
         if let Some(owner) = find_new_owner(entry, &head) {
             (head.is_spawned, head.owner) = (true, Some(owner));
             *self.process_counts.entry(owner).or_default() += 1;
@@ -495,6 +547,9 @@ impl ShardState {
                 }
                 self.heads.extend(heads);
             }
+            ShardSnapshot::HeadsV4(heads) => self.import_snapshot(ShardSnapshot::Heads(
+                heads.into_iter().map(|(process, head)| (process, head.into())).collect(),
+            )),
             ShardSnapshot::Channels(channels) => channels
                 .into_iter()
                 .for_each(|(source, sequence)| self.set_sequence(source, sequence)),

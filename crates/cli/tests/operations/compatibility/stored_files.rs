@@ -53,7 +53,7 @@ fn export_parts(state: &LaneState, version: u8) -> Vec<ShardSnapshot> {
             ShardSnapshot::Heads(items) => items.sort_by_key(|item| item.0),
             ShardSnapshot::Channels(items) => items.sort(),
             ShardSnapshot::ClientMessages(items) => items.sort(),
-            ShardSnapshot::FirstControllerSlots(_) | ShardSnapshot::Controllers(_) => {}
+            _ => {}
         }
     }
     parts
@@ -78,7 +78,17 @@ fn released_admission_snapshots_are_read_and_equal_the_state_of_their_blocks() {
         for height in 1..=height {
             rebuilt.apply_block(log.read_block(height).unwrap().without_evidence()).unwrap();
         }
-        assert_eq!(export_parts(&stored, version), export_parts(&rebuilt, version));
+        // These versions lack the first spawn's slot, so the stored head only bounds it.
+        let mut expected_parts = export_parts(&rebuilt, version);
+        for part in &mut expected_parts {
+            let ShardSnapshot::Heads(heads) = part else { continue };
+            for (process, head) in heads {
+                let stored_head = stored.get_shard(process.shard()).unwrap().get_head(*process);
+                assert!(stored_head.get_spawn_slots(head.slot + 1).contains(&head.spawn_slot));
+                (head.spawn_slot, head.is_spawn_slot_exact) = (head.slot, false);
+            }
+        }
+        assert_eq!(export_parts(&stored, version), expected_parts);
     }
 }
 

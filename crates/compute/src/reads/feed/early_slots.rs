@@ -30,7 +30,7 @@ async fn count_early_slots(io: &Io, cache: &Mutex<SlotCache>, spawn: &HashedEntr
     if let Some(count) = cache.lock().find_early_slot_count(spawn) {
         return Ok(count);
     }
-    let count = find_spawn(io, spawn.process(), spawn.slot).await?.map_or(spawn.slot - 1, |_| 0);
+    let count = find_spawn(io, spawn.process(), 1..spawn.slot).await?.map_or(spawn.slot - 1, |_| 0);
     cache.lock().insert_early_slot_count(spawn, count);
     Ok(count)
 }

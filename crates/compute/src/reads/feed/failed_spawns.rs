@@ -1,6 +1,7 @@
 //! Finds the owner and module of a process whose spawn has failed. Its state has neither.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use veract_packets::{Request, Response};
 use veract_protocol::{ProcessId, Result, Slot};
@@ -19,18 +20,18 @@ pub async fn load_failed_spawn(
     process: ProcessId,
     slot: Slot,
 ) -> Result<()> {
-    if !writer.ownerless_processes.contains(&process) {
-        load_owners(io, writer).await?;
+    if writer.heads.get(&process).is_none_or(|head| head.slot < slot) {
+        load_heads(io, writer).await?;
     }
-    if !writer.failed_spawns.contains_key(&process) && !writer.has_no_spawn(process) {
-        let code = find_spawn(io, process, slot).await?;
-        writer.failed_spawns.extend([(process, code)]);
+    if !writer.failed_spawns.contains_key(&process) {
+        let slots = writer.heads.get(&process).map_or(1..slot, |head| head.get_spawn_slots(slot));
+        writer.failed_spawns.insert(process, find_spawn(io, process, slots).await?);
     }
     Ok(())
 }
 
-/// Finds with one request the processes of the remaining steps that have no owner, or another one.
-async fn load_owners(io: &Io, writer: &mut RowWriter) -> Result<()> {
+/// Reads the heads of the remaining steps with one request, and notes the processes that need no search.
+async fn load_heads(io: &Io, writer: &mut RowWriter) -> Result<()> {
     let slots = BTreeMap::from_iter(
         writer.steps.iter().map(|((_, entry), _)| (entry.process(), entry.slot)),
     );
@@ -39,18 +40,23 @@ async fn load_owners(io: &Io, writer: &mut RowWriter) -> Result<()> {
     let heads = unpack_response!(response, Response::Heads(heads) => heads)?;
     let owner = writer.query.processes.owner;
     for ((process, slot), head) in slots.into_iter().zip(heads) {
-        if head.owner.is_none() && head.slot >= slot {
-            writer.ownerless_processes.insert(process);
-        } else if head.owner.zip(owner).is_some_and(|(actual, expected)| actual != expected) {
-            writer.failed_spawns.insert(process, None);
+        if head.get_spawn_slots(slot).is_empty()
+            || head.owner.zip(owner).is_some_and(|(actual, expected)| actual != expected)
+        {
+            writer.failed_spawns.entry(process).or_insert(None);
         }
+        writer.heads.insert(process, head);
     }
     Ok(())
 }
 
-/// Returns the code of the first spawn before `end_slot`. The id of `process` covers its owner and module.
-pub async fn find_spawn(io: &Io, process: ProcessId, end_slot: Slot) -> Result<Option<SlotCode>> {
-    let mut slot = 1;
+/// Returns the code of the first spawn in `slots`. The id of `process` covers its owner and module.
+pub async fn find_spawn(
+    io: &Io,
+    process: ProcessId,
+    slots: Range<Slot>,
+) -> Result<Option<SlotCode>> {
+    let Range { start: mut slot, end: end_slot } = slots;
     while slot < end_slot {
         // The ranges double, since a spawn is mostly in the first slot.
         let slots = slot..=(2 * slot).min(end_slot) - 1;

@@ -1,9 +1,6 @@
 //! Finds what the unit's memory contributes to a chunk of a page.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use futures::channel::oneshot;
 use parking_lot::Mutex;
@@ -66,8 +63,6 @@ pub struct Chunk {
     pub postponed: Vec<PositionedEntry>,
     /// The slots that only an earlier execution has excluded.
     pub excluded: Vec<ExecutedSlot>,
-    /// The processes that are known to have a spawn, among those with a cached slot that ran no guest.
-    pub spawn_targets: BTreeSet<ProcessId>,
 }
 
 /// A task's request to its machine.
@@ -99,17 +94,11 @@ impl Lookup {
                 && result.log_hash == entry.log_hash()
             {
                 let code = SlotCode::find(&entry, result.outcome.status, state);
-                if code.is_none() && (state.has_failed_spawn() || state.spawn().is_some()) {
-                    chunk.spawn_targets.insert(process);
-                }
                 chunk.steps.push(((position, entry), Step::Executed((code, result).into())));
                 continue;
             }
             match self.slots.lock().find_slot(&entry) {
                 Some(ExecutedSlot { code, result: Some(result), .. }) => {
-                    if code.is_some() && result.outcome.status.is_not_spawned() {
-                        chunk.spawn_targets.insert(process);
-                    }
                     let step = Step::Executed((*code, result.clone()).into());
                     chunk.steps.push(((position, entry), step));
                     continue;

@@ -145,11 +145,10 @@ impl PageTask {
                     sender,
                 },
             ));
-            let Chunk { steps, bases, postponed, excluded, spawn_targets } =
+            let Chunk { steps, bases, postponed, excluded } =
                 receiver.await.expect("the machine answers each look-up");
             (writer.steps, writer.bases) = (steps.into(), bases);
             writer.passed_slots.extend(excluded);
-            writer.spawn_targets.extend(spawn_targets);
             let stop;
             (writer, stop) = self.run_chunk(io, writer).await;
             match stop {

@@ -1,13 +1,13 @@
 //! Turns the entries of a chunk into rows, on a worker.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use veract_packets::{FeedRow, LanePosition, PageQuery};
 use veract_protocol::{
-    Action, Bytes, EntryFlags, ExecutionResult, HashedEntry, ProcessId, Slot, get_encoded_size,
-    limits::TARGET_BATCH_BYTES,
+    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, admission::Head,
+    get_encoded_size, limits::TARGET_BATCH_BYTES,
 };
 use veract_vm::{Applied, HostError, Vm};
 
@@ -51,10 +51,8 @@ pub struct RowWriter {
     /// For processes that are not spawned, the code of any earlier spawn that the query may select.
     /// For slots that directly precede their first spawn in the page, the code of that spawn.
     pub failed_spawns: BTreeMap<ProcessId, Option<SlotCode>>,
-    /// The processes whose heads have no owner. They have no spawn, or one whose module was missing.
-    pub ownerless_processes: BTreeSet<ProcessId>,
-    /// The processes whose logs may have a spawn even if their heads have no owner.
-    pub spawn_targets: BTreeSet<ProcessId>,
+    /// The heads that were read to fill `failed_spawns`.
+    pub heads: BTreeMap<ProcessId, Head>,
     pub replayed_slot_count: u64,
     /// The slots up to the next step. A retry needs them if the caller does not get this page.
     pub passed_slots: Vec<ExecutedSlot>,
@@ -81,18 +79,13 @@ impl RowWriter {
             steps,
             bases,
             failed_spawns: BTreeMap::new(),
-            ownerless_processes: BTreeSet::new(),
-            spawn_targets: BTreeSet::new(),
+            heads: BTreeMap::new(),
             replayed_slot_count,
             bytes: vec![0; 4],
             row_count,
             cost,
             grown_bytes,
         }
-    }
-
-    pub fn has_no_spawn(&self, process: ProcessId) -> bool {
-        self.ownerless_processes.contains(&process) && !self.spawn_targets.contains(&process)
     }
 
     pub fn into_rows(mut self) -> (PageQuery, Bytes) {
@@ -121,15 +114,7 @@ impl RowWriter {
             if entry.message.spawn().is_some() && status.is_failure() {
                 self.failed_spawns.insert(process, code);
             } else if status.is_not_spawned() {
-                // The states of older logs do not record a failed spawn.
-                if !entry.flags.contains(EntryFlags::VERSION_5) {
-                    self.spawn_targets.insert(process);
-                }
-                let Some(spawn_code) = self
-                    .failed_spawns
-                    .get(&process)
-                    .or(self.has_no_spawn(process).then_some(&None))
-                else {
+                let Some(spawn_code) = self.failed_spawns.get(&process) else {
                     let stop = Stop::NeedsSpawn(process, entry.slot);
                     self.steps
                         .push_front(((position, entry), Step::Executed((None, result).into())));
@@ -172,10 +157,6 @@ impl RowWriter {
             else {
                 continue;
             };
-            // A cached slot without a code would hide that spawn from a later page.
-            if snapshot.state.has_failed_spawn() {
-                continue;
-            }
             let (initial_bytes, state) = (snapshot.state.resident_bytes(), &mut snapshot.state);
             let Ok((applied, cost)) = vm.apply_with_limits(state, entry, fuel, max_growth_bytes)
             else {
@@ -261,9 +242,6 @@ impl RowWriter {
         *slice_fuel = slice_fuel.saturating_sub(cost);
         self.grown_bytes += snapshot.state.resident_bytes().saturating_sub(initial_bytes);
         self.replayed_slot_count += 1;
-        if snapshot.state.has_failed_spawn() {
-            self.spawn_targets.insert(process);
-        }
         Ok((SlotCode::find(entry, result.outcome.status, &snapshot.state), result))
     }
 }

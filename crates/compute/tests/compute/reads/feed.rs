@@ -379,7 +379,7 @@ fn slots_after_a_spawn_without_its_module_appear_once_from_any_position() {
 
 /// Schedules an earlier release's spawn without its module, and then a message. Returns the slots in
 /// the owner's feed after the cursor of that spawn.
-pub fn read_slots_after_old_spawn(is_message_old: bool) -> Vec<Slot> {
+fn read_slots_after_old_spawn(is_message_old: bool) -> Vec<Slot> {
     let mut harness = Harness::new();
     let (key, backend) = (derive_key("owner"), &mut harness.backend);
     let spawn = backend.network.sign_spawn(&key, ShardId(0), hash_object(b"missing"), b"");
@@ -401,4 +401,9 @@ pub fn read_slots_after_old_spawn(is_message_old: bool) -> Vec<Slot> {
 #[test]
 fn resumed_feed_has_an_old_slot_after_a_spawn_without_its_module() {
     assert_eq!(read_slots_after_old_spawn(true), [2]);
+}
+
+#[test]
+fn resumed_feed_has_a_new_slot_after_an_old_spawn_without_its_module() {
+    assert_eq!(read_slots_after_old_spawn(false), [2]);
 }
