@@ -53,7 +53,7 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
 
 /// The builds of earlier releases. Their processes run for ever, and the current builds still decode
 /// their messages.
-const RELEASED_HASHES: [(&str, &str); 23] = [
+const RELEASED_HASHES: &[(&str, &str)] = &[
     ("auction", "81d18da302e35aaf1033bb75a16dde6083d547a858898aedf3f80f050601f620"),
     ("chain", "b7842dac5b844229a4c8e5d589efe4537b43df97e958ceb7814a318bfcf6088e"),
     ("counter", "50fe2d3d862d8ce81217fab8104902bb8f4977410fa3bbc6109712f63dedb005"),
@@ -77,6 +77,13 @@ const RELEASED_HASHES: [(&str, &str); 23] = [
     ("stress", "d318048e34b7d5ac83070c91df4d9f6453c308c383c63e6bc6e4b08847659865"),
     ("auction", "27d4792a6264bd9f5a6f86d5336cc9c52bf176d47464bc5844ce2af811bf47c3"),
     ("ledger", "aef29c98a1d6d64cdb76ee7b88a050d19593e38ca701df8859f53ad47c4b973e"),
+    ("auction", "e69719bff69a54707592ca212c95cf8b2e8596d2b1e421f26a718a9c45b1f9f6"),
+    ("chain", "553ec841746694374659908564e87851832f3ff9c04446e7e351923a85980811"),
+    ("counter", "0e7b8a2603066bc0c4ae9abb1f5436258a24179ad25c186d44f2b1a5f6435694"),
+    ("escrow", "4c1f61438b8349d952823d8474cdc569f6107ce6f14edb32c4f4cc312da2995c"),
+    ("ledger", "1c84a1b8e30a3e587a5898520c3ab44bfdb45f0dbfbf19c70b3a2fdea3b796b5"),
+    ("price-bot", "61648fb97de75a3c49e0b9eb8e01e1ac83386ef10fb39d85680113cfff4c4495"),
+    ("stress", "f23cf6cb7320fde2eebf173ef8d901ed221b5932edbe9d0feff2cb92d7166ef5"),
 ];
 
 /// Iterates over the content hash of every current and released build, with its example.

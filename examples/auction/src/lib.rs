@@ -6,6 +6,7 @@
 mod history;
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use slab::Slab;
 use veract_example_messages::auction::{
@@ -16,7 +17,7 @@ use veract_example_messages::escrow::{Account, EscrowMessage};
 use veract_example_messages::guest::{Market, send_encoded};
 use veract_example_messages::price_bot::BotMessage;
 use veract_example_messages::{ProcessBytes, STATUS_QUERY, decode_payload, encode_payload};
-use veract_guest::{Context, Process, Reply, Result, bail, ensure, export_process};
+use veract_guest::{Context, Deadline, Process, Reply, Result, bail, ensure, export_process};
 
 use crate::history::History;
 
@@ -47,7 +48,7 @@ impl Process for Auction {
     fn init(context: &Context, payload: &[u8]) -> Result<Self> {
         let AuctionInit { modules, listing } = decode_payload(payload)?;
         if let Some(deadline_us) = listing.deadline_us {
-            context.set_timer(deadline_us);
+            context.set_timer(Deadline::from_unix_micros(deadline_us));
         }
         Ok(Self {
             market: Market { operator: context.sender.require_key()?, modules },
@@ -73,7 +74,7 @@ impl Process for Auction {
     fn handle_timer(&mut self, context: &Context) -> Result {
         if self.status.phase == Phase::Open && !self.pending_bids.is_empty() {
             self.status.phase = Phase::Closing;
-            context.set_timer(context.compute_wake_time(CLOSE_TIMEOUT_US));
+            context.set_timer(Duration::from_micros(CLOSE_TIMEOUT_US));
         } else {
             self.pay_seller(context);
         }

@@ -13,6 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{Cursor, Write};
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use veract_guest::{
@@ -77,7 +78,7 @@ impl Process for Ledger {
                 let amount = self.debit_account(context, account, amount)?;
                 self.totals.locked += amount;
                 context.start_timer(
-                    context.timestamp_us.saturating_add(delay_us.parse()?),
+                    Duration::from_micros(delay_us.parse()?),
                     format!("{account} {amount}"),
                 );
             }

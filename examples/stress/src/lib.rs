@@ -30,10 +30,11 @@
 
 use std::hint::black_box;
 use std::str::FromStr;
+use std::time::Duration;
 
 use veract_guest::{
-    Context, Process, ProcessId, Reply, Result, Sender, StateReader, StateWriter, bail, ensure,
-    export_process,
+    Context, Deadline, Process, ProcessId, Reply, Result, Sender, StateReader, StateWriter, bail,
+    ensure, export_process,
 };
 
 /// 1 KiB of state.
@@ -158,9 +159,7 @@ impl Stress {
             "grow" => self.add_blocks(arguments.take_value("KIB")?)?,
             "dirty" => self.modify_blocks(arguments.take_value("COUNT")?)?,
             "timer" => {
-                context.set_timer(
-                    context.timestamp_us.saturating_add(arguments.take_value("DELAY_US")?),
-                );
+                context.set_timer(Duration::from_micros(arguments.take_value("DELAY_US")?));
                 self.timer_command = arguments.0.to_owned();
             }
             "clear-timer" => context.clear_timer(),
@@ -225,10 +224,11 @@ fn relay_message(context: &Context, mut arguments: Arguments) -> Result {
 
 fn start_timers(context: &Context, mut arguments: Arguments) -> Result {
     let count: u64 = arguments.take_value("COUNT")?;
-    let first_wake_time = context.timestamp_us.saturating_add(arguments.take_value("DELAY_US")?);
+    let first_time_us =
+        context.compute_wake_time(arguments.take_value("DELAY_US")?).as_unix_micros();
     for index in 0..count {
-        context
-            .start_timer(first_wake_time.saturating_add(index), format!("{index} {}", arguments.0));
+        let deadline = Deadline::from_unix_micros(first_time_us.saturating_add(index));
+        context.start_timer(deadline, format!("{index} {}", arguments.0));
     }
     Ok(())
 }

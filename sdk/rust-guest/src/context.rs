@@ -11,7 +11,8 @@ use crate::{ModuleHash, ProcessId, PublicKey, Sender, abi};
 pub struct Context {
     /// The position in this process's log, starting at 1.
     pub slot: u64,
-    /// The scheduler's timestamp in microseconds since the Unix epoch. It never decreases.
+    /// When the message arrived, in microseconds since the Unix epoch. It never decreases. A query
+    /// sees the time of the last slot.
     pub timestamp_us: u64,
     /// The id of this process.
     pub process: ProcessId,
@@ -60,17 +61,6 @@ impl Context {
         payload: impl AsRef<[u8]>,
     ) -> ProcessId {
         call_spawn(module, shard.into(), payload.as_ref())
-    }
-
-    /// Sets the process's default timer to `wake_time_us`, in microseconds since the Unix epoch.
-    pub fn set_timer(&self, wake_time_us: u64) {
-        // The ABI reserves 0 for clearing the timer.
-        abi::set_timer(wake_time_us.max(1));
-    }
-
-    /// Cancels the default timer, if it is set.
-    pub fn clear_timer(&self) {
-        abi::set_timer(0);
     }
 
     /// Adds an event to the result. `tag` has 1 to 64 visible ASCII characters.

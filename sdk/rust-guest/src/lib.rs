@@ -62,6 +62,7 @@ pub use state::Lossless;
 #[cfg(any(feature = "serde", test))]
 #[doc(hidden)]
 pub use state::{Builder, BuilderQuery};
+pub use timers::{Deadline, WakeTime};
 pub use upgrade::{StateReader, StateWriter};
 
 /// The state and handlers of a process. Each call is one atomic transaction.
@@ -117,6 +118,11 @@ pub trait Process: Sized {
 macro_rules! export_process {
     ($process:ty) => {
         const _: () = {
+            // The mark without which the network refuses an upgrade to this module.
+            #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
+            #[allow(dead_code)]
+            extern "C" fn veract_lossless() {}
+
             // Native builds (unit tests, lints) have no host to link against and export nothing.
             #[cfg_attr(target_arch = "wasm32", unsafe(no_mangle))]
             #[allow(dead_code)]

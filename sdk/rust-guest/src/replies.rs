@@ -109,6 +109,7 @@ impl Context {
 
     /// Gives the last message, spawn or upgrade of this handler the reply of [`Self::send_request`].
     pub fn request_reply(&self, attachment: impl AsRef<[u8]>, timeout_us: u64) {
+        // After a pause, the host postpones the timer that directly precedes a request for a reply.
         let (attachment, deadline_us) =
             (attachment.as_ref(), self.timestamp_us.saturating_add(timeout_us));
         let timer = start_tagged_timer(deadline_us, TIMEOUT_TAG, attachment);

@@ -155,3 +155,25 @@ fn early_message_is_no_failure_and_a_report_of_its_run_names_its_sender() {
     names_sender.sort();
     assert_eq!(names_sender, [false, true, true], "{report}");
 }
+
+#[tokio::test]
+async fn timeouts_of_a_deferred_message_count_from_the_slot_that_runs_it() {
+    let fixture = Fixture::start();
+    let sender = fixture.spawn_example(&veract_examples::STRESS, 1).await;
+    let (client, key) = (&fixture.client, &fixture.key);
+    for command in ["timer 1000 ignore", "start-timers 1 1000 ignore"] {
+        let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
+        let process = spawned["process"].as_str().unwrap();
+        let id = process.parse().unwrap();
+        fixture.run_text(&["pause", process]);
+        client.send(key, sender, format!("send {process} {command}")).await.unwrap();
+        client.open_results(id, 2..=2).unwrap().wait_for_page().await.unwrap();
+        fixture.run_text(&["resume", process]);
+        client.open_results(id, 4..=4).unwrap().wait_for_page().await.unwrap();
+
+        let results = read_results(&fixture, process);
+        assert_eq!([&results[1]["status"], &results[2]["status"]], ["deferred", "success"]);
+        let copy = fixture.run_json(&["log", process, "--from", "3", "--to", "3"]);
+        assert_eq!(results[3]["timer"]["wake_time"], copy["timestamp"].as_u64().unwrap() + 1_000);
+    }
+}

@@ -79,7 +79,7 @@ implement_lossless!([](), bool, char, str, String, time::Duration, serde::de::Ig
 implement_lossless!([] num::NonZeroU8, num::NonZeroU16, num::NonZeroU32, num::NonZeroU64);
 implement_lossless!([] num::NonZeroU128, num::NonZeroUsize);
 implement_lossless!([] crate::ModuleHash, crate::ProcessId, crate::PublicKey);
-implement_lossless!([] crate::Sender, crate::TimerId);
+implement_lossless!([] crate::Deadline, crate::Sender, crate::TimerId);
 implement_lossless!([T][T], Vec<T>, LinkedList<T>, BTreeSet<T>);
 implement_lossless!([T] Option<T>, cell::Cell<T>, cell::RefCell<T>, cmp::Reverse<T>);
 implement_lossless!([T] num::Wrapping<T>, ops::Bound<T>, ops::Range<T>);

@@ -140,6 +140,13 @@ fn build_linker(engine: &Engine) -> Result<Linker<CallData>, Error> {
             Ok(0)
         })
     })?;
+    // This host defers no message.
+    linker.func_wrap("veract", "read_delay", |caller: HostCaller, pointer: u32| {
+        run_host_call(caller, |memory, _| {
+            get_range(memory, pointer, 8)?.fill(0);
+            Ok(0)
+        })
+    })?;
     linker.func_wrap("veract", "read_payload", |caller: HostCaller, pointer: u32| {
         run_host_call(caller, |memory, data| {
             get_range(memory, pointer, data.payload.len() as u32)?.copy_from_slice(&data.payload);

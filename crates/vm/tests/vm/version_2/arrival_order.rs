@@ -546,20 +546,3 @@ fn new_controller_keeps_its_order_behind_more_senders_than_the_queue_lists() {
     assert_eq!(scheduler.run_until_idle(), [1, 100, 2]);
     assert!(scheduler.process.process.is_retired());
 }
-
-#[test]
-fn own_timeout_of_a_deferred_message_waits_for_its_answer() {
-    let mut scheduler = Scheduler::new(spawn_controlled());
-    let timeout = build_event(100).encode();
-    // Without a reply request, the host cannot distinguish this timer from a deadline.
-    let script = Script::with_data([&PEER.0[..], &timeout].concat())
-        .add_call(Send, &[Script::DATA, 0, 0])
-        .add_call(StartTimer, &[0, Script::DATA + 24, timeout.len() as u32, SCRATCH, 2_500]);
-    (scheduler.is_paused, scheduler.process.timestamp) = (true, 2_000);
-    scheduler.send_from_key(script);
-    (scheduler.is_paused, scheduler.process.timestamp) = (false, 9_000);
-    scheduler.deliver_copy();
-    assert_eq!(scheduler.sent_bodies.len(), 1);
-    scheduler.send_from_process(PEER, build_event(1));
-    expect_failure!(assert_eq!(scheduler.run_until_idle(), [1]));
-}
