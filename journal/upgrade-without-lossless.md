@@ -31,8 +31,23 @@ Suspected by a model that read [the state's encoding](state-encoding.md), and re
 Both checks also refuse states that would have migrated correctly, and the new module then has to say so. An export has up to four more bytes per value.
 A project that updates its copy of the SDK must derive `Lossless`.
 
-## Still open
+## Modules that were already built
 
-A module that is already built still resets a skipped field. Its export is byte for byte that of a type without the field, so neither the host nor the new module can recover the value or notice its absence.
-The old memory has no types, and differs from the new one after a correct migration too. Refusing all modules of earlier SDKs would end every upgrade of their processes, including the correct ones.
-The expected failure is `upgrade_of_a_module_of_an_earlier_sdk_keeps_a_skipped_field_or_fails`, with a module that such an SDK built.
+Such a module still reset a skipped field, and its migration turned the balances 100 and 7 of two merged keys into 7. The export is byte for byte that of a type without the field, so neither the host nor the new module can recover the value or
+notice its absence. We first left that open, because refusing all such modules seemed to end every upgrade of their processes. It does not, if the new module can accept the export.
+
+So from entry version 6 on, the VM refuses an upgrade to a module without the export `veract_lossless`, and one from such a module unless the migration calls `accept_unmarked_export`.
+
+| Option | Verdict |
+| --- | --- |
+| Check in each client | Three copies, and none covers a controlling process or a message that is signed by hand. |
+| An override flag on `upgrade` | A controlling process has none, and the author of `migrate` is the one who knows the old types. |
+| A header in the exported bytes | It protects only the source's side, and changes the bytes that modules without the SDK read. |
+| Recognize earlier SDKs by their error texts | It would spare hand-written modules, but make a guess about compiler output a rule of replay. |
+| A custom section as the mark | Tools that strip a module remove it, and AssemblyScript needs a compiler plug-in to write one. |
+| **An export as the mark, checked by the VM** | One line in any language, and one rule for every sender. |
+
+It also refuses correct upgrades, such as those of the last SDK, which had `Lossless` but no mark. They cost a rebuild and one call.
+
+The tests are `upgrade_to_a_module_of_an_earlier_sdk_fails_and_keeps_every_value`, with two modules that such an SDK built, and
+`upgrade_needs_a_marked_module_and_the_acceptance_of_an_unmarked_export`, whose log TypeScript replays too.

@@ -26,6 +26,8 @@ impl Process for Counter {
     }
 
     fn migrate(_context: &Context, reader: &mut StateReader, _payload: &[u8]) -> Result<Self> {
+        // Every earlier build of this example exports its whole state.
+        reader.accept_unmarked_export();
         Ok(Self { message_count: u64::from_le_bytes(reader.read_array()?) })
     }
 }

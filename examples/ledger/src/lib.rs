@@ -131,6 +131,8 @@ impl Process for Ledger {
     }
 
     fn migrate(_context: &Context, reader: &mut StateReader, _payload: &[u8]) -> Result<Self> {
+        // Every earlier build of this example exports its whole state.
+        reader.accept_unmarked_export();
         reader.read_value()
     }
 }

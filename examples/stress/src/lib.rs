@@ -96,6 +96,8 @@ impl Process for Stress {
     }
 
     fn migrate(context: &Context, reader: &mut StateReader, payload: &[u8]) -> Result<Self> {
+        // Every earlier build of this example exports its whole state.
+        reader.accept_unmarked_export();
         let [message_count, timer_count, checksum, block_count] = read_words(reader)?;
         let mut blocks = Vec::new();
         blocks.try_reserve_exact(block_count.try_into()?)?;

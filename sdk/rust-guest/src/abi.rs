@@ -1,4 +1,4 @@
-//! The raw guest ABI, version 5.
+//! The raw guest ABI, version 6.
 
 pub const KIND_INIT: u32 = 0;
 pub const KIND_MESSAGE: u32 = 1;
@@ -65,6 +65,7 @@ unsafe extern "C" {
     pub fn read_state_size(size: *mut u32);
     #[cfg(not(test))]
     pub fn read_state(offset: usize, pointer: *mut u8, length: usize);
+    pub safe fn accept_unmarked_export();
     pub safe fn set_timer(wake_time_us: u64);
     pub fn write_output(pointer: *const u8, length: usize);
 }

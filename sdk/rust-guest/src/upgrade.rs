@@ -117,6 +117,13 @@ impl StateReader {
         }
     }
 
+    /// Lets the migration succeed although the old module lacks the export `veract_lossless`, as those
+    /// of earlier SDKs do. Check its source first: such a module can omit a value without an error,
+    /// such as a `#[serde(skip)]` field, and the migration cannot notice that.
+    pub fn accept_unmarked_export(&mut self) {
+        abi::accept_unmarked_export();
+    }
+
     /// The number of unread bytes.
     pub fn remaining_bytes(&self) -> usize {
         self.size - self.offset + (BUFFER_BYTES - self.start)

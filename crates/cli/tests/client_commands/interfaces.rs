@@ -17,6 +17,7 @@ pub fn build_echo_module(description: &Value) -> Vec<u8> {
           (memory (export "memory") 1)
           (data (i32.const 0) "seen")
           (@custom "veract:interface" "{section}")
+          (func (export "veract_lossless"))
           (func (export "veract_handle") (param i32 i32)
             (if (i32.eq (local.get 0) (i32.const 4))
               (then (call $write_state (i32.const 0) (i32.const 0)) return))

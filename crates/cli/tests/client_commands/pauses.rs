@@ -16,6 +16,7 @@ fn build_module(tag: &str) -> Vec<u8> {
           (import "veract" "read_state_size" (func $read_state_size (param i32)))
           (memory (export "memory") 1)
           (data (i32.const 0) "{tag}")
+          (func (export "veract_lossless"))
           (func (export "veract_handle") (param i32 i32)
             (if (i32.eq (local.get 0) (i32.const 4))
               (then (call $write_state (i32.const 0) (i32.const 0))))
@@ -167,13 +168,21 @@ async fn timeouts_of_a_deferred_message_count_from_the_slot_that_runs_it() {
         let id = process.parse().unwrap();
         fixture.run_text(&["pause", process]);
         client.send(key, sender, format!("send {process} {command}")).await.unwrap();
-        client.open_results(id, 2..=2).unwrap().wait_for_page().await.unwrap();
+        let mut reader = client.open_results(id, 2..=u64::MAX).unwrap();
+        reader.wait_for_page().await.unwrap();
         fixture.run_text(&["resume", process]);
-        client.open_results(id, 4..=4).unwrap().wait_for_page().await.unwrap();
+        let (results, wake_time) = loop {
+            let results = read_results(&fixture, process);
+            match results.iter().find_map(|result| result["timer"]["wake_time"].as_u64()) {
+                Some(wake_time) => break (results, wake_time),
+                None => _ = reader.wait_for_page().await.unwrap(),
+            }
+        };
 
-        let results = read_results(&fixture, process);
-        assert_eq!([&results[1]["status"], &results[2]["status"]], ["deferred", "success"]);
-        let copy = fixture.run_json(&["log", process, "--from", "3", "--to", "3"]);
-        assert_eq!(results[3]["timer"]["wake_time"], copy["timestamp"].as_u64().unwrap() + 1_000);
+        assert_eq!(results[1]["status"], "deferred");
+        let copy = results[2..].iter().find(|result| result["status"] == "success").unwrap();
+        let slot = copy["slot"].to_string();
+        let entry = fixture.run_json(&["log", process, "--from", &slot, "--to", &slot]);
+        assert_eq!(entry["timestamp"], wake_time - 1_000);
     }
 }

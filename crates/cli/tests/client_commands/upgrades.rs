@@ -100,6 +100,35 @@ async fn control_is_not_lost_silently() {
 }
 
 #[test]
+fn refusal_of_a_module_of_an_earlier_sdk_names_the_remedy() {
+    let fixture = Fixture::start();
+    fixture.write_file("old", include_bytes!("../../../harness/tests/fixtures/merged-keys.wasm"));
+    let new_module = r#"(module
+      (import "veract" "read_state_size" (func $read_state_size (param i32)))
+      (memory (export "memory") 1)
+      (func (export "veract_lossless"))
+      (func (export "veract_handle") (param i32 i32) (call $read_state_size (i32.const 0))))"#;
+    fixture.write_file("new", &wat::parse_str(new_module).unwrap());
+    let process = fixture.run_text(&["spawn", "old", "--controller", "self"]);
+    let process = process.trim();
+    fixture.run_text(&["send", process, "--data-hex", "6407"]);
+    fixture.assert_failure(
+        &["upgrade", process, "old"],
+        1,
+        "rebuild it with the current guest SDK",
+    );
+    let upgrade = ["upgrade", process, "new", "--allow-final"];
+    fixture.assert_failure(
+        &upgrade,
+        1,
+        "call `accept_unmarked_export` in the new module's `migrate`",
+    );
+    let balance = fixture.run_json(&["send", process, "--data", "", "--wait"]);
+    assert_eq!(balance["output"], char::from(107).to_string());
+    assert_eq!(fixture.run_json(&["verify", process])["valid"], true);
+}
+
+#[test]
 fn indexer_keeps_balances_above_64_bits() {
     let fixture = Fixture::start();
     let ledger = fixture.run_text(&["spawn", "example:ledger"]);

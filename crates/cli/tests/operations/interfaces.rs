@@ -19,6 +19,7 @@ fn write_modules(user: &User) {
               (import "veract" "write_state" (func $write_state (param i32 i32)))
               (import "veract" "read_state_size" (func $read_state_size (param i32)))
               (memory (export "memory") 1)
+              (func (export "veract_lossless"))
               (func (export "veract_handle") (param i32 i32)
                 (if (i32.eq (local.get 0) (i32.const 4))
                   (then (call $write_state (i32.const 0) (i32.const 0))))

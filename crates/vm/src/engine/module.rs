@@ -74,6 +74,8 @@ pub struct CompiledModule {
     pub tracer: Option<ModuleTracer>,
     /// The interface description. It is empty if the module has none.
     pub interface_section: Box<[u8]>,
+    /// Whether the module declares that an upgrade loses none of its values.
+    pub is_marked: bool,
 }
 
 impl CompiledModule {
@@ -134,6 +136,7 @@ impl Compiler {
         let interface_section = veract_interface::Interface::find_section(bytes).ok().flatten();
         Ok(CompiledModule {
             interface_section: interface_section.unwrap_or_default().into(),
+            is_marked: info.is_marked,
             instance_template,
             image: MemoryImage::from_segments(&info.data_segments),
             initial_globals: info

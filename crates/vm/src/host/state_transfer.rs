@@ -23,11 +23,21 @@ pub struct StateTransfer {
     max_growth_bytes: usize,
     /// Whether the current call has used the transfer.
     pub is_used: bool,
+    /// Whether the state is of an unmarked module, and the migration has yet to accept that.
+    pub needs_acceptance: bool,
 }
 
 impl StateTransfer {
     pub fn new(limits: TransferLimits, host_limit: usize, max_growth_bytes: usize) -> Self {
-        Self { limits, bytes: Vec::new(), size: 0, host_limit, max_growth_bytes, is_used: false }
+        Self {
+            limits,
+            bytes: Vec::new(),
+            size: 0,
+            host_limit,
+            max_growth_bytes,
+            is_used: false,
+            needs_acceptance: false,
+        }
     }
 
     pub fn exceeds_growth_limit(&self) -> bool {
@@ -79,10 +89,20 @@ impl Transaction {
         Ok(written)
     }
 
+    pub fn accept_unmarked_export(&mut self) -> HostCallResult {
+        self.get_transfer(CallKind::Migrate)?.needs_acceptance = false;
+        self.charge_fuel(0);
+        NOTHING_WRITTEN
+    }
+
     fn use_transfer(&mut self, kind: CallKind) -> Result<&mut StateTransfer, Failure> {
-        let transfer = self.call.transfer.as_deref_mut().filter(|_| self.call.kind == kind);
-        let transfer = transfer.ok_or(Failure::from_limit("no state transfer in this call"))?;
+        let transfer = self.get_transfer(kind)?;
         transfer.is_used = true;
         Ok(transfer)
+    }
+
+    fn get_transfer(&mut self, kind: CallKind) -> Result<&mut StateTransfer, Failure> {
+        let transfer = self.call.transfer.as_deref_mut().filter(|_| self.call.kind == kind);
+        transfer.ok_or(Failure::from_limit("no state transfer in this call"))
     }
 }

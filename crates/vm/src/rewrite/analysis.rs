@@ -15,6 +15,8 @@ use super::limits::*;
 use super::profile::{FunctionProfile, profile_function};
 
 const MODULE_HEADER: &[u8] = b"\0asm\x01\0\0\0";
+/// The export by which a module declares that its export and migration keep every value, or fail.
+const LOSSLESS_MARK: &str = "veract_lossless";
 
 /// WebAssembly 1.0 and the extensions that compilers emit by default. None of them has state
 /// outside the memory and the globals.
@@ -52,6 +54,8 @@ pub(crate) struct ModuleInfo<'a> {
     /// The offset and bytes of each data segment, all within the initial memory.
     pub data_segments: Vec<(usize, &'a [u8])>,
     pub handle_function: u32,
+    /// Whether the module has the export [`LOSSLESS_MARK`].
+    pub is_marked: bool,
     pub start_function: Option<u32>,
     /// Present if the node-local rewrite adds the instrumentation for debugging.
     pub log_functions: Option<LogFunctions>,
@@ -203,6 +207,7 @@ impl<'a> ModuleInfo<'a> {
             match (export.name, export.kind) {
                 (exports::MEMORY, ExternalKind::Memory) => has_memory = true,
                 (exports::HANDLE, ExternalKind::Func) => handle_function = Some(export.index),
+                (LOSSLESS_MARK, _) => self.is_marked = true,
                 _ => {}
             }
         }
@@ -262,6 +267,7 @@ fn get_host_parameters(name: &str) -> Option<&'static [ValType]> {
         "send" => &[ValType::I32; 3],
         "spawn" => &[ValType::I32; 5],
         "set_timer" => &[ValType::I64],
+        "accept_unmarked_export" => &[],
         "read_state_size" => &[ValType::I32],
         "cancel_timer" | "write_state" => &[ValType::I32; 2],
         "control" | "request_reply" | "read_state" => &[ValType::I32; 3],

@@ -19,6 +19,11 @@ const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;
 const MAX_EXPORT_EXPANSION: usize = 16;
 /// The host's cost of parsing and comparing one byte of an interface description, in fuel.
 const COMPARISON_COST_PER_BYTE: u64 = 256;
+const UNMARKED_MODULE_TEXT: &str = "the new module lacks the export `veract_lossless`, so its migration could lose \
+    values; rebuild it with the current guest SDK, or add that export if it uses no SDK";
+const UNMARKED_EXPORT_TEXT: &str = "the current module lacks the export `veract_lossless`, so its state could arrive \
+    without some values, such as `#[serde(skip)]` fields; check its source, then call \
+    `accept_unmarked_export` in the new module's `migrate`";
 
 /// A state may outgrow the limits of one message, and must remain upgradable.
 fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLimits {
@@ -33,10 +38,11 @@ fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLim
     }
 }
 
-/// Fails a call of an upgrade that ignored the transfer: its module would lose the state.
+/// Fails a call of an upgrade that ignored the transfer, or took a state that may be incomplete.
 pub(super) fn check_transfer(call: &Call) -> Option<Failure> {
+    let transfer = call.transfer.as_ref()?;
     let text = match call.kind {
-        _ if call.transfer.as_ref()?.is_used => return None,
+        _ if transfer.is_used => transfer.needs_acceptance.then_some(UNMARKED_EXPORT_TEXT)?,
         CallKind::Export => "the module does not export its state",
         _ => "the module does not import a state",
     };
@@ -109,6 +115,11 @@ impl Executor<'_> {
         Ok(check_upgrade(old.as_ref(), new.as_ref()).is_ok())
     }
 
+    /// Whether an upgrade must distrust `module`. Entries before version 6 ignore the mark.
+    fn lacks_mark(&self, module: Hash) -> Result<bool, HostError> {
+        Ok(self.context.version >= 6 && !self.vm.get_module(module)?.is_marked)
+    }
+
     /// Replaces `guest` by an instance of `module`, if the export and the migration both succeed.
     fn upgrade_guest(
         &mut self,
@@ -127,6 +138,9 @@ impl Executor<'_> {
         {
             let text = "the new module's interface is incompatible with the current one";
             return Ok(build_outcome(Failure::new(Status::NotUpgradable, text), 0));
+        }
+        if self.lacks_mark(module)? {
+            return Ok(build_outcome(Failure::new(Status::NotUpgradable, UNMARKED_MODULE_TEXT), 0));
         }
         let mut upgraded = match self.create_guest(Spawn { module, ..guest.spawn })? {
             Ok(upgraded) => GuestState {
@@ -159,7 +173,8 @@ impl Executor<'_> {
                 "exported state exceeds the limit of {host_limit} bytes"
             )));
         }
-        transfer.is_used = false;
+        (transfer.is_used, transfer.needs_acceptance) =
+            (false, self.lacks_mark(guest.spawn.module)?);
         let mut outcome =
             self.run_and_commit(&mut upgraded, build_call(CallKind::Migrate, transfer))?;
         outcome.fuel_used += export.fuel_used;

@@ -54,6 +54,10 @@ const MISSING_TRANSFER_TEXTS = new Map<number, string>([
   [TransactionKind.export, "the module does not export its state"],
   [TransactionKind.migrate, "the module does not import a state"],
 ]);
+const UNMARKED_EXPORT_TEXT =
+  "the current module lacks the export `veract_lossless`, so its state could arrive without " +
+  "some values, such as `#[serde(skip)]` fields; check its source, then call " +
+  "`accept_unmarked_export` in the new module's `migrate`";
 export const SenderKind = { none: 0, key: 1, process: 2 } as const;
 
 /** Everything besides the guest's memory and globals that determines a call. */
@@ -81,6 +85,8 @@ export interface Transaction {
   version?: number;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
+  /** Whether `exportedState` is of an unmarked module, which the migration must accept. */
+  needsAcceptance?: boolean;
 }
 
 /** Unwinds the guest when a host function fails. */
@@ -123,6 +129,7 @@ export class HostCall {
   /** Whether each timer of `timerOperations` is pending. */
   #isPending: Map<string, boolean> | undefined;
   #isTransferUsed = false;
+  #isExportAccepted = false;
   #startedCount = 0;
   /** The length of `outbox` at the last `startTimer`. */
   #messageCountAtStart = 0;
@@ -324,11 +331,19 @@ export class HostCall {
     this.#chargeFuel(length);
   }
 
-  /** Fails a call of an upgrade that ignored the transfer: its module would lose the state. */
+  acceptUnmarkedExport(): void {
+    this.#checkTransferKind(TransactionKind.migrate);
+    this.#isExportAccepted = true;
+    this.#chargeFuel(0);
+  }
+
+  /** Fails a call of an upgrade that ignored the transfer, or took a state that may be incomplete. */
   checkTransfer(): void {
     const text = MISSING_TRANSFER_TEXTS.get(this.transaction.kind);
     if (text && !this.#isTransferUsed)
       throw new HostCallError("not_upgradable", encodePayload(text));
+    if (this.transaction.needsAcceptance && !this.#isExportAccepted)
+      throw new HostCallError("not_upgradable", encodePayload(UNMARKED_EXPORT_TEXT));
   }
 
   writeOutput(pointer: number, length: number): void {
@@ -371,8 +386,12 @@ export class HostCall {
     (this.#isPending ??= new Map()).set(formatTimerId(operation), operation.payload !== undefined);
   }
 
-  #useTransfer(kind: number): void {
+  #checkTransferKind(kind: number): void {
     checkLimit(this.transaction.kind === kind, "no state transfer in this call");
+  }
+
+  #useTransfer(kind: number): void {
+    this.#checkTransferKind(kind);
     this.#isTransferUsed = true;
   }
 
@@ -428,6 +447,7 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
         getCall().startTimer(BigInt.asUintN(64, wakeTime), pointer, length >>> 0, id),
       cancel_timer: (id: number, result: number) => getCall().cancelTimer(id, result),
       write_state: (pointer: number, length: number) => getCall().writeState(pointer, length >>> 0),
+      accept_unmarked_export: () => getCall().acceptUnmarkedExport(),
       read_state_size: (pointer: number) => getCall().readStateSize(pointer),
       read_state: (offset: number, pointer: number, length: number) =>
         getCall().readState(offset >>> 0, pointer, length >>> 0),

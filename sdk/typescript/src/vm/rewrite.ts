@@ -52,6 +52,8 @@ export interface RewrittenModule {
   /** Infinity if the module declares no maximum. */
   maximumPages: number;
   mutableGlobalCount: number;
+  /** Whether the module declares that its export and migration keep every value, or fail. */
+  isMarked: boolean;
 }
 
 /** A module's sections by id. An absent section reads as an empty vector. */
@@ -241,6 +243,9 @@ export function rewriteModule(module: Uint8Array): RewrittenModule {
     isMutable ? [{ index, type }] : [],
   );
 
+  const exports = sections.readItems(SectionId.export, readExport);
+  const isMarked = exports.some(({ name }) => name === "veract_lossless");
+
   const metering = new Metering(globals.length);
   const layout = { importCount, functionCount: importCount + functionTypes.length, metering };
   const helpers = buildHelpers(metering, mutableGlobals);
@@ -261,5 +266,10 @@ export function rewriteModule(module: Uint8Array): RewrittenModule {
     [...bodies, ...helpers.map(({ body }) => body)].map(encodeSized),
   );
   for (const id of [SectionId.start, SectionId.dataCount]) sections.contents.delete(id);
-  return { bytes: sections.encodeModule(), ...memory, mutableGlobalCount: mutableGlobals.length };
+  return {
+    bytes: sections.encodeModule(),
+    ...memory,
+    mutableGlobalCount: mutableGlobals.length,
+    isMarked,
+  };
 }

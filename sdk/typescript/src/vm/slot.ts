@@ -55,10 +55,16 @@ const TRANSFER_FUEL_PER_BYTE = 1024n;
 const MAX_EXPORT_EXPANSION = 16;
 const replyPrefixCodec = defineStruct({ status: statusCodec, attachment: bytes });
 
-type Input = Pick<Transaction, "senderKind" | "sender" | "payload" | "wakeTime"> & {
+type Input = Pick<
+  Transaction,
+  "senderKind" | "sender" | "payload" | "wakeTime" | "needsAcceptance"
+> & {
   /** Present in both calls of an upgrade. */
   limits?: Pick<Transaction, "fuelLimit" | "maxStateBytes">;
 };
+const UNMARKED_MODULE_TEXT =
+  "the new module lacks the export `veract_lossless`, so its migration could lose values; " +
+  "rebuild it with the current guest SDK, or add that export if it uses no SDK";
 const NO_SENDER = { senderKind: SenderKind.none, sender: "" };
 
 /** The part of the state that exists once a spawn has succeeded. */
@@ -411,6 +417,8 @@ export class Executor {
             "the new module's interface is incompatible with the current one",
           );
       }
+      if (await this.#lacksMark(action.module))
+        return createOutcome("not_upgradable", UNMARKED_MODULE_TEXT);
       const limits = await computeTransferLimits(state, flags);
       return this.#upgradeGuest(state, action.module, { ...input, limits });
     }
@@ -434,6 +442,11 @@ export class Executor {
     return createOutcome("success");
   }
 
+  /** Whether an upgrade must distrust `module`. Entries before version 6 ignore the mark. */
+  async #lacksMark(module: Hex): Promise<boolean> {
+    return this.context.version >= 6 && !(await this.context.loadModule(module)).isMarked;
+  }
+
   #upgradeGuest(state: RunningState, module: Hex, input: Input): Promise<Outcome> {
     const upgrade = { slot: this.context.slot, previousModule: state.spawn.module, module };
     const upgrades = [...state.upgrades, upgrade].slice(-MAX_LISTED_UPGRADE_COUNT);
@@ -449,7 +462,7 @@ export class Executor {
         const migrated = await this.#runAndCommit(
           next,
           TransactionKind.migrate,
-          input,
+          { ...input, needsAcceptance: await this.#lacksMark(state.spawn.module) },
           concatenateBytes(effects.stateParts),
         );
         const outcome = { ...migrated, fuelUsed: exported.fuelUsed + migrated.fuelUsed };
@@ -494,7 +507,7 @@ export class Executor {
   async #runCall(
     { spawn, guest, timers }: RunningState,
     kind: number,
-    { senderKind, sender, payload, wakeTime, limits }: Input,
+    { senderKind, sender, payload, wakeTime, limits, needsAcceptance }: Input,
     exportedState = EMPTY_BYTES,
   ): Promise<TransactionResult> {
     const { process, shardCount, slot, timestamp } = this.context;
@@ -515,6 +528,7 @@ export class Executor {
       delay: this.#delay,
       version: this.context.version,
       exportedState,
+      needsAcceptance,
     });
     this.totalFuel += result.outcome.fuelUsed;
     return result;

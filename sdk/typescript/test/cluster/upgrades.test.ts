@@ -1,4 +1,6 @@
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, test } from "node:test";
 import {
   decodeText,
@@ -11,7 +13,7 @@ import {
   verifyProcess,
 } from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
-import { readModule } from "../support/fixtures.js";
+import { readModule, REPOSITORY_DIRECTORY } from "../support/fixtures.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -78,6 +80,19 @@ test("an incompatible upgrade and a missing controller are refused before signin
   await client.upgradeProcess(key, process, signed, { allowIncompatible: true });
   const { slot, module, controller } = await client.readCode(process);
   assert.deepEqual([slot, module, controller], [2n, hashObject(signed), key.publicKey]);
+});
+
+test("an upgrade to a module of an earlier SDK fails, and replay agrees", async () => {
+  const module = await readFile(
+    join(REPOSITORY_DIRECTORY, "crates/harness/tests/fixtures/merged-keys.wasm"),
+  );
+  const { process } = await client.spawnProcess(key, module, { controller: key.publicKey });
+  await client.settleMessage(key, process, Uint8Array.of(100, 7));
+  const { outcome } = await client.upgradeProcess(key, process, module);
+  assert.equal(outcome.status, "not_upgradable");
+  assert.match(decodeText(outcome.output) ?? "", /rebuild it with the current guest SDK/);
+  assert.deepEqual([...(await client.settleMessage(key, process, "")).outcome.output], [107]);
+  assert.deepEqual((await verifyProcess(client, process)).upgrades, []);
 });
 
 test("a controller is refused for a module that can never be upgraded", async () => {

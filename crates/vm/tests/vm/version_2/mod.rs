@@ -4,6 +4,7 @@ mod arrival_order;
 mod control;
 mod generated;
 mod interfaces;
+mod marks;
 mod pauses;
 mod payload_prefix;
 mod replies;
