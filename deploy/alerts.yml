@@ -115,3 +115,31 @@ groups:
         annotations:
           summary: More than a tenth of all slots trap
           remedy: Look at the results of the busiest processes.
+      - alert: VeractArchiveWeak
+        expr: max by (job) (veract_problem{kind="archive_weak"})
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: A file of the archive has fewer than two spare fragments
+          remedy: Start the storage nodes that are down, and replace no further disk until they have their fragments.
+      - alert: VeractArchiveLagging
+        # The backlog of an upgrade shrinks.
+        expr: >-
+          max by (job) (veract_problem{kind="archive_lagging"})
+          and min by (job) (delta(veract_archive_pending_files[30m])) >= 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: The archive does not keep up with the lanes
+          remedy: Look for `archive` in the storage nodes' logs.
+      - alert: VeractArchiveRepairStalled
+        expr: >-
+          max by (job, instance) (
+            min_over_time(veract_archive_missing_fragments[15m]) > 0
+            unless increase(veract_archive_repaired_fragments_total[15m]) > 0
+          )
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} lacks fragments of the archive, and repairs none"
+          remedy: Check its disk space, and that it reaches the other storage nodes.

@@ -250,3 +250,43 @@ tests:
               summary: Storage has been holding client messages back for 5 minutes
               remedy: Limit the busiest owners, or give the storage nodes more capacity.
       - { alertname: VeractStorageOverloaded, eval_time: 9m, exp_alerts: [] }
+  - name: the archive, whose repair advances on b
+    interval: 1m
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="archive_weak", severity="notice", node=""}'
+        values: 1x40
+      - series: 'veract_problem{job="veract", instance="a", kind="archive_lagging", severity="notice", node=""}'
+        values: 1x80
+      - series: 'veract_archive_pending_files{job="veract", instance="a", lane="archive"}'
+        values: 100+1x40 130-1x40
+      - series: 'veract_archive_missing_fragments{job="veract", instance="a", lane="archive"}'
+        values: 7x40
+      - series: 'veract_archive_missing_fragments{job="veract", instance="b", lane="archive"}'
+        values: 90-1x40
+      - series: 'veract_archive_repaired_fragments_total{job="veract", instance="b", lane="archive"}'
+        values: 0+1x40
+    alert_rule_test:
+      - alertname: VeractArchiveWeak
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: A file of the archive has fewer than two spare fragments
+              remedy: Start the storage nodes that are down, and replace no further disk until they have their fragments.
+      - alertname: VeractArchiveLagging
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: The archive does not keep up with the lanes
+              remedy: Look for `archive` in the storage nodes' logs.
+      - alertname: VeractArchiveLagging
+        eval_time: 75m
+        exp_alerts: []
+      - alertname: VeractArchiveRepairStalled
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, instance: a }
+            exp_annotations:
+              summary: "a lacks fragments of the archive, and repairs none"
+              remedy: Check its disk space, and that it reaches the other storage nodes.

@@ -29,6 +29,6 @@ pub use network_file::{
     write_registry_file, write_registry_updates,
 };
 pub use node_config::{LogFormat, NodeConfig, Settings};
-pub use report::{LaneReport, NodeReport, format_lane};
+pub use report::{ArchiveReport, LaneReport, NodeReport, format_lane};
 pub use sites::{normalize_site_name, read_site_command};
 pub use sizing::ParameterOverrides;

@@ -21,6 +21,23 @@ pub struct NodeReport {
     /// Why the node as a whole cannot work, such as a full disk or a refused key.
     pub fault: Option<String>,
     pub lanes: Vec<LaneReport>,
+    /// Present on a storage node of a tier that has an archive.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive: Option<ArchiveReport>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ArchiveReport {
+    /// Whether the node has checked that it has all its fragments. It is no part of `NodeReport::ready`.
+    pub is_ready: bool,
+    /// The files that have a complete version.
+    pub file_count: u64,
+    /// An estimate of the files that the later sealed blocks would fill.
+    pub pending_file_count: u64,
+    pub missing_fragment_count: u64,
+    pub fragment_bytes: u64,
+    /// The fragments of the weakest file beyond those that reconstruct it; `None` without a file.
+    pub spare_fragment_count: Option<i64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -57,6 +74,7 @@ pub fn format_lane(lane: LaneId) -> String {
         LaneId::CONTROL => "control".to_owned(),
         LaneId::NODE_REQUESTS => "node-requests".to_owned(),
         LaneId::CLIENT_REQUESTS => "client-requests".to_owned(),
+        LaneId::ARCHIVE => "archive".to_owned(),
         _ => lane.to_string(),
     }
 }

@@ -4,6 +4,7 @@
 //! lanes' statuses, and [`StatusScan::assess`] turns them into the one [`Assessment`] that `/ready`,
 //! `network status`, the metrics, the explorer and clients' errors show. None of it is signed.
 
+mod archive_rules;
 mod assessment;
 mod assessor;
 mod conduct_rules;

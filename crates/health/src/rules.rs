@@ -1,7 +1,7 @@
 //! Applies all rules to a status scan.
 
 use crate::{
-    Assessment, StatusScan, conduct_rules, latency_rules, node_rules, policy_rules,
+    Assessment, StatusScan, archive_rules, conduct_rules, latency_rules, node_rules, policy_rules,
     settlement_rules, site_rules,
 };
 
@@ -16,6 +16,7 @@ impl StatusScan {
         problems.extend(conduct_rules::list_problems(self));
         problems.extend(latency_rules::list_problems(self));
         problems.extend(policy_rules::list_problems(&self.registry));
+        problems.extend(archive_rules::list_problems(self));
         problems.extend(site_rules::describe_outdated_placement(&self.registry));
         Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
     }

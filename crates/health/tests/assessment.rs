@@ -1,6 +1,6 @@
 //! The rules, on status scans that are built by hand.
 
-use veract_config::{LaneReport, NodeReport};
+use veract_config::{ArchiveReport, LaneReport, NodeReport};
 use veract_health::ProblemKind::*;
 use veract_health::Severity::*;
 use veract_health::{
@@ -541,4 +541,26 @@ fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
     assert!(assessment.can_settle && assessment.find_outage().is_none());
     set_gauge(&mut status_scan, "compute-0", "compute_pending_loads", 0);
     assert_problems(&status_scan, &[]);
+}
+
+#[test]
+fn archive_is_judged_by_its_best_informed_node() {
+    let mut status_scan = build_status_scan(3);
+    let weak = ArchiveReport {
+        pending_file_count: 1_000,
+        spare_fragment_count: Some(1),
+        ..ArchiveReport::default()
+    };
+    get_answer(&mut status_scan, "storage-0").observation.report.archive = Some(weak);
+    assert_problems(&status_scan, &[(Notice, ArchiveWeak), (Notice, ArchiveLagging)]);
+    let repairing = ArchiveReport {
+        missing_fragment_count: 7,
+        spare_fragment_count: Some(4),
+        ..ArchiveReport::default()
+    };
+    get_answer(&mut status_scan, "storage-1").observation.report.archive = Some(repairing);
+    assert_eq!(
+        assert_problems(&status_scan, &[(Notice, ArchiveRepairing)]).problems[0].nodes,
+        ["storage-1"]
+    );
 }

@@ -16,7 +16,7 @@ const TEMPORARY_SUFFIX: &str = ".tmp";
 
 /// A file format and its version.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Format {
+pub struct Format {
     pub magic: [u8; 8],
     pub version: u32,
 }
@@ -133,8 +133,18 @@ impl Files {
         name: &str,
         format: Format,
     ) -> io::Result<(Arc<dyn DiskFile>, T)> {
-        let create_error = || create_damage_error(format!("file {name} has no valid footer"));
         let file = self.open_file(name)?;
+        self.read_footer(&*file, name, format).map(|footer| (file, footer))
+    }
+
+    /// Reads the footer of `file`, whose `name` only appears in errors.
+    pub fn read_footer<T: BorshDeserialize>(
+        &self,
+        file: &dyn DiskFile,
+        name: &str,
+        format: Format,
+    ) -> io::Result<T> {
+        let create_error = || create_damage_error(format!("file {name} has no valid footer"));
         let footer_end = file.get_length()?.checked_sub(4).ok_or_else(create_error)?;
         let footer_length: u32 = borsh::from_slice(&file.read_range(footer_end, 4)?)?;
         let footer_start = footer_end.checked_sub(footer_length.into()).ok_or_else(create_error)?;
@@ -142,7 +152,7 @@ impl Files {
         let footer = self
             .parse_envelope(name, format, &bytes)
             .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?;
-        Ok((file, footer.ok_or_else(create_error)?))
+        footer.ok_or_else(create_error)
     }
 
     /// Starts a file that replaces `name` when it is committed.

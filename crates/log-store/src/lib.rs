@@ -4,6 +4,7 @@
 //! into compressed, indexed segments. The crate starts no threads and reads no clock: callers run
 //! its blocking calls on their own workers.
 
+mod archive_disk;
 mod backup;
 mod cache;
 mod checksum;
@@ -24,6 +25,7 @@ mod segment;
 mod store;
 mod wal;
 
+pub use archive_disk::ArchiveDisk;
 pub use backup::{CopySummary, copy_lanes, copy_store, copy_store_with_optional_lanes};
 pub use compression::Compression;
 pub use disk::{
@@ -31,9 +33,10 @@ pub use disk::{
     WriteTimes,
 };
 pub use error::{Result, StoreError};
+pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
-pub use lane::LaneLog;
+pub use lane::{ArchiveFile, LaneLog};
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Hash, Height, LaneId, NetworkId};
 
+use crate::archive_disk::ArchiveDisk;
 use crate::disk::{Disk, Placement, VolumeStatus};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
@@ -274,6 +275,12 @@ impl Store {
             lanes[index % lanes.len()].scrub(scrub_bytes / lane_count).map(|()| false)
         }));
         results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Returns the disk, for the files of the archive. Does no I/O.
+    pub fn get_archive_disk(&self) -> ArchiveDisk {
+        let SharedResources { files, options, .. } = &*self.shared;
+        ArchiveDisk { files: files.clone(), reserve_bytes: options.reserve_bytes }
     }
 
     /// Returns how often the store has detected damaged data, in or since [`Self::open`]. Does no I/O.

@@ -8,7 +8,7 @@ use veract_config::NodeConfig;
 use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry};
 use veract_scheduler::SchedulerRole;
-use veract_storage::{DiskOrigin, StorageRole, read_stored_registry};
+use veract_storage::{ArchiveOptions, DiskOrigin, StorageRole, read_stored_registry};
 
 use crate::host::CertificateQuerier;
 use crate::log_positions::track_log_positions;
@@ -82,7 +82,9 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 node.certificate_querier.insert(certificate_querier).observed_certificates.clone();
             let role = StorageRole::new(identity, store)
                 .with_disk_origin(disk_origin)
+                .with_archive(ArchiveOptions::default())
                 .with_observed_certificates(observed_certificates);
+            node.sources.archive = role.archive().cloned();
             node.serve(role.with_speculation(is_speculative))
         }
     }

@@ -213,6 +213,8 @@ pub enum Packet {
         shard: ShardId,
         message_id: MessageId,
     },
+    /// Between storage nodes, in the lane of cuts. The crate `veract-archive` reads it.
+    Archive(Bytes),
 }
 
 /// The record of a scheduler that has ignored escalated messages.

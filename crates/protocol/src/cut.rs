@@ -54,7 +54,7 @@ impl Generation {
     }
 }
 
-/// The content of a block in [`LaneId::CUTS`].
+/// The content of a block in [`LaneId::CUTS`], apart from the archive's records, which follow it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Cut {
     /// Indexed by lane, which is also the index of each head's record.
@@ -65,7 +65,11 @@ pub struct Cut {
 impl Cut {
     /// Returns `None` for a block without records, which starts a term or changes the replica set.
     pub fn from_block(block: &Block, lane_count: usize) -> Result<Option<Self>> {
-        let Some((last, others)) = block.records.split_last() else { return Ok(None) };
+        let archive_records = block.records.iter().skip(1).rev();
+        let archive_count =
+            archive_records.take_while(|record| matches!(record, Record::Archive(_))).count();
+        let records = &block.records[..block.records.len() - archive_count];
+        let Some((last, others)) = records.split_last() else { return Ok(None) };
         let select_head = |(index, record): (u16, &Record)| match record {
             Record::Head(head) if head.lane == LaneId(index) => Some(*head),
             _ => None,

@@ -54,6 +54,7 @@ pub enum Domain {
     PolicyCommand = 80,
     ModuleUpload = 81,
     PolicyConfirmation = 82,
+    ArchiveClaim = 90,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

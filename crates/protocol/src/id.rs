@@ -59,9 +59,11 @@ impl LaneId {
     /// The machines of a storage node that serve requests for all lanes. No packet names them.
     pub const NODE_REQUESTS: Self = Self(u16::MAX - 2);
     pub const CLIENT_REQUESTS: Self = Self(u16::MAX - 3);
+    /// The machine of a storage node that keeps and serves its fragments of the archive.
+    pub const ARCHIVE: Self = Self(u16::MAX - 4);
 
     pub fn is_request_machine(self) -> bool {
-        matches!(self, Self::NODE_REQUESTS | Self::CLIENT_REQUESTS)
+        matches!(self, Self::NODE_REQUESTS | Self::CLIENT_REQUESTS | Self::ARCHIVE)
     }
 }
 

@@ -23,6 +23,8 @@ pub enum Record {
     Head(LaneHead),
     /// Only in the lane of cuts.
     Generation(Generation),
+    /// Only in the lane of cuts, after the records of a cut. The crate `veract-archive` reads it.
+    Archive(Bytes),
 }
 
 impl Record {
@@ -37,7 +39,7 @@ impl Record {
     pub fn is_allowed_in(&self, lane: LaneId) -> bool {
         match self {
             Self::Registry(_) | Self::Blob(_) => lane == LaneId::CONTROL,
-            Self::Head(_) | Self::Generation(_) => lane == LaneId::CUTS,
+            Self::Head(_) | Self::Generation(_) | Self::Archive(_) => lane == LaneId::CUTS,
             _ => lane != LaneId::CONTROL && lane != LaneId::CUTS,
         }
     }
@@ -48,6 +50,7 @@ impl Record {
             Self::Proposal(_) | Self::Registry(_) | Self::Head(_) | Self::Generation(_) => None,
             Self::Grant(_) => Some(RecordKey::for_grant(self.compute_hash())),
             Self::Blob(bytes) => Some(RecordKey::for_blob(hash_object(bytes))),
+            Self::Archive(_) => Some(RecordKey::for_archive(height)),
             Self::Cursor(cursor) => {
                 Some(RecordKey::for_cursor(cursor.signer, cursor.statement.is_full, height))
             }
@@ -78,6 +81,10 @@ impl RecordKey {
 
     pub fn for_checkpoint(process: ProcessId, slot: Slot, height: Height) -> Self {
         Self::from_parts(&[&[3], &process.0, &slot.to_be_bytes(), &height.to_be_bytes()])
+    }
+
+    pub fn for_archive(height: Height) -> Self {
+        Self::from_parts(&[&[4], &height.to_be_bytes()])
     }
 
     fn from_parts(parts: &[&[u8]]) -> Self {

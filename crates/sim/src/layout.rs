@@ -1,6 +1,7 @@
 //! The size, parameters and hardware of a simulated network.
 
 use rand::{RngExt, SeedableRng};
+use veract_archive::ArchiveOptions;
 use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
 use veract_state_machine::Peer;
 
@@ -42,6 +43,8 @@ pub struct Layout {
     pub has_connections: bool,
     /// Without costs, work takes no CPU time.
     pub costs: Option<Costs>,
+    /// Without these, the storage nodes run no archive.
+    pub archive: Option<ArchiveOptions>,
 }
 
 impl Default for Layout {
@@ -66,6 +69,7 @@ impl Default for Layout {
             has_registered_sites: false,
             has_connections: false,
             costs: None,
+            archive: None,
         }
     }
 }
@@ -170,6 +174,12 @@ impl Layout {
         }
         layout.parameters.checkpoint_slots /= scale;
         Self { has_connections: true, ..layout }
+    }
+
+    /// Archives files of a few blocks, on a tier of any size. That needs cuts.
+    pub fn with_archive(mut self) -> Self {
+        self.parameters.replication_factor = None;
+        Self { archive: Some(ArchiveOptions::for_simulation()), ..self }
     }
 
     /// Puts a third of the nodes into each of three registered sites, with round trips of 60, 80

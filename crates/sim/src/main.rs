@@ -47,8 +47,11 @@ struct Arguments {
     /// Spreads the nodes over three sites, with round trips of 60, 80 and 140 ms.
     #[arg(long)]
     three_regions: bool,
+    /// Runs the archive, with small files and on a tier of any size.
+    #[arg(long)]
+    archive: bool,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
-    #[arg(long, conflicts_with_all = ["full_size", "three_regions"])]
+    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive"])]
     recovery: bool,
     /// Also writes the outcome to this file, for `--merge`.
     #[arg(long, value_name = "FILE")]
@@ -75,8 +78,13 @@ impl Arguments {
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
         let layout = if self.three_regions { layout.with_three_regions() } else { layout };
+        let layout = if self.archive { layout.with_archive() } else { layout };
         let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
-        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && !self.full_size && !self.three_regions {
+        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1
+            && !self.full_size
+            && !self.three_regions
+            && !self.archive
+        {
             for (name, count) in catch_unwind(|| run_recovery_scenario(seed)).ok()?.counters {
                 *report.counters.entry(name).or_default() += count;
             }

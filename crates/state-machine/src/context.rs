@@ -61,6 +61,8 @@ pub enum TaskKind {
     SlowCompilation,
     /// CPU work for which a cascade waits once, and which yields to the work of each hop.
     Bulk,
+    /// The encoding or verification of a file of the archive, which takes up to seconds.
+    Coding,
 }
 
 pub enum Effect<C> {

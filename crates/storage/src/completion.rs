@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_packets::{CutPacket, LaneBase};
-use veract_protocol::{Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result};
+use veract_protocol::{Bytes, Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result};
 use veract_state_machine::{Address, Effect, TaskKind};
 
 use crate::{
@@ -16,6 +16,7 @@ pub type Context = veract_state_machine::Context<Completion>;
 pub enum Completion {
     // The results of tasks.
     Replication(veract_replication::Completion),
+    Archive(Box<veract_archive::Completion>),
     Job {
         lane: LaneId,
         kind: TaskKind,
@@ -35,6 +36,8 @@ pub enum Completion {
     Leader(LeaderCommand),
     /// From a lane's leader to the machine of the cuts. The blocks are in the lane's log.
     BlocksPushed(LaneId, Vec<Arc<HashedBlock>>),
+    /// From the archive's machine to that of the cuts, which adds them to a cut if it leads.
+    ArchiveRecords(Vec<Bytes>),
     /// From a request machine to a lane's.
     Append(Caller, Box<Append>),
     /// To a request machine: the response to an append, which waits for the block's certificate.
@@ -48,6 +51,12 @@ pub enum Completion {
 impl From<veract_replication::Completion> for Completion {
     fn from(completion: veract_replication::Completion) -> Self {
         Self::Replication(completion)
+    }
+}
+
+impl From<veract_archive::Completion> for Completion {
+    fn from(completion: veract_archive::Completion) -> Self {
+        Self::Archive(completion.into())
     }
 }
 

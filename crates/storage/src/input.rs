@@ -24,6 +24,7 @@ use crate::{cut_packets::check_packet, step::Append};
 pub enum Input {
     Replication(NodeId, Prepared),
     Cuts(NodeId, CutPacket),
+    Archive(NodeId, Box<veract_archive::Message>),
     Request {
         lane: LaneId,
         id: u64,
@@ -82,6 +83,10 @@ impl Input {
             Packet::Cuts(packet) => {
                 let replica = from.peer.require_role(registry, NodeRole::Storage)?;
                 Self::Cuts(replica, check_packet(registry, packet)?)
+            }
+            Packet::Archive(bytes) => {
+                let node = from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Archive(node, veract_archive::Message::decode(&bytes)?.into())
             }
             Packet::Request { id, request } => {
                 ensure!(lane != LaneId::CUTS, Malformed, "the lane of cuts serves no requests");

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use veract_archive::{Archive, ArchiveOptions};
 use veract_log_store::Store;
 use veract_packets::{Packet, Request};
 use veract_protocol::{Identity, LaneId, Registry, Result};
@@ -48,6 +49,17 @@ impl StorageRole {
         self
     }
 
+    /// Makes this node take part in the archive, on a tier that is large enough for `options`.
+    pub fn with_archive(mut self, options: ArchiveOptions) -> Self {
+        let node = self.get_unshared_node();
+        node.archive = Some(Archive::new(node.identity.clone(), node.store.clone(), options));
+        self
+    }
+
+    pub fn archive(&self) -> Option<&Arc<Archive>> {
+        self.node.archive.as_ref()
+    }
+
     fn get_unshared_node(&mut self) -> &mut SharedNode {
         Arc::get_mut(&mut self.node).expect("options are set before the first machine starts")
     }
@@ -56,7 +68,7 @@ impl StorageRole {
 impl Role for StorageRole {
     type Machine = StorageMachine;
 
-    /// Returns the Raft logs. The other machines start with their first event.
+    /// Returns the Raft logs and the archive. The other machines start with their first event.
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
         let (parameters, node_id) = (registry.parameters(), self.node.identity.node_id);
         let lanes = [LaneId::CONTROL].into_iter().chain(parameters.lanes());
@@ -73,6 +85,7 @@ impl Role for StorageRole {
         });
         let mut logs = Vec::from_iter(lanes.map(|lane| parameters.get_committing_lane(lane)));
         logs.dedup();
+        logs.extend(self.node.get_archive(registry).map(|_| LaneId::ARCHIVE));
         logs
     }
 
@@ -83,6 +96,9 @@ impl Role for StorageRole {
         lane: LaneId,
         packet: &Packet,
     ) -> Option<LaneId> {
+        if let Packet::Archive(_) = packet {
+            return self.node.get_archive(registry).map(|_| LaneId::ARCHIVE);
+        }
         let parameters = registry.parameters();
         let exists = lane == LaneId::CONTROL
             || lane.0 < parameters.lane_count

@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
+use veract_archive::Archive;
 use veract_log_store::{LaneLog, Store};
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
@@ -26,6 +27,7 @@ pub struct SharedNode {
     pub max_fan_out: usize,
     pub disk_origin: DiskOrigin,
     pub observed_certificates: Option<Arc<ObservedCertificates>>,
+    pub archive: Option<Arc<Archive>>,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
 }
@@ -33,8 +35,22 @@ pub struct SharedNode {
 impl SharedNode {
     pub fn new(identity: Identity, store: Arc<Store>) -> Self {
         let (roles, max_fan_out) = (NodeRoles::default(), DEFAULT_MAX_FAN_OUT);
-        let (disk_origin, observed_certificates, lanes) = Default::default();
-        Self { identity, store, roles, max_fan_out, disk_origin, observed_certificates, lanes }
+        let (disk_origin, observed_certificates, archive, lanes) = Default::default();
+        Self {
+            identity,
+            store,
+            roles,
+            max_fan_out,
+            disk_origin,
+            observed_certificates,
+            archive,
+            lanes,
+        }
+    }
+
+    /// Returns the archive, if the network of `registry` has one.
+    pub fn get_archive(&self, registry: &Registry) -> Option<&Arc<Archive>> {
+        self.archive.as_ref().filter(|archive| archive.options.is_enabled(registry))
     }
 
     /// Opens the Raft log of `lane`. Blocking.
@@ -103,6 +119,8 @@ pub struct ReplicaState {
     pub leader: Option<NodeId>,
     /// The replica set of its last block, except while that block skips sets and is uncertified.
     pub membership: Option<u32>,
+    /// The replica set of its last certificate.
+    pub certified_membership: u32,
     /// The time that a block would have got at that instant.
     pub block_time: (Timestamp, Instant),
 }
@@ -115,6 +133,7 @@ impl ReplicaState {
             can_write_blocks: replica.can_write_blocks(true),
             leader: replica.get_leader(),
             membership: replica.get_reportable_membership(),
+            certified_membership: replica.get_certificate().map_or(0, |last| last.vote.membership),
             block_time: (replica.get_block_time(context), context.now),
         }
     }

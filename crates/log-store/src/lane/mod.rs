@@ -1,6 +1,7 @@
 //! One lane's log of blocks: sealed segments, then a tail in memory and in the write-ahead log.
 
 mod accepted_losses;
+mod archive_files;
 mod blocks;
 mod entries;
 mod fingerprint_index;
@@ -27,6 +28,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, HashedBlock, Height, LaneId};
 
+pub use self::archive_files::ArchiveFile;
 pub(crate) use self::blocks::scan_recent_segments;
 use self::manifest::get_lane_path;
 pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};

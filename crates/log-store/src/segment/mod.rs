@@ -8,6 +8,7 @@
 
 mod dictionary;
 mod indexed_block;
+mod process_directory;
 mod reader;
 pub(crate) mod tables;
 mod writer;
@@ -23,6 +24,7 @@ use crate::files::Format;
 
 const SEGMENT_FORMAT: Format = Format { magic: *b"VRCT-SEG", version: 2 };
 const VERSION_1_FORMAT: Format = Format { version: 1, ..SEGMENT_FORMAT };
+const ARCHIVE_FILE_FORMAT: Format = Format { magic: *b"VRCT-ARC", version: 1 };
 const POSTING_BYTES: u32 = 4;
 const NODE_BYTES: u32 = 32;
 

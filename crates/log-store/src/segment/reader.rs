@@ -1,17 +1,18 @@
 //! Random access to a segment's stream. Every byte returned has passed its frame's checksum.
 
 use std::io::{self, Read};
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use veract_protocol::{CompactEntry, Entry, Hash, Height};
 
+use super::process_directory::ProcessDirectory;
 use super::tables::SlotRangeRow;
 use super::{
-    FooterExtension, NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, VERSION_1_FORMAT,
-    compute_frame_salt,
+    ARCHIVE_FILE_FORMAT, FooterExtension, NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter,
+    VERSION_1_FORMAT, compute_frame_salt,
 };
 use crate::checksum::parse_record;
 use crate::compression::decompress_into;
@@ -19,12 +20,16 @@ use crate::disk::DiskFile;
 use crate::error::{create_damage_error, ignore_damage, is_damage};
 use crate::files::Files;
 
+const MAX_ARCHIVE_FRAME_BYTES: u32 = 16 << 20;
+
 /// An open segment file.
 pub(crate) struct Segment {
     file: Arc<dyn DiskFile>,
-    footer: SegmentFooter,
+    pub(super) footer: SegmentFooter,
     /// `None` in version 1, whose blocks are canonical.
-    extension: Option<FooterExtension>,
+    pub(super) extension: Option<FooterExtension>,
+    /// Present in a file of the archive.
+    pub(super) directory: Option<ProcessDirectory>,
 }
 
 impl Segment {
@@ -48,7 +53,35 @@ impl Segment {
         if (footer.first_height, footer.root) != (first_height, expected_root) {
             return Err(create_damage_error(format!("file {name} holds other blocks")));
         }
-        Ok(Self { file, footer, extension })
+        Ok(Self { file, footer, extension, directory: None })
+    }
+
+    /// Opens a file of the archive, which must hold the blocks at `heights`. Another node has written it.
+    pub fn open_archive_file(
+        files: &Files,
+        file: Arc<dyn DiskFile>,
+        heights: RangeInclusive<Height>,
+        expected_root: Hash,
+    ) -> io::Result<Self> {
+        let (footer, extension, directory): (SegmentFooter, _, _) =
+            files.read_footer(&*file, "of the archive", ARCHIVE_FILE_FORMAT)?;
+        let SegmentFooter { first_height, root, frame_bytes, frame_offsets, block_offsets, .. } =
+            &footer;
+        let is_valid = (*first_height, *root) == (*heights.start(), expected_root)
+            && block_offsets.len() == heights.count() + 1
+            && (1..=MAX_ARCHIVE_FRAME_BYTES).contains(frame_bytes)
+            && frame_offsets.is_sorted()
+            && block_offsets.is_sorted();
+        if !is_valid {
+            return Err(create_damage_error("the footer of an archive file is invalid"));
+        }
+        Ok(Self { file, footer, extension: Some(extension), directory: Some(directory) })
+    }
+
+    /// Returns the length of a block of this segment.
+    pub fn get_block_length(&self, height: Height) -> usize {
+        let offsets = &self.footer.block_offsets[(height - self.footer.first_height) as usize..];
+        (offsets[1] - offsets[0]) as usize
     }
 
     pub fn create_cursor(&self) -> SegmentCursor<'_> {
@@ -133,11 +166,15 @@ impl SegmentCursor<'_> {
     /// Reads a block of this segment.
     pub fn read_block(&mut self, height: Height) -> io::Result<Bytes> {
         let footer = &self.segment.footer;
-        let offsets = &footer.block_offsets[(height - footer.first_height) as usize..];
-        let mut bytes = vec![0; (offsets[1] - offsets[0]) as usize];
-        self.position = offsets[0] as usize;
+        let offset = footer.block_offsets[(height - footer.first_height) as usize];
+        self.read_bytes(offset, self.segment.get_block_length(height)).map(Bytes::from)
+    }
+
+    pub(super) fn read_bytes(&mut self, stream_offset: u32, length: usize) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; length];
+        self.position = stream_offset as usize;
         self.read_exact(&mut bytes)?;
-        Ok(bytes.into())
+        Ok(bytes)
     }
 
     /// Reads the Merkle node at `node_index`, counted from this segment's first.

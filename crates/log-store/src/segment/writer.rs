@@ -7,16 +7,19 @@ use veract_protocol::{Hash, prefetch_value};
 
 use super::dictionary::{Dictionary, Substitution};
 use super::indexed_block::IndexedEntry;
+use super::process_directory::ProcessDirectory;
 use super::tables::{
     MESSAGE_TABLE, PROCESS_TABLE, RECORD_TABLE, SlotRangeRow, encode_message_row,
     encode_record_row, pack_message_row,
 };
 use super::{
-    FooterExtension, IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter, compute_frame_salt,
+    ARCHIVE_FILE_FORMAT, FooterExtension, IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, Segment,
+    SegmentFooter, compute_frame_salt,
 };
 use crate::StoreOptions;
 use crate::checksum::append_record;
 use crate::compression::compress_into;
+use crate::error::create_damage_error;
 use crate::files::FileWriter;
 use crate::index::RunWriter;
 
@@ -78,6 +81,62 @@ impl<'a> SegmentBuilder<'a> {
         nodes: &[Hash],
         root: Hash,
     ) -> io::Result<u64> {
+        let (file, footer) = self.write_stream(file, options, nodes, root, &[])?;
+        file.commit_with_footer(SEGMENT_FORMAT, footer)
+    }
+
+    /// Like [`Self::write_segment`], with a process directory.
+    pub fn write_archive_file(
+        &self,
+        file: FileWriter,
+        options: &StoreOptions,
+        nodes: &[Hash],
+        root: Hash,
+    ) -> io::Result<u64> {
+        let (rows, directory) = self.build_directory(nodes);
+        let (file, footer) = self.write_stream(file, options, nodes, root, &rows)?;
+        file.commit_with_footer(ARCHIVE_FILE_FORMAT, (footer, directory))
+    }
+
+    /// Checks that all but the blocks of the archive file `segment` is what this builder would write.
+    pub fn check_archive_file(&self, segment: &Segment, nodes: &[Hash]) -> io::Result<()> {
+        let (rows, directory) = self.build_directory(nodes);
+        let expected =
+            [&self.postings[..], &Vec::from_iter(nodes.iter().flat_map(|node| node.0)), &rows]
+                .concat();
+        let blocks_end = self.block_offsets[self.blocks.len()];
+        let is_equal = segment.footer.block_offsets == self.block_offsets
+            && segment.footer.nodes_offset == self.get_nodes_offset()
+            && segment
+                .extension
+                .as_ref()
+                .is_some_and(|other| other.canonical_size == self.canonical_size)
+            && segment.directory == Some(directory)
+            && segment.create_cursor().read_bytes(blocks_end, expected.len())? == expected;
+        is_equal.then_some(()).ok_or_else(|| {
+            create_damage_error("an archive file has other postings, nodes or rows than its blocks")
+        })
+    }
+
+    fn get_nodes_offset(&self) -> u32 {
+        self.block_offsets[self.blocks.len()] + self.postings.len() as u32
+    }
+
+    fn build_directory(&self, nodes: &[Hash]) -> (Vec<u8>, ProcessDirectory) {
+        let offset = self.get_nodes_offset() + size_of_val(nodes) as u32;
+        let rows = self.slot_ranges.iter().flat_map(SlotRangeRow::encode).collect();
+        (rows, ProcessDirectory::new(offset, &self.slot_ranges))
+    }
+
+    /// Writes the frames of a stream that ends with `suffix`, and returns the footer.
+    fn write_stream(
+        &self,
+        file: FileWriter,
+        options: &StoreOptions,
+        nodes: &[Hash],
+        root: Hash,
+        suffix: &[u8],
+    ) -> io::Result<(FileWriter, (SegmentFooter, FooterExtension))> {
         let dictionary = Dictionary::new(self.blocks);
         let mut stream = FrameWriter {
             file,
@@ -91,6 +150,7 @@ impl<'a> SegmentBuilder<'a> {
         self.blocks.iter().try_for_each(|block| stream.append(&block.bytes))?;
         stream.append(&self.postings)?;
         nodes.iter().try_for_each(|node| stream.append(&node.0))?;
+        stream.append(suffix)?;
         stream.flush_frame()?;
         let footer = SegmentFooter {
             first_height: self.blocks[0].height,
@@ -98,11 +158,11 @@ impl<'a> SegmentBuilder<'a> {
             frame_bytes: options.frame_bytes as u32,
             frame_offsets: stream.offsets,
             block_offsets: self.block_offsets.clone(),
-            nodes_offset: self.block_offsets[self.blocks.len()] + self.postings.len() as u32,
+            nodes_offset: self.get_nodes_offset(),
         };
         let file = stream.file;
         let extension = FooterExtension { canonical_size: self.canonical_size, dictionary };
-        file.commit_with_footer(SEGMENT_FORMAT, (footer, extension))
+        Ok((file, (footer, extension)))
     }
 
     /// Writes the segment's rows of the three index tables.

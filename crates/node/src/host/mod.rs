@@ -171,6 +171,7 @@ impl<R: Role> Host<R> {
             ready: lanes.iter().all(|lane| lane.unready_reason.is_none()),
             fault: None,
             lanes,
+            archive: None,
         };
         Snapshot {
             report,

@@ -14,6 +14,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use veract_client::{Client, get_wall_time};
 use veract_compute::{Busiest, WorkloadTracker};
+use veract_config::ArchiveReport;
 use veract_health::{
     Assessment, Assessor, Observation, Problem, ProblemKind, Severity, fetch_answer,
     list_local_problems,
@@ -22,6 +23,7 @@ use veract_log_store::{DirectoryDisk, Store};
 use veract_packets::{Request, Response};
 use veract_protocol::{Error, NodeId, Result};
 use veract_state_machine::Role;
+use veract_storage::Archive;
 use veract_transport::Endpoint;
 
 use self::conduct::ConductTracker;
@@ -60,6 +62,7 @@ pub(crate) struct RoleSources {
     /// That of the file beside a storage node's key.
     pub registry_file_error: WriteError,
     pub object_repair: RepairStatus,
+    pub archive: Option<Arc<Archive>>,
 }
 
 /// The node at one moment.
@@ -118,6 +121,19 @@ pub(crate) struct Monitor {
     is_duplicate: AtomicBool,
     registry_file_error: WriteError,
     object_repair: RepairStatus,
+    archive: Option<Arc<Archive>>,
+}
+
+fn build_archive_report(archive: &Archive) -> ArchiveReport {
+    let status = archive.get_status();
+    ArchiveReport {
+        is_ready: status.is_ready,
+        file_count: status.file_count,
+        pending_file_count: status.pending_file_count,
+        missing_fragment_count: status.missing_fragment_count,
+        fragment_bytes: status.fragment_bytes,
+        spare_fragment_count: status.spare_fragment_count,
+    }
 }
 
 impl Monitor {
@@ -126,7 +142,7 @@ impl Monitor {
         host: &Arc<Host<R>>,
         client: Client,
         node_id: NodeId,
-        RoleSources { store, disk, workload, registry_file_error, object_repair }: RoleSources,
+        RoleSources { store, disk, workload, registry_file_error, object_repair, archive }: RoleSources,
     ) -> Arc<Self> {
         let sampled_host = host.clone();
         let monitor = Arc::new(Self {
@@ -146,6 +162,7 @@ impl Monitor {
             is_duplicate: AtomicBool::new(false),
             registry_file_error,
             object_repair,
+            archive,
         });
         let server = monitor.clone();
         host.serve_monitoring(Box::new(move |request| {
@@ -171,6 +188,11 @@ impl Monitor {
     fn build_state(&self) -> LocalState {
         let start_time = Instant::now();
         let mut snapshot = (self.take_snapshot)();
+        let archive = self
+            .archive
+            .as_ref()
+            .filter(|archive| archive.options.is_enabled(&self.client.registry()));
+        snapshot.report.archive = archive.map(|archive| build_archive_report(archive));
         let list_failure = |(peer, link): (NodeId, veract_transport::LinkHistory)| {
             let age = Some(link.dial_failure_time?.elapsed())
                 .filter(|age| *age < MAX_DIAL_FAILURE_AGE)?;

@@ -280,7 +280,7 @@ impl World {
         self.crash_node(id, true);
         let bit_count = self.random.random_range(1..=8);
         let node = self.get_node_mut(id);
-        node.is_rolled_back = true;
+        (node.is_rolled_back, node.has_had_damage) = (true, true);
         node.voted_heights.clear();
         match damage {
             DiskDamage::Empty => node.disk.restore_snapshot(&DiskSnapshot::default()),

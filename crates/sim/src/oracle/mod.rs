@@ -246,7 +246,11 @@ impl Oracle {
                         .expect("a certified record is valid")
                         .into();
                 }
-                Record::Cursor(_) | Record::Blob(_) | Record::Head(_) | Record::Generation(_) => {}
+                Record::Cursor(_)
+                | Record::Blob(_)
+                | Record::Head(_)
+                | Record::Generation(_)
+                | Record::Archive(_) => {}
             }
         }
     }

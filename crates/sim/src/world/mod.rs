@@ -1,5 +1,6 @@
 //! The event loop.
 
+mod archive;
 mod connections;
 mod jobs;
 mod node;
@@ -20,6 +21,7 @@ use veract_protocol::{
 };
 use veract_state_machine::{Address, Instant, Peer, TaskKind};
 
+use self::archive::ArchiveHistory;
 pub(crate) use self::node::Node;
 use crate::{
     Client, Counters, Fault, FaultId, Layout, Oracle, Random,
@@ -61,6 +63,7 @@ pub struct World {
     pub oracle: Oracle,
     pub client: Client,
     pub counters: Counters,
+    pub archive: ArchiveHistory,
     /// If present, collects the sender, receiver and packet of every send.
     pub recorded_packets: Option<Vec<(Address, Address, Packet)>>,
     /// Adds to the delay of every fsync.
@@ -89,6 +92,7 @@ impl World {
             oracle: Oracle::new(registry, virtual_machines.oracle.clone()),
             client: Client::default(),
             counters: Counters::new(),
+            archive: ArchiveHistory::default(),
             recorded_packets: None,
             extra_sync_delay: 0,
             now: 0,

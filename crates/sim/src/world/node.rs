@@ -8,7 +8,7 @@ use veract_log_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
 use veract_scheduler::SchedulerRole;
 use veract_state_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
-use veract_storage::StorageRole;
+use veract_storage::{Archive, StorageRole};
 
 use super::{Event, LaneEvent, World, jobs::Job};
 use crate::{
@@ -38,6 +38,8 @@ pub(crate) struct Node {
     pub(super) next_cpu_event: Option<Instant>,
     /// Whether the disk has lost durable data, and the node has not caught up since.
     pub is_rolled_back: bool,
+    /// Whether the disk has ever lost durable data.
+    pub has_had_damage: bool,
     /// The highest certificate with this node's vote, since its disk last lost durable data.
     pub voted_heights: BTreeMap<LaneId, Height>,
     /// Every start begins with this one, as if the node had lost its cached registry.
@@ -49,6 +51,7 @@ pub(crate) struct Process {
     pub lanes: BTreeMap<LaneId, Lane>,
     pub role: Box<dyn AnyRole>,
     pub store: Option<Arc<Store>>,
+    pub archive: Option<Arc<Archive>>,
     started_at: Instant,
 }
 
@@ -128,6 +131,7 @@ impl World {
                 cpu: Cpu::new(self.layout.costs.map_or(1, |costs| costs.core_count)),
                 next_cpu_event: None,
                 is_rolled_back: false,
+                has_had_damage: false,
                 voted_heights: BTreeMap::new(),
                 initial_registry: registry.clone(),
             };
@@ -144,7 +148,7 @@ impl World {
         }
         let registry = node.initial_registry.clone();
         let identity = build_identity(&registry, id);
-        let mut store = None;
+        let (mut store, mut archive) = (None, None);
         let role: Box<dyn AnyRole> = match node.role {
             NodeRole::Scheduler => Box::new(SchedulerRole::new(identity)),
             NodeRole::Compute => {
@@ -160,7 +164,11 @@ impl World {
                 let options = StoreOptions::for_simulation();
                 match Store::open(Arc::new(node.disk.clone()), identity.network_id, options) {
                     Ok(opened) => {
-                        let role = StorageRole::new(identity, store.insert(opened).clone());
+                        let mut role = StorageRole::new(identity, store.insert(opened).clone());
+                        if let Some(options) = self.layout.archive.clone() {
+                            role = role.with_archive(options);
+                        }
+                        archive = role.archive().cloned();
                         Box::new(
                             role.with_speculation(self.layout.is_speculative)
                                 .with_max_fan_out(self.layout.max_fan_out),
@@ -173,8 +181,14 @@ impl World {
         for (store, (lane, height)) in store.iter().cycle().zip(&node.voted_heights) {
             self.oracle.check_durability(id, *lane, *height, &store.open_lane(*lane));
         }
-        let process =
-            Process { registry, lanes: BTreeMap::new(), role, store, started_at: self.now };
+        let process = Process {
+            registry,
+            lanes: BTreeMap::new(),
+            role,
+            store,
+            archive,
+            started_at: self.now,
+        };
         let node = self.get_node_mut(id);
         (node.process, node.generation) = (Some(process), node.generation + 1);
         self.wake_lanes(id);
@@ -260,8 +274,10 @@ impl World {
         let job = Job::Input(lane, Input::Completion(task()));
         let cost =
             compute_round_cost(0, 0) + take_operation_cost(scale) + self.take_execution_cost();
-        let thread =
-            Thread::Worker { id: self.event_count, has_low_priority: kind == TaskKind::Bulk };
+        let thread = Thread::Worker {
+            id: self.event_count,
+            has_low_priority: matches!(kind, TaskKind::Bulk | TaskKind::Coding),
+        };
         self.add_job(id, thread, cost, job);
     }
 
@@ -384,6 +400,7 @@ impl World {
             }
         }
         self.start_registered_nodes();
+        self.check_archive_records();
     }
 
     fn perform_effects(&mut self, id: NodeId, lane: LaneId, effects: Vec<Effect<Completion>>) {

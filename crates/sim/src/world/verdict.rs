@@ -26,7 +26,9 @@ impl World {
                 .or_else(|| world.find_unready_node())
                 .or_else(|| world.find_incomplete_replica())
                 .or_else(|| world.find_earlier_history())
+                .or_else(|| world.find_incomplete_archive())
         });
+        self.reconstruct_archive();
         self.run_audit();
     }
 

@@ -129,6 +129,13 @@ impl Cuts {
         }
     }
 
+    /// Adds `records` to the next cuts, if this node is the cut leader.
+    pub fn queue_archive_records(&mut self, records: Vec<Bytes>) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.queue_archive_records(records);
+        }
+    }
+
     /// On the cut leader, returns why no first cut can be proposed yet.
     pub fn get_adoption_status(&self) -> Option<GateStatus> {
         self.proposer.as_ref()?.adoption.get_gate_status()

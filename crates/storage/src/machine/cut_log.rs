@@ -162,6 +162,7 @@ impl StorageJob for CutMachine {
             Completion::BlocksPushed(lane, blocks) => {
                 cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
             }
+            Completion::ArchiveRecords(records) => cuts.queue_archive_records(records),
             Completion::Maintenance(result) => self.maintenance.finish_task(context, result),
             _ => {}
         }

@@ -1,5 +1,6 @@
 //! The machines of a storage node. Each job has its own, and so its own thread (docs/replication.md).
 
+mod archive;
 mod cut_log;
 mod job;
 mod maintenance;
@@ -14,8 +15,8 @@ use veract_protocol::{LaneId, Registry, Result};
 use veract_state_machine::{Address, Instant, Machine, MachineStatus, Peer};
 
 use self::{
-    cut_log::CutMachine, job::StorageJob, maintenance::report_background_error,
-    raft_lane::RaftLaneMachine, requests::RequestMachine,
+    archive::ArchiveJob, cut_log::CutMachine, job::StorageJob,
+    maintenance::report_background_error, raft_lane::RaftLaneMachine, requests::RequestMachine,
     selected_leader_lane::SelectedLeaderLaneMachine,
 };
 use crate::{Completion, Context, Input, shared_lane::SharedNode};
@@ -32,6 +33,10 @@ impl StorageMachine {
     ) -> Result<Self> {
         Ok(Self(match id {
             LaneId::CUTS => Box::new(CutMachine::open(&node, registry, seed)?),
+            LaneId::ARCHIVE => {
+                let archive = node.archive.clone().expect("only a role with an archive lists it");
+                Box::new(ArchiveJob::new(node, archive, seed))
+            }
             LaneId::NODE_REQUESTS | LaneId::CLIENT_REQUESTS => {
                 Box::new(RequestMachine::new(id, node))
             }

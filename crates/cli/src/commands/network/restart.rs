@@ -92,7 +92,10 @@ fn check_peers_ready(registry: &Registry, node: &Node) -> Result<RegistryVersion
 
 fn find_unready_reason(node: &Node, report: Result<NodeReport, String>) -> Option<String> {
     report.map_or_else(Some, |report| match report.node_id == node.id {
-        true => report.get_unready_reason(),
+        true => report.get_unready_reason().or_else(|| {
+            let count = report.archive.filter(|archive| !archive.is_ready)?.missing_fragment_count;
+            Some(format!("it checks its fragments of the archive, and lacks {count} so far"))
+        }),
         false => Some(format!("{} answers at its address", report.name)),
     })
 }

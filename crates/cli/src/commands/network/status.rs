@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use serde::Serialize;
 use veract_client::Client;
-use veract_config::{LaneReport, NodeReport, format_lane, read_registry};
+use veract_config::{ArchiveReport, LaneReport, NodeReport, format_lane, read_registry};
 use veract_health::{
     Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan, is_version_mismatch,
 };
@@ -37,6 +37,8 @@ struct NetworkSummary {
     assessment: Assessment,
     lanes: Vec<LaneSummary>,
     nodes: Vec<NodeSummary>,
+    /// Of all storage nodes that answered; `None` if the tier has no archive.
+    archive: Option<ArchiveReport>,
     /// Like the stages, summed over the nodes that answered, since the start of each.
     disturbances: BTreeMap<&'static str, u64>,
     /// The mean time of each stage of a hop or commit that has been measured.
@@ -90,6 +92,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
         lanes: lanes.map(|lane| summarize_lane(&status_scan, lane, &answers)).collect(),
         nodes: nodes.map(|node| summarize_node(node, &status_scan, &assessment)).collect(),
         assessment,
+        archive: status_scan.summarize_archive(),
         disturbances: DISTURBANCE_COUNTERS
             .map(|(name, _)| (name, totals.get(name).copied().unwrap_or(0)))
             .into(),
@@ -97,6 +100,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
     };
     options.output.print_result(&summary, || {
         let mut parts = vec![format_nodes(&summary.nodes), format_lanes(&summary.lanes)];
+        parts.extend(summary.archive.map(format_archive));
         parts.extend(format_disturbances(&summary.disturbances));
         parts.push(format_health(&summary));
         parts.join("\n\n")
@@ -135,6 +139,19 @@ fn compute_stage_means(totals: &BTreeMap<&str, u64>) -> BTreeMap<String, u64> {
         Some((stage.to_owned(), sum.checked_div(count)?))
     };
     totals.iter().filter_map(compute_mean).collect()
+}
+
+fn format_archive(archive: ArchiveReport) -> String {
+    let ArchiveReport { file_count, pending_file_count, missing_fragment_count, .. } = archive;
+    let mebibytes = archive.fragment_bytes >> 20;
+    let spare = archive
+        .spare_fragment_count
+        .map(|count| format!(" The weakest file has {count} spare fragments."));
+    format!(
+        "Archive: {file_count} files in {mebibytes} MiB of fragments, about {pending_file_count} files pending, \
+         {missing_fragment_count} fragments to repair.{}",
+        spare.unwrap_or_default()
+    )
 }
 
 fn format_disturbances(counts: &BTreeMap<&str, u64>) -> Option<String> {

@@ -14,7 +14,7 @@ use std::{
 
 use veract_packets::CutPacket;
 use veract_protocol::{
-    Block, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Result, SECOND,
+    Block, Bytes, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Record, Result, SECOND,
     extend_closed_heights,
 };
 use veract_replication::Replica;
@@ -36,6 +36,9 @@ use crate::{Context, reader::convert_store_error};
 /// A large block is cut after this long even if no majority has reported it.
 const HOLDING_TIMEOUT: u64 = SECOND;
 
+/// The archive repeats those that a cut has no space for.
+const MAX_ARCHIVE_RECORDS: usize = 32;
+
 /// What keeps the blocks of one lane out of the cuts.
 #[derive(Clone, Default)]
 struct LaneBacklog {
@@ -55,6 +58,8 @@ pub struct Proposer {
     pub adoption: Adoption,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
+    /// They follow the records of the next cut, which repeats the last if no lane has new blocks.
+    archive_records: Vec<Bytes>,
 }
 
 impl Proposer {
@@ -76,6 +81,7 @@ impl Proposer {
             closed_heights,
             adoption: Adoption::default(),
             has_ticked: false,
+            archive_records: Vec::new(),
         }
     }
 
@@ -109,6 +115,16 @@ impl Proposer {
                 self.adoption.add_answer(from, tails)
             }
             _ => {}
+        }
+    }
+
+    pub fn queue_archive_records(&mut self, records: Vec<Bytes>) {
+        for record in records {
+            if self.archive_records.len() < MAX_ARCHIVE_RECORDS
+                && !self.archive_records.contains(&record)
+            {
+                self.archive_records.push(record);
+            }
         }
     }
 
@@ -156,7 +172,8 @@ impl Proposer {
                 None => return,
             },
         };
-        let has_new_blocks = log.last().is_some() && base_heights != self.closed_heights;
+        let has_new_blocks = log.last().is_some()
+            && (base_heights != self.closed_heights || !self.archive_records.is_empty());
         let next = self.supervisor.find_next_generation(context, replica, log.last());
         if !has_new_blocks && next.is_none() {
             return;
@@ -177,6 +194,7 @@ impl Proposer {
         match cut {
             Ok(cut) => {
                 block.records = cut.to_records();
+                block.records.extend(self.archive_records.drain(..).map(Record::Archive));
                 log.record_own_cut(cut);
                 replica.propose(Arc::new(HashedBlock::new(block)));
             }

@@ -1,0 +1,194 @@
+//! This node's fragments. Those of one page's files are appended to a pack, and a small directory
+//! names them. Writing the directory is the commit point.
+//!
+//! Nothing here depends on the log of cuts, so a fragment outlives a log that a recovery abandons.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io::ErrorKind,
+    ops::Range,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use veract_log_store::{ArchiveDisk, DiskFile, Format};
+use veract_protocol::Hash;
+
+use crate::{
+    coding::{Fragment, ProvenChunks},
+    error::Result,
+    version::{FileId, PageId, Version},
+};
+
+const DIRECTORY_FORMAT: Format = Format { magic: *b"VRCT-FRG", version: 1 };
+const DIRECTORY_SUFFIX: &str = ".fragments";
+
+/// Names one fragment on any node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct FragmentId {
+    pub file: FileId,
+    pub fragments_root: Hash,
+    pub index: u16,
+}
+
+impl FragmentId {
+    pub fn new(version: &Version, index: u16) -> Self {
+        Self { file: version.id(), fragments_root: version.fragments_root, index }
+    }
+}
+
+/// One row of a directory. At `offset`, its pack has the hashes of the chunks and then the chunks.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct StoredFragment {
+    pub version: Version,
+    pub index: u16,
+    path: Vec<Hash>,
+    pack_number: u32,
+    offset: u64,
+}
+
+impl StoredFragment {
+    pub fn id(&self) -> FragmentId {
+        FragmentId::new(&self.version, self.index)
+    }
+
+    fn hash_bytes(&self) -> usize {
+        self.version.chunk_count() as usize * size_of::<Hash>()
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        (self.hash_bytes() + self.version.fragment_bytes()) as u64
+    }
+
+    fn end_offset(&self) -> u64 {
+        self.offset + self.stored_bytes()
+    }
+
+    fn read_chunks(
+        &self,
+        pack: &dyn DiskFile,
+        chunks: Range<u32>,
+    ) -> std::io::Result<ProvenChunks> {
+        let range = self.version.locate_chunks(&chunks).ok_or(ErrorKind::InvalidInput)?;
+        let hashes = pack.read_range(self.offset, self.hash_bytes())?;
+        let hashes = hashes.as_chunks().0.iter().copied().map(Hash).collect();
+        let offset = self.offset + (self.hash_bytes() + range.start) as u64;
+        let bytes = pack.read_range(offset, range.len())?.into();
+        let proven = ProvenChunks::new(bytes, chunks.clone(), hashes, self.path.clone());
+        proven.verify(&self.version, self.index, chunks).ok_or(ErrorKind::InvalidData)?;
+        Ok(proven)
+    }
+}
+
+pub struct FragmentStore {
+    disk: ArchiveDisk,
+    /// Held by whoever writes a pack or directory.
+    write_lock: Mutex<()>,
+    /// Damage is not stored: after a restart the scrub finds it again.
+    damaged: Mutex<BTreeSet<FragmentId>>,
+}
+
+fn get_pack_name(page: PageId, pack_number: u32) -> String {
+    page.get_file_name(&format!("-{pack_number}.pack"))
+}
+
+impl FragmentStore {
+    pub fn new(disk: ArchiveDisk) -> Self {
+        Self { disk, write_lock: Mutex::default(), damaged: Mutex::default() }
+    }
+
+    /// Durably stores `fragment`, which belongs to `version`. Blocking.
+    pub fn put_fragment(&self, version: &Version, fragment: &Fragment) -> Result<()> {
+        let _write_guard = self.write_lock.lock();
+        let (page, id) = (version.id().page(), FragmentId::new(version, fragment.index));
+        let mut rows = self.read_directory(page)?;
+        let hashes = fragment.chunk_hashes.iter().flat_map(|hash| hash.0);
+        let bytes = [&Vec::from_iter(hashes)[..], &fragment.bytes].concat();
+        self.disk.check_space(bytes.len() as u64)?;
+        let (mut pack_number, mut offset) =
+            rows.iter().map(|row| (row.pack_number, row.end_offset())).max().unwrap_or_default();
+        // The last pack may be lost, or on a volume that takes no more writes.
+        if let Err(error) =
+            self.disk.write_at_end(&get_pack_name(page, pack_number), offset, &bytes)
+        {
+            tracing::debug!(?page, pack_number, %error, "starting another pack");
+            (pack_number, offset) = (pack_number + 1, 0);
+            self.disk.write_at_end(&get_pack_name(page, pack_number), offset, &bytes)?;
+        }
+        rows.retain(|row| row.id() != id);
+        let (version, index, path) = (version.clone(), fragment.index, fragment.path.clone());
+        rows.push(StoredFragment { version, index, path, pack_number, offset });
+        self.write_directory(page, &rows)?;
+        self.damaged.lock().remove(&id);
+        Ok(())
+    }
+
+    /// Returns whether the fragment `id` is intact, and makes it durable if so. An earlier process
+    /// may have stopped before its directory was. Blocking.
+    pub fn confirm_fragment(&self, id: FragmentId) -> Result<bool> {
+        let _write_guard = self.write_lock.lock();
+        let rows = self.read_directory(id.file.page())?;
+        let is_intact = rows.iter().any(|row| row.id() == id && self.scrub_fragment(row));
+        if is_intact {
+            self.write_directory(id.file.page(), &rows)?;
+        }
+        Ok(is_intact)
+    }
+
+    /// Returns `None` if `chunks` of the fragment `id` are absent or damaged. Blocking.
+    pub fn read_chunks(&self, id: FragmentId, chunks: Range<u32>) -> Result<Option<ProvenChunks>> {
+        let rows = self.read_directory(id.file.page())?;
+        let is_match =
+            |row: &&StoredFragment| row.id() == id && row.version.locate_chunks(&chunks).is_some();
+        Ok(rows.iter().find(is_match).and_then(|row| self.read_row(row, chunks, false)))
+    }
+
+    /// Returns the fragments of `page` whose bytes exist and are not known to be damaged. Blocking.
+    pub fn list_fragments(&self, page: PageId) -> Result<Vec<StoredFragment>> {
+        let (mut rows, mut lengths) = (self.read_directory(page)?, BTreeMap::new());
+        rows.retain(|row| {
+            let read_length = || {
+                let pack = self.disk.disk().open_file(&get_pack_name(page, row.pack_number));
+                pack.and_then(|pack| pack.get_length()).unwrap_or(0)
+            };
+            *lengths.entry(row.pack_number).or_insert_with(read_length) >= row.end_offset()
+                && !self.damaged.lock().contains(&row.id())
+        });
+        Ok(rows)
+    }
+
+    /// Reads a whole fragment from the device, and returns whether it is intact. Blocking.
+    pub fn scrub_fragment(&self, row: &StoredFragment) -> bool {
+        self.read_row(row, 0..row.version.chunk_count(), true).is_some()
+    }
+
+    /// A fragment that cannot be read counts as damaged. Its bytes stay until a copy replaces it.
+    fn read_row(
+        &self,
+        row: &StoredFragment,
+        chunks: Range<u32>,
+        is_scrub: bool,
+    ) -> Option<ProvenChunks> {
+        let name = get_pack_name(row.version.id().page(), row.pack_number);
+        let disk = self.disk.disk();
+        let pack = if is_scrub { disk.open_uncached_file(&name) } else { disk.open_file(&name) };
+        let result = pack.and_then(|pack| row.read_chunks(&*pack, chunks));
+        let record_damage = |error| {
+            if self.damaged.lock().insert(row.id()) {
+                tracing::warn!(file = name, offset = row.offset, %error, "a fragment is damaged");
+                self.disk.record_damage();
+            }
+        };
+        result.map_err(record_damage).ok()
+    }
+
+    /// A damaged directory reads as empty, so that its fragments are fetched again.
+    fn read_directory(&self, page: PageId) -> Result<Vec<StoredFragment>> {
+        let name = page.get_file_name(DIRECTORY_SUFFIX);
+        Ok(self.disk.read_value(&name, DIRECTORY_FORMAT)?.unwrap_or_default())
+    }
+
+    fn write_directory(&self, page: PageId, rows: &[StoredFragment]) -> Result<()> {
+        Ok(self.disk.write_value(&page.get_file_name(DIRECTORY_SUFFIX), DIRECTORY_FORMAT, rows)?)
+    }
+}

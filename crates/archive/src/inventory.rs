@@ -1,0 +1,161 @@
+//! Compares the catalog with this node's fragments, a few pages at a time. A start trusts no earlier
+//! result, because a volume may have been lost or rolled back since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::Registry;
+use veract_state_machine::{Instant, TaskKind};
+
+use crate::{
+    archive::Archive,
+    catalog::Catalog,
+    error::Result,
+    fragments::{FragmentId, StoredFragment},
+    placement::Holders,
+    round::{RETRY_INTERVAL, Round},
+    task::{FileCounts, PageCheck, TaskResult},
+    version::{Layout, PageId, Version},
+};
+
+const MAX_PAGES_PER_TASK: usize = 16;
+
+/// The result of a page's last check. It takes about a byte of memory per file.
+struct PageSummary {
+    counts: Box<[(Layout, FileCounts)]>,
+    stored_bytes: u64,
+}
+
+#[derive(Default)]
+pub struct Inventory {
+    pages: BTreeMap<PageId, PageSummary>,
+    /// The pages that have changed since their last check began.
+    unchecked: BTreeSet<PageId>,
+    /// The pages with missing fragments.
+    incomplete: BTreeSet<PageId>,
+    /// The sums over `pages`.
+    pub totals: BTreeMap<Layout, FileCounts>,
+    pub stored_bytes: u64,
+    is_checking: bool,
+    retry_at: Instant,
+}
+
+/// Blocking.
+fn check_page(
+    archive: &Archive,
+    catalog: &Catalog,
+    registry: &Registry,
+    page: PageId,
+) -> Result<PageCheck> {
+    let (rows, stored) =
+        (catalog.read_page(&archive.disk, page)?, archive.fragments.list_fragments(page)?);
+    let stored_ids = BTreeSet::from_iter(stored.iter().map(StoredFragment::id));
+    let stored_bytes = stored.iter().map(StoredFragment::stored_bytes).sum();
+    let (mut check, mut holders) =
+        (PageCheck { stored_bytes, ..PageCheck::default() }, BTreeMap::new());
+    for version in rows.into_iter().map(|row| row.version) {
+        let layout = version.layout;
+        let holders =
+            holders.entry(layout).or_insert_with(|| Holders::from_registry(registry, layout));
+        let index = holders.get_index(archive.identity.node_id, version.number);
+        let counts = check.counts.entry(layout).or_default();
+        counts.file_count += 1;
+        if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
+            counts.missing_count += 1;
+            check.missing.push(version);
+        }
+    }
+    Ok(check)
+}
+
+/// Returns the first of `pages` after `previous`, in a cycle.
+pub fn find_next_page(
+    pages: impl Iterator<Item = PageId>,
+    previous: Option<PageId>,
+) -> Option<PageId> {
+    pages.min_by_key(|page| (Some(*page) <= previous, *page))
+}
+
+impl Inventory {
+    pub fn mark_changed(&mut self, pages: impl IntoIterator<Item = PageId>) {
+        self.unchecked.extend(pages);
+    }
+
+    /// Whether the totals reflect every change so far.
+    pub fn is_checked(&self) -> bool {
+        self.unchecked.is_empty() && !self.is_checking
+    }
+
+    pub fn count_missing_fragments(&self) -> u64 {
+        self.totals.values().map(|counts| counts.missing_count).sum()
+    }
+
+    pub fn find_incomplete_page(&self, previous: Option<PageId>) -> Option<PageId> {
+        let later = previous
+            .and_then(|previous| self.incomplete.range(previous..).find(|page| **page > previous));
+        later.or(self.incomplete.first()).copied()
+    }
+
+    /// Iterates over the pages that have a file in one of `layouts`.
+    pub fn list_pages_with(&self, layouts: &[Layout]) -> impl Iterator<Item = PageId> {
+        let has_layout = |summary: &PageSummary| {
+            summary.counts.iter().any(|(layout, _)| layouts.contains(layout))
+        };
+        self.pages.iter().filter(move |(_, summary)| has_layout(summary)).map(|(page, _)| *page)
+    }
+
+    pub fn start_check(&mut self, round: &mut Round) {
+        if self.is_checking || self.unchecked.is_empty() || round.now < self.retry_at {
+            return;
+        }
+        self.is_checking = true;
+        let pages = std::iter::from_fn(|| self.unchecked.pop_last()).take(MAX_PAGES_PER_TASK);
+        let (pages, catalog) = (Vec::from_iter(pages), round.catalog.clone());
+        let registry = round.registry.clone();
+        round.spawn(TaskKind::Background, move |archive| {
+            let check = |page| (page, check_page(archive, &catalog, &registry, page));
+            TaskResult::PagesChecked(pages.into_iter().map(check).collect())
+        });
+    }
+
+    /// Returns the missing versions of each checked page. A page that has failed is checked again.
+    pub fn finish_check(
+        &mut self,
+        round: &Round,
+        checks: Vec<(PageId, Result<PageCheck>)>,
+    ) -> Vec<(PageId, Result<Vec<Version>>)> {
+        self.is_checking = false;
+        let mut record_check = |page, check: Result<PageCheck>| {
+            let PageCheck { counts, stored_bytes, missing } = check.inspect_err(|_| {
+                self.unchecked.insert(page);
+                self.retry_at = round.now + RETRY_INTERVAL;
+            })?;
+            self.replace_summary(
+                page,
+                PageSummary { counts: counts.into_iter().collect(), stored_bytes },
+            );
+            Ok(missing)
+        };
+        checks.into_iter().map(|(page, check)| (page, record_check(page, check))).collect()
+    }
+
+    fn replace_summary(&mut self, page: PageId, summary: PageSummary) {
+        for (layout, counts) in &summary.counts {
+            let total = self.totals.entry(*layout).or_default();
+            total.file_count += counts.file_count;
+            total.missing_count += counts.missing_count;
+        }
+        self.stored_bytes += summary.stored_bytes;
+        match summary.counts.iter().any(|(_, counts)| counts.missing_count > 0) {
+            true => self.incomplete.insert(page),
+            false => self.incomplete.remove(&page),
+        };
+        let Some(previous) = self.pages.insert(page, summary) else { return };
+        for (layout, counts) in previous.counts {
+            let total = self.totals.get_mut(&layout).expect("the totals include every page");
+            total.file_count -= counts.file_count;
+            total.missing_count -= counts.missing_count;
+        }
+        self.totals.retain(|_, total| total.file_count > 0);
+        self.stored_bytes -= previous.stored_bytes;
+    }
+}

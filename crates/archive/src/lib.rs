@@ -1,0 +1,44 @@
+//! Stores the data lanes' old blocks as Reed-Solomon fragments. See docs/archive.md.
+//!
+//! The log of cuts orders the archive's records without reading them. Each storage node derives the
+//! same [`Catalog`] from them, and runs an [`ArchiveMachine`] that keeps its own fragments complete.
+
+mod archive;
+mod catalog;
+mod catalog_follower;
+mod coding;
+mod coordinator;
+mod download;
+mod error;
+mod fragments;
+mod holder;
+mod inventory;
+mod machine;
+mod message;
+mod options;
+mod peers;
+mod placement;
+mod record;
+mod round;
+mod scrub;
+mod sealer;
+mod server;
+mod status;
+mod task;
+mod verifier;
+mod version;
+
+pub use archive::Archive;
+pub use catalog::{Catalog, CompleteVersion};
+pub use coding::{EncodedFile, Fragment, decode_data};
+pub use error::{ArchiveError, Result};
+pub use fragments::{FragmentId, FragmentStore};
+pub use machine::ArchiveMachine;
+pub use message::Message;
+pub use options::ArchiveOptions;
+pub use placement::{Holders, get_failure_tolerance};
+pub use record::{ArchiveClaim, ArchiveRecord, CompletionProof, StartedVersion};
+pub use round::ReplicaView;
+pub use status::ArchiveStatus;
+pub use task::Completion;
+pub use version::{FileId, Layout, Version};

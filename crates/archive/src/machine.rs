@@ -1,0 +1,291 @@
+//! One storage node's part in the archive. Each field is one duty, and this file routes their events.
+
+use std::sync::Arc;
+
+use veract_protocol::{Bytes, LaneId, NodeId};
+use veract_state_machine::{Context, Instant};
+
+use crate::{
+    archive::Archive,
+    catalog_follower::CatalogFollower,
+    coordinator::Coordinator,
+    download::{Downloads, Purpose},
+    holder::Holder,
+    inventory::Inventory,
+    message::{Body, Message, Report},
+    peers::Peers,
+    round::{ReplicaView, Round, TICK_INTERVAL},
+    scrub::Scrub,
+    sealer::Sealer,
+    server::{ChunkRequest, ChunkServer},
+    status::ArchiveStatus,
+    task::{Completion, TaskResult},
+    verifier::Verifier,
+    version::FileId,
+};
+
+#[allow(clippy::large_enum_variant, reason = "events are few, and short-lived")]
+enum Event {
+    Message(NodeId, Body),
+    Completion(TaskResult),
+    Disconnect(NodeId),
+}
+
+/// The owner passes events to the `handle_*` methods, and then calls [`Self::flush`]. It also calls
+/// `flush` when [`Self::get_deadline`] has passed.
+pub struct ArchiveMachine {
+    archive: Arc<Archive>,
+    events: Vec<Event>,
+    follower: CatalogFollower,
+    inventory: Inventory,
+    peers: Peers,
+    downloads: Downloads,
+    server: ChunkServer,
+    holder: Holder,
+    scrub: Scrub,
+    sealer: Sealer,
+    verifier: Verifier,
+    /// Present while this node leads the log of cuts.
+    coordinator: Option<Coordinator>,
+    /// Whether every page has been checked since the catalog became current.
+    has_inventory: bool,
+    /// The number of replica sets under which the pages were checked.
+    set_count: usize,
+    next_tick: Instant,
+}
+
+impl ArchiveMachine {
+    /// `seed` must differ on every start.
+    pub fn new(archive: Arc<Archive>, seed: u64) -> Self {
+        let (events, follower, inventory, peers, holder) = Default::default();
+        let (scrub, sealer, verifier) = Default::default();
+        Self {
+            archive,
+            events,
+            follower,
+            inventory,
+            peers,
+            downloads: Downloads::new(seed),
+            server: ChunkServer::new(),
+            holder,
+            scrub,
+            sealer,
+            verifier,
+            coordinator: None,
+            has_inventory: false,
+            set_count: 0,
+            next_tick: 0,
+        }
+    }
+
+    /// `from` is a storage node.
+    pub fn handle_message(&mut self, from: NodeId, Message(body): Message) {
+        self.events.push(Event::Message(from, body));
+    }
+
+    pub fn handle_completion(&mut self, Completion(result): Completion) {
+        self.events.push(Event::Completion(result));
+    }
+
+    pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.events.push(Event::Disconnect(node));
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.next_tick
+    }
+
+    /// Returns the records that this node, as the leader, should add to the log of cuts. They may be lost.
+    pub fn flush<C: From<Completion>>(
+        &mut self,
+        context: &mut Context<C>,
+        replica: ReplicaView,
+    ) -> Vec<Bytes> {
+        let round = &mut Round::new(context, self.archive.clone(), replica);
+        let mut is_coordination_due = round.now >= self.next_tick;
+        for event in std::mem::take(&mut self.events) {
+            is_coordination_due |= !matches!(
+                event,
+                Event::Message(_, Body::Report(_) | Body::ReadChunks { .. } | Body::Chunks { .. })
+            );
+            match event {
+                Event::Message(from, body) => self.route_message(round, from, body),
+                Event::Completion(result) => self.route_result(round, result),
+                Event::Disconnect(node) => {
+                    self.peers.remove_peer(node);
+                    self.downloads.handle_disconnect(node);
+                }
+            }
+        }
+        if is_coordination_due {
+            self.run_duties(round);
+        }
+        if round.now >= self.next_tick {
+            self.next_tick = round.now + TICK_INTERVAL;
+            self.run_tick(round);
+        }
+        self.server.start_reads(round);
+        for download in self.downloads.advance(round) {
+            match download.purpose {
+                Purpose::Storage(id) => {
+                    self.holder.finish_download(round, &self.peers, id, download)
+                }
+                Purpose::Verification => self.verifier.finish_download(round, download),
+            }
+        }
+        round.finish(context)
+    }
+
+    fn route_message(&mut self, round: &mut Round, from: NodeId, body: Body) {
+        match (body, &mut self.coordinator) {
+            (Body::Report(report), _) => self.peers.add_report(round, from, report),
+            (Body::Seal(request), _) => self.sealer.handle_request(round, from, request),
+            (Body::Verify { id, holders }, _) => self.verifier.handle_request(
+                round,
+                (&self.peers, &mut self.downloads),
+                from,
+                id,
+                &holders,
+            ),
+            (Body::ReadChunks { request_id, fragment, chunks, accepts_unstored }, _) => {
+                match accepts_unstored
+                    .then(|| self.sealer.read_chunks(fragment, chunks.clone()))
+                    .flatten()
+                {
+                    Some(chunks) => {
+                        round.send(from, &Body::Chunks { request_id, chunks: Some(chunks) })
+                    }
+                    None => self.server.queue_request(ChunkRequest {
+                        requester: from,
+                        request_id,
+                        fragment,
+                        chunks,
+                    }),
+                }
+            }
+            (Body::Chunks { request_id, chunks }, _) => {
+                self.downloads.handle_answer(round, from, request_id, chunks)
+            }
+            (Body::Sealed(version), Some(coordinator)) => {
+                coordinator.handle_sealed(round, from, version)
+            }
+            (Body::Signed { id, claim, signature }, Some(coordinator)) => {
+                coordinator.handle_signature(round, from, id, (claim, signature))
+            }
+            (Body::Sealed(_) | Body::Signed { .. }, None) => {}
+        }
+    }
+
+    fn route_result(&mut self, round: &mut Round, result: TaskResult) {
+        match (result, &mut self.coordinator) {
+            (TaskResult::CatalogUpdated(result), _) => {
+                self.inventory.mark_changed(self.follower.finish_update(round, result))
+            }
+            (TaskResult::PagesChecked(checks), _) => {
+                for (page, check) in self.inventory.finish_check(round, checks) {
+                    match check {
+                        Ok(missing) => self.holder.add_missing_versions(page, missing),
+                        Err(error) => self.follower.handle_error(round, &error),
+                    }
+                }
+            }
+            (TaskResult::FragmentConfirmed(id, result), _) => {
+                self.holder.finish_confirmation(
+                    round,
+                    (&self.peers, &mut self.downloads),
+                    id,
+                    result,
+                );
+            }
+            (TaskResult::FragmentStored(id, result), _) => {
+                self.inventory.mark_changed([id.file.page()]);
+                self.holder.finish_storage(round, id, result);
+            }
+            (TaskResult::Scrubbed { byte_count, ends_page, is_damaged }, _) => self
+                .scrub
+                .finish_task(round, &mut self.inventory, byte_count, (ends_page, is_damaged)),
+            (TaskResult::ChunksRead(requester, answer, absent_file), _) => {
+                let is_known =
+                    |file: &FileId| file.number < round.catalog.get_lane(file.lane).complete_count;
+                // The read may have found damage.
+                self.inventory.mark_changed(absent_file.filter(is_known).map(|file| file.page()));
+                self.server.finish_read(round, requester, &answer);
+            }
+            (TaskResult::Sealed(result), _) => self.sealer.finish_task(round, result),
+            (TaskResult::Verified(result), _) => self.verifier.finish_task(round, result),
+            (TaskResult::NextFileFound(lane, result, heights), Some(coordinator)) => {
+                coordinator.add_next_file(round, lane, result, heights)
+            }
+            (TaskResult::OldVersionsFound(result), Some(coordinator)) => {
+                coordinator.add_old_versions(round, &self.peers, result)
+            }
+            (TaskResult::NextFileFound(..) | TaskResult::OldVersionsFound(_), None) => {}
+        }
+    }
+
+    fn run_duties(&mut self, round: &mut Round) {
+        self.follower.start_update(round);
+        let set_count = round.registry.get_replica_sets(LaneId::CUTS).len();
+        if std::mem::replace(&mut self.set_count, set_count) != set_count {
+            self.inventory.mark_changed(round.catalog.list_pages());
+        }
+        let is_current = self.follower.is_current(round) && !round.active_sets().is_empty();
+        self.has_inventory = is_current && (self.has_inventory || self.inventory.is_checked());
+        if is_current && round.is_member() {
+            self.holder.follow_open_versions(round);
+            if self.has_inventory {
+                self.holder.start_repair(round, &mut self.inventory);
+            }
+        }
+        self.inventory.start_check(round);
+        if is_current && round.replica.leader == Some(round.node_id()) {
+            self.coordinator.get_or_insert_default().advance(round, &self.peers, &self.inventory);
+        } else {
+            self.coordinator = None;
+        }
+    }
+
+    fn run_tick(&mut self, round: &mut Round) {
+        self.sealer.drop_expired_version(round);
+        self.scrub.start_task(round);
+        let incomplete =
+            self.inventory.totals.iter().filter(|(_, counts)| counts.missing_count > 0);
+        let report = Report {
+            is_available: self.follower.is_current(round) && !self.archive.store.is_full(),
+            incomplete_layouts: self
+                .has_inventory
+                .then(|| incomplete.map(|(layout, _)| *layout).collect()),
+            lost_versions: self.holder.list_lost_versions(),
+        };
+        self.peers.exchange_reports(round, report);
+        let has_open_fragments =
+            self.follower.gate_height.is_some_and(|height| self.holder.has_open_fragments(height));
+        let is_ready = self.has_inventory
+            && has_open_fragments
+            && self.inventory.count_missing_fragments() == 0;
+        let is_ready = is_ready || self.follower.has_accepted_loss;
+        self.archive.set_status(self.build_status(round, is_ready));
+    }
+
+    fn build_status(&self, round: &Round, is_ready: bool) -> ArchiveStatus {
+        let Self { inventory, peers, .. } = self;
+        let options = &round.archive.options;
+        let count_pending_files = |lane| {
+            let log = round.archive.store.open_lane(lane);
+            log.estimate_sealed_bytes(round.catalog.get_lane(lane).complete_height)
+                / options.file_bytes as u64
+        };
+        let is_growing = round.registry.get_replicas(LaneId::CUTS).len() >= options.min_tier_size;
+        let lanes = round.registry.parameters().lanes().filter(|_| is_growing);
+        let count_spare = |layout: &_| peers.count_spare_fragments(&round.registry, *layout);
+        ArchiveStatus {
+            is_ready,
+            file_count: round.catalog.count_complete_files(),
+            open_version_count: round.catalog.open_versions.len() as u64,
+            pending_file_count: lanes.map(count_pending_files).sum(),
+            missing_fragment_count: inventory.count_missing_fragments(),
+            fragment_bytes: inventory.stored_bytes,
+            spare_fragment_count: inventory.totals.keys().map(count_spare).min(),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! What the archive machines of storage nodes send each other. Senders repeat what gets no answer.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_log_store::ArchiveFile;
+use veract_protocol::{Hash, NodeId, Signature, decode};
+
+use crate::{
+    coding::ProvenChunks,
+    fragments::FragmentId,
+    record::ArchiveClaim,
+    version::{FileId, Layout, Version},
+};
+
+/// The content of a `Packet::Archive`.
+#[derive(Clone, Debug)]
+pub struct Message(pub(crate) Body);
+
+impl Message {
+    pub fn decode(bytes: &[u8]) -> veract_protocol::Result<Self> {
+        decode(bytes).map(Self)
+    }
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum Body {
+    /// To all storage nodes, periodically.
+    Report(Report),
+    /// Coordinator to a member. The reply is `Sealed`.
+    Seal(SealRequest),
+    Sealed(Version),
+    /// Coordinator to a member: reconstruct the open version of the file from the fragments of `holders`.
+    Verify {
+        id: FileId,
+        holders: Vec<NodeId>,
+    },
+    /// To the coordinator, about the open version of the file.
+    Signed {
+        id: FileId,
+        claim: ArchiveClaim,
+        signature: Signature,
+    },
+    /// The reply is `Chunks`. Unless `accepts_unstored`, it comes from the receiver's disk.
+    ReadChunks {
+        request_id: u64,
+        fragment: FragmentId,
+        chunks: Range<u32>,
+        accepts_unstored: bool,
+    },
+    /// `None` if the sender lacks them.
+    Chunks {
+        request_id: u64,
+        chunks: Option<ProvenChunks>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SealRequest {
+    pub number: u32,
+    pub file: ArchiveFile,
+    pub layout: Layout,
+}
+
+impl SealRequest {
+    pub fn id(&self) -> FileId {
+        FileId { lane: self.file.lane, number: self.number }
+    }
+
+    pub fn matches(&self, version: &Version) -> bool {
+        (self.number, self.file, self.layout) == (version.number, version.file, version.layout)
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Report {
+    /// Whether the sender follows the log of cuts, and has space for fragments.
+    pub is_available: bool,
+    /// The layouts in which it lacks a fragment of a complete version. `None` until it has checked all.
+    pub incomplete_layouts: Option<Vec<Layout>>,
+    /// Some complete versions, by their roots, of which the nodes that answer have too few fragments.
+    pub lost_versions: Vec<(FileId, Hash)>,
+}

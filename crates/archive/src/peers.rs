@@ -1,0 +1,84 @@
+//! The latest reports of the storage nodes, this one included.
+
+use std::collections::BTreeMap;
+
+use veract_protocol::{LaneId, NodeId, NodeRole, Registry, SECOND};
+use veract_state_machine::Instant;
+
+use crate::{
+    message::{Body, Report},
+    placement::Holders,
+    round::Round,
+    version::Layout,
+};
+
+/// A node sends about this many reports per second, and each peer at most one.
+const REPORTS_PER_SECOND: u64 = 16;
+/// A report counts for this many intervals.
+const REPORT_LIFETIME: u64 = 3;
+
+#[derive(Default)]
+pub struct Peers {
+    /// Each has the time at which it expires.
+    reports: BTreeMap<NodeId, (Instant, Report)>,
+    next_report_at: Instant,
+}
+
+fn get_report_interval(registry: &Registry) -> u64 {
+    SECOND.max(registry.get_replicas(LaneId::CUTS).len() as u64 * SECOND / REPORTS_PER_SECOND)
+}
+
+impl Peers {
+    pub fn add_report(&mut self, round: &Round, node: NodeId, report: Report) {
+        let expires_at = round.now + REPORT_LIFETIME * get_report_interval(&round.registry);
+        self.reports.insert(node, (expires_at, report));
+    }
+
+    pub fn remove_peer(&mut self, node: NodeId) {
+        self.reports.remove(&node);
+    }
+
+    /// Drops the expired reports, and sends this node's if it is due or its availability has changed.
+    pub fn exchange_reports(&mut self, round: &mut Round, report: Report) {
+        let own_id = round.node_id();
+        self.reports.retain(|node, (expires_at, _)| {
+            *expires_at > round.now
+                && round.registry.get_node(*node).is_ok_and(|node| node.can_connect())
+        });
+        if round.now >= self.next_report_at || self.is_available(own_id) != report.is_available {
+            self.next_report_at = round.now + get_report_interval(&round.registry);
+            let peers = round.registry.nodes().iter().filter(|node| {
+                node.role == NodeRole::Storage && node.can_connect() && node.id != own_id
+            });
+            round.broadcast(peers.map(|node| node.id).collect(), &Body::Report(report.clone()));
+        }
+        self.add_report(round, own_id, report);
+    }
+
+    pub fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
+        self.reports.iter().map(|(node, (_, report))| (*node, report))
+    }
+
+    pub fn is_responsive(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    pub fn is_available(&self, node: NodeId) -> bool {
+        self.reports.get(&node).is_some_and(|(_, report)| report.is_available)
+    }
+
+    /// Iterates over the nodes that report no missing fragment in `layout`.
+    pub fn list_ready_holders(&self, layout: Layout) -> impl Iterator<Item = NodeId> {
+        let is_ready = move |report: &Report| {
+            report.incomplete_layouts.as_ref().is_some_and(|layouts| !layouts.contains(&layout))
+        };
+        self.reports().filter(move |(_, report)| is_ready(report)).map(|(node, _)| node)
+    }
+
+    /// Returns a lower bound of the fragments that each file in `layout` has beyond those it needs.
+    pub fn count_spare_fragments(&self, registry: &Registry, layout: Layout) -> i64 {
+        let holders = Holders::from_registry(registry, layout);
+        holders.count_fragments(self.list_ready_holders(layout)) as i64
+            - i64::from(layout.data_count)
+    }
+}

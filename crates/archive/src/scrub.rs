@@ -1,0 +1,59 @@
+//! Reads this node's fragments in a cycle, to find damage before many holders of a file have it.
+
+use veract_protocol::SECOND;
+use veract_state_machine::{Instant, TaskKind};
+
+use crate::{
+    inventory::{Inventory, find_next_page},
+    round::{RETRY_INTERVAL, Round},
+    task::TaskResult,
+    version::PageId,
+};
+
+#[derive(Default)]
+pub struct Scrub {
+    page: Option<PageId>,
+    /// The next fragment of `page`; `None` after its last.
+    row_index: Option<usize>,
+    /// `Instant::MAX` while a task runs.
+    due_at: Instant,
+}
+
+impl Scrub {
+    pub fn start_task(&mut self, round: &mut Round) {
+        if round.now < self.due_at {
+            return;
+        }
+        if self.row_index.is_none() {
+            self.page = find_next_page(round.catalog.list_pages(), self.page);
+        }
+        let Some(page) = self.page else { return };
+        let row_index = *self.row_index.get_or_insert(0);
+        self.due_at = Instant::MAX;
+        round.spawn(TaskKind::Background, move |archive| {
+            let rows = archive.fragments.list_fragments(page).unwrap_or_default();
+            let row = rows.get(row_index);
+            TaskResult::Scrubbed {
+                byte_count: row.map_or(0, |row| row.stored_bytes()),
+                ends_page: row.is_none(),
+                is_damaged: row.is_some_and(|row| !archive.fragments.scrub_fragment(row)),
+            }
+        });
+    }
+
+    /// A check after each page also finds a lost pack, and damage to the directory or the catalog.
+    pub fn finish_task(
+        &mut self,
+        round: &Round,
+        inventory: &mut Inventory,
+        byte_count: u64,
+        (ends_page, is_damaged): (bool, bool),
+    ) {
+        inventory.mark_changed(self.page.filter(|_| ends_page || is_damaged));
+        // A damaged fragment leaves the list, so the next one takes its index.
+        self.row_index =
+            self.row_index.filter(|_| !ends_page).map(|index| index + usize::from(!is_damaged));
+        let pause = byte_count * SECOND / round.archive.options.scrub_bytes;
+        self.due_at = round.now + if ends_page { RETRY_INTERVAL } else { pause };
+    }
+}

@@ -1,0 +1,140 @@
+//! A record that breaks a rule has no effect.
+
+use std::sync::Arc;
+
+use veract_archive::*;
+use veract_log_store::{ArchiveFile, Disk, MemoryDisk, Placement, Store};
+use veract_protocol::{testing::build_identity, *};
+
+use crate::model::open_store;
+use crate::support::*;
+
+fn create_network() -> (Arc<Store>, Registry, Version) {
+    (open_store(&MemoryDisk::new(1)), create_registry(5), build_version(0, 1, LAYOUT, 500).0)
+}
+
+/// Commits `proof`, and returns whether it has completed its file.
+fn is_accepted(store: &Store, registry: &Registry, proof: CompletionProof) -> bool {
+    let id = proof.id;
+    commit_record(store, &ArchiveRecord::Complete(proof));
+    !load_catalog(store, registry).unwrap().open_versions.contains_key(&id)
+}
+
+#[test]
+fn completion_needs_the_data_count_and_half_of_the_members() {
+    let (store, registry, version) = create_network();
+    let proof = build_proof(&registry, &start_version(&store, &version));
+    let mut short_proof = proof.clone();
+    short_proof.signatures[4] = proof.signatures[3];
+    assert!(!is_accepted(&store, &registry, short_proof));
+    assert!(is_accepted(&store, &registry, proof));
+}
+
+#[test]
+fn completion_needs_valid_signatures_and_a_verifier_other_than_the_sealer() {
+    let (store, registry, version) = create_network();
+    let started = start_version(&store, &version);
+    let proof = build_proof(&registry, &started);
+    let mut forged = proof.clone();
+    forged.signatures[1].1 = proof.signatures[2].1;
+    assert!(!is_accepted(&store, &registry, forged));
+    let own_signature = build_identity(&registry, version.sealer)
+        .sign(started.compute_digest(ArchiveClaim::Verified));
+    for verification in [(version.sealer, own_signature), proof.signatures[4]] {
+        assert!(!is_accepted(&store, &registry, CompletionProof { verification, ..proof.clone() }));
+    }
+    assert!(is_accepted(&store, &registry, proof));
+}
+
+/// A signer may have lost its disk, and become ready with only the later version.
+#[test]
+fn signatures_count_only_for_the_latest_start() {
+    let (store, registry, version) = create_network();
+    let proof = build_proof(&registry, &start_version(&store, &version));
+    start_version(&store, &build_version(0, 2, LAYOUT, 500).0);
+    assert!(!is_accepted(&store, &registry, proof.clone()));
+    let started = start_version(&store, &version);
+    assert!(!is_accepted(&store, &registry, proof));
+    assert!(is_accepted(&store, &registry, build_proof(&registry, &started)));
+}
+
+#[test]
+fn files_continue_their_lane_and_complete_in_order() {
+    let (store, registry, version) = create_network();
+    let next = build_version(1, 2, LAYOUT, 500).0;
+    let proof = build_proof(&registry, &start_version(&store, &version));
+    for invalid in [
+        Version { number: 2, ..next.clone() },
+        Version { file: ArchiveFile { first_height: 12, ..next.file }, ..next.clone() },
+        Version { file: ArchiveFile { last_height: 100_001, ..next.file }, ..next.clone() },
+        Version { file: ArchiveFile { last_height: 9, ..version.file }, ..version.clone() },
+        Version { layout: Layout { data_count: 7, ..LAYOUT }, ..next.clone() },
+        Version { layout: Layout { membership: 1, ..LAYOUT }, ..next.clone() },
+    ] {
+        start_version(&store, &invalid);
+        let catalog = load_catalog(&store, &registry).unwrap();
+        assert_eq!(
+            Vec::from_iter(catalog.open_versions.values().map(|open| &open.version)),
+            [&version],
+            "{invalid:?}"
+        );
+    }
+    let next_proof = build_proof(&registry, &start_version(&store, &next));
+    assert!(!is_accepted(&store, &registry, next_proof.clone()));
+    assert!(is_accepted(&store, &registry, proof) && is_accepted(&store, &registry, next_proof));
+}
+
+/// A node that signed for it could lose its disk, and pass its gate before the record is certified.
+#[test]
+fn uncommitted_start_opens_no_version() {
+    let (store, registry, version) = create_network();
+    append_record(&store, &ArchiveRecord::Start(version));
+    assert!(load_catalog(&store, &registry).unwrap().open_versions.is_empty());
+}
+
+#[test]
+fn catalog_of_an_abandoned_log_is_rebuilt_and_its_fragments_stay() {
+    let (disks, registry) = ([1, 2].map(MemoryDisk::new), create_registry(5));
+    let versions = [1, 2].map(|seed| build_version(0, seed, LAYOUT, 500));
+    for (disk, (version, encoded)) in disks.iter().zip(&versions) {
+        let store = open_store(disk);
+        complete_version(&store, &registry, version);
+        load_catalog(&store, &registry).unwrap();
+        FragmentStore::new(store.get_archive_disk())
+            .put_fragment(version, &encoded.get_fragment(1).unwrap())
+            .unwrap();
+    }
+    for directory in ["archive", "archive/lane-0"] {
+        for name in disks[0].list_files(directory).unwrap() {
+            let name = format!("{directory}/{name}");
+            let bytes = disks[0].open_file(&name).unwrap().read_all().unwrap();
+            disks[1].create_file(&name, Placement::Primary).unwrap().write_at(0, &bytes).unwrap();
+        }
+    }
+    let store = open_store(&disks[1]);
+    store.open_lane(LaneId::CUTS).set_committed_height(2);
+    assert_eq!(
+        list_complete_versions(&store, &load_catalog(&store, &registry).unwrap()),
+        [versions[1].0.clone()]
+    );
+    let fragments = FragmentStore::new(store.get_archive_disk());
+    let ids = versions.each_ref().map(|(version, _)| FragmentId::new(version, 1));
+    assert_eq!(ids.map(|id| fragments.confirm_fragment(id).unwrap()), [true, false]);
+    fragments.put_fragment(&versions[1].0, &versions[1].1.get_fragment(1).unwrap()).unwrap();
+    assert_eq!(ids.map(|id| fragments.confirm_fragment(id).unwrap()), [true, true]);
+}
+
+#[test]
+fn pages_hold_many_files_and_their_later_versions() {
+    let (store, registry, _) = create_network();
+    let mut versions = Vec::from_iter((0..300).map(|number| build_version(number, 1, LAYOUT, 1).0));
+    versions.iter().for_each(|version| complete_version(&store, &registry, version));
+    load_catalog(&store, &registry).unwrap();
+    versions[130] = build_version(130, 2, LAYOUT, 100).0;
+    complete_version(&store, &registry, &versions[130]);
+    let catalog = load_catalog(&store, &registry).unwrap();
+    assert_eq!(
+        (catalog.list_pages().count(), list_complete_versions(&store, &catalog)),
+        (3, versions)
+    );
+}

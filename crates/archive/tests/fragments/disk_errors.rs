@@ -1,0 +1,87 @@
+//! A failed call loses no acknowledged fragment and no row of the catalog, whether or not it took effect.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use veract_archive::*;
+use veract_log_store::MemoryDisk;
+use veract_protocol::LaneId;
+
+use crate::faulty_disk::{Failure, FaultyDisk};
+use crate::model::open_store;
+use crate::support::*;
+
+/// Fails each call of the archive in turn. The node goes on for some calls or to the end, is killed,
+/// confirms the fragments that it finds, and loses power.
+fn fail_each_call(failure: Failure) {
+    let (registry, mut failed_calls) = (create_registry(5), BTreeSet::new());
+    let files = [(0, 1), (1, 2), (0, 3), (2, 4)]
+        .map(|(number, seed)| build_version(number, seed, LAYOUT, 3_000));
+    let ids = files.each_ref().map(|(version, _)| FragmentId::new(version, 4));
+    for failed_index in 0_u64.. {
+        let disk = FaultyDisk::new(MemoryDisk::new(failed_index));
+        let (store, calls) = (disk.open_store().unwrap(), Arc::new(Mutex::new((0, None))));
+        let shared_calls = calls.clone();
+        disk.set_rule(move |operation, name| {
+            let (call_count, failed_call) = &mut *shared_calls.lock();
+            *call_count += u64::from(name.starts_with("archive"));
+            (name.starts_with("archive") && *call_count == failed_index / 4 + 1).then(|| {
+                *failed_call = Some(format!("{operation} {}", name.replace(char::is_numeric, "")));
+                failure
+            })
+        });
+        let (fragments, mut acknowledged) =
+            (FragmentStore::new(store.get_archive_disk()), Vec::new());
+        let (mut catalog, mut expected) = (Catalog::default(), std::collections::BTreeMap::new());
+        for ((version, encoded), id) in files.iter().zip(ids) {
+            if calls.lock().1.is_some() && failed_index % 2 == 0 {
+                break;
+            }
+            acknowledged.extend(
+                fragments.put_fragment(version, &encoded.get_fragment(4).unwrap()).map(|()| id),
+            );
+            complete_version(&store, &registry, version);
+            expected.insert(version.number, version.clone());
+            catalog = catalog.update(&store, &registry).map_or(catalog, |update| update.catalog);
+        }
+        let Some(failed_call) = calls.lock().1.take() else { break };
+        disk.end_failures();
+        store.sync().unwrap();
+        if failed_index % 4 < 2 {
+            let fragments = FragmentStore::new(open_store(&disk.inner).get_archive_disk());
+            acknowledged.extend(ids.iter().filter(|id| fragments.confirm_fragment(**id).unwrap()));
+        }
+        disk.inner.simulate_power_loss();
+        let store = open_store(&disk.inner);
+        let fragments = FragmentStore::new(store.get_archive_disk());
+        assert!(
+            acknowledged.iter().all(|id| fragments.confirm_fragment(*id).unwrap()),
+            "{failed_call}"
+        );
+        let cuts = store.open_lane(LaneId::CUTS);
+        cuts.set_committed_height(cuts.get_last_height());
+        let versions = list_complete_versions(&store, &load_catalog(&store, &registry).unwrap());
+        assert_eq!(versions, Vec::from_iter(expected.into_values()), "{failed_call}");
+        failed_calls.insert(failed_call);
+    }
+    for call in [
+        "sync archive/lane-/-.pack",
+        "rename archive/lane-/.fragments.tmp",
+        "read archive/lane-/.fragments",
+        "rename archive/lane-/.catalog.tmp",
+        "rename archive/catalog.tmp",
+    ] {
+        assert!(failed_calls.contains(call), "{call} is not in {failed_calls:?}");
+    }
+}
+
+#[test]
+fn any_call_of_the_archive_can_fail_without_effect() {
+    fail_each_call(Failure::BeforeEffect);
+}
+
+#[test]
+fn any_call_of_the_archive_can_fail_after_its_effect() {
+    fail_each_call(Failure::AfterEffect);
+}

@@ -1,0 +1,71 @@
+//! The disk as the archive uses it: the store's envelopes, pacing, reserve and count of damage.
+
+use std::io::{self, ErrorKind};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::disk::{Disk, Placement};
+use crate::error::{Result, StoreError};
+use crate::files::{Files, Format};
+
+/// Every call but [`Self::disk`] and [`Self::record_damage`] blocks.
+#[derive(Clone)]
+pub struct ArchiveDisk {
+    pub(crate) files: Files,
+    pub(crate) reserve_bytes: u64,
+}
+
+impl ArchiveDisk {
+    pub fn disk(&self) -> &dyn Disk {
+        &*self.files.disk
+    }
+
+    pub fn record_damage(&self) {
+        self.files.damage_counter.record_damage();
+    }
+
+    /// Returns `None` if the file is missing or damaged.
+    pub fn read_value<T: BorshDeserialize>(&self, name: &str, format: Format) -> Result<Option<T>> {
+        self.files.read_value(name, format)
+    }
+
+    /// Atomically and durably replaces the file `name` in the data directory.
+    pub fn write_value(
+        &self,
+        name: &str,
+        format: Format,
+        value: impl BorshSerialize,
+    ) -> Result<()> {
+        self.files.write_value(name, format, value)
+    }
+
+    /// Fails with [`StoreError::Full`] if `byte_count` further bytes would take from the reserve.
+    pub fn check_space(&self, byte_count: u64) -> Result<()> {
+        let available_bytes = self.files.disk.get_available_bytes(Placement::AnyVolume)?;
+        let has_space = available_bytes.saturating_sub(byte_count) >= self.reserve_bytes;
+        has_space.then_some(()).ok_or(StoreError::Full)
+    }
+
+    /// Durably writes `bytes` to the file `name`, after its first `offset` bytes, which must exist.
+    /// At offset 0 it creates the file anew.
+    pub fn write_at_end(&self, name: &str, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if offset == 0 {
+            self.files.create_writer(name, Placement::AnyVolume)?.commit()?;
+        }
+        let file = self.files.disk.open_file(name)?;
+        if file.get_length()? < offset {
+            return Err(ErrorKind::UnexpectedEof.into());
+        }
+        let (mut position, mut seen_sync_count) = (offset, 0);
+        for step in bytes.chunks(self.files.pacer.get_step_bytes()) {
+            if position > offset {
+                self.files.yield_disk(&mut seen_sync_count);
+            }
+            file.write_at(position, step)?;
+            file.sync_data()?;
+            position += step.len() as u64;
+        }
+        file.discard_cache();
+        Ok(())
+    }
+}

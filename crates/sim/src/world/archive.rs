@@ -1,0 +1,190 @@
+//! The archive's invariants, checked against the nodes' disks and the oracle's history.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use rand::seq::SliceRandom;
+use veract_archive::{
+    Archive, ArchiveRecord, ArchiveStatus, EncodedFile, FileId, FragmentId, Holders,
+    StartedVersion, Version, get_failure_tolerance,
+};
+use veract_log_store::Disk;
+use veract_protocol::{HashedBlock, LaneId, NodeId, Record, decode};
+
+use super::World;
+
+/// The archive according to the certified records.
+#[derive(Default)]
+pub struct ArchiveHistory {
+    pub open_versions: BTreeMap<FileId, StartedVersion>,
+    pub complete_versions: BTreeMap<FileId, Version>,
+    block_count: usize,
+}
+
+impl World {
+    pub fn get_archive(&self, node: NodeId) -> Option<&Arc<Archive>> {
+        self.nodes[&node].process.as_ref()?.archive.as_ref()
+    }
+
+    pub fn get_archive_status(&self, node: NodeId) -> ArchiveStatus {
+        self.get_archive(node).map(|archive| archive.get_status()).unwrap_or_default()
+    }
+
+    /// Damages a file of `node` whose name contains `name_filter`, and returns its name.
+    pub fn flip_random_bit(&mut self, node: NodeId, name_filter: &str) -> String {
+        let node = self.get_node_mut(node);
+        node.has_had_damage = true;
+        node.disk.flip_random_bit(name_filter).expect("a file matches")
+    }
+
+    /// Removes the archive's files from the disk of `node`, as a restore does.
+    pub fn erase_archive(&mut self, node: NodeId) {
+        let lanes = self.layout.parameters.lanes().map(|lane| format!("archive/lane-{lane}"));
+        let node = self.get_node_mut(node);
+        node.has_had_damage = true;
+        for directory in lanes.chain(["archive".to_owned()]) {
+            for name in node.disk.list_files(&directory).expect("a list never fails") {
+                node.disk.remove_file(&format!("{directory}/{name}")).expect("the disk works");
+            }
+        }
+    }
+
+    /// Returns the fragment that the running `node` should have of `version`, if it is intact.
+    pub fn read_fragment(&self, node: NodeId, version: &Version) -> Option<(u16, Vec<u8>)> {
+        let index = Holders::from_registry(self.oracle.registry(), version.layout)
+            .get_index(node, version.number)?;
+        let (id, chunks) = (FragmentId::new(version, index), 0..version.chunk_count());
+        let chunks = self.get_archive(node)?.fragments.read_chunks(id, chunks).ok()??;
+        Some((index, chunks.bytes.into()))
+    }
+
+    /// Checks the records in the newly certified blocks of the log of cuts.
+    pub(super) fn check_archive_records(&mut self) {
+        let blocks = self.oracle.get_lane_blocks(LaneId::CUTS)[self.archive.block_count..].to_vec();
+        self.archive.block_count += blocks.len();
+        for block in blocks {
+            for record in &block.records {
+                if let Record::Archive(bytes) = record {
+                    self.check_archive_record(
+                        &block,
+                        decode(bytes).expect("an honest leader's record is valid"),
+                    );
+                }
+            }
+        }
+    }
+
+    fn check_archive_record(&mut self, block: &HashedBlock, record: ArchiveRecord) {
+        let proof = match record {
+            ArchiveRecord::Complete(proof) => proof,
+            ArchiveRecord::Start(version) => {
+                let history = &mut self.archive;
+                let open = history.open_versions.get(&version.id()).map(|open| &open.version);
+                // Successive leaders may both start a file, with the boundaries that they have selected.
+                if open
+                    .or(history.complete_versions.get(&version.id()))
+                    .is_none_or(|other| other.file == version.file)
+                {
+                    let (start_height, start_hash) = (block.height(), block.hash());
+                    history
+                        .open_versions
+                        .insert(version.id(), StartedVersion { version, start_height, start_hash });
+                }
+                return;
+            }
+        };
+        let (registry, membership) = (self.oracle.registry().clone(), block.metadata.membership);
+        let open = self.archive.open_versions.get(&proof.id);
+        let Some(started) = open.filter(|open| open.is_completed_by(&proof, &registry, membership))
+        else {
+            return;
+        };
+        let (version, set) = (
+            started.version.clone(),
+            &registry.get_replica_sets(LaneId::CUTS)[membership as usize],
+        );
+        // A node that is down, or whose disk has been damaged, is one of the tolerated failures.
+        let is_holder = |node: &&NodeId| {
+            let has_signed = proof.signatures.iter().any(|(signer, _)| signer == *node);
+            let is_exempt = self.nodes[node].has_had_damage || self.nodes[node].process.is_none();
+            has_signed && is_exempt || self.read_fragment(**node, &version).is_some()
+        };
+        assert!(
+            set.iter().filter(is_holder).count()
+                >= usize::from(version.layout.data_count) + set.len() / 2,
+            "P1: {version:?} is complete, and a majority may lack the fragments to reconstruct it"
+        );
+        self.archive.open_versions.remove(&proof.id);
+        self.archive.complete_versions.insert(proof.id, version);
+        self.add_count("sim_complete_versions", 1);
+    }
+
+    /// Every full file must be complete, and every member must have its fragments.
+    pub(super) fn find_incomplete_archive(&self) -> Option<String> {
+        let (options, registry) = (self.layout.archive.as_ref()?, self.oracle.registry());
+        if let Some(open) = self.archive.open_versions.values().next() {
+            return Some(format!("{open:?} is not complete"));
+        }
+        let members = registry.get_replicas(LaneId::CUTS);
+        for node in members {
+            let (status, file_count) =
+                (self.get_archive_status(*node), self.archive.complete_versions.len() as u64);
+            if !status.is_ready || status.file_count != file_count {
+                return Some(format!(
+                    "the archive has {file_count} files, and node {node} has {status:?}"
+                ));
+            }
+        }
+        let leader = self.find_leader(LaneId::CUTS)?;
+        let (store, catalog) = (
+            self.nodes[&leader].process.as_ref()?.store.as_ref()?,
+            self.get_archive(leader)?.get_catalog(),
+        );
+        for lane in registry.parameters().lanes().filter(|_| members.len() >= options.min_tier_size)
+        {
+            let first_height = catalog.get_lane(lane).last_height + 1;
+            if store.open_lane(lane).find_archive_file(first_height, options.file_bytes) != Ok(None)
+            {
+                return Some(format!("lane {lane} has a full file from height {first_height} on"));
+            }
+        }
+        self.archive.complete_versions.values().find_map(|version| {
+            let count =
+                members.iter().filter_map(|node| self.read_fragment(*node, version)).count();
+            let required_count =
+                usize::from(version.layout.data_count) + get_failure_tolerance(members.len());
+            (count < required_count).then(|| format!("{version:?} has only {count} fragments"))
+        })
+    }
+
+    /// Requires that the files hold each lane's blocks from height 1 on, and that a random majority
+    /// of the members reconstructs each.
+    pub(super) fn reconstruct_archive(&mut self) {
+        let mut members = self.oracle.registry().get_replicas(LaneId::CUTS).to_vec();
+        let mut last_heights = BTreeMap::new();
+        for version in Vec::from_iter(self.archive.complete_versions.values().cloned()) {
+            let file = version.file;
+            let previous_height = last_heights.insert(file.lane, file.last_height).unwrap_or(0);
+            assert_eq!(
+                file.first_height,
+                previous_height + 1,
+                "P1: the archive has a gap before {file:?}"
+            );
+            members.shuffle(&mut self.random);
+            let survivors = &members[get_failure_tolerance(members.len())..];
+            let fragments =
+                survivors.iter().filter_map(|node| self.read_fragment(*node, &version)).collect();
+            let bytes = EncodedFile::reconstruct(&version, &fragments)
+                .expect("P1: the fragments are consistent")
+                .get_file(&version);
+            // The oracle has compared this node's log with the history.
+            let store =
+                self.nodes[&members[0]].process.as_ref().and_then(|process| process.store.as_ref());
+            let result = store
+                .expect("every member runs")
+                .open_lane(file.lane)
+                .verify_archive_file(&file, bytes);
+            assert_eq!(result, Ok(()), "P1: {version:?} does not hold the lane's blocks");
+            self.add_count("sim_reconstructed_files", 1);
+        }
+    }
+}

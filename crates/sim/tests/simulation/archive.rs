@@ -1,0 +1,252 @@
+//! The archive under failures of its sealers, holders and disks, and under membership changes.
+
+use veract_archive::Version;
+use veract_protocol::{
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, testing::build_descriptor,
+};
+use veract_sim::{CutKind, DiskDamage, Fault, Layout, World, run_scenario};
+use veract_state_machine::Peer;
+
+use crate::support::Simulation;
+
+fn create_simulation(seed: u64, storage_count: usize) -> Simulation {
+    Simulation::with_layout(seed, Layout { storage_count, ..Layout::default() }.with_archive())
+}
+
+/// Sends messages of about 1 KiB that do not compress well, until `is_done`.
+fn send_messages_until(simulation: &mut Simulation, is_done: impl Fn(&World) -> bool) {
+    for _ in 0..3_000 {
+        if is_done(&simulation.world) {
+            return;
+        }
+        let words = (0..16).map(|index| {
+            veract_protocol::hash_object(&(simulation.world.now() + index).to_le_bytes())
+                .to_string()
+        });
+        simulation.send_command(&format!("echo {}", String::from_iter(words)));
+        simulation.world.run_for(20 * MILLISECOND);
+    }
+    panic!("progress: the archive has not reached the expected state");
+}
+
+/// Returns once `file_count` further files are complete.
+fn archive_files(simulation: &mut Simulation, file_count: usize) {
+    let total_count = simulation.world.archive.complete_versions.len() + file_count;
+    send_messages_until(simulation, |world| world.archive.complete_versions.len() >= total_count);
+}
+
+fn list_data_counts(world: &World) -> Vec<u16> {
+    let mut counts = Vec::from_iter(
+        world.archive.complete_versions.values().map(|version| version.layout.data_count),
+    );
+    counts.sort_unstable();
+    counts.dedup();
+    counts
+}
+
+fn find_follower(world: &World) -> NodeId {
+    let leaders =
+        [LaneId(0), LaneId(1), LaneId::CUTS, LaneId::CONTROL].map(|lane| world.find_leader(lane));
+    world
+        .list_nodes(NodeRole::Storage)
+        .into_iter()
+        .find(|node| !leaders.contains(&Some(*node)))
+        .unwrap()
+}
+
+/// Stops directly after the commit of a new file's `Start`.
+fn wait_for_start(simulation: &mut Simulation) -> Version {
+    simulation.heal_and_verify();
+    let sealed_count = simulation.world.get_count("archive_sealed_files");
+    while simulation.world.archive.open_versions.is_empty() {
+        if simulation.world.get_count("archive_sealed_files") == sealed_count {
+            simulation.send_command(&format!("echo {}", "x".repeat(100)));
+        }
+        let deadline = simulation.world.now() + 10 * MILLISECOND;
+        simulation.world.wait_until("a start", SECOND, |world| {
+            !world.archive.open_versions.is_empty() || world.now() >= deadline
+        });
+    }
+    simulation.world.archive.open_versions.values().next().unwrap().version.clone()
+}
+
+#[test]
+fn any_majority_reconstructs_each_file() {
+    for (storage_count, data_count) in [(5, 3), (11, 6), (100, 48)] {
+        let mut simulation = create_simulation(1, storage_count);
+        archive_files(&mut simulation, 3);
+        simulation.heal_and_verify();
+        let world = &simulation.world;
+        assert_eq!(list_data_counts(world), [data_count]);
+        assert!(world.get_count("sim_reconstructed_files") >= 3);
+        assert_eq!(world.get_count("archive_version_timeouts"), 0);
+    }
+}
+
+#[test]
+fn random_faults_leave_a_complete_archive() {
+    std::thread::scope(|scope| {
+        for seed in 0..4 {
+            scope.spawn(move || {
+                let counters = run_scenario(seed, Layout::from_seed(seed).with_archive()).counters;
+                assert!(counters["sim_reconstructed_files"] >= 10, "seed {seed}");
+            });
+        }
+    });
+}
+
+#[test]
+fn node_with_an_empty_disk_is_not_ready_until_it_has_every_fragment() {
+    let mut simulation = create_simulation(2, 5);
+    archive_files(&mut simulation, 6);
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    let node = find_follower(world);
+    world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+    world.wait_until("readiness", 30 * SECOND, |world| world.get_archive_status(node).is_ready);
+    for version in world.archive.complete_versions.values() {
+        assert!(
+            world.read_fragment(node, version).is_some(),
+            "readiness: node {node} is ready without {version:?}"
+        );
+    }
+    assert_eq!(world.get_count("archive_replaced_versions"), 0);
+}
+
+/// One holder is paused, so the version stays open with the signature of the earlier process.
+#[test]
+fn signer_with_an_empty_disk_is_not_ready_without_the_fragment_of_an_open_version() {
+    let mut simulation = create_simulation(3, 5);
+    let version = wait_for_start(&mut simulation);
+    let world = &mut simulation.world;
+    let leader = world.find_leader(LaneId::CUTS).unwrap();
+    let mut others = world.list_nodes(NodeRole::Storage);
+    others.retain(|node| ![leader, version.sealer].contains(node));
+    let (node, silent_node) = (others[0], others[1]);
+    world.start_fault(Fault::Pause(silent_node));
+    world.wait_until("the fragment", SECOND, |world| world.read_fragment(node, &version).is_some());
+    world.run_for(50 * MILLISECOND);
+    world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+    // The fetch takes longer than a tick.
+    world.start_fault(Fault::SlowTasks(node, 150 * MILLISECOND));
+    world.wait_until("readiness", 30 * SECOND, |world| world.get_archive_status(node).is_ready);
+    let open = world.archive.open_versions.get(&version.id()).unwrap();
+    assert_eq!(open.version, version);
+    assert!(
+        world.read_fragment(node, &version).is_some(),
+        "readiness: node {node} is ready without {version:?}"
+    );
+}
+
+#[test]
+fn file_whose_sealer_loses_its_disk_is_sealed_again() {
+    let mut simulation = create_simulation(4, 5);
+    let version = wait_for_start(&mut simulation);
+    simulation
+        .world
+        .inject_fault(Fault::DiskDamage(version.sealer, DiskDamage::Empty), MILLISECOND);
+    simulation.heal_and_verify();
+    assert_ne!(simulation.world.archive.complete_versions[&version.id()].sealer, version.sealer);
+}
+
+#[test]
+fn node_that_is_available_and_never_signs_lowers_the_data_count() {
+    let mut simulation = create_simulation(5, 7);
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    let (node, leader) = (find_follower(world), world.find_leader(LaneId::CUTS).unwrap());
+    // Only the cut leader hears it, so it gets no fragment from any other node.
+    let mut targets = std::collections::BTreeSet::from_iter(
+        world.list_nodes(NodeRole::Storage).into_iter().map(Peer::Node),
+    );
+    targets.remove(&Peer::Node(leader));
+    world.start_fault(Fault::Partition {
+        sources: [Peer::Node(node)].into(),
+        targets,
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    archive_files(&mut simulation, 2);
+    assert!(list_data_counts(&simulation.world).contains(&3));
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn files_of_an_outage_are_encoded_again_once_the_data_count_can_double() {
+    let mut simulation = create_simulation(6, 7);
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    simulation.world.start_fault(Fault::Kill(nodes[5..].to_vec()));
+    archive_files(&mut simulation, 2);
+    assert!(list_data_counts(&simulation.world).contains(&2));
+    simulation.world.end_all_faults();
+    simulation
+        .world
+        .wait_until("new versions", 60 * SECOND, |world| !list_data_counts(world).contains(&2));
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn replacement_takes_a_free_index_and_a_smaller_tier_encodes_again() {
+    let mut simulation = create_simulation(7, 7);
+    archive_files(&mut simulation, 3);
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    for change in [
+        MembershipChange::Add(build_descriptor(NodeRole::Storage, 7)),
+        MembershipChange::Drain(nodes[6]),
+    ] {
+        simulation.world.change_membership(change);
+        simulation.world.run_for(5 * SECOND);
+        simulation.heal_and_verify();
+    }
+    assert_eq!(simulation.world.get_count("archive_replaced_versions"), 0);
+    simulation.world.change_membership(MembershipChange::Drain(nodes[5]));
+    simulation.world.run_for(5 * SECOND);
+    simulation.heal_and_verify();
+    assert_eq!(list_data_counts(&simulation.world), [3]);
+}
+
+#[test]
+fn files_whose_fragments_are_lost_everywhere_are_sealed_again() {
+    let mut simulation = create_simulation(8, 5);
+    archive_files(&mut simulation, 3);
+    simulation.heal_and_verify();
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    simulation.world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    nodes[1..].iter().for_each(|node| simulation.world.erase_archive(*node));
+    simulation.heal_and_verify();
+    assert!(simulation.world.get_count("archive_replaced_versions") >= 3);
+}
+
+#[test]
+fn scrub_repairs_damaged_packs_directories_and_pages() {
+    let mut simulation = create_simulation(9, 5);
+    archive_files(&mut simulation, 3);
+    simulation.heal_and_verify();
+    let node = find_follower(&simulation.world);
+    for (name_filter, counter) in [
+        ("-0.pack", "archive_repaired_fragments"),
+        (".fragments", "archive_repaired_fragments"),
+        (".catalog", "archive_catalog_rebuilds"),
+    ] {
+        let world = &mut simulation.world;
+        let count = world.get_count(counter);
+        let name = world.flip_random_bit(node, name_filter);
+        world.wait_until(&name, 30 * SECOND, |world| world.get_count(counter) > count);
+        simulation.heal_and_verify();
+    }
+}
+
+#[test]
+fn loss_of_a_site_with_a_majority_leaves_enough_fragments() {
+    let layout = Layout { storage_count: 7, ..Layout::default() }.with_archive();
+    let mut simulation = Simulation::with_layout(10, layout);
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    let sites = [("large", &nodes[..5]), ("small", &nodes[5..])].map(|(site, nodes)| {
+        veract_protocol::SiteAssignment { site: Some(site.to_owned()), nodes: nodes.to_vec() }
+    });
+    archive_files(&mut simulation, 1);
+    simulation.world.change_membership(MembershipChange::SetSites(sites.into()));
+    simulation
+        .world
+        .wait_until("new versions", 30 * SECOND, |world| list_data_counts(world) == [2]);
+}

@@ -1,0 +1,71 @@
+//! Hosts the node's [`ArchiveMachine`], and connects it with the replica of the log of cuts.
+
+use std::sync::Arc;
+
+use veract_archive::{Archive, ArchiveMachine, ReplicaView};
+use veract_protocol::LaneId;
+use veract_state_machine::{Address, Instant, MachineStatus, Peer};
+
+use super::job::StorageJob;
+use crate::{Completion, Context, Input, shared_lane::SharedNode};
+
+pub struct ArchiveJob {
+    node: Arc<SharedNode>,
+    archive: Arc<Archive>,
+    machine: ArchiveMachine,
+}
+
+impl ArchiveJob {
+    pub fn new(node: Arc<SharedNode>, archive: Arc<Archive>, seed: u64) -> Self {
+        Self { node, machine: ArchiveMachine::new(archive.clone(), seed), archive }
+    }
+
+    /// The data lanes publish the state of the replica that commits them, once they are replayed.
+    fn get_replica_view(&self) -> ReplicaView {
+        let state =
+            self.node.get_lane(LaneId(0)).map(|lane| lane.get_replica_state()).unwrap_or_default();
+        ReplicaView {
+            is_current: state.is_ready && !state.is_far_behind,
+            leader: state.leader,
+            membership: state.certified_membership,
+        }
+    }
+}
+
+impl StorageJob for ArchiveJob {
+    fn handle_input(&mut self, _: &mut Context, _: Address, input: Input) {
+        if let Input::Archive(node, message) = input {
+            self.machine.handle_message(node, *message);
+        }
+    }
+
+    fn handle_completion(&mut self, _: &mut Context, completion: Completion) {
+        if let Completion::Archive(completion) = completion {
+            self.machine.handle_completion(*completion);
+        }
+    }
+
+    fn handle_disconnect(&mut self, _: &mut Context, peer: Peer) {
+        if let Peer::Node(node) = peer {
+            self.machine.handle_disconnect(node);
+        }
+    }
+
+    fn flush(&mut self, context: &mut Context) {
+        let records = self.machine.flush(context, self.get_replica_view());
+        if !records.is_empty() {
+            context.send_local(LaneId::CUTS, Completion::ArchiveRecords(records));
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        Some(self.machine.get_deadline())
+    }
+
+    fn get_status(&self) -> MachineStatus {
+        MachineStatus {
+            gauges: self.archive.get_status().list_gauges(),
+            ..MachineStatus::default()
+        }
+    }
+}
