@@ -2,7 +2,10 @@ import javascript from "@eslint/js";
 import { defineConfig, globalIgnores } from "eslint/config";
 import typescript from "typescript-eslint";
 
-export default defineConfig(globalIgnores(["*", "!sdk", "!explorer", "!deploy", "sdk/typescript/dist"]), {
+// The guest runtime is plain JavaScript over native functions, and its tests evaluate their payloads.
+const UNTYPED = ["sdk/javascript-guest/runtime", "sdk/javascript-guest/tests"];
+
+export default defineConfig(globalIgnores(["*", "!sdk", "!explorer", "!deploy", "sdk/typescript/dist", ...UNTYPED]), {
   files: ["**/*.{ts,js}"],
   extends: [javascript.configs.recommended, typescript.configs.strictTypeChecked],
   languageOptions: { parserOptions: { projectService: true } },

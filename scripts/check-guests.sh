@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints the example guests, and compares the committed modules with their source.
+# Lints the example guests, and compares the committed modules and the JavaScript engine with their source.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -10,3 +10,4 @@ cd "$(dirname "$0")/.."
   cargo clippy --quiet --locked -- -D warnings
 )
 scripts/build-examples.sh --check
+scripts/build-javascript-engine.sh --check

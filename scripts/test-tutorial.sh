@@ -1,11 +1,14 @@
 #!/usr/bin/env bash
-# Runs the `sh` blocks of docs/tutorial.md in an empty directory outside the checkout. The output of
-# a command that ends with `# prints: TEXT` must contain TEXT as whole words.
+# Usage: scripts/test-tutorial.sh [PAGE]
+#
+# Runs the `sh` blocks of PAGE, by default docs/tutorial.md, in an empty directory outside the checkout.
+# The output of a command that ends with `# prints: TEXT` must contain TEXT as whole words.
 #
 # VERACT_BINARY names the binary to test. By default the script builds it.
 set -euo pipefail
 repository=$(cd "$(dirname "$0")/.." && pwd)
 cd "$repository"
+page=${1:-docs/tutorial.md}
 
 if [[ -z "${VERACT_BINARY:-}" ]]; then
   cargo build --quiet --package veract
@@ -32,7 +35,7 @@ expect_output() {
   }
 }
 
-commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p;}' docs/tutorial.md | sed "s/ *# prints: \(.*\)/ | expect_output '\1'/")
+commands=$(sed -n '/^```sh$/,/^```$/{/^```/!p;}' "$page" | sed "s/ *# prints: \(.*\)/ | expect_output '\1'/")
 cd "$work_directory"
 eval "$commands"
 
@@ -40,6 +43,7 @@ eval "$commands"
 tutorial_directory=$PWD
 cd "$repository"
 for level in full segment; do
+  grep --quiet -- "--out $level.bundle" "$page" || continue
   npx --no tsx sdk/typescript/test/support/verify-bundle.ts "$tutorial_directory/.veract/cluster/network.toml" \
     "$tutorial_directory/$level.bundle" | expect_output "$level 1"
 done

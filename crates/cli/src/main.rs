@@ -11,6 +11,7 @@ mod failure;
 mod input;
 mod json_payload;
 mod message_template;
+mod module_file;
 mod options;
 mod output;
 mod output_file;

@@ -9,7 +9,7 @@ use std::path::Path;
 use std::sync::Mutex;
 
 use anyhow::{Context, anyhow};
-use veract_config::{ConfigError, write_file_durably};
+use veract_config::{ConfigError, create_directory_durably, write_file_durably};
 
 use crate::failure::{Classify, CommandResult, Failure};
 
@@ -42,6 +42,21 @@ pub fn check_output(path: &Path) -> CommandResult {
 pub fn write_file(path: &Path, bytes: &[u8]) -> CommandResult {
     check_unprotected(path)?;
     write_file_durably(path, bytes).map_err(|error| convert_write_error(path, error))
+}
+
+/// Durably writes `files`, by their relative paths, into `directory`, which must be new or empty.
+pub fn write_directory<'a>(
+    directory: &Path,
+    files: impl Iterator<Item = (&'a str, impl AsRef<[u8]>)>,
+) -> anyhow::Result<()> {
+    create_directory_durably(directory)?;
+    anyhow::ensure!(fs::read_dir(directory)?.next().is_none(), "the directory is not empty");
+    for (path, bytes) in files {
+        let path = directory.join(path);
+        create_directory_durably(path.parent().unwrap_or(directory))?;
+        write_file_durably(&path, bytes.as_ref())?;
+    }
+    Ok(())
 }
 
 fn convert_write_error(path: &Path, error: std::io::Error) -> Failure {

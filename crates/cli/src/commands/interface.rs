@@ -5,10 +5,10 @@ use std::path::Path;
 use veract_interface::Interface;
 use veract_protocol::ProcessId;
 
-use super::spawn::read_module;
 use crate::connection::TimeoutArguments;
 use crate::failure::{Classify, CommandResult};
 use crate::json_payload::require_interface;
+use crate::module_file::read_module;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -19,7 +19,7 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// A process id, a .wasm file, or example:NAME
+    /// A process id, a .wasm, .js or .ts file, or example:NAME
     subject: String,
     #[command(flatten)]
     timeout: TimeoutArguments,

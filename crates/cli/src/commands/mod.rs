@@ -4,6 +4,7 @@
 mod audit;
 mod backup;
 mod bench;
+mod build;
 mod cluster;
 mod completions;
 mod debug;
@@ -26,6 +27,7 @@ mod resume;
 mod retire;
 mod send;
 mod set_controller;
+mod source;
 mod spawn;
 mod state;
 mod test;
@@ -65,6 +67,7 @@ define_commands! {
     Query => query,
     DryRun => dry_run,
     Interface => interface,
+    Source => source,
     Trace => trace,
     Upgrade => upgrade,
     SetController => set_controller,
@@ -82,6 +85,7 @@ define_commands! {
     Audit => audit,
     Dispute => dispute,
     New => new,
+    Build => build,
     Test => test,
     Debug => debug,
     Bench => bench,

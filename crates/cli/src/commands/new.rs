@@ -1,14 +1,13 @@
 //! `veract new`.
 
-use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use veract_config::{create_directory_durably, write_file_durably};
 
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
+use crate::output_file::write_directory;
 
 /// Pairs each path in the new project with the text of a file in this repository.
 macro_rules! embed_files {
@@ -34,30 +33,55 @@ const SDK_FILES: &[(&str, &str)] = embed_files!(
     "derive/src/schema.rs"
 );
 
-/// Create a Rust project for a new process
+const TYPESCRIPT_FILES: [&[(&str, &str)]; 3] = [
+    embed_files!("../../../../sdk/javascript-guest/", "", "": "veract.d.ts"),
+    embed_files!("../../../../sdk/javascript-guest/template/", "", "": "src/main.ts"),
+    embed_files!(
+        "../../../../sdk/javascript-guest/template/", ".in", "":
+        ".gitignore", "README.md", "package.json", "scenario.toml", "tsconfig.json"
+    ),
+];
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Language {
+    Rust,
+    Typescript,
+}
+
+/// Create a project for a new process
 #[derive(clap::Args)]
-#[command(after_help = "Example:
-  veract new tally && cd tally && cargo build --release && veract test")]
+#[command(after_help = "Examples:
+  veract new tally && cd tally && cargo build --release && veract test
+  veract new tally --language typescript && cd tally && veract test")]
 pub struct Arguments {
     /// A new or empty directory; its name becomes the package name
     directory: PathBuf,
+    /// The language of the process
+    #[arg(long, value_enum, default_value = "rust")]
+    language: Language,
 }
 
-pub fn run(Arguments { directory }: Arguments, options: &GlobalOptions) -> CommandResult {
+pub fn run(Arguments { directory, language }: Arguments, options: &GlobalOptions) -> CommandResult {
     let package = get_package_name(&directory).or_invalid_input()?;
-    let module =
-        format!("target/wasm32-unknown-unknown/release/{}.wasm", package.replace('-', "_"));
-    write_project(&directory, &package, &module)
+    let (files, module, commands) = match language {
+        Language::Rust => (
+            [TEMPLATE_FILES, SDK_FILES].concat(),
+            format!("target/wasm32-unknown-unknown/release/{}.wasm", package.replace('-', "_")),
+            "rustup target add wasm32-unknown-unknown\n  cargo build --release\n  veract test",
+        ),
+        Language::Typescript => {
+            (TYPESCRIPT_FILES.concat(), "src/main.ts".to_owned(), "veract test")
+        }
+    };
+    let fill_template =
+        |text: &str| text.replace("@PACKAGE@", &package).replace("@MODULE@", &module);
+    write_directory(&directory, files.into_iter().map(|(path, text)| (path, fill_template(text))))
         .with_context(|| format!("cannot create a project in {}", directory.display()))
         .or_invalid_input()?;
     let module_path = directory.join(&module);
     let result = json!({ "directory": directory.to_string_lossy(), "module": module_path.to_string_lossy() });
     options.output.print_result(&result, || {
-        format!(
-            "Created {}. In that directory, run:\n  rustup target add wasm32-unknown-unknown\n  \
-             cargo build --release\n  veract test",
-            directory.display()
-        )
+        format!("Created {}. In that directory, run:\n  {commands}", directory.display())
     });
     Ok(())
 }
@@ -75,16 +99,4 @@ fn get_package_name(directory: &Path) -> Result<String> {
     );
     ensure!(name.replace('_', "-") != "veract-guest", "package name {name:?} is that of the SDK");
     Ok(name)
-}
-
-fn write_project(directory: &Path, package: &str, module: &str) -> Result<()> {
-    create_directory_durably(directory)?;
-    ensure!(fs::read_dir(directory)?.next().is_none(), "the directory is not empty");
-    for (path, text) in TEMPLATE_FILES.iter().chain(SDK_FILES) {
-        let path = directory.join(path);
-        create_directory_durably(path.parent().unwrap_or(directory))?;
-        let text = text.replace("@PACKAGE@", package).replace("@MODULE@", module);
-        write_file_durably(&path, text.as_bytes())?;
-    }
-    Ok(())
 }

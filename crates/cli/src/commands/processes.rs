@@ -6,9 +6,9 @@ use serde_json::json;
 use veract_client::ProcessFilter;
 use veract_protocol::{PublicKey, hash_object};
 
-use super::spawn::read_module;
 use crate::connection::TimeoutArguments;
 use crate::failure::CommandResult;
+use crate::module_file::read_module;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -32,7 +32,7 @@ pub struct FilterArguments {
     /// Only the processes that this public key spawned, and their descendants
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
-    /// Only the processes that now run this module: a hash, a .wasm file, or example:NAME
+    /// Only the processes that now run this module: a hash, a .wasm, .js or .ts file, or example:NAME
     #[arg(long)]
     module: Option<String>,
 }

@@ -5,16 +5,16 @@ use std::time::Duration;
 
 use anyhow::anyhow;
 use veract_client::Cascade;
-use veract_examples::{EXAMPLE_MODULES, find_module};
-use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES, MAX_MODULE_BYTES};
-use veract_protocol::{Bytes, ProcessLimits, Spawn, Status, hash_object};
+use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES};
+use veract_protocol::{ProcessLimits, Spawn, Status, hash_object};
 
 use crate::connection::TimeoutArguments;
 use crate::control::{ControllerArgument, check_upgradable, suggest_override};
 use crate::display::format_outcome;
-use crate::failure::{Classify, CommandResult, Failure};
-use crate::input::{KeyArguments, PayloadArguments, read_limited_file};
+use crate::failure::{Classify, CommandResult};
+use crate::input::{KeyArguments, PayloadArguments};
 use crate::message_template::MessageTemplate;
+use crate::module_file::read_module;
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
 
@@ -29,7 +29,7 @@ const EXAMPLES: &str = "Examples:
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// A .wasm file, or example:NAME
+    /// A .wasm, .js or .ts file, or example:NAME
     module: String,
     /// Scheduler that orders the process's messages while it is healthy [default: any]
     #[arg(long, value_name = "NAME")]
@@ -106,17 +106,4 @@ fn check_initialization(cascade: &Cascade) -> anyhow::Result<()> {
         Some(result) => Err(anyhow!("initialization failed: {}", format_outcome(&result.outcome))),
         None => Ok(()),
     }
-}
-
-pub(super) fn read_module(base_directory: &Path, argument: &str) -> CommandResult<Bytes> {
-    let Some(name) = argument.strip_prefix("example:") else {
-        return read_limited_file(&base_directory.join(argument), "module", MAX_MODULE_BYTES);
-    };
-    find_module(name).map(|module| Bytes::from_static(module.bytes)).ok_or_else(|| {
-        let names: Vec<_> = EXAMPLE_MODULES.iter().map(|module| module.name).collect();
-        Failure::invalid_input(anyhow!(
-            "unknown example {name:?}; the examples are {}",
-            names.join(", ")
-        ))
-    })
 }

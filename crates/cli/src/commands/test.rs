@@ -7,9 +7,9 @@ use serde_json::json;
 use veract_harness::{Race, RunOptions, Scenario, StepReport};
 use veract_protocol::MILLISECOND;
 
-use super::spawn::read_module;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::read_limited_file;
+use crate::module_file::read_module;
 use crate::options::GlobalOptions;
 use crate::output::{escape_text, format_table};
 use crate::trace_display::{format_calls, format_functions};

@@ -4,10 +4,10 @@ use std::path::Path;
 
 use veract_protocol::{Action, Body, ProcessId, hash_object};
 
-use super::spawn::read_module;
 use crate::control::{ControlArguments, check_upgradable, suggest_override};
 use crate::failure::CommandResult;
 use crate::input::PayloadArguments;
+use crate::module_file::read_module;
 use crate::options::GlobalOptions;
 
 /// A state of 1 GiB can take minutes.
@@ -25,7 +25,7 @@ The command waits for the result. The payload is the argument of the new module'
 pub struct Arguments {
     /// Id of a process whose controller is the signing key
     process: ProcessId,
-    /// A .wasm file, or example:NAME
+    /// A .wasm, .js or .ts file, or example:NAME
     module: String,
     /// Upgrade also if the new module's interface changes the meaning of a payload
     #[arg(long)]

@@ -17,6 +17,7 @@ use crate::rewrite::tracing::{COUNTER_COUNT, COUNTERS_OFFSET};
 const MAX_FRAME_COUNT: usize = 64;
 const HOST_CALLS_ROW: (u32, &str) = (0, "(host calls)");
 const BULK_MEMORY_ROW: (u32, &str) = (1, "(memory.copy, memory.fill and memory.grow)");
+const INTERPRETER_ROW: (u32, &str) = (2, "(JavaScript)");
 
 const STRIPPED_HINT: &str = "the module has no function names, so `println!` is not shown either; in \
     Cargo.toml, set strip = \"debuginfo\"";
@@ -106,9 +107,12 @@ impl ModuleTracer {
         let mut buffer = self.buffer.lock();
         let guest_fuel = limits.fuel.abs_diff(remaining_fuel);
         let own_fuel = self.drain_counters(&mut buffer, control_memory, remaining_fuel);
-        for ((index, name), fuel) in
-            [(HOST_CALLS_ROW, transaction.host_fuel), (BULK_MEMORY_ROW, guest_fuel - own_fuel)]
-        {
+        let interpreter_fuel = if self.symbols.is_interpreter { own_fuel } else { 0 };
+        for ((index, name), fuel) in [
+            (HOST_CALLS_ROW, transaction.host_fuel),
+            (BULK_MEMORY_ROW, guest_fuel - own_fuel),
+            (INTERPRETER_ROW, interpreter_fuel),
+        ] {
             if fuel > 0 {
                 let row = buffer
                     .functions
@@ -144,6 +148,10 @@ impl ModuleTracer {
                 continue;
             }
             *counters = Default::default();
+            own_fuel_sum += own_fuel;
+            if self.symbols.is_interpreter {
+                continue;
+            }
             let row = buffer.functions.entry((Some(self.hash), index));
             let row = row.or_insert_with(|| create_row(self.symbols.get_name(index)));
             // A trap skips the exit of each function on the stack.
@@ -151,7 +159,6 @@ impl ModuleTracer {
                 total_fuel.wrapping_sub(if depth > 0 { remaining_fuel as u64 } else { 0 });
             row.call_count += call_count;
             row.own_fuel += own_fuel;
-            own_fuel_sum += own_fuel;
         }
         own_fuel_sum
     }
@@ -197,6 +204,9 @@ impl ModuleTracer {
                 "out of memory: {requested} KiB more were refused at {current} KiB, with a limit of {limit} KiB; then: {cause}"
             );
             hint = Some(MEMORY_HINT);
+        }
+        if self.symbols.is_interpreter {
+            return Some(FailureTrace { cause, hint, backtrace: Vec::new() });
         }
         let hint = hint.or((!self.symbols.has_name_section).then_some(STRIPPED_HINT));
         Some(FailureTrace { cause, hint, backtrace: self.build_backtrace(&recorder.frames) })

@@ -10,12 +10,15 @@ use crate::rewrite::{ModuleInfo, truncate_text};
 
 /// A guest in any language logs a line by calling its own function of this name.
 const LOG_FUNCTION_NAME: &str = "veract_log";
+/// A module with this custom section is an interpreter, whose functions tell a developer nothing.
+const SOURCE_SECTION_NAME: &str = "veract:source";
 const STDOUT_WRITE_NAME: &str = "<std::io::stdio::StdoutLock as std::io::Write>::write_all";
 
 #[derive(Default)]
 pub struct Symbols {
     names: BTreeMap<u32, String>,
     pub has_name_section: bool,
+    pub is_interpreter: bool,
 }
 
 impl Symbols {
@@ -30,6 +33,7 @@ impl Symbols {
                     exports.extend(section.into_iter().map_while(Result::ok));
                 }
                 Payload::CustomSection(section) => {
+                    symbols.is_interpreter |= section.name() == SOURCE_SECTION_NAME;
                     if let KnownCustom::Name(subsections) = section.as_known() {
                         subsections
                             .map_while(Result::ok)

@@ -1,0 +1,37 @@
+//! Modules from the command line: WebAssembly files, source files and examples.
+
+use std::path::Path;
+
+use anyhow::{Context, anyhow};
+use veract_examples::{EXAMPLE_MODULES, find_module};
+use veract_javascript::{Program, build_module, is_source_path};
+use veract_protocol::Bytes;
+use veract_protocol::limits::MAX_MODULE_BYTES;
+
+use crate::failure::{Classify, CommandResult, Failure};
+use crate::input::read_limited_file;
+
+pub fn read_module(base_directory: &Path, argument: &str) -> CommandResult<Bytes> {
+    let Some(name) = argument.strip_prefix("example:") else {
+        let path = base_directory.join(argument);
+        return match is_source_path(&path) {
+            true => build_source_file(&path),
+            false => read_limited_file(&path, "module", MAX_MODULE_BYTES),
+        };
+    };
+    find_module(name).map(|module| Bytes::from_static(module.bytes)).ok_or_else(|| {
+        let names: Vec<_> = EXAMPLE_MODULES.iter().map(|module| module.name).collect();
+        Failure::invalid_input(anyhow!(
+            "unknown example {name:?}; the examples are {}",
+            names.join(", ")
+        ))
+    })
+}
+
+pub fn build_source_file(path: &Path) -> CommandResult<Bytes> {
+    let module = Program::read(path).and_then(|program| build_module(&program));
+    module
+        .map(Bytes::from)
+        .with_context(|| format!("cannot build {}", path.display()))
+        .or_invalid_input()
+}

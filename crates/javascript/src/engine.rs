@@ -1,0 +1,121 @@
+//! Runs the top-level code of a program in the engine, and stores the resulting memory in a copy of it.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use veract_protocol::{Hash, hash_object};
+use wasm_encoder::{ConstExpr, DataSection, MemorySection, MemoryType, RawSection};
+use wasmparser::{Parser, Payload};
+
+use crate::error::{Error, Result};
+use crate::file::{PARSER, ParsedFile, RUNTIME_PREFIX};
+use crate::interpreter::run_build;
+
+const ENGINE: &[u8] = include_bytes!("../../../sdk/javascript-guest/engine.wasm");
+
+macro_rules! embed_runtime {
+    ($($name:literal),*) => {
+        [$(($name, include_str!(concat!("../../../sdk/javascript-guest/runtime/", $name)))),*]
+    };
+}
+
+const RUNTIME_FILES: [(&str, &str); 10] = embed_runtime!(
+    "context.js",
+    "globals.js",
+    "graph.js",
+    "host.js",
+    "index.js",
+    "main.js",
+    "replies.js",
+    "schema.js",
+    "text.js",
+    "upgrade.js"
+);
+
+/// The specifier by which the runtime imports the program's entry file.
+const ENTRY_SPECIFIER: &str = "veract:entry";
+/// The stack takes the first bytes of the memory, and is empty between calls.
+const STACK_BYTES: usize = 256 << 10;
+const PAGE_BYTES: usize = 1 << 16;
+/// The initial memory is a multiple of this, so that most modules share their compiled code.
+const PAGE_COUNT_STEP: usize = 16;
+/// Zeros of this length separate data segments. It keeps a module of 8 MiB within the segment limit.
+const BLOCK_BYTES: usize = 512;
+
+/// Identifies everything that a build depends on, except for the program.
+pub static ENGINE_HASH: LazyLock<Hash> = LazyLock::new(|| {
+    let texts = RUNTIME_FILES.iter().map(|(_, text)| text.as_bytes());
+    hash_object(&Vec::from_iter([ENGINE, PARSER].into_iter().chain(texts)).concat())
+});
+
+/// The engine after it has evaluated a program.
+pub struct Snapshot {
+    memory: Vec<u8>,
+    /// The interface description. It is empty if the program has none.
+    pub interface_section: Vec<u8>,
+}
+
+impl Snapshot {
+    pub fn evaluate(entry: &str, mut files: BTreeMap<String, ParsedFile>) -> Result<Self> {
+        let get_path = |name| format!("{RUNTIME_PREFIX}{name}");
+        let mut imports =
+            BTreeMap::from(RUNTIME_FILES.map(|(name, _)| (format!("./{name}"), get_path(name))));
+        imports.insert(ENTRY_SPECIFIER.to_owned(), entry.to_owned());
+        for (name, code) in RUNTIME_FILES {
+            files.insert(
+                get_path(name),
+                ParsedFile { code: code.to_owned(), imports: imports.clone() },
+            );
+        }
+        let files_json = serde_json::to_vec(&files).expect("the keys are strings");
+        let (memory, interface_section) =
+            run_build(ENGINE, files_json).map_err(Error::Evaluation)?;
+        Ok(Self { memory, interface_section })
+    }
+
+    /// Returns the engine's module with this memory as its initial one.
+    pub fn encode_module(&self) -> wasm_encoder::Module {
+        let mut module = wasm_encoder::Module::new();
+        for payload in
+            Parser::new(0).parse_all(ENGINE).map(|payload| payload.expect("the engine is valid"))
+        {
+            match (&payload, payload.as_section()) {
+                (Payload::MemorySection(_), _) => module.section(&self.build_memory_section()),
+                (Payload::DataSection(_), _) => module.section(&self.build_data_section()),
+                (Payload::DataCountSection { .. }, _) | (_, None) => continue,
+                (_, Some((id, range))) => module.section(&RawSection { id, data: &ENGINE[range] }),
+            };
+        }
+        module
+    }
+
+    fn build_memory_section(&self) -> MemorySection {
+        let minimum = (self.memory.len() / PAGE_BYTES).next_multiple_of(PAGE_COUNT_STEP) as u64;
+        let mut section = MemorySection::new();
+        section.memory(MemoryType {
+            minimum,
+            maximum: None,
+            memory64: false,
+            shared: false,
+            page_size_log2: None,
+        });
+        section
+    }
+
+    fn build_data_section(&self) -> DataSection {
+        let (mut section, mut address) = (DataSection::new(), STACK_BYTES);
+        let blocks = self.memory[STACK_BYTES..].as_chunks::<BLOCK_BYTES>().0;
+        let is_zero = |block: &[u8; BLOCK_BYTES]| *block == [0; BLOCK_BYTES];
+        for run in blocks.chunk_by(|left, right| is_zero(left) == is_zero(right)) {
+            if !is_zero(&run[0]) {
+                section.active(
+                    0,
+                    &ConstExpr::i32_const(address as i32),
+                    run.as_flattened().iter().copied(),
+                );
+            }
+            address += size_of_val(run);
+        }
+        section
+    }
+}

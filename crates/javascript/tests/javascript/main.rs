@@ -1,0 +1,4 @@
+mod building;
+mod payloads;
+mod scenarios;
+mod support;
