@@ -10,6 +10,7 @@ mod driver;
 mod error;
 mod fault;
 mod fault_report;
+mod language;
 mod latency;
 mod load;
 mod neighbor;

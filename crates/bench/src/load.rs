@@ -40,8 +40,8 @@ pub fn run_market(environment: &Environment, options: &MarketOptions) -> Result<
         trace.as_ref().map_or_else(|| Arrivals::new(load, 1).get_count(), Trace::get_message_count);
     let run = Run::open(environment, load, message_count)?;
     run.measure_workload(match trace {
-        Some(trace) => MarketWorkload::from_trace(&run.identity, load, trace),
-        None => MarketWorkload::from_options(&run.identity, load),
+        Some(trace) => MarketWorkload::from_trace(&run.identity, load, trace, options.language),
+        None => MarketWorkload::from_options(&run.identity, load, options.language),
     })
 }
 

@@ -7,6 +7,7 @@ use serde::Serialize;
 use veract_protocol::SECOND;
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
 
+use crate::language::Language;
 use crate::{BenchError, Result};
 
 const DEFAULT_PROCESS_COUNT: u32 = 200_000;
@@ -124,6 +125,9 @@ pub struct MarketOptions {
     #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "trace")]
     #[arg(value_parser = parse_positive_number)]
     pub trace_speed: f64,
+    /// The implementation of the market's processes
+    #[arg(long, value_enum, default_value = "rust", conflicts_with = "cold_auctions")]
+    pub language: Language,
     #[command(flatten)]
     pub load: LoadOptions,
 }

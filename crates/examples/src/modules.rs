@@ -1,5 +1,6 @@
 //! The modules in `examples/modules`, embedded by name.
 
+use std::fmt;
 use std::sync::{LazyLock, OnceLock};
 
 use veract_protocol::{Hash, hash_object};
@@ -13,9 +14,19 @@ pub struct ExampleModule {
 }
 
 impl ExampleModule {
+    pub fn new(name: &'static str, bytes: &'static [u8]) -> Self {
+        Self { name, bytes, hash: OnceLock::new() }
+    }
+
     /// The content hash that spawns refer to.
     pub fn hash(&self) -> Hash {
         *self.hash.get_or_init(|| hash_object(self.bytes))
+    }
+}
+
+impl fmt::Debug for ExampleModule {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name)
     }
 }
 

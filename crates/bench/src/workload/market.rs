@@ -1,6 +1,6 @@
 //! The workload of `bench market`: the processes, and synthetic or recorded bids for them.
 
-use veract_examples::market::{MODULES, Market, MarketSnapshot};
+use veract_examples::market::{Market, MarketSnapshot};
 use veract_examples::{ExampleModule, PlannedSpawn};
 use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
 
@@ -8,6 +8,7 @@ use super::bids::{Bid, BidModel, CLOSING_PERIOD_US};
 use super::{Random, RunIdentity, Trace, Workload};
 use crate::LoadOptions;
 use crate::driver::{AssignedSlot, Nonces, Recording, Request};
+use crate::language::Language;
 use crate::options::MAX_DURATION_US;
 
 /// More than a synthetic bidder can ever have on hold.
@@ -53,21 +54,26 @@ pub struct MarketWorkload {
 }
 
 impl MarketWorkload {
-    pub fn from_options(identity: &RunIdentity, options: &LoadOptions) -> Self {
+    pub fn from_options(identity: &RunIdentity, options: &LoadOptions, language: Language) -> Self {
         let counts = ProcessCounts::split_total(options.get_process_count());
         let model = BidModel::new(identity, options, counts.escrow_count, counts.auction_count);
-        Self::new(identity, counts, BidSource::Model(Box::new(model)), SYNTHETIC_BALANCE)
+        Self::new(identity, counts, BidSource::Model(Box::new(model)), SYNTHETIC_BALANCE, language)
     }
 
     /// With `--processes`, adds idle processes to those that the trace names.
-    pub fn from_trace(identity: &RunIdentity, options: &LoadOptions, trace: Trace) -> Self {
+    pub fn from_trace(
+        identity: &RunIdentity,
+        options: &LoadOptions,
+        trace: Trace,
+        language: Language,
+    ) -> Self {
         let minimum = ProcessCounts::split_total(options.processes.unwrap_or(0) as usize);
         let counts = ProcessCounts {
             escrow_count: minimum.escrow_count.max(trace.bidder_count),
             auction_count: minimum.auction_count.max(trace.auction_count),
             bot_count: minimum.bot_count.max(trace.auction_count / 9),
         };
-        Self::new(identity, counts, BidSource::Trace(trace), u64::MAX)
+        Self::new(identity, counts, BidSource::Trace(trace), u64::MAX, language)
     }
 
     fn new(
@@ -75,9 +81,13 @@ impl MarketWorkload {
         counts: ProcessCounts,
         source: BidSource,
         opening_balance: u64,
+        language: Language,
     ) -> Self {
         let mut random = identity.derive_random("placement");
-        let mut market = Market::new(identity.derive_operator_key().public_key());
+        let mut market = Market::with_modules(
+            identity.derive_operator_key().public_key(),
+            language.get_market_modules(),
+        );
         let bidder_keys = identity.derive_client_keys(counts.escrow_count);
         for key in &bidder_keys {
             market.add_escrow(
@@ -162,7 +172,7 @@ impl MarketWorkload {
 
 impl Workload for MarketWorkload {
     fn list_modules(&self) -> Vec<&'static ExampleModule> {
-        MODULES.to_vec()
+        self.market.modules.to_vec()
     }
 
     fn spawns(&self) -> impl Iterator<Item = &PlannedSpawn> + Send {

@@ -21,6 +21,9 @@ use crate::{AUCTION, ESCROW, ExampleModule, PRICE_BOT, PlannedSpawn};
 
 /// The modules that a market needs.
 pub static MODULES: [&ExampleModule; 3] = [&AUCTION, &ESCROW, &PRICE_BOT];
+const AUCTION_INDEX: usize = 0;
+const ESCROW_INDEX: usize = 1;
+const PRICE_BOT_INDEX: usize = 2;
 
 /// The messages that a funded bid on an open auction causes, itself included.
 pub const MESSAGES_PER_BID: usize = 12;
@@ -58,6 +61,8 @@ pub struct Auction {
 #[derive(Clone, Debug)]
 pub struct Market {
     pub operator: PublicKey,
+    /// [`MODULES`], or another implementation of each.
+    pub modules: [&'static ExampleModule; 3],
     pub escrows: Vec<Escrow>,
     pub bots: Vec<PlannedSpawn>,
     pub auctions: Vec<Auction>,
@@ -66,7 +71,12 @@ pub struct Market {
 impl Market {
     /// Creates a market with no processes.
     pub fn new(operator: PublicKey) -> Self {
-        Self { operator, escrows: Vec::new(), bots: Vec::new(), auctions: Vec::new() }
+        Self::with_modules(operator, MODULES)
+    }
+
+    /// Like [`Self::new`], with `modules` in the place of [`MODULES`].
+    pub fn with_modules(operator: PublicKey, modules: [&'static ExampleModule; 3]) -> Self {
+        Self { operator, modules, escrows: Vec::new(), bots: Vec::new(), auctions: Vec::new() }
     }
 
     /// Adds the escrow agent of `owner`, who must not have one yet.
@@ -76,9 +86,10 @@ impl Market {
         owner: PublicKey,
         opening_balance: u64,
     ) -> ProcessId {
-        let init = EscrowInit { modules: get_module_hashes(), owner: owner.0, opening_balance };
+        let init =
+            EscrowInit { modules: self.get_module_hashes(), owner: owner.0, opening_balance };
         let spawn = PlannedSpawn::new(
-            &ESCROW,
+            self.modules[ESCROW_INDEX],
             self.operator,
             shard,
             MARKET_SPAWN_NONCE,
@@ -93,7 +104,7 @@ impl Market {
         let nonce = self.bots.len() as u64;
         self.bots
             .push_mut(PlannedSpawn::new(
-                &PRICE_BOT,
+                self.modules[PRICE_BOT_INDEX],
                 self.operator,
                 shard,
                 nonce,
@@ -113,9 +124,9 @@ impl Market {
         let lot_number = self.auctions.len() as u32;
         let listing =
             Listing { lot_number, seller: seller.0, price_bot: price_bot.0, deadline_us: deadline };
-        let init = AuctionInit { modules: get_module_hashes(), listing };
+        let init = AuctionInit { modules: self.get_module_hashes(), listing };
         let spawn = PlannedSpawn::new(
-            &AUCTION,
+            self.modules[AUCTION_INDEX],
             self.operator,
             shard,
             MARKET_SPAWN_NONCE,
@@ -138,17 +149,19 @@ impl Market {
         payload: &[u8],
     ) -> Option<(&'static str, String)> {
         let module = self.spawns().find(|spawn| spawn.process == target)?.body.spawn()?.module;
-        let (name, text) = if module == AUCTION.hash() {
+        let (name, text) = if module == self.modules[AUCTION_INDEX].hash() {
             (AUCTION.name, format!("{:?}", decode_payload::<AuctionMessage>(payload).ok()?))
-        } else if module == ESCROW.hash() {
+        } else if module == self.modules[ESCROW_INDEX].hash() {
             (ESCROW.name, format!("{:?}", decode_payload::<EscrowMessage>(payload).ok()?))
         } else {
             (PRICE_BOT.name, format!("{:?}", decode_payload::<BotMessage>(payload).ok()?))
         };
         Some((name, text.split(' ').next()?.to_owned()))
     }
-}
 
-fn get_module_hashes() -> MarketModules {
-    MarketModules { auction: AUCTION.hash().0, escrow: ESCROW.hash().0 }
+    fn get_module_hashes(&self) -> MarketModules {
+        let [auction, escrow] =
+            [AUCTION_INDEX, ESCROW_INDEX].map(|index| self.modules[index].hash().0);
+        MarketModules { auction, escrow }
+    }
 }
