@@ -102,6 +102,7 @@ impl Trace {
                     .map_err(|error| error.to_string())?;
             }
         }
+        parser.notation.check_unambiguous()?;
         let bids = convert_rows(rows, speed, end_us)?;
         let mut bid_counts = vec![0_u64; parser.auctions.0.len()];
         bids.iter().for_each(|bid| bid_counts[bid.auction_index] += 1);
@@ -186,25 +187,52 @@ impl RowParser {
 struct Notation {
     delimiter: u8,
     decimal_separator: Option<char>,
+    /// Whether the delimiter or a number shows that `decimal_separator` separates no thousands.
+    is_confirmed: bool,
+    /// The first number that has `decimal_separator`.
+    example: String,
 }
 
 impl Notation {
     fn new(delimiter: u8) -> Self {
-        Self { delimiter, decimal_separator: (delimiter == b',').then_some('.') }
+        let decimal_separator = (delimiter == b',').then_some('.');
+        let is_confirmed = decimal_separator.is_some();
+        Self { delimiter, decimal_separator, is_confirmed, example: String::new() }
+    }
+
+    /// Refuses a file in which every fraction could also be a number with a thousands separator.
+    fn check_unambiguous(&self) -> Result<(), String> {
+        match self.decimal_separator.filter(|_| !self.is_confirmed) {
+            Some(separator) => Err(format!(
+                "{}, and no number shows whether '{separator}' is a thousands separator; export \
+                 the numbers without one, or with other than three decimals",
+                self.example
+            )),
+            None => Ok(()),
+        }
     }
 
     fn parse_number(&mut self, column_name: &str, field: &[u8]) -> Result<Decimal, String> {
         let text = String::from_utf8_lossy(field);
         let refuse = |expected: &str| format!("{column_name} is '{text:.40}', expected {expected}");
-        for separator in text.chars().filter(|character| matches!(character, '.' | ',')) {
-            // Semicolons go with decimal commas. With another delimiter, `1,200` may be 1200.
-            let is_ambiguous = (separator, self.decimal_separator) == (',', None)
-                && self.delimiter != b';'
-                && text.rsplit(',').next().is_some_and(|digits| digits.len() == 3);
-            if is_ambiguous || *self.decimal_separator.get_or_insert(separator) != separator {
+        if let Some((whole, fraction)) = text.split_once(['.', ',']) {
+            let separator = char::from(text.as_bytes()[whole.len()]);
+            if fraction.contains(['.', ','])
+                || *self.decimal_separator.get_or_insert(separator) != separator
+            {
                 return Err(refuse(
                     "no thousands separator, and one decimal separator in the file",
                 ));
+            }
+            let whole = whole.trim_start_matches('+');
+            let may_be_thousands = (1..=3).contains(&whole.len())
+                && !whole.starts_with('0')
+                && fraction.len() == 3
+                && fraction.bytes().all(|byte| byte.is_ascii_digit());
+            // Semicolons go with decimal commas.
+            self.is_confirmed |= !may_be_thousands || (self.delimiter, separator) == (b';', ',');
+            if self.example.is_empty() {
+                self.example = format!("{column_name} is '{text:.40}'");
             }
         }
         let plain_text = text.replace(',', ".");
@@ -297,6 +325,17 @@ mod tests {
     }
 
     #[test]
+    fn any_row_can_show_that_a_separator_is_decimal() {
+        for (delimiter, separator) in [(";", "."), ("\t", "."), ("\t", ",")] {
+            for (amount, expected) in [("0.125", 125), ("1000.125", 1_000_125), ("2.5", 2_500)] {
+                let rows = format!("{HEADER}0,a,x,1.201\n1,a,x,{amount}\n");
+                let text = rows.replace(',', delimiter).replace('.', separator);
+                assert_eq!(parse_bids(&text, 1.0, None), [(0, 0, 0, 1_201), (1, 0, 0, expected)]);
+            }
+        }
+    }
+
+    #[test]
     fn speed_applies_before_the_duration() {
         let text = format!("{HEADER}0,a,x,1\n1000,a,x,2\n9000,a,x,3\n");
         assert_eq!(parse_bids(&text, 10.0, Some(500)), [(0, 0, 0, 1), (100, 0, 0, 2)]);
@@ -320,7 +359,14 @@ mod tests {
             (format!("{HEADER}soon,a,x,1\n"), "line 2: time_us is 'soon'"),
             (format!("sep=,\n{HEADER}soon,a,x,1\n"), "line 3: time_us is 'soon'"),
             (format!("{HEADER}0,a,x,\"1,200\"\n"), "no thousands separator"),
-            (HEADER.replace(',', "\t") + "0\ta\tx\t1,200", "no thousands separator"),
+            (HEADER.replace(',', "\t") + "0\ta\tx\t1,200", "whether ',' is a thousands separator"),
+            (HEADER.replace(',', "\t") + "0\ta\tx\t1.200", "whether '.' is a thousands separator"),
+            (
+                HEADER.replace(',', ";") + "0;a;x;950\n1;a;x;1.200",
+                "amount is '1.200', and no number",
+            ),
+            (HEADER.replace(',', ";") + "300.000;a;x;950", "time_us is '300.000', and no number"),
+            (HEADER.replace(',', ";") + "0;a;x;1.200.000", "no thousands separator"),
             (HEADER.replace(',', ";") + "0;a;x;2,5\n1;a;x;1.200", "line 3: amount is '1.200'"),
             (format!("{HEADER}0,a\n"), "line 2: auction is missing"),
             (format!("{HEADER}0,a,x,1,200\n"), "line 2: 5 fields"),
