@@ -204,16 +204,12 @@ fn needs_lost_blocks(status_scan: &StatusScan, node: &Node, observation: &Observ
 
 pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
     let mut problems = Vec::new();
-    // No leader can serve a shard while a whole role is down, so a demotion then blames nobody.
-    let is_role_running = |role| status_scan.list_answers().any(|(node, _)| node.role == role);
-    let has_workers = is_role_running(NodeRole::Scheduler) && is_role_running(NodeRole::Compute);
     for node in status_scan.registry.nodes() {
         // A drained node has no work, so its failure costs nothing.
         let severity = if node.status == NodeStatus::Draining { Notice } else { Degraded };
         match status_scan.answers.get(&node.id) {
             Some(Ok(answer)) => {
                 let mut local_problems = list_local_problems(node, &answer.observation);
-                local_problems.retain(|problem| has_workers || problem.kind != Demoted);
                 local_problems.extend(describe_suspension(node));
                 if let Some(problem) = describe_displacement(status_scan, node, &answer.observation)
                 {

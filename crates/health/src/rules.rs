@@ -1,5 +1,6 @@
 //! Applies all rules to a status scan.
 
+use crate::ProblemKind::{Demoted, NoCommittee, NoScheduler, NodeDown};
 use crate::{
     Assessment, StatusScan, archive_rules, conduct_rules, latency_rules, node_rules, policy_rules,
     settlement_rules, site_rules,
@@ -13,6 +14,11 @@ impl StatusScan {
         }
         let (mut problems, blocked_shard_count) = settlement_rules::list_problems(self);
         problems.extend(node_rules::list_problems(self));
+        // No leader can serve a shard whose workers are down, so a demotion then blames nobody.
+        let has_kind = |kinds: &[_]| problems.iter().any(|problem| kinds.contains(&problem.kind));
+        if has_kind(&[NodeDown]) && has_kind(&[NoScheduler, NoCommittee]) {
+            problems.retain(|problem| problem.kind != Demoted);
+        }
         problems.extend(conduct_rules::list_problems(self));
         problems.extend(latency_rules::list_problems(self));
         problems.extend(policy_rules::list_problems(&self.registry));

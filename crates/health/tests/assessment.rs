@@ -452,6 +452,19 @@ fn storage_node_is_not_blamed_while_all_schedulers_are_down() {
     );
 }
 
+#[test]
+fn storage_node_is_not_blamed_while_a_committee_lacks_its_threshold() {
+    let mut status_scan = build_status_scan(3);
+    let lanes = &mut get_answer(&mut status_scan, "storage-0").observation.report.lanes;
+    lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
+    stop_node(&mut status_scan, "compute-0");
+    stop_node(&mut status_scan, "compute-1");
+    assert_problems(
+        &status_scan,
+        &[(Outage, NoCommittee), (Degraded, NodeDown), (Degraded, NodeDown)],
+    );
+}
+
 fn change_membership(status_scan: &mut StatusScan, change: MembershipChange) {
     let (registry, key) = (&status_scan.registry, derive_key("administrator"));
     let command =
