@@ -10,7 +10,7 @@ use veract_health::Assessor;
 
 /// A quicker refusal is no timeout, and must not wait for a status scan.
 const MIN_DIAGNOSED_WAIT: Duration = Duration::from_millis(200);
-const MAX_ERROR_BYTES: usize = 64 << 10;
+pub(crate) const MAX_ERROR_BYTES: usize = 64 << 10;
 
 pub(crate) async fn append_outage_cause(
     State(assessor): State<Assessor>,

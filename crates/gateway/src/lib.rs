@@ -8,6 +8,7 @@ mod budget;
 mod diagnosis;
 mod encoding;
 mod error;
+mod event_source;
 mod explorer;
 mod limits;
 mod routes;
@@ -56,6 +57,7 @@ pub fn create_router(client: Client, assessor: Assessor) -> Router {
         .route("/v1/openapi.json", get(Json(document)))
         .layer(middleware::map_response(error::convert_plain_error))
         .layer(middleware::from_fn_with_state(assessor.clone(), diagnosis::append_outage_cause))
+        .layer(middleware::from_fn(event_source::convert_transient_error))
         .layer(Extension(assessor))
         .layer(SetResponseHeaderLayer::overriding(
             header::X_CONTENT_TYPE_OPTIONS,

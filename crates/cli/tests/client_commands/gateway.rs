@@ -229,3 +229,37 @@ async fn errors_are_json_and_the_document_is_complete() {
         );
     }
 }
+
+#[tokio::test]
+async fn event_source_gets_a_failure_status_only_if_reconnecting_cannot_help() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    let gateway =
+        Gateway::new(fixture.cluster.registry().find_node_by_name("scheduler-0").unwrap());
+    let subscribe = |path: String, accept: &str| {
+        let request = gateway.agent.get(format!("{}/{path}", gateway.url)).header("accept", accept);
+        let mut response = request.call().unwrap();
+        (response.status().as_u16(), response.body_mut().read_to_string().unwrap())
+    };
+    let foreign_cursor = format!("processes/{process}/log/events?after=1-{}", Hash::ZERO);
+    assert_eq!(subscribe(foreign_cursor, "text/event-stream").0, 409);
+
+    for name in ["storage-0", "storage-1", "storage-2"] {
+        fixture.cluster.kill_node(name).unwrap();
+    }
+    let log_path = format!("processes/{process}/log/events");
+    let results_path = format!("processes/{process}/results/events");
+    let paths = [log_path.clone(), results_path, "results/events".to_owned()];
+    std::thread::scope(|scope| {
+        for path in paths {
+            scope.spawn(|| {
+                let (status, text) = subscribe(path, "text/event-stream");
+                assert!(
+                    status == 200 && text.starts_with("event: error\ndata: {"),
+                    "{status} {text}"
+                );
+            });
+        }
+        assert_eq!(subscribe(log_path, "*/*").0, 503);
+    });
+}
