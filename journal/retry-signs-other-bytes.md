@@ -9,7 +9,7 @@ processes out of 8. `send --data-json` ran twice after an upgrade. A stored `set
 
 - Half of a generated nonce is a hash of the binding, the template and the expiry. A retry tries all shards and modules against it, and so gets the same bytes without asking whether
   the first copy is stored. That also covers a copy that is still in flight. It repeats no check, and a changed argument no longer matches.
-- With a nonce of the caller's choice, the command lists the bindings that an earlier attempt can have found, and asks a storage majority for each one's message.
+- With a nonce of the caller's choice, the arguments must decide the binding, through `--interface` or `--shard`. A spawn without `--scheduler` takes its shard from the nonce and the genesis.
 
 | Rejected | Reason |
 | --- | --- |
@@ -19,10 +19,11 @@ processes out of 8. `send --data-json` ran twice after an upgrade. A stored `set
 
 A first version generated a plain random nonce beside `--expires-at`, and an independent model tester of the fix ran such a message twice. It now does so only for a message without a binding.
 
-**What is left.** With a caller's own nonce, a first copy that has no slot yet cannot be seen, so a change of the network in those seconds still gives other bytes. Nothing in such a command names the first binding.
-`retry_with_an_own_nonce_takes_the_slot_of_a_first_copy_in_flight_across_an_upgrade` is the expected failure.
+A second version let an own nonce list the bindings that an earlier attempt could have found, and asked a storage majority for each one's message. It could not see a first copy that was still in flight,
+so a change of the network in those seconds gave other bytes. It also read up to 11 minutes of the log. No search can fix that, because nothing in such a command names the first binding.
+
+TypeScript had the same mistake: a spawn with a caller's `nonce` and `signedAtMs` took a random shard. Those two now determine it.
 
 **Tests.** `client_commands/retries.rs`, each case with printed and with own options.
 
-**Cost.** None without `--nonce`. With it, one round to a storage majority. With an own nonce, `spawn --scheduler` also replays the registry, and `--data-json` to a process with a
-controller reads up to 11 minutes of its log. A generated nonce has 32 random bits, beside an expiry in microseconds. So two equal JSON messages with one `--expires-at` merge with a probability of 2^-32.
+**Cost.** None without `--nonce`. With it, one round to a storage majority. A generated nonce has 32 random bits, beside an expiry in microseconds. So two equal JSON messages or spawns with one `--expires-at` merge with a probability of at most 2^-32.

@@ -1,21 +1,16 @@
 //! Turns a command's input into a message. A spawn's shard and the encoding of JSON also depend on
 //! the network, which may have changed when the command is repeated.
 
-use std::collections::BTreeSet;
-
+use anyhow::anyhow;
 use veract_client::Client;
 use veract_interface::{Interface, Role};
-use veract_protocol::limits::{DEFAULT_TTL, MAX_TTL};
-use veract_protocol::{
-    Body, Bytes, Creator, Hash, ProcessId, Registry, RegistryChange, ShardId, Slot, Spawn,
-    Timestamp, encode,
-};
+use veract_protocol::{Body, Bytes, Creator, Hash, ProcessId, Registry, ShardId, Spawn, encode};
 
 use crate::failure::{Classify, CommandResult};
-use crate::json_payload::{PayloadInput, encode_value, require_interface};
+use crate::json_payload::{encode_value, require_interface};
 
 /// What a message takes from the state of the network.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Binding {
     None,
     Shard(ShardId),
@@ -42,8 +37,18 @@ impl Binding {
 /// The part of a message that the command's arguments and files decide.
 pub enum MessageTemplate {
     Body(ProcessId, Body),
-    Json(ProcessId, veract_interface::JsonText),
-    Spawn { spawn: Spawn, payload: Bytes, scheduler: Option<String> },
+    /// The interface of `module` encodes `value`; by default that of the process's current module.
+    Json {
+        process: ProcessId,
+        value: veract_interface::JsonText,
+        module: Option<Hash>,
+    },
+    Spawn {
+        spawn: Spawn,
+        payload: Bytes,
+        scheduler: Option<String>,
+        shard: Option<ShardId>,
+    },
 }
 
 pub struct Content {
@@ -54,49 +59,56 @@ pub struct Content {
 }
 
 impl MessageTemplate {
-    pub fn from_input(process: ProcessId, input: PayloadInput) -> Self {
-        match input {
-            PayloadInput::Bytes(bytes) => Self::Body(process, Body::from_payload(bytes)),
-            PayloadInput::Json(value) => Self::Json(process, value),
-        }
-    }
-
     pub fn encode(&self) -> Vec<u8> {
         match self {
             Self::Body(process, body) => encode(&(0_u8, process, body)),
-            Self::Json(process, value) => encode(&(1_u8, process, value.as_str())),
-            Self::Spawn { spawn, payload, scheduler } => {
-                encode(&(2_u8, Body::from_spawn(spawn.clone(), payload.clone()), scheduler))
+            Self::Json { process, value, module } => {
+                encode(&(1_u8, process, value.as_str(), module))
+            }
+            Self::Spawn { spawn, payload, scheduler, shard } => {
+                encode(&(2_u8, Body::from_spawn(spawn.clone(), payload.clone()), scheduler, shard))
             }
         }
     }
 
-    /// `seed` selects among the home shards of a scheduler.
+    /// `seed` selects among the shards, or among the home shards of a scheduler.
     pub async fn find_current_binding(&self, client: &Client, seed: u64) -> CommandResult<Binding> {
         Ok(match self {
-            Self::Json(process, _) => {
+            Self::Body(..) => Binding::None,
+            Self::Json { module: Some(module), .. } => Binding::Module(*module),
+            Self::Json { process, .. } => {
                 client.find_module(*process, None).await?.map_or(Binding::None, Binding::Module)
             }
-            Self::Spawn { scheduler: Some(name), .. } => {
-                Binding::Shard(client.resolve_shard(Some(name), seed).await?)
+            Self::Spawn { shard: Some(shard), .. } => Binding::Shard(*shard),
+            Self::Spawn { scheduler, .. } => {
+                Binding::Shard(client.resolve_shard(scheduler.as_deref(), seed).await?)
             }
-            _ => Binding::None,
         })
     }
 
-    /// Returns each binding that an earlier attempt with `seed` and `expires_at` can have found.
-    pub async fn list_earlier_bindings(
-        &self,
-        client: &Client,
-        seed: u64,
-        expires_at: Timestamp,
-    ) -> CommandResult<BTreeSet<Binding>> {
-        match self {
-            Self::Json(process, _) if process.is_immutable() => Ok(BTreeSet::new()),
-            Self::Json(process, _) => list_modules(client, *process, expires_at).await,
-            Self::Spawn { scheduler: Some(name), .. } => list_shards(client, name, seed).await,
-            _ => Ok([Binding::None].into()),
+    /// Returns the binding for a `nonce` of the caller's choice. It refuses one that the network can
+    /// change, because an earlier copy with other bytes may still be in flight.
+    pub async fn find_fixed_binding(&self, client: &Client, nonce: u64) -> CommandResult<Binding> {
+        if let Self::Spawn { scheduler: None, shard: None, .. } = self {
+            let shard_count = client.registry().genesis().parameters.shard_count;
+            return Ok(Binding::Shard(ShardId((nonce % u64::from(shard_count)) as u16)));
         }
+        let (option, change) = match (self, self.find_current_binding(client, nonce).await?) {
+            (Self::Json { process, module: None, .. }, Binding::Module(module))
+                if !process.is_immutable() =>
+            {
+                (format!("--interface {module}"), "an upgrade would encode the payload differently")
+            }
+            (Self::Spawn { shard: None, .. }, Binding::Shard(shard)) => {
+                (format!("--shard {shard}"), "a change of schedulers would choose another shard")
+            }
+            (_, binding) => return Ok(binding),
+        };
+        Err(anyhow!(
+            "nothing was sent: a retry with this --nonce could run twice, because {change}. For a \
+             new message, add {option} to every attempt"
+        ))
+        .or_invalid_input()
     }
 
     pub async fn build_content(
@@ -107,7 +119,7 @@ impl MessageTemplate {
     ) -> CommandResult<Content> {
         let (target, body, interface) = match self {
             Self::Body(process, body) => (*process, body.clone(), None),
-            Self::Json(process, value) => {
+            Self::Json { process, value, .. } => {
                 let interface = require_interface(match binding {
                     Binding::Module(module) => {
                         Interface::from_module(&client.get_blob(module).await?)
@@ -119,9 +131,8 @@ impl MessageTemplate {
                 (*process, Body::from_payload(payload), Some(interface))
             }
             Self::Spawn { spawn, payload, .. } => {
-                let shard = match binding {
-                    Binding::Shard(shard) => shard,
-                    _ => client.derive_shard(None, nonce)?,
+                let Binding::Shard(shard) = binding else {
+                    return Err(anyhow!("--nonce {nonce} names no shard")).or_invalid_input();
                 };
                 let creator = Creator::Key { key: spawn.owner, nonce };
                 let process = spawn.derive_process_id(shard, creator, payload);
@@ -130,68 +141,4 @@ impl MessageTemplate {
         };
         Ok(Content { target, body, interface })
     }
-}
-
-/// Returns the home shard of `scheduler` that `seed` selects in each version of the registry.
-async fn list_shards(
-    client: &Client,
-    scheduler: &str,
-    seed: u64,
-) -> CommandResult<BTreeSet<Binding>> {
-    let current = client.get_current_registry().await?;
-    let derive_shard = |registry: &Registry| {
-        Client::new(registry.clone()).derive_shard(Some(scheduler), seed).ok().map(Binding::Shard)
-    };
-    let mut registry = Registry::new(current.genesis().clone()).or_check_failed()?;
-    let mut shards = BTreeSet::from_iter(derive_shard(&registry));
-    for update in client.get_registry_history(current.version()).await? {
-        let known_count = (registry.version() - update.base_version) as usize;
-        for record in &update.records[known_count..] {
-            registry = registry.apply_record(record).or_check_failed()?;
-            if matches!(
-                record.change,
-                RegistryChange::Membership(_) | RegistryChange::Conviction(_)
-            ) {
-                shards.extend(derive_shard(&registry));
-            }
-        }
-    }
-    Ok(shards)
-}
-
-/// Returns the modules that `process` may have run while a message with `expires_at` could be signed.
-async fn list_modules(
-    client: &Client,
-    process: ProcessId,
-    expires_at: Timestamp,
-) -> CommandResult<BTreeSet<Binding>> {
-    let start_time = expires_at.saturating_sub(MAX_TTL + DEFAULT_TTL);
-    let last_slot = client.get_head(process).await?.slot;
-    let (mut slot, mut end_slot) = (1, last_slot + 1);
-    while slot < end_slot {
-        let middle = slot.midpoint(end_slot);
-        let page = client.read_log(process, middle..=middle, false).await?;
-        match page.entries.first().is_some_and(|entry| entry.timestamp < start_time) {
-            true => slot = middle + 1,
-            false => end_slot = middle,
-        }
-    }
-    let mut modules = BTreeSet::new();
-    if slot > 1 {
-        modules.extend(client.find_module(process, Some(slot - 1)).await?);
-    }
-    while slot <= last_slot {
-        let entries = client.read_log(process, slot..=last_slot, false).await?.entries;
-        modules.extend(entries.iter().filter_map(|entry| entry.message.body()?.module()));
-        match entries.last().filter(|last| last.timestamp <= expires_at) {
-            Some(last) => slot = last.slot + 1,
-            None => slot = Slot::MAX,
-        }
-    }
-    let registry = client.refresh_registry().await?;
-    Ok(modules
-        .into_iter()
-        .filter(|module| registry.has_module(*module))
-        .map(Binding::Module)
-        .collect())
 }

@@ -2,7 +2,7 @@
 //!
 //! The lower half of a generated nonce is a hash of its upper half, the expiry, the template and its
 //! binding. A retry finds the binding by that hash, whatever has changed, and repeats no check. Any
-//! other nonce says nothing, so storage is asked for the message of each earlier binding.
+//! other nonce says nothing, so the arguments must then decide the binding.
 
 use veract_client::Client;
 use veract_interface::Interface;
@@ -11,7 +11,7 @@ use veract_protocol::{
     ClientMessage, Hash, ReportQuery, SecretKey, Timestamp, encode, hash_object,
 };
 
-use crate::failure::{CommandResult, FailureKind};
+use crate::failure::CommandResult;
 use crate::message_template::{Binding, Content, MessageTemplate};
 
 #[derive(clap::Args)]
@@ -45,13 +45,10 @@ impl RetryArguments {
             let message = ClientMessage::sign(network_id, key, target, nonce, expires_at, body);
             CommandResult::Ok((message, interface))
         };
-        let bind_new_message = async |seed| {
-            let binding = template.find_current_binding(client, seed).await?;
-            prepare().await.map(|()| binding)
-        };
         let (Some(nonce), Some(expires_at)) = (self.nonce, self.expires_at) else {
             let seed = rand::random();
-            let binding = bind_new_message(seed).await?;
+            let binding = template.find_current_binding(client, seed).await?;
+            prepare().await?;
             let expires_at = match self.expires_at {
                 Some(expires_at) => expires_at,
                 None => client.fetch_network_time().await? + DEFAULT_TTL,
@@ -70,18 +67,14 @@ impl RetryArguments {
         if let Some(binding) = Binding::list_all(&registry).find(is_named) {
             return sign_content(binding, nonce, expires_at).await;
         }
-        let current = bind_new_message(nonce).await;
-        for binding in template.list_earlier_bindings(client, nonce, expires_at).await? {
-            if current.as_ref().is_ok_and(|current| *current == binding) {
-                continue;
-            }
-            match sign_content(binding, nonce, expires_at).await {
-                Ok(signed) if is_stored(client, &signed.0).await? => return Ok(signed),
-                Err(failure) if failure.kind != FailureKind::InvalidInput => return Err(failure),
-                _ => {}
-            }
+        let binding = template.find_fixed_binding(client, nonce).await?;
+        let preparation = prepare().await;
+        let signed = sign_content(binding, nonce, expires_at).await?;
+        let has_shard = signed.0.target.shard().0 < registry.parameters().shard_count;
+        match preparation {
+            Err(failure) if !(has_shard && is_stored(client, &signed.0).await?) => Err(failure),
+            _ => Ok(signed),
         }
-        sign_content(current?, nonce, expires_at).await
     }
 }
 

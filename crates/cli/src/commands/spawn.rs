@@ -4,9 +4,9 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use veract_client::Cascade;
+use veract_client::{Cascade, Client};
 use veract_protocol::limits::{MAX_FUEL_PER_MESSAGE, MAX_MEMORY_PAGES};
-use veract_protocol::{ProcessLimits, Spawn, Status, hash_object};
+use veract_protocol::{ProcessLimits, ShardId, Spawn, Status, hash_object};
 
 use crate::connection::TimeoutArguments;
 use crate::control::{ControllerArgument, check_upgradable, suggest_override};
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Scheduler that orders the process's messages while it is healthy [default: any]
     #[arg(long, value_name = "NAME")]
     scheduler: Option<String>,
+    /// Shard of the process. --scheduler with a --nonce of your own needs it [default: any]
+    #[arg(long, value_name = "N")]
+    shard: Option<u16>,
     #[command(flatten)]
     payload: PayloadArguments,
     /// Who may upgrade or retire the process: `self` (the signing key), a public key or a process id
@@ -69,7 +72,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     arguments.timeout.run_client(options, async |client| {
         let limits = ProcessLimits { memory_pages, fuel_per_message };
         let controller = arguments.controller.resolve(key.public_key());
+        let (scheduler, shard) = (arguments.scheduler, arguments.shard.map(ShardId));
         let prepare = async || {
+            if let Some(shard) = shard {
+                check_shard(client, shard, scheduler.as_deref()).await?;
+            }
             if !arguments.allow_missing {
                 let check = client.check_controller(controller).await;
                 suggest_override(check, "--allow-missing spawns nevertheless")?;
@@ -83,7 +90,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         };
         let spawn =
             Spawn { limits, controller, ..Spawn::new(hash_object(&module), key.public_key()) };
-        let template = MessageTemplate::Spawn { spawn, payload, scheduler: arguments.scheduler };
+        let template =
+            MessageTemplate::Spawn { spawn, payload, scheduler: scheduler.clone(), shard };
         let receipt = submission.submit_message(client, &key, &template, prepare).await?;
         receipt.print(options.output, receipt.assigned.entry().process().to_string());
         if let Some(cascade) = &receipt.cascade {
@@ -99,6 +107,22 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         }
         Ok(())
     })
+}
+
+/// Refuses a `shard` that does not exist, or whose home is not `scheduler`.
+async fn check_shard(client: &Client, shard: ShardId, scheduler: Option<&str>) -> CommandResult {
+    let registry = client.get_current_registry().await?;
+    let shard_count = registry.parameters().shard_count;
+    if shard.0 >= shard_count {
+        return Err(anyhow!("--shard is {shard}, expected less than {shard_count}"))
+            .or_invalid_input();
+    }
+    let home = registry.get_home(shard).and_then(|id| registry.get_node(id).ok());
+    match scheduler.filter(|name| home.is_none_or(|home| home.name != *name)) {
+        Some(name) => Err(anyhow!("--scheduler {name:?} is not the home of --shard {shard}"))
+            .or_invalid_input(),
+        None => Ok(()),
+    }
 }
 
 fn check_initialization(cascade: &Cascade) -> anyhow::Result<()> {

@@ -1,9 +1,5 @@
 //! The client commands, the Rust client and the gateway against real clusters.
 
-#[macro_use]
-#[path = "../known_issues/expect_failure.rs"]
-mod expect_failure;
-
 #[path = "../operations/cluster_permits.rs"]
 mod cluster_permits;
 mod commands;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde_json::json;
 use veract_client::{ClientError, get_wall_time};
 use veract_examples::COUNTER;
-use veract_protocol::{Action, Body, ClientMessage, SECOND, hash_object};
+use veract_protocol::{Action, Body, ClientMessage, ProcessId, SECOND, hash_object};
 
 use crate::Fixture;
 use crate::interfaces::build_echo_module;
@@ -26,8 +26,15 @@ fn run_with_printed_options(fixture: &Fixture, command: &[&str]) -> Vec<String> 
 fn run_with_own_options(fixture: &Fixture, command: &[&str]) -> Vec<String> {
     let (nonce, expires_at) =
         (rand::random::<u64>().to_string(), (get_wall_time() + 500 * SECOND).to_string());
-    let command = [command, &["--nonce", &nonce, "--expires-at", &expires_at]].concat();
-    fixture.run_text(&command);
+    let mut command = [command, &["--nonce", &nonce, "--expires-at", &expires_at]].concat();
+    let output = fixture.build_command(&command).output().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    // The refusal names the option that the network would otherwise decide.
+    if !output.status.success() {
+        let (_, option) = stderr.split_once("For a new message, add ").expect(&stderr);
+        command.extend(option.split(' ').take(2));
+        fixture.run_text(&command);
+    }
     command.into_iter().map(str::to_owned).collect()
 }
 
@@ -185,9 +192,31 @@ async fn retry_with_an_own_nonce_takes_the_slot_of_a_first_copy_in_flight_across
         fixture.run_text(&["upgrade", &process, module, "--allow-incompatible"]);
         let send = ["send", &process, "--data-json", r#"{"Deposit":50}"#, "--key", "sender.key"];
         let options = ["--nonce", &NONCE.to_string(), "--expires-at", &expires_at.to_string()];
-        let retry = fixture.run_json(&[&send[..], &options].concat());
+        let command = [&send[..], &options].concat();
+        fixture.assert_failure(&command, 2, "add --interface");
+        let retry = fixture.run_json(&[&command[..], &["--interface", "original"]].concat());
         [retry["slot"].as_u64().unwrap(), fixture.client.submit(first_copy).await.unwrap().slot()]
     };
     assert_eq!(get_slots_after_upgrade("original").await, [3, 3]);
-    expect_failure!(assert_eq!(get_slots_after_upgrade("swapped").await, [3, 3]));
+    assert_eq!(get_slots_after_upgrade("swapped").await, [3, 3]);
+}
+
+#[test]
+fn spawn_with_an_own_nonce_and_a_scheduler_needs_a_shard_of_that_scheduler() {
+    let fixture = Fixture::start();
+    let expires_at = (get_wall_time() + 500 * SECOND).to_string();
+    let spawn = ["spawn", "example:counter", "--nonce", "7", "--expires-at", &expires_at];
+    let registry = fixture.cluster.registry();
+    let shard = registry.get_home_shards(registry.find_node_by_name("scheduler-1").unwrap().id)[0];
+    let shard_text = shard.to_string();
+    for (options, expected) in [
+        (&["--scheduler", "scheduler-1"][..], "add --shard"),
+        (&["--scheduler", "scheduler-0", "--shard", &shard_text], "is not the home of"),
+        (&["--shard", "60000"], "--shard is 60000"),
+    ] {
+        fixture.assert_failure(&[&spawn, options].concat(), 2, expected);
+    }
+    let options = ["--scheduler", "scheduler-1", "--shard", &shard_text];
+    let spawned = fixture.run_json(&[&spawn[..], &options].concat());
+    assert_eq!(spawned["process"].as_str().unwrap().parse::<ProcessId>().unwrap().shard(), shard);
 }
