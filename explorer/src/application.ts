@@ -6,8 +6,8 @@ import { getProcessUrl } from "./format.js";
 import { renderOutage } from "./health.js";
 import { renderHistoryChange, waitForHistoryChange } from "./history.js";
 import { LiveContent } from "./live.js";
-import { getClient, isSavedCopy } from "./network.js";
-import { type FilePage, renderFilePage } from "./pages/file.js";
+import { getClient, isSavedCopy, listKnownConvictions } from "./network.js";
+import { renderFilePage } from "./pages/file.js";
 import { renderFraudPage } from "./pages/fraud.js";
 import { renderMessagePage } from "./pages/message.js";
 import { renderNetworkPage } from "./pages/network.js";
@@ -15,7 +15,6 @@ import { ProcessPage } from "./pages/process.js";
 import { watchServingNode } from "./serving-node.js";
 
 const NAVIGATION = { "#/": "Network", "#/fraud-proofs": "Fraud proofs", "#/file": "Verify a file" };
-const MAX_SLOT = 2n ** 64n - 1n;
 
 type Route =
   | { page: "network" | "fraud-proofs" | "file" }
@@ -32,9 +31,9 @@ function parseRoute(fragment: string): Route {
   if (page === "process") {
     if (!isHex(id, 24)) return refuse("A process id has 48 hexadecimal digits.");
     if (!detail) return { page, process: id, slot: undefined };
-    const slot = /^\d{1,20}$/.test(detail) ? BigInt(detail) : 0n;
-    return slot >= 1n && slot <= MAX_SLOT
-      ? { page, process: id, slot }
+    // The page shows the nearest slot that exists.
+    return /^\d+$/.test(detail)
+      ? { page, process: id, slot: BigInt(detail) }
       : refuse("A slot is a whole number from 1.");
   }
   if (page !== "message") return refuse("The explorer has no page at this address.");
@@ -46,17 +45,14 @@ class Router {
   readonly main = createElement("main", { tabindex: "-1" });
   #processPage: ProcessPage | undefined;
   /** It keeps its files, network and verdicts while other pages are open. */
-  #filePage: FilePage | undefined;
+  #filePage: HTMLElement | undefined;
 
   #hasHistoryChanged = false;
-  #convictionCount = 0;
   /** The number of convictions under which the shown page has cached attested values, if it has any. */
   #pageCache: { convictionCount?: number } = {};
 
-  /** Verifies the chosen files again after a new conviction. Returns whether the shown page precedes one. */
+  /** Returns whether the shown page precedes one of `count` convictions. */
   recordConvictionCount(count: number): boolean {
-    if (count > this.#convictionCount) this.#filePage?.verifyFiles();
-    this.#convictionCount = count;
     const isOutdated = count > (this.#pageCache.convictionCount ?? count);
     if (isOutdated) this.#processPage = undefined;
     return isOutdated;
@@ -81,7 +77,7 @@ class Router {
   }
 
   #renderPage(route: Route): Content[] {
-    if (route.page === "file") return [(this.#filePage ??= renderFilePage()).element];
+    if (route.page === "file") return [(this.#filePage ??= renderFilePage())];
     if (route.page === "invalid")
       return [renderHeading("Page not found"), renderNotice("warning", route.cause)];
     if (this.#hasHistoryChanged) return renderHistoryChange();
@@ -97,7 +93,7 @@ class Router {
       const client = await getClient();
       const content = await renderContent(client);
       if (route.page === "process" || route.page === "message")
-        cache.convictionCount = client.registry.convictions.length;
+        cache.convictionCount = listKnownConvictions(client).length;
       return content;
     };
     // The page is retried until it loads, and its parts then reload themselves.
@@ -161,7 +157,7 @@ export function startApplication(): void {
   const isWatching = () => !["file", "invalid"].includes(parseRoute(location.hash).page);
   const applyConvictions = async () => {
     if (isSavedCopy()) return;
-    if (router.recordConvictionCount((await getClient()).registry.convictions.length)) showPage();
+    if (router.recordConvictionCount(listKnownConvictions(await getClient()).length)) showPage();
   };
   void waitForHistoryChange(isWatching, applyConvictions).then(() => {
     router.recordHistoryChange();

@@ -36,6 +36,11 @@ export const OVERTAKEN: BidOutcome = {
   title: "Lost the lead",
   meaning: "Its funds were reserved and it led for a time, but it is no longer the leading bid.",
 };
+const WON: BidOutcome = {
+  tone: "success",
+  title: "Won",
+  meaning: "It was the leading bid when the auction closed, and the seller is paid.",
+};
 export const OUTBID: BidOutcome = {
   tone: "warning",
   title: "Outbid",
@@ -92,6 +97,16 @@ export async function fetchStanding(
     ({ result }) => result?.process === bid.process && result.slot === status.leader?.slot,
   );
   return { ...status, isLeading, isFinal: await isStatusFinal(client, bid.process, status) };
+}
+
+/** Returns what has become of a bid that took the lead, if `standing` is known. */
+export function applyStanding(
+  outcome: BidOutcome | undefined,
+  standing: Standing | undefined,
+): BidOutcome | undefined {
+  if (outcome !== LEADING || !standing) return outcome;
+  if (!standing.isLeading) return OVERTAKEN;
+  return standing.isFinal ? WON : LEADING;
 }
 
 export function renderStanding({ phase, isLeading, isFinal, leader, slot }: Standing): HTMLElement {

@@ -1,6 +1,7 @@
 /** Why a cascade lacks some of its results. */
 
 import { type Client, type Hex, isPaused } from "@veract/sdk";
+import { isProcessPaused } from "../../sdk/typescript/src/client/control.js";
 import type { Step } from "./cascade.js";
 import { type Content, createElement } from "./dom.js";
 import { renderProcessLink } from "./format.js";
@@ -13,6 +14,8 @@ export interface Delay {
   badge: string;
   title: string;
   explanations: Content[];
+  /** Whether a pause holds a message, so that the cascade cannot settle until a resume. */
+  hasPause?: boolean;
 }
 
 /** A missing result shows that a message is in progress only while the compute units answer. */
@@ -54,7 +57,13 @@ export async function describeDelay(client: Client, steps: Step[]): Promise<Dela
   const explanations = (
     await Promise.all(examined.map((process) => describeHold(client, process)))
   ).flat();
-  return explanations.length > 0
-    ? { badge: "held", title: "Its messages are held", explanations }
-    : undefined;
+  if (explanations.length === 0) return undefined;
+  const senders = steps.flatMap(({ result, parent }) =>
+    result ? [] : (processes.get(parent) ?? []),
+  );
+  const pauses = examined
+    .filter((process) => senders.includes(process))
+    .map((process) => isProcessPaused(client, process));
+  const hasPause = (await Promise.all(pauses)).includes(true);
+  return { badge: "held", title: "Its messages are held", explanations, hasPause };
 }

@@ -6,6 +6,9 @@ import { type Content, createElement, renderCollapsed } from "./dom.js";
 /** Its message needs no explanation. */
 export class ReadableError extends Error {}
 
+export const HELD_CASCADE =
+  "A pause holds a message of this cascade, so it has not settled. Try again after the process is resumed.";
+
 const FILE_EXPLANATIONS: [RegExp, string][] = [
   [/not a Veract proof file/, "This is not a bundle, assignment or fraud proof."],
   [/network id of the file/, "The file belongs to another network than the one that you trust."],

@@ -6,6 +6,15 @@ import { getClient } from "./network.js";
 
 const CHECK_INTERVAL_MS = 1000;
 
+export function waitForNextCheck(): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, CHECK_INTERVAL_MS));
+}
+
+/** Returns whether `error` says that the network has lost a record of a client's registry. */
+export function isRecordLost(error: unknown): boolean {
+  return String(error).includes(RESTORE_REMEDY);
+}
+
 /**
  * Resolves after a recovery, or once another network has the serving node's address. Until then it
  * calls `onCheck` after each check, which may have found convictions.
@@ -26,10 +35,9 @@ export async function waitForHistoryChange(
     return recoveryEpoch !== (firstEpoch ??= recoveryEpoch);
   };
   // Other failures are outages, which the pages report.
-  const isRecordLost = (error: unknown): boolean => String(error).includes(RESTORE_REMEDY);
   while (!(isWatching() && (await hasChanged().catch(isRecordLost)))) {
     await onCheck();
-    await new Promise((resolve) => setTimeout(resolve, CHECK_INTERVAL_MS));
+    await waitForNextCheck();
   }
 }
 

@@ -3,13 +3,13 @@
 import {
   Client,
   computeNetworkId,
+  type Conviction,
   decodeBase64,
   decodeGenesis,
   type Genesis,
   getSpawn,
   type HashedEntry,
   type Hex,
-  type Registry,
 } from "@veract/sdk";
 import { raceWithTimeout } from "../../sdk/typescript/src/client/gateway-pool.js";
 import { type Code, parseDescription, UNKNOWN_CODE } from "./code.js";
@@ -76,7 +76,7 @@ export function getGatewayUrl(): string {
 }
 
 export function getClient(): Promise<Client> {
-  client ??= Client.connect({
+  client ??= Client.create({
     genesis: getEmbeddedGenesis(),
     gatewayUrls: [getGatewayUrl()],
     timeoutMs: REQUEST_TIMEOUT_MS,
@@ -84,13 +84,13 @@ export function getClient(): Promise<Client> {
   return client;
 }
 
-/** Returns the registry of the network of `genesis` that this page has verified. It makes no request. */
-export async function findKnownRegistry(genesis: Genesis): Promise<Registry | undefined> {
-  return isServedNetwork(genesis) ? (await getClient()).registry : undefined;
+/** Returns the convictions that `client` has verified, which are none before its first answer. */
+export function listKnownConvictions({ registry }: Client): readonly Conviction[] {
+  return registry.version > 0n ? registry.convictions : [];
 }
 
 export function connectExportClient(): Promise<Client> {
-  return Client.connect({
+  return Client.create({
     genesis: getEmbeddedGenesis(),
     gatewayUrls: [getGatewayUrl()],
     timeoutMs: EXPORT_TIMEOUT_MS,

@@ -2,6 +2,7 @@
 
 import {
   computeNetworkId,
+  type FileHistory,
   type Hex,
   type Level,
   ModuleInterface,
@@ -15,7 +16,14 @@ import {
   renderRivals,
   renderTrusts,
 } from "./account.js";
-import { findNeighborOutcome, LEADING, OVERTAKEN, renderStanding, type Standing } from "./bid.js";
+import {
+  applyStanding,
+  findNeighborOutcome,
+  LEADING,
+  OVERTAKEN,
+  renderStanding,
+  type Standing,
+} from "./bid.js";
 import { findBidOutcome, listAnswers, renderOutcome, renderTimeline } from "./cascade.js";
 import { type Code, selectOutputCode, UNKNOWN_CODE } from "./code.js";
 import {
@@ -30,7 +38,7 @@ import {
   type Tone,
 } from "./dom.js";
 import { describeEffects } from "./effects.js";
-import { explainInvalidFile, renderDetails } from "./errors.js";
+import { explainInvalidFile, HELD_CASCADE, renderDetails } from "./errors.js";
 import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
 import { getModuleName, isServedNetwork } from "./network.js";
 import { renderReportControls } from "./report.js";
@@ -44,6 +52,31 @@ const LEVEL_DESCRIPTIONS: Record<Level, string> = {
     "This browser checked every signature and replayed from a state that a committee signed.",
 };
 
+const ENDED_HISTORY =
+  "The file is of a history that has ended: the network has recovered from a loss of data since it was written.";
+/** How the history changes a valid verdict. Only the current one is a success. */
+const HISTORY_NOTICES: Record<FileHistory, { tone: Tone; title?: string; text: string }> = {
+  current: {
+    tone: "success",
+    text: "It is of the network's current history. A restore after this check is not covered.",
+  },
+  unchecked: {
+    tone: "neutral",
+    text: "Later restores are not covered, because the network was not reached. One may have erased what this file shows.",
+  },
+  kept: { tone: "neutral", text: `${ENDED_HISTORY} The current history has kept what it shows.` },
+  ended: {
+    tone: "warning",
+    title: "No verdict on the current history",
+    text: `${ENDED_HISTORY} Its signatures are valid, but the current history does not confirm it.`,
+  },
+  lost: {
+    tone: "failure",
+    title: "Not in the current history",
+    text: `${ENDED_HISTORY} Its signatures are valid, but the network has lost its slots, and may have bound them to other messages. This report shows only what happened before that.`,
+  },
+};
+
 type ResultOf<Kind> = TaskResult & { kind: Kind };
 
 function renderPart(title: string, ...children: Content[]): HTMLElement {
@@ -51,10 +84,7 @@ function renderPart(title: string, ...children: Content[]): HTMLElement {
 }
 
 /** Names what was checked, under which genesis and when. */
-function describeInput(
-  task: Task,
-  { fileHash, trustsAdministrators, recoveryEpoch }: TaskResult,
-): Fields {
+function describeInput(task: Task, { fileHash, trustsAdministrators }: TaskResult): Fields {
   const subject: Fields =
     task.kind === "file"
       ? {
@@ -71,13 +101,6 @@ function describeInput(
       "Also trusts":
         "Every past administrator key, because no majority of the storage nodes of the genesis has certified the file.",
     }),
-    // Epochs order histories. Versions do not, because a restore can lose records.
-    ...(task.kind === "file" &&
-      recoveryEpoch !== undefined &&
-      recoveryEpoch < (task.recoveryEpoch ?? 0n) && {
-        Warning:
-          "The file is of a history that has ended: the network has recovered from a loss of data since it was written, and may have bound its slots to other messages.",
-      }),
     Checked: formatTime(Date.now() * 1000),
   };
 }
@@ -96,18 +119,14 @@ function createCodeLookup({ descriptions }: TaskResult): (module: Hex | null) =>
 }
 
 function renderLimits(
-  { nodeNames, level }: ResultOf<"bundle" | "cascade">,
+  { nodeNames, level, history }: ResultOf<"bundle" | "cascade">,
   task: Task,
   trustedStates: TrustedState[],
   omissions: Content[][],
 ): Content[] {
   const revocations =
-    task.kind === "file" && level === "segment"
-      ? [
-          [
-            "Fraud proofs against the trusted states that the file omits, unless this tab has listed them. Its writer can omit any.",
-          ],
-        ]
+    history === "unchecked" && level === "segment"
+      ? [["Fraud proofs against the trusted states that the file omits. Its writer can omit any."]]
       : [];
   return [
     renderPart("This verdict trusts", renderTrusts(trustedStates, nodeNames, task.kind !== "file")),
@@ -165,7 +184,7 @@ function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Stand
       findNeighborOutcome(other, getCode(other.module)) === LEADING &&
       (other.answer?.slot ?? 0n) > answerSlot,
   );
-  const isOvertaken = bid === LEADING && (standing ? !standing.isLeading : successor !== undefined);
+  const isOvertaken = bid === LEADING && !standing && successor !== undefined;
   const lastSlot =
     task.kind === "file"
       ? evidence.lastSlot
@@ -189,7 +208,7 @@ function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Stand
       : "",
     renderPart(
       "The outcome",
-      renderOutcome(steps, isOvertaken ? OVERTAKEN : bid),
+      renderOutcome(steps, isOvertaken ? OVERTAKEN : applyStanding(bid, standing)),
       ...(standing && bid === LEADING
         ? [
             renderStanding(standing),
@@ -247,6 +266,17 @@ function renderReport(
   return report;
 }
 
+function renderValidReport(
+  history: FileHistory,
+  title: string,
+  summary: string,
+  input: Fields,
+  parts: Content[],
+): HTMLElement {
+  const notice = HISTORY_NOTICES[history];
+  return renderReport(notice.tone, notice.title ?? title, [summary, notice.text], input, parts);
+}
+
 export function renderNoVerdict(explanation: Content[]): HTMLElement {
   return renderNotice("warning", "No verdict", ...explanation);
 }
@@ -286,7 +316,9 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
         input,
       );
     case "inconclusive": {
-      const explanation = "Data or this browser's resources were unavailable.";
+      const explanation = result.reason.endsWith(" is paused")
+        ? HELD_CASCADE
+        : "Data or this browser's resources were unavailable.";
       return renderReport(
         "warning",
         "No verdict",
@@ -296,10 +328,10 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
     }
     case "cascade":
     case "bundle":
-      return renderReport(
-        "success",
+      return renderValidReport(
+        result.history,
         `Verified at trust level: ${result.level}`,
-        [LEVEL_DESCRIPTIONS[result.level]],
+        LEVEL_DESCRIPTIONS[result.level],
         input,
         result.kind === "bundle"
           ? renderBundle(result, task)
@@ -312,21 +344,19 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
           renderFields(describeEntry(entry, UNKNOWN_CODE)),
         ),
       );
-      return renderReport(
-        "success",
+      return renderValidReport(
+        result.history,
         "Valid assignment",
-        [
-          "A majority of storage nodes certified these slots. Nothing was replayed, so the outcome is not proved.",
-        ],
+        "A majority of storage nodes certified these slots. Nothing was replayed, so the outcome is not proved.",
         input,
         parts,
       );
     }
     case "fraud_proof":
-      return renderReport(
-        "success",
+      return renderValidReport(
+        result.history,
         `Valid fraud proof: ${result.fraud.replaceAll("_", " ")}`,
-        ["The signatures in this file contradict each other or a replay."],
+        "The signatures in this file contradict each other or a replay.",
         input,
         [renderFields(describeFraud(result, result.nodeNames))],
       );

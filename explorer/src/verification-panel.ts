@@ -12,6 +12,7 @@ import {
 } from "./dom.js";
 import { type Download, renderDownload } from "./download.js";
 import { renderError } from "./errors.js";
+import { findFileHistory, type NetworkState } from "./file-history.js";
 import { formatCount } from "./format.js";
 import {
   connectExportClient,
@@ -51,8 +52,14 @@ export class VerificationPanel {
     this.element.replaceChildren(...content);
   }
 
-  /** Runs the task that `loadTask` returns. The result is undefined if it was stopped or not loaded. */
-  async runTask(loadTask: () => Task | Promise<Task>): Promise<TaskResult | undefined> {
+  /**
+   * Runs the task that `loadTask` returns, and compares a valid file with `network`. The result is
+   * undefined if it was stopped or not loaded.
+   */
+  async runTask(
+    loadTask: () => Task | Promise<Task>,
+    network?: Promise<NetworkState | undefined>,
+  ): Promise<TaskResult | undefined> {
     const bar = createElement("progress", { "aria-label": "Verification progress" });
     const label = createElement("span", { class: "note" }, "Starting…");
     const cancelButton = renderButton("Cancel", () => this.showContent(renderNote("Cancelled.")));
@@ -67,6 +74,8 @@ export class VerificationPanel {
         bar.value = completed / total;
         label.textContent = `${PHASE_LABELS[phase]}: ${formatCount(completed)} of ${formatCount(total)}`;
       });
+      if (task.kind === "file" && "recoveryEpoch" in result)
+        result.history = await findFileHistory(await network, result);
       const standing = task.kind === "file" ? undefined : await loadStanding(result);
       signal.throwIfAborted();
       this.showContent(renderResult(result, task, standing));

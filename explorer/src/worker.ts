@@ -30,7 +30,7 @@ export type OnlineTarget =
   | { kind: "process"; process: Hex; slot: bigint }
   | { kind: "cascade"; process: Hex; messageId: Hex };
 export type Task = { genesis: Genesis } & (
-  | { kind: "file"; file: File; knownConvictions?: readonly Conviction[]; recoveryEpoch?: bigint }
+  | { kind: "file"; file: File; knownConvictions?: readonly Conviction[] }
   | (OnlineTarget & { gatewayUrl: string; level: Level })
 );
 type Conclusion = Verdict | { kind: "invalid" | "inconclusive" | "unreadable"; reason: string };
@@ -39,8 +39,6 @@ export type TaskResult = Conclusion & {
   fileHash?: Hex;
   /** Whether no majority of the storage nodes of the genesis has certified the file's registry. */
   trustsAdministrators?: boolean;
-  /** The recovery epoch of the file's registry, if the file is valid. */
-  recoveryEpoch?: bigint | undefined;
   /** Each module that was loaded, with its interface description if it has one. */
   descriptions?: Map<Hex, JsonValue | undefined>;
 };
@@ -63,34 +61,42 @@ async function verifyFile(
   const update = "nodeNames" in conclusion ? decode(proofFileCodec, bytes).registryUpdate : null;
   const trustsAdministrators =
     update !== null && !new Registry(genesis).hasCurrentQuorum(update.proof);
-  const epochs = (update?.records ?? []).flatMap(({ change }) =>
-    change.kind === "recovery" || change.kind === "restore" ? [change.epoch] : [],
-  );
   return {
     ...conclusion,
     fileHash: encodeHex(sha256(bytes)),
     trustsAdministrators,
-    recoveryEpoch: "nodeNames" in conclusion ? (epochs.at(-1) ?? 0n) : undefined,
   };
 }
 
 async function runTask(task: Task, options: ReplayOptions): Promise<TaskResult> {
   const { genesis } = task;
-  if (task.kind === "file") return verifyFile(genesis, task.file, { ...task, ...options });
-  const client = await Client.connect({ genesis, gatewayUrls: [task.gatewayUrl] });
+  if (task.kind === "file")
+    return verifyFile(genesis, task.file, { ...options, knownConvictions: task.knownConvictions });
+  const client = await Client.create({ genesis, gatewayUrls: [task.gatewayUrl] });
   const describeSlot = async (process: Hex, slot: bigint, module: Hex | null) => ({
     evidence: await readEvidence(client, process, slot, module),
     nodeNames: client.registry.nodes.map(({ name }) => name),
+    recoveryEpoch: client.registry.recoveryEpoch,
+    history: "current" as const,
+    positions: [],
   });
   if (task.kind === "process") {
-    const state = await verifyProcess(client, task.process, { ...task, ...options });
+    const state = await verifyProcess(client, task.process, {
+      ...options,
+      level: task.level,
+      slot: task.slot,
+    });
     return {
       kind: "bundle",
       ...state,
       ...(await describeSlot(state.process, state.slot, state.module)),
     };
   }
-  const cascade = await verifyCascade(client, task.messageId, { ...task, ...options });
+  const cascade = await verifyCascade(client, task.messageId, {
+    ...options,
+    level: task.level,
+    process: task.process,
+  });
   const [first] = cascade.messages;
   if (!first) throw new Error("the cascade has no message");
   const { entry, module } = first;

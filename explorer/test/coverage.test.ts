@@ -85,9 +85,12 @@ async function exportReport(context: TestContext, page: Page): Promise<[Page, st
 test("the reports of the loser and the winner differ, and a file says that it lacks the close", async (context) => {
   for (const [{ entry }, expectedText, expectedStanding] of [
     [loser, /Lost the lead[^]*lost At its latest slot/, /^the bid lost: .* bid of 900 in slot/],
-    [winner, /Took the lead[^]*won At its latest slot/, /^the bid won/],
+    [winner, /Won\s+It was the leading bid[^]*won At its latest slot/, /^the bid won/],
   ] as const) {
     const page = await verifyOnline(context, `message/${entry.messageId}`);
+    const title = entry === winner.entry ? "Won" : "Lost the lead";
+    // The page's own headline, and that of the verdict.
+    await page.locator("strong").getByText(title, { exact: true }).nth(1).waitFor();
     const [report, texts] = await exportReport(context, page);
     for (const text of texts) assert.match(text, expectedText);
     await saveScreenshot(report, `report-of-slot-${entry.slot}`);

@@ -232,6 +232,12 @@ test("a bid verifies over plain HTTP, where the browser has no WebCrypto", async
   await page.getByText("Verified at trust level: full").waitFor();
 });
 
+test("slot 0 shows the first slot", async (context) => {
+  const page = await openPage(context, browser, `${url}#/process/${auction}/0`);
+  await page.getByText("Slots start at 1").waitFor();
+  await page.getByText("State at slot 1", { exact: true }).waitFor();
+});
+
 test("a malformed address is explained", async (context) => {
   const page = await openPage(context, browser, `${url}#/process/${auction}/abc`);
   await page.getByText("A slot is a whole number from 1.").waitFor();

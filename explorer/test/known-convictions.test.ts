@@ -1,4 +1,4 @@
-/** The convictions that a tab has seen apply to its files. A mock serves the registry of a test vector. */
+/** The convictions of the serving node apply to a page's files. A mock serves the registry of a test vector. */
 
 import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
@@ -33,7 +33,7 @@ const storageKeys = new Map(
 const readVector = (name: string) =>
   decode(proofFileCodec, decodeHex(vectors.files.find((file) => file.name === name)?.file ?? ""));
 
-test("a file that omits a revocation fails once the tab has seen it", async (context) => {
+test("a file that omits a revocation fails once the node supplies it", async (context) => {
   const revoked = readVector("refused: revoked checkpoint");
   assert(revoked.registryUpdate);
   const proof = encodeBase64(encode(registryUpdateCodec, revoked.registryUpdate));
@@ -46,12 +46,11 @@ test("a file that omits a revocation fails once the tab has seen it", async (con
     "{{genesis}}",
     encodeBase64(encode(genesisCodec, genesis)),
   );
+  let hasRegistry = false;
   const url = await startServer(context, (request, response) => {
     if (request.url === "/") response.writeHead(200, { "content-type": "text/html" }).end(html);
-    else if (request.url?.startsWith("/v1/registry"))
+    else if (hasRegistry && request.url?.startsWith("/v1/registry"))
       response.end(JSON.stringify({ network_id: networkId, time: Date.now() * 1000, proof }));
-    else if (request.url === "/v1/network")
-      response.end(JSON.stringify({ registry_version: records.length + 1, nodes: [], lanes: [] }));
     else response.writeHead(503).end(JSON.stringify({ kind: "unavailable", error: "mock" }));
   });
 
@@ -64,9 +63,7 @@ test("a file that omits a revocation fails once the tab has seen it", async (con
     /does not cover[^]*Fraud proofs against the trusted states that the file omits/,
   );
 
-  await page.getByRole("link", { name: "Fraud proofs" }).click();
-  await page.getByRole("row", { name: /compute-0/ }).waitFor();
-  await page.getByRole("link", { name: "Verify a file" }).click();
+  hasRegistry = true;
   await page.getByText("The file relies on compute units that a fraud proof has refuted").waitFor();
   assert.equal(await page.getByText("Verified at trust level").count(), 0);
 });

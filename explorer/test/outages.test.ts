@@ -1,12 +1,15 @@
 /** What pages say while messages are held, nodes fail or the network is restored. The tests run in order. */
 
 import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
 import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
 import { encodeBid } from "@veract/sdk/market";
-import { SecretKey } from "@veract/sdk";
+import { HistoryChangedError, SecretKey, verifyProofFileOnline } from "@veract/sdk";
 import { createMarket, TestCluster } from "../../sdk/typescript/test/support/cluster.js";
 import { readModule } from "../../sdk/typescript/test/support/fixtures.js";
-import { dropFiles, launchBrowser, openPage, saveScreenshot } from "./browser.js";
+import { dropFiles, launchBrowser, openPage, saveDownload, saveScreenshot } from "./browser.js";
 
 const browser = await launchBrowser();
 after(() => browser.close());
@@ -33,6 +36,19 @@ test("a bid that a pause holds names the paused process", async (context) => {
   await client.resume(operator, scope);
   await page.getByText("still leading").waitFor();
   assert.equal(await page.getByText("is paused").count(), 0);
+});
+
+test("the verdict and the download of a held bid name the pause without a timeout", async (context) => {
+  const scope = { kind: "process", process: escrow.process } as const;
+  await client.pause(operator, scope);
+  context.after(() => client.resume(operator, scope));
+  const { messageId } = await client.sendMessage(bidder, auction, encodeBid(escrow, 205n));
+  const page = await openPage(context, browser, `${url}#/message/${messageId}`);
+  await page.getByRole("heading", { name: "held" }).waitFor();
+  for (const [index, name] of ["Verify", "Download bundle"].entries()) {
+    await page.getByRole("button", { name }).click();
+    await page.getByText("A pause holds a message").nth(index).waitFor({ timeout: 15_000 });
+  }
 });
 
 test("a held bid is not settled by a later response with fewer results", async (context) => {
@@ -184,6 +200,55 @@ test("a file is of an ended history although its registry is as long as the curr
   await dropFiles(page, { "current.bundle": await reader.downloadBundle(process, 2n) });
   await page.locator(".report", { hasText: "current.bundle" }).waitFor();
   assert.equal(await page.getByText("a history that has ended").count(), 0);
+});
+
+test("no file that a restore has erased is valid, however its page was opened", async (context) => {
+  const [key, writer] = [SecretKey.generate(), await cluster.connectClient()];
+  const { process } = await writer.spawnProcess(key, await readModule("counter"));
+  const keptBundle = await writer.downloadBundle(process, 1n);
+  const restoreNetwork = await cluster.backUp();
+  const path = join(cluster.directory, "lost.assignment");
+  const keyFile = join(cluster.directory, "administrator.key");
+  const sent = await cluster.runCommand("send", process, "--key", keyFile, "--out", path);
+  const { message_id: messageId } = JSON.parse(sent.stdout) as { message_id: string };
+  const files = {
+    "lost.assignment": await readFile(path),
+    "lost.bundle": await writer.downloadBundle(process, 2n),
+    "lost-cascade.bundle": await writer.downloadCascadeBundle(messageId),
+    "kept.bundle": keptBundle,
+  };
+  const openFiles = async (pageUrl: string) => {
+    const page = await openPage(context, browser, pageUrl);
+    await page.getByLabel("Network id").fill(client.registry.networkId);
+    await dropFiles(page, files);
+    return page;
+  };
+  const earlierPage = await openFiles(`${url}#/file`);
+  await earlierPage.locator(".success", { hasText: "All 4 files are valid" }).waitFor();
+  assert.equal((await verifyProofFileOnline(writer, keptBundle)).history, "current");
+  const copyPath = join(cluster.directory, "explorer.html");
+  await saveDownload(earlierPage, "Save a copy", copyPath);
+  await restoreNetwork();
+
+  for (const page of [earlierPage, await openFiles(`${url}#/file`)]) {
+    await page.getByText("Not valid or not checked: 3 of 4 files").waitFor();
+    assert.equal(await page.getByText("Not in the current history").count(), 3);
+    assert.equal(await page.getByText("The current history has kept").count(), 1);
+    assert.equal(await page.locator(".notice.success").count(), 0);
+  }
+  const copy = await openFiles(pathToFileURL(copyPath).href);
+  await copy.getByText("All 4 files are valid").waitFor();
+  assert.equal(await copy.getByText("Later restores are not covered").count(), 4);
+  assert.equal(await copy.locator(".notice.success").count(), 0);
+
+  const reader = await cluster.connectClient();
+  // Another message takes the lost slot.
+  await reader.sendMessage(key, process, "other");
+  for (const [name, file] of Object.entries(files)) {
+    const verification = verifyProofFileOnline(reader, file);
+    if (name.startsWith("lost")) await assert.rejects(verification, HistoryChangedError, name);
+    else assert.equal((await verification).history, "kept");
+  }
 });
 
 test("a page says that another network has taken its node's address", async (context) => {

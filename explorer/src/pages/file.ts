@@ -1,4 +1,4 @@
-/** Verifies dropped proof files without any request. */
+/** Verifies dropped proof files, and compares them with the current history if a node serves the page. */
 
 import { computeNetworkId, describeError, type Genesis, isHex, parseGenesis } from "@veract/sdk";
 import {
@@ -12,8 +12,10 @@ import {
   renderNotice,
   renderSection,
 } from "../dom.js";
+import { hasStateChanged, loadNetworkState, type NetworkState } from "../file-history.js";
 import { escapeText } from "../format.js";
-import { findEmbeddedGenesis, getGatewayUrl, isSavedCopy, findKnownRegistry } from "../network.js";
+import { waitForNextCheck } from "../history.js";
+import { findEmbeddedGenesis, getGatewayUrl, isSavedCopy } from "../network.js";
 import { renderNoVerdict } from "../verdict.js";
 import { VerificationPanel } from "../verification-panel.js";
 
@@ -86,35 +88,67 @@ class VerdictList {
     const tasks = files.map((file) => ({ file, panel: new VerificationPanel(true) }));
     const panels = (this.#panels = tasks.map(({ panel }) => panel));
     const genesis = await loadGenesis().catch(describeError);
-    const registry = typeof genesis === "string" ? undefined : await findKnownRegistry(genesis);
     if (this.#panels !== panels) return;
     if (typeof genesis === "string") {
       this.element.append(createElement("div", { role: "status" }, renderNoVerdict([genesis])));
       return;
     }
+    const loading = loadNetworkState(genesis);
     const unverifiedNames = [];
+    let isCurrent = true;
     for (const { file, panel } of tasks) {
       this.element.append(panel.element);
-      const result = await panel.runTask(() => ({
-        kind: "file",
-        genesis,
-        file,
-        knownConvictions: registry?.convictions ?? [],
-        recoveryEpoch: registry?.recoveryEpoch ?? 0n,
-      }));
+      const loadTask = async () => {
+        const knownConvictions = (await loading)?.convictions;
+        return { kind: "file", genesis, file, knownConvictions } as const;
+      };
+      const result = await panel.runTask(loadTask, loading);
       if (this.#panels !== panels) return;
-      if (!result || "reason" in result) unverifiedNames.push(escapeText(file.name));
+      const history = result && "history" in result ? result.history : undefined;
+      if (!history || history === "lost" || history === "ended")
+        unverifiedNames.push(escapeText(file.name));
+      isCurrent &&= history === "current";
     }
-    if (files.length > 1) this.element.prepend(renderSummary(files.length, unverifiedNames));
+    if (files.length > 1)
+      this.element.prepend(renderSummary(files.length, unverifiedNames, isCurrent));
     this.element.querySelector("strong")?.scrollIntoView({ block: "nearest" });
+    const state = await loading;
+    if (state && files.length > 0 && (await this.#waitForChange(genesis, state, panels)))
+      void this.verifyFiles(files, () => Promise.resolve(genesis));
+  }
+
+  /** Returns true once a recovery or conviction outdates `panels`, and false once they are replaced. */
+  async #waitForChange(
+    genesis: Genesis,
+    previous: NetworkState,
+    panels: VerificationPanel[],
+  ): Promise<boolean> {
+    for (;;) {
+      await waitForNextCheck();
+      const state = document.hidden ? undefined : await loadNetworkState(genesis);
+      if (this.#panels !== panels) return false;
+      if (state && hasStateChanged(previous, state)) return true;
+    }
   }
 }
 
-function renderSummary(fileCount: number, unverifiedNames: string[]): HTMLElement {
-  if (unverifiedNames.length === 0)
-    return renderNotice("success", `All ${fileCount} files are valid`);
-  const title = `Not valid or not checked: ${unverifiedNames.length} of ${fileCount} files`;
-  return renderNotice("failure", title, unverifiedNames.join(", "));
+function renderSummary(
+  fileCount: number,
+  unverifiedNames: string[],
+  isCurrent: boolean,
+): HTMLElement {
+  if (unverifiedNames.length > 0) {
+    const title = `Not valid or not checked: ${unverifiedNames.length} of ${fileCount} files`;
+    return renderNotice("failure", title, unverifiedNames.join(", "));
+  }
+  const title = `All ${fileCount} files are valid`;
+  return isCurrent
+    ? renderNotice("success", title)
+    : renderNotice(
+        "neutral",
+        title,
+        "Not all are known to be of the current history. Each verdict says more.",
+      );
 }
 
 function renderGenesisNotice(file: File, isAdopted: boolean): HTMLElement {
@@ -127,13 +161,7 @@ function renderGenesisNotice(file: File, isAdopted: boolean): HTMLElement {
   );
 }
 
-export interface FilePage {
-  element: HTMLElement;
-  /** Replaces the verdicts on the chosen files. */
-  verifyFiles: () => void;
-}
-
-export function renderFilePage(): FilePage {
+export function renderFilePage(): HTMLElement {
   const verdicts = new VerdictList();
   let genesisFile: File | undefined;
   let proofFiles: File[] = [];
@@ -197,7 +225,9 @@ export function renderFilePage(): FilePage {
     {},
     renderHeading("Verify a file"),
     renderNote(
-      "The file stays in this browser, and verification makes no request. ",
+      isSavedCopy()
+        ? "This copy makes no request, so its verdicts do not cover later restores or fraud proofs. "
+        : "The file stays in this browser. The page asks its node only for later restores and fraud proofs. ",
       isSavedCopy() ? "" : saveLink,
     ),
     renderSection(
@@ -223,5 +253,5 @@ export function renderFilePage(): FilePage {
     event.preventDefault();
     void chooseFiles(files);
   });
-  return { element: page, verifyFiles };
+  return page;
 }

@@ -11,19 +11,21 @@ import {
   renderTable,
 } from "../dom.js";
 import { renderDownload } from "../download.js";
+import { loadNetworkState } from "../file-history.js";
 import { formatCount, formatNodes, renderShortId, renderSlotLink } from "../format.js";
 import { LiveContent } from "../live.js";
+import { listKnownConvictions } from "../network.js";
 import { fetchNetworkReport, listNodeNames, loadRegistry } from "../registry.js";
 import { VerificationPanel } from "../verification-panel.js";
 
 async function renderProofs(client: Client, panel: VerificationPanel): Promise<Content[]> {
   const { registry, notice } = await loadRegistry(await fetchNetworkReport());
-  const { convictions, genesis } = registry;
+  const [{ genesis }, convictions] = [registry, listKnownConvictions(client)];
   const verifyProof = (hash: string) =>
     void panel.runTask(async () => {
       const bytes = new Uint8Array(await client.downloadFraudProof(hash));
       return { kind: "file", genesis, file: new File([bytes], `${hash}.proof`) };
-    });
+    }, loadNetworkState(genesis));
   const latestFirst = convictions.toReversed();
   const rows = latestFirst.map(({ proof, version, culprits, revokedCheckpoint: revoked }) => ({
     Proof: renderShortId(proof),

@@ -7,7 +7,7 @@ import {
   type HashedEntry,
   type Hex,
 } from "@veract/sdk";
-import { fetchStanding, LEADING, renderStanding } from "../bid.js";
+import { applyStanding, type BidOutcome, fetchStanding, LEADING, renderStanding } from "../bid.js";
 import { findBidOutcome, renderOutcome, renderTimeline, type Step } from "../cascade.js";
 import { type Code, selectOutputCode, UNKNOWN_CODE } from "../code.js";
 import { describeMessage } from "../content.js";
@@ -24,6 +24,7 @@ import {
   renderSection,
 } from "../dom.js";
 import { describeEffects } from "../effects.js";
+import { HELD_CASCADE, ReadableError } from "../errors.js";
 import { formatCount, renderMessageLink, renderOutput } from "../format.js";
 import { LiveContent } from "../live.js";
 import { findFixedModule, findModule, getModuleCode } from "../network.js";
@@ -154,10 +155,17 @@ export async function renderMessagePage(
     placeholder: [],
     getKey: () => "",
   });
-  const loadStanding = async () =>
-    findBidOutcome(view.steps) === LEADING
-      ? [renderStanding(await fetchStanding(client, entry, view.steps))]
-      : [];
+  /** The headline. It follows the auction once the bid has taken the lead. */
+  let outcome: BidOutcome | undefined;
+  const loadStanding = async () => {
+    if (findBidOutcome(view.steps) !== LEADING) return [];
+    const current = await fetchStanding(client, entry, view.steps);
+    const previous = outcome;
+    outcome = applyStanding(LEADING, current);
+    if (outcome !== previous) summary.reload();
+    return [renderStanding(current)];
+  };
+  let currentDelay: Delay | undefined;
   const standing = new LiveContent(loadStanding, { placeholder: [], isVolatile: true });
 
   const renderSummary = (delay: Delay | undefined) => {
@@ -173,7 +181,9 @@ export async function renderMessagePage(
     return [
       renderHeading(name ? `Message: ${name}` : "Message", badge),
       delay ? renderNotice("warning", delay.title, ...delay.explanations) : "",
-      delay !== UNKNOWN_OUTCOME || findBidOutcome(view.steps) ? renderOutcome(view.steps) : "",
+      delay !== UNKNOWN_OUTCOME || findBidOutcome(view.steps)
+        ? renderOutcome(view.steps, outcome)
+        : "",
       renderFields(fields),
     ];
   };
@@ -181,22 +191,25 @@ export async function renderMessagePage(
     if (!view.isSettled) await view.reloadSteps();
     timeline.reload();
     standing.reload();
-    return renderSummary(view.isSettled ? undefined : await describeDelay(client, view.steps));
+    currentDelay = view.isSettled ? undefined : await describeDelay(client, view.steps);
+    return renderSummary(currentDelay);
   };
   // The slot needs no compute unit, so it is shown while the results are unavailable.
-  const summary = new LiveContent(reloadSummary, {
+  const summary: LiveContent = new LiveContent(reloadSummary, {
     placeholder: renderSummary(UNKNOWN_OUTCOME),
     keepsPlaceholder: true,
-    getKey: () => (view.isSettled ? "settled" : undefined),
+    getKey: () => (view.isSettled ? (outcome?.title ?? "") : undefined),
   });
 
   const account = createAccount(client, entry, module, code);
   const verification = new VerifySection(
     () => ({ kind: "cascade", messageId, process }),
-    async (client, level) => ({
-      name: `${messageId}-${level}.bundle`,
-      content: await client.downloadCascadeBundle(messageId, { process, level }),
-    }),
+    async (client, level) => {
+      // The node would wait for the settlement until its timeout.
+      if (currentDelay?.hasPause) throw new ReadableError(HELD_CASCADE);
+      const content = await client.downloadCascadeBundle(messageId, { process, level });
+      return { name: `${messageId}-${level}.bundle`, content };
+    },
   );
   return [
     summary.element,

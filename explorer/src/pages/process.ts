@@ -53,7 +53,7 @@ export class ProcessPage {
   }
 
   #getSlot = (): bigint => {
-    const slot = this.#requestedSlot ?? this.#lastSlot;
+    const slot = this.#requestedSlot === 0n ? 1n : (this.#requestedSlot ?? this.#lastSlot);
     return slot < this.#lastSlot ? slot : this.#lastSlot;
   };
 
@@ -79,6 +79,9 @@ export class ProcessPage {
         "Last slot": formatCount(this.#lastSlot),
         Committee: formatNodes(listNodeNames(registry), registry.getCommittee(getShard(process))),
       }),
+      this.#requestedSlot === 0n
+        ? renderNotice("warning", "Slots start at 1, so this page shows the first.")
+        : "",
       isBeyondLog
         ? renderNotice(
             "warning",

@@ -6,10 +6,11 @@ export { Client, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
 export { type Cursor, formatCursor, HistoryChangedError, type Start } from "./client/cursor.js";
 export { findFirstEntry, readEntries, readEvidence } from "./client/evidence.js";
+export { verifyProofFileOnline } from "./client/file-history.js";
 export type { Health, Problem } from "./client/health.js";
 export { readInterface } from "./client/interface.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
-export type { ResultRange, ResultSubscription } from "./client/results.js";
+export type { ResultFilter, ResultRange, ResultSubscription } from "./client/results.js";
 export type { ProcessFilter } from "./client/search.js";
 export {
   type ControlOptions,
@@ -87,7 +88,7 @@ export {
   selectRivals,
 } from "./verifier/evidence.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
-export { type Verdict, verifyProofFile } from "./verifier/proof-file.js";
+export { type FileHistory, type Verdict, verifyProofFile } from "./verifier/proof-file.js";
 export type { Progress, ReplayedSlot, ReplayOptions } from "./verifier/replay.js";
 export type { TrustedState } from "./verifier/start.js";
 export type { CodeHistory } from "./vm/process.js";

@@ -3,6 +3,7 @@
 import type { Client } from "./client/client.js";
 import { InvalidInputError } from "./errors.js";
 import { readVarint } from "./interface/scalars.js";
+import { type OptionSchema, parseOptions } from "./options.js";
 import { concatenateBytes, decodeHex, type Hex } from "./protocol/bytes.js";
 import { Reader } from "./protocol/codec.js";
 import type { SecretKey } from "./protocol/keys.js";
@@ -43,6 +44,13 @@ export interface Listing {
   /** In microseconds since the Unix epoch. */
   deadline?: bigint;
 }
+
+const LISTING_OPTIONS: OptionSchema<Listing> = {
+  lotNumber: "a number or a bigint",
+  seller: "a string",
+  priceBot: "a string",
+  deadline: "a number or a bigint",
+};
 
 type Field = Hex | number | bigint;
 
@@ -131,7 +139,8 @@ export class Market {
     });
   }
 
-  spawnAuction({ lotNumber, seller, priceBot, deadline }: Listing): Promise<Hex> {
+  async spawnAuction(listing: Listing): Promise<Hex> {
+    const { lotNumber, seller, priceBot, deadline } = parseOptions(listing, LISTING_OPTIONS);
     const { auction, escrow } = this.modules;
     return this.#spawnProcess(auction, [
       auction,

@@ -1,6 +1,7 @@
 /** The client. It returns only values that it has verified, unless a method says otherwise. */
 
 import { ensure, ensureEqual, StaleAnswerError, UnavailableError } from "../errors.js";
+import { type OptionSchema, parseOptions, selectOptions } from "../options.js";
 import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
@@ -38,7 +39,13 @@ import {
   settleControl,
   type SpawnOverrides,
 } from "./control.js";
-import { decodeField, type GatewayRequest, MAX_CASCADE_JSON_BYTES } from "./gateway.js";
+import {
+  decodeField,
+  type GatewayRequest,
+  MAX_CASCADE_JSON_BYTES,
+  REQUEST_OPTIONS,
+} from "./gateway.js";
+import { isGatewayFailure } from "./gateway-pool.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
   type LogEntries,
@@ -48,12 +55,14 @@ import {
   type SubscribeOptions,
 } from "./log.js";
 import { restoreProof } from "./published-proof.js";
-import { getMessagePath, getProcessPath, validateId, validateSlot } from "./paths.js";
-import { defineMessageRule, defineReadRule } from "./refusals.js";
+import { getMessagePath, getProcessPath, validateId } from "./paths.js";
+import { defineMessageRule, defineReadRule, fetchCurrentRegistry } from "./refusals.js";
 import { changePolicy } from "./policy.js";
 import { type FeedItem, type FeedOptions, readProcessFeed } from "./process-feed.js";
 import {
-  readResults,
+  isMatch,
+  readResultPage,
+  RESULT_RANGE_OPTIONS,
   type ResultRange,
   type ResultSubscription,
   subscribeResults,
@@ -61,12 +70,15 @@ import {
 import { findProcesses, type ProcessFilter } from "./search.js";
 import {
   awaitSubmission,
+  CONTROL_OPTIONS,
   type ControlOptions,
   copyArguments,
+  MESSAGE_OPTIONS,
   type MessageOptions,
   signControl,
   signMessage,
   signSpawn,
+  SPAWN_OPTIONS,
   type SpawnOptions,
 } from "./signing.js";
 
@@ -76,6 +88,9 @@ export interface ReadOptions {
   /** Default: the gateway's latest slot, which must not precede one that this client has seen. */
   slot?: bigint;
 }
+
+const READ_OPTIONS: OptionSchema<ReadOptions> = { slot: "a bigint" };
+const BUNDLE_OPTIONS = { slot: "a bigint", level: '"segment" or "full"' } as const;
 
 function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex): HashedEntry {
   const entry = checkAssignment(context, decodeField(assignmentCodec, json)).find(
@@ -101,10 +116,26 @@ export class Client {
   }
 
   /** Creates a client. Given a genesis, it makes no request until its first use. */
-  static async connect(options: ConnectOptions): Promise<Client> {
+  static async create(options: ConnectOptions): Promise<Client> {
     return new Client(await Connection.open(options));
   }
 
+  /**
+   * Creates a client and loads the registry. If that fails for a third of `timeoutMs`, later calls
+   * load it, so that `readHealth` works in an outage.
+   */
+  static async connect(options: ConnectOptions): Promise<Client> {
+    const connection = await Connection.open(options);
+    const signal = AbortSignal.timeout(Math.ceil(connection.pool.timeoutMs / 3));
+    await connection.pool
+      .runOperation((gateway) => connection.refreshRegistry(gateway), { signal })
+      .catch((error: unknown) => {
+        if (!isGatewayFailure(error)) throw error;
+      });
+    return new Client(connection);
+  }
+
+  /** The registry as of the last refresh. Before the first, reading its `convictions` throws. */
   get registry(): Registry {
     return this.#connection.registry;
   }
@@ -113,6 +144,14 @@ export class Client {
     return this.#connection.pool.runOperation((gateway) =>
       this.#connection.refreshRegistry(gateway),
     );
+  }
+
+  /** Like {@link refreshRegistry}, and a storage majority confirms that no certified record is missing. */
+  getCurrentRegistry(): Promise<Registry> {
+    return this.#connection.pool.runOperation(async (gateway) => {
+      await this.#connection.refreshRegistry(gateway);
+      return fetchCurrentRegistry(this.#connection, gateway);
+    });
   }
 
   /** Returns the network's time in milliseconds since the Unix epoch, even if this machine's is wrong. */
@@ -156,11 +195,21 @@ export class Client {
     module: Uint8Array | Hex,
     options?: SpawnOptions & SpawnOverrides,
   ): Promise<{ process: Hex; outcome: Outcome }> {
+    options = parseOptions(options, {
+      ...SPAWN_OPTIONS,
+      allowFinal: "a boolean",
+      allowMissing: "a boolean",
+    });
     [module, options] = copyArguments(module, options);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     await checkSpawn(this, module, options);
     const { entry, outcome } = await this.settleSigned(
-      await signSpawn(this.registry, key, hash, await this.#addSigningTime(options)),
+      await signSpawn(
+        this.registry,
+        key,
+        hash,
+        await this.#addSigningTime(selectOptions(options, SPAWN_OPTIONS)),
+      ),
     );
     return { process: entry.process, outcome };
   }
@@ -175,10 +224,15 @@ export class Client {
     module: Uint8Array | Hex,
     options?: ControlOptions & { allowIncompatible?: boolean; allowFinal?: boolean },
   ): Promise<Cascade & { outcome: Outcome }> {
+    options = parseOptions(options, {
+      ...CONTROL_OPTIONS,
+      allowIncompatible: "a boolean",
+      allowFinal: "a boolean",
+    });
     [module, options] = copyArguments(module, options);
-    if (!options?.allowIncompatible) await checkUpgrade(this, process, module);
+    if (!options.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
-    if (!options?.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
+    if (!options.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
     return settleControl(
       this,
       await signControl(
@@ -186,7 +240,7 @@ export class Client {
         key,
         process,
         { kind: "upgrade", module: hash },
-        await this.#addSigningTime(options),
+        await this.#addSigningTime(selectOptions(options, CONTROL_OPTIONS)),
       ),
     );
   }
@@ -199,8 +253,12 @@ export class Client {
     key: SecretKey,
     process: Hex,
     controller: Hex | null,
-    { allowMissing = false } = {},
+    options?: MessageOptions & { allowMissing?: boolean },
   ): Promise<Cascade & { outcome: Outcome }> {
+    const { allowMissing, ...messageOptions } = parseOptions(options, {
+      ...MESSAGE_OPTIONS,
+      allowMissing: "a boolean",
+    });
     if (!allowMissing) await checkController(this, controller);
     return settleControl(
       this,
@@ -209,13 +267,18 @@ export class Client {
         key,
         process,
         { kind: "setController", controller },
-        await this.#addSigningTime(),
+        await this.#addSigningTime(messageOptions),
       ),
     );
   }
 
   /** Discards the memory and timers of `process`. Every later message fails. */
-  async retireProcess(key: SecretKey, process: Hex): Promise<Cascade & { outcome: Outcome }> {
+  async retireProcess(
+    key: SecretKey,
+    process: Hex,
+    options?: MessageOptions,
+  ): Promise<Cascade & { outcome: Outcome }> {
+    options = parseOptions(options, MESSAGE_OPTIONS);
     return settleControl(
       this,
       await signControl(
@@ -223,7 +286,7 @@ export class Client {
         key,
         process,
         { kind: "retire" },
-        await this.#addSigningTime(),
+        await this.#addSigningTime(options),
       ),
     );
   }
@@ -235,6 +298,7 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<HashedEntry> {
+    options = parseOptions(options, MESSAGE_OPTIONS);
     const bytes = encodePayload(payload);
     return this.submitSigned(
       await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
@@ -248,6 +312,7 @@ export class Client {
     payload: Payload,
     options?: MessageOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
+    options = parseOptions(options, MESSAGE_OPTIONS);
     const bytes = encodePayload(payload);
     return this.settleSigned(
       await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
@@ -285,7 +350,8 @@ export class Client {
   }
 
   /** Returns the certified entry of a message. Its target `process` speeds up the search. */
-  async findMessage(messageId: Hex, { process }: { process?: Hex } = {}): Promise<HashedEntry> {
+  async findMessage(messageId: Hex, options?: { process?: Hex }): Promise<HashedEntry> {
+    const { process } = parseOptions(options, { process: "a string" });
     return this.#fetchEntry(
       { path: getMessagePath(messageId), query: { process } },
       defineReadRule(this.#connection, { process }),
@@ -294,10 +360,11 @@ export class Client {
   }
 
   /** Returns a message's descendants so far, or with `wait` once they are settled. */
-  async readCascade(
-    messageId: Hex,
-    { process, wait = false }: { process?: Hex; wait?: boolean } = {},
-  ): Promise<Cascade> {
+  async readCascade(messageId: Hex, options?: { process?: Hex; wait?: boolean }): Promise<Cascade> {
+    const { process, wait = false } = parseOptions(options, {
+      process: "a string",
+      wait: "a boolean",
+    });
     return this.#fetchCascade(
       { path: `${getMessagePath(messageId)}/cascade`, query: { process } },
       defineReadRule(this.#connection, { process }),
@@ -327,7 +394,7 @@ export class Client {
   }
 
   /** Returns one page of the log. */
-  async readLog(process: Hex, range: LogRange = {}): Promise<LogEntries> {
+  async readLog(process: Hex, range?: LogRange): Promise<LogEntries> {
     const page = await this.#readFromKnownSlot(process, (slot) =>
       readLog(this.#connection, process, range, slot),
     );
@@ -336,50 +403,57 @@ export class Client {
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
-  subscribeLog(process: Hex, options: SubscribeOptions = {}): AsyncGenerator<HashedEntry, void> {
-    return this.#recordSlots(subscribeLog(this.#connection, process, options), options.signal);
+  subscribeLog(process: Hex, options?: SubscribeOptions): AsyncGenerator<HashedEntry, void> {
+    return this.#recordSlots(subscribeLog(this.#connection, process, options), options?.signal);
   }
 
-  /** Returns the attested results of a prefix of `range`, which is empty beyond the end of the log. */
-  async readResults(process: Hex, range: ResultRange = {}): Promise<AttestedResult[]> {
-    const results = await this.#readFromKnownSlot(process, (slot) =>
-      readResults(this.#connection, process, range, slot),
-    );
-    for (const result of results.slice(-1)) this.#recordSlot(result);
-    return results;
+  /** Returns the first attested results in `range` that match its filters. It is empty only if no stored one does. */
+  async readResults(process: Hex, range?: ResultRange): Promise<AttestedResult[]> {
+    const { tags, failed, ...start } = parseOptions(range, RESULT_RANGE_OPTIONS);
+    for (let remaining = start; ;) {
+      const results = await this.#readFromKnownSlot(process, (slot) =>
+        readResultPage(this.#connection, process, remaining, slot),
+      );
+      const last = results.at(-1);
+      if (!last) return [];
+      this.#recordSlot(last);
+      const matches = results.filter((result) => isMatch(result, { tags, failed }));
+      if (matches.length > 0 || last.slot === start.to) return matches;
+      remaining = { after: last, to: start.to };
+    }
   }
 
   /** Yields each slot's attested result once, in order, as the log grows. It survives failures like `subscribeLog`. */
   subscribeResults(
     process: Hex,
-    options: ResultSubscription = {},
+    options?: ResultSubscription,
   ): AsyncGenerator<AttestedResult, void> {
-    return this.#recordSlots(subscribeResults(this.#connection, process, options), options.signal);
+    return this.#recordSlots(subscribeResults(this.#connection, process, options), options?.signal);
   }
 
   /**
    * Yields the attested results of every process of an owner or a module, those of one process in
    * order. The committees sign that none is missing.
    */
-  readProcessFeed(options: FeedOptions): AsyncGenerator<FeedItem, void> {
-    return this.#recordSlots(readProcessFeed(this.#connection, options), options.signal);
+  readProcessFeed(options?: FeedOptions): AsyncGenerator<FeedItem, void> {
+    return this.#recordSlots(readProcessFeed(this.#connection, options), options?.signal);
   }
 
   /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */
-  findProcesses(filter: ProcessFilter = {}): AsyncGenerator<Hex, void> {
+  findProcesses(filter?: ProcessFilter): AsyncGenerator<Hex, void> {
     return findProcesses(this.#connection, filter);
   }
 
-  async readState(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & { stateRoot: Hex }> {
-    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "state" }, ({ value }) => {
+  async readState(process: Hex, options?: ReadOptions): Promise<Answer & { stateRoot: Hex }> {
+    return this.#fetchAnswer(STATE_FORMAT, process, options, { path: "state" }, ({ value }) => {
       ensure(value.kind === "root", "the answer is not a state root");
       return { stateRoot: value.stateRoot };
     });
   }
 
   /** Returns the module and controller of `process`. */
-  async readCode(process: Hex, { slot }: ReadOptions = {}): Promise<Answer & ProcessCode> {
-    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "code" }, ({ value }) => {
+  async readCode(process: Hex, options?: ReadOptions): Promise<Answer & ProcessCode> {
+    return this.#fetchAnswer(STATE_FORMAT, process, options, { path: "code" }, ({ value }) => {
       ensure(value.kind === "code", "the answer is not about the code");
       return value.code;
     });
@@ -388,16 +462,22 @@ export class Client {
   async runQuery(
     process: Hex,
     payload: Payload,
-    { slot }: ReadOptions = {},
+    options?: ReadOptions,
   ): Promise<Answer & { outcome: Outcome }> {
     const body = encodePayload(payload);
-    return this.#fetchAnswer(STATE_FORMAT, process, slot, { path: "query", body }, ({ value }) => {
-      ensure(
-        value.kind === "query" && value.query === hashObject(body),
-        "the answer is for another query",
-      );
-      return { outcome: value.outcome };
-    });
+    return this.#fetchAnswer(
+      STATE_FORMAT,
+      process,
+      options,
+      { path: "query", body },
+      ({ value }) => {
+        ensure(
+          value.kind === "query" && value.query === hashObject(body),
+          "the answer is for another query",
+        );
+        return { outcome: value.outcome };
+      },
+    );
   }
 
   /** Returns what a message from the public key `sender` would do. It leaves no trace. */
@@ -405,7 +485,7 @@ export class Client {
     sender: Hex,
     process: Hex,
     payload: Payload,
-    { slot }: ReadOptions = {},
+    options?: ReadOptions,
   ): Promise<Answer & Pick<DryRunAnswer, "outcome" | "outbox" | "timers" | "events">> {
     const request = {
       path: "dry-run",
@@ -414,7 +494,7 @@ export class Client {
       // An answer of 32 MiB has its payloads as escaped text, as base64 and in each signer's proof.
       maxJsonBytes: MAX_CASCADE_JSON_BYTES,
     };
-    return this.#fetchAnswer(DRY_RUN_FORMAT, process, slot, request, (answer) => {
+    return this.#fetchAnswer(DRY_RUN_FORMAT, process, options, request, (answer) => {
       ensure(
         answer.sender === sender && answer.payload === hashObject(request.body),
         "the answer is for another message",
@@ -435,7 +515,8 @@ export class Client {
 
   /** Downloads a dispute bundle without verifying it. `verifyProofFile` does that. */
   async downloadBundle(process: Hex, slot?: bigint, level?: Level): Promise<Uint8Array> {
-    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot, level } };
+    const query = parseOptions({ slot, level }, BUNDLE_OPTIONS);
+    const request = { path: `${getProcessPath(process)}/bundle`, query };
     const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n });
     return this.#connection.runOperation(rule, (gateway) =>
       gateway.fetchBytes(request, MAX_FILE_BYTES),
@@ -456,8 +537,12 @@ export class Client {
   /** Like {@link downloadBundle}, for a message and all its descendants. It waits until they settle. */
   async downloadCascadeBundle(
     messageId: Hex,
-    { process, level }: { process?: Hex; level?: Level } = {},
+    options?: { process?: Hex; level?: Level },
   ): Promise<Uint8Array> {
+    const { process, level } = parseOptions(options, {
+      process: "a string",
+      level: BUNDLE_OPTIONS.level,
+    });
     const request = { path: `${getMessagePath(messageId)}/bundle`, query: { process, level } };
     const rule = defineReadRule(this.#connection, { process });
     return this.#connection.runOperation(rule, (gateway) =>
@@ -471,7 +556,8 @@ export class Client {
   }
 
   /** Returns a gateway's JSON as it is, for routes without proof such as `network` and `processes`. */
-  fetchUnverified(request: GatewayRequest): Promise<unknown> {
+  async fetchUnverified(request: GatewayRequest): Promise<unknown> {
+    request = parseOptions(request, REQUEST_OPTIONS);
     return this.#connection.pool.runOperation((gateway) => gateway.fetchJson(request));
   }
 
@@ -484,7 +570,7 @@ export class Client {
     });
   }
 
-  async #addSigningTime(options: SpawnOptions = {}): Promise<SpawnOptions> {
+  async #addSigningTime<Options extends MessageOptions>(options: Options): Promise<Options> {
     return { ...options, signedAtMs: options.signedAtMs ?? (await this.getNetworkTime()) };
   }
 
@@ -531,11 +617,11 @@ export class Client {
   async #fetchAnswer<Statement extends Omit<Answer, "signers">, Value>(
     format: AnswerFormat<Statement>,
     process: Hex,
-    slot: bigint | undefined,
+    options: ReadOptions | undefined,
     { path, query, body, maxJsonBytes }: GatewayRequest,
     extractValue: (statement: Statement) => Value,
   ): Promise<Answer & Value> {
-    validateSlot("slot", slot);
+    const { slot } = parseOptions(options, READ_OPTIONS);
     const request = {
       path: `${getProcessPath(process)}/${path}`,
       query: { ...query, slot },

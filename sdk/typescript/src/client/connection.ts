@@ -5,8 +5,10 @@ import {
   ensure,
   ensureEqual,
   InvalidInputError,
+  UnavailableError,
   VerificationError,
 } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { decode, type Decoded, defineList } from "../protocol/codec.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
@@ -20,6 +22,7 @@ import {
   UnprovenRefusalError,
 } from "./gateway-pool.js";
 import { decodeField, type Gateway, type GatewayRequest, getField, readNumber } from "./gateway.js";
+import { validateId } from "./paths.js";
 import { generateNonce } from "./signing.js";
 
 const REGISTRY_FILE_VERSION = 1;
@@ -35,15 +38,26 @@ export type ConnectOptions = {
 } & (
   | {
       genesis: Genesis;
+      /** The id that `genesis` must have. */
+      networkId?: Hex;
       /** In order of preference. Default: the nodes of `genesis`, from a random one on. */
       gatewayUrls?: string[];
     }
   | {
+      genesis?: undefined;
       /** The trusted id, against which the downloaded genesis is checked. */
       networkId: Hex;
       gatewayUrls: string[];
     }
 );
+
+const CONNECT_OPTIONS: OptionSchema<ConnectOptions> = {
+  genesis: "an object",
+  networkId: "a string",
+  gatewayUrls: "an array",
+  timeoutMs: "a positive number",
+  registryFile: "a Uint8Array",
+};
 
 /** Checks a response. `sinceVersion` is the registry version when the request was sent. */
 export type ResponseCheck<T> = (context: CheckContext, json: unknown, sinceVersion: bigint) => T;
@@ -61,8 +75,17 @@ function listGenesisUrls({ nodes }: Genesis): string[] {
   return [...urls.splice(Math.floor(Math.random() * urls.length)), ...urls];
 }
 
+/** Version 0 before any gateway has answered. An empty list would claim that nobody is convicted. */
+class UnloadedRegistry extends Registry {
+  override get convictions(): never {
+    throw new UnavailableError(
+      "the convictions are unknown until the registry is loaded; call refreshRegistry()",
+    );
+  }
+}
+
 async function loadRegistry(genesis: Genesis, { registryFile }: ConnectOptions): Promise<Registry> {
-  let registry = new Registry(genesis);
+  let registry: Registry = new UnloadedRegistry(genesis);
   if (!registryFile) return registry;
   ensureEqual("version of registryFile", registryFile[0] ?? 0, REGISTRY_FILE_VERSION);
   for (const update of decode(defineList(registryUpdateCodec), registryFile.subarray(1)))
@@ -103,18 +126,24 @@ export class Connection {
   ) {}
 
   static async open(options: ConnectOptions): Promise<Connection> {
-    const timeoutMs = options.timeoutMs ?? DEFAULT_TIMEOUT_MS;
-    if ("genesis" in options) {
-      const urls = options.gatewayUrls ?? listGenesisUrls(options.genesis);
-      return new Connection(
-        new GatewayPool(urls, timeoutMs),
-        await loadRegistry(options.genesis, options),
-      );
+    options = parseOptions(options, CONNECT_OPTIONS);
+    const { timeoutMs = DEFAULT_TIMEOUT_MS, gatewayUrls } = options;
+    const networkId = options.networkId?.toLowerCase();
+    if (options.genesis) {
+      const registry = await loadRegistry(options.genesis, options);
+      if (networkId !== undefined && networkId !== registry.networkId)
+        throw new InvalidInputError(
+          `genesis is that of network ${registry.networkId}, not of networkId ${networkId}`,
+        );
+      const urls = gatewayUrls ?? listGenesisUrls(options.genesis);
+      return new Connection(new GatewayPool(urls, timeoutMs), registry);
     }
-    const pool = new GatewayPool(options.gatewayUrls, timeoutMs);
+    if (networkId === undefined) throw new InvalidInputError("pass genesis or networkId");
+    validateId("networkId", networkId);
+    const pool = new GatewayPool(gatewayUrls ?? [], timeoutMs);
     const genesis = await pool.runOperation(async (gateway) => {
       const genesis = decodeField(genesisCodec, await gateway.fetchJson({ path: "genesis" }));
-      ensureEqual("network id of the gateway", computeNetworkId(genesis), options.networkId);
+      ensureEqual("network id of the gateway", computeNetworkId(genesis), networkId);
       return genesis;
     });
     return new Connection(pool, await loadRegistry(genesis, options));
@@ -142,6 +171,8 @@ export class Connection {
       }
       if (next.version > this.registry.version) this.registry = next;
     }
+    if (this.registry instanceof UnloadedRegistry)
+      this.registry = new Registry(this.registry.genesis);
     [this.#refreshTime, this.#refreshWallTime] = [performance.now(), Date.now()];
     return this.registry;
   }

@@ -9,6 +9,7 @@ import { isPaused } from "../protocol/policy.js";
 import type { Outcome } from "../protocol/statements.js";
 import { type Cascade, findFinalOutcome } from "./cascade.js";
 import type { Client } from "./client.js";
+import { getField } from "./gateway.js";
 import { readInterface } from "./interface.js";
 import { getProcessPath } from "./paths.js";
 import { awaitSubmission } from "./signing.js";
@@ -45,19 +46,22 @@ export async function checkController(client: Client, controller: Hex | null): P
     );
 }
 
+/** Returns whether a pause holds the outbox of `process`. Its owner is the gateway's word. */
+export async function isProcessPaused(client: Client, process: Hex): Promise<boolean> {
+  const { policy } = client.registry;
+  if (policy.pauseSigners.size === 0) return false;
+  const view = await client.fetchUnverified({ path: getProcessPath(process) });
+  return isPaused(policy, process, getField(view, "owner") as Hex);
+}
+
 /** Like `settleSigned`. A pause holds the target's outbox, so then it waits only for the first result. */
 export async function settleControl(
   client: Client,
   message: ClientMessage,
 ): Promise<Cascade & { outcome: Outcome }> {
-  const { policy } = await client.refreshRegistry();
+  await client.refreshRegistry();
   const process = message.target;
-  // The owner only selects how long to wait, so the gateway's word suffices.
-  const view =
-    policy.pauseSigners.size > 0 &&
-    (await client.fetchUnverified({ path: getProcessPath(process) }));
-  if (!view || !isPaused(policy, process, (view as { owner: Hex }).owner))
-    return client.settleSigned(message);
+  if (!(await isProcessPaused(client, process))) return client.settleSigned(message);
   const { messageId, slot } = await client.submitSigned(message);
   const readOutcome = async () => {
     await client.readResults(process, { from: slot, to: slot });

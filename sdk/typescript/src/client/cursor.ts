@@ -1,6 +1,7 @@
 /** Positions in a log that also name the history before them. */
 
 import { InvalidInputError, UnavailableError, VerificationError } from "../errors.js";
+import type { OptionSchema } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { checkLogPage, logPageCodec } from "../protocol/log-page.js";
 import type { Connection } from "./connection.js";
@@ -21,6 +22,11 @@ export interface Start {
   /** Instead of `from`: the last consumed entry or result, or its {@link formatCursor} text. */
   after?: Cursor | string;
 }
+
+export const START_OPTIONS: OptionSchema<Start> = {
+  from: "a bigint",
+  after: "a cursor or its text",
+};
 
 /** The log no longer contains what a reader has consumed. A retry fails in the same way. */
 export class HistoryChangedError extends VerificationError {

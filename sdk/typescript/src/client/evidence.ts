@@ -1,6 +1,6 @@
 /** Reads the part of a log that says who sent a message, when, and between which others. */
 
-import { ensureAtMost, UnavailableError } from "../errors.js";
+import { ensure, ensureAtMost, InvalidInputError, UnavailableError } from "../errors.js";
 import { getModule } from "../protocol/body.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
@@ -33,16 +33,42 @@ export async function readEntries(
   return entries;
 }
 
+/** Returns the entry in the source slot of a delivery, which claims to have sent it. */
+async function readSourceEntry(client: Client, source: Hex, slot: bigint): Promise<HashedEntry> {
+  try {
+    const [entry] = await readEntries(client, source, slot, slot);
+    if (entry) return entry;
+    // It refuses a slot only if a storage majority proves its absence.
+    await client.readState(source, { slot });
+  } catch (error) {
+    // A recovery may have lost the slot of an honest sender.
+    if (!(error instanceof InvalidInputError)) throw error;
+    ensure(
+      client.registry.recoveryEpoch > 0n,
+      `slot ${slot} of ${source} did not send its message: ${error.message}`,
+    );
+  }
+  throw new UnavailableError(`the gateway lacks slot ${slot} of ${source}`);
+}
+
+/** Returns the entries that claim to have caused `entry`, from its sender back to a client message or timer. */
+export async function listAncestors(client: Client, entry: HashedEntry): Promise<HashedEntry[]> {
+  const ancestors = new Map<Hex, HashedEntry>();
+  while (entry.message.kind === "delivery") {
+    ensureAtMost("cascade depth", ancestors.size + 1, MAX_MESSAGE_COUNT);
+    entry = await readSourceEntry(client, entry.message.source, entry.message.sourceSlot);
+    ensure(
+      !ancestors.has(entry.messageId),
+      `message ${entry.messageId} claims to have caused itself`,
+    );
+    ancestors.set(entry.messageId, entry);
+  }
+  return [...ancestors.values()];
+}
+
 /** Follows the senders of `entry` back to the client message or timer that started its cascade. */
 export async function findFirstEntry(client: Client, entry: HashedEntry): Promise<HashedEntry> {
-  for (let depth = 1; entry.message.kind === "delivery"; depth++) {
-    ensureAtMost("cascade depth", depth, MAX_MESSAGE_COUNT);
-    const { source, sourceSlot } = entry.message;
-    const [parent] = await readEntries(client, source, sourceSlot, sourceSlot);
-    if (!parent) throw new UnavailableError(`the gateway lacks slot ${sourceSlot} of ${source}`);
-    entry = parent;
-  }
-  return entry;
+  return (await listAncestors(client, entry)).at(-1) ?? entry;
 }
 
 /** Returns the attested results of as long a prefix of `entries` as arrives in time. */

@@ -9,6 +9,7 @@ import {
   UnavailableError,
   VerificationError,
 } from "../errors.js";
+import type { OptionSchema } from "../options.js";
 import { concatenateBytes, decodeBase64 } from "../protocol/bytes.js";
 import { type Codec, decode } from "../protocol/codec.js";
 
@@ -37,6 +38,13 @@ export interface GatewayRequest {
   /** The size limit of a JSON response, if it differs from the default. */
   maxJsonBytes?: number;
 }
+
+export const REQUEST_OPTIONS: OptionSchema<GatewayRequest> = {
+  path: "a string",
+  query: "an object",
+  body: "an object or a Uint8Array",
+  maxJsonBytes: "a positive number",
+};
 
 export function getField(json: unknown, name: string): unknown {
   return typeof json === "object" && json !== null

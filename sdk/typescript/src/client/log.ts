@@ -7,6 +7,7 @@ import {
   UnavailableError,
   VerificationError,
 } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import {
   checkLogPage,
@@ -24,10 +25,11 @@ import {
   formatCursor,
   resolveStart,
   type Start,
+  START_OPTIONS,
 } from "./cursor.js";
 import { isGatewayFailure, raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, Gateway } from "./gateway.js";
-import { getProcessPath, validateSlot } from "./paths.js";
+import { getProcessPath } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 
 /** Gateways send a keep-alive comment every 15 s. */
@@ -45,6 +47,12 @@ export interface LogRange extends Start {
   provenance?: boolean;
 }
 
+const LOG_RANGE_OPTIONS: OptionSchema<LogRange> = {
+  ...START_OPTIONS,
+  to: "a bigint",
+  provenance: "a boolean",
+};
+
 export interface LogEntries {
   /** A prefix of the requested range. */
   entries: HashedEntry[];
@@ -59,9 +67,12 @@ export interface SubscribeOptions extends Start {
   signal?: AbortSignal;
 }
 
+export const SUBSCRIBE_OPTIONS: OptionSchema<SubscribeOptions> = {
+  ...START_OPTIONS,
+  signal: "an AbortSignal",
+};
+
 export function checkRange(from: bigint, to: bigint | undefined): void {
-  validateSlot("from", from);
-  validateSlot("to", to);
   if (from < 1n || from > (to ?? from)) {
     throw new InvalidInputError(
       `slot range ${from} to ${to ?? "the end"} must be ascending and start at 1 or later`,
@@ -78,9 +89,10 @@ export function checkContinuation(previous: Hex | undefined, cursor: Cursor | un
 export async function readLog(
   connection: Connection,
   process: Hex,
-  { to, provenance, ...start }: LogRange,
+  range: LogRange | undefined,
   knownSlot: bigint,
 ): Promise<LogEntries> {
+  const { to, provenance, ...start } = parseOptions(range, LOG_RANGE_OPTIONS);
   const { from, cursor } = resolveStart(start);
   checkRange(cursor?.slot ?? from, to);
   if (cursor) await checkCursor(connection, process, cursor);
@@ -246,8 +258,9 @@ export async function* subscribePages<T extends Cursor>(
 export async function* subscribeLog(
   connection: Connection,
   process: Hex,
-  options: SubscribeOptions,
+  options: SubscribeOptions | undefined,
 ): AsyncGenerator<HashedEntry, void> {
+  options = parseOptions(options, SUBSCRIBE_OPTIONS);
   const checkPage: PageCheck<HashedEntry> = (context, json, _, { from, cursor }) => {
     const entries = checkLogPage(context, decodeField(logPageCodec, json), process, from);
     checkContinuation(entries[0]?.previous, cursor);

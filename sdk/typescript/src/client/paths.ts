@@ -12,12 +12,6 @@ export function validateId(name: string, id: Hex, byteCount = 32): Hex {
   return id;
 }
 
-/** A number from a JavaScript caller would fail every strict comparison with a decoded slot. */
-export function validateSlot(name: string, slot: bigint | undefined): void {
-  if (typeof (slot ?? 0n) !== "bigint")
-    throw new InvalidInputError(`${name} must be a bigint, got the ${typeof slot} ${slot}`);
-}
-
 export function getProcessPath(process: Hex): string {
   return `processes/${validateId("process", process, 24)}`;
 }

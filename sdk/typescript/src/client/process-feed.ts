@@ -1,7 +1,8 @@
 /** The attested results of every process of an owner or a module. */
 
 import { ensure, InvalidInputError, StaleAnswerError } from "../errors.js";
-import { type Hex, isUnicodeText } from "../protocol/bytes.js";
+import { type OptionSchema, parseOptions } from "../options.js";
+import type { Hex } from "../protocol/bytes.js";
 import { encode } from "../protocol/codec.js";
 import {
   comparePositions,
@@ -20,23 +21,28 @@ import { raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, getField } from "./gateway.js";
 import { validateId } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
-import type { ProcessFilter } from "./search.js";
+import { RESULT_FILTER_OPTIONS, type ResultFilter } from "./results.js";
+import { PROCESS_FILTER_OPTIONS, type ProcessFilter } from "./search.js";
 import { generateNonce } from "./signing.js";
 
 const POLL_INTERVAL_MS = 100;
 const MAX_FILTER_BYTES = 16 << 10;
 
-export interface FeedOptions extends ProcessFilter {
+export interface FeedOptions extends ProcessFilter, ResultFilter {
   /** The `cursor` of an earlier item. */
   after?: string;
-  /** Yield only the results that have an event with one of these tags. */
-  tags?: string[];
-  /** Yield only the results in which the message or a timer failed. */
-  failed?: boolean;
   /** Wait for further results at the end. */
   follow?: boolean;
   signal?: AbortSignal;
 }
+
+const FEED_OPTIONS: OptionSchema<FeedOptions> = {
+  ...PROCESS_FILTER_OPTIONS,
+  ...RESULT_FILTER_OPTIONS,
+  after: "a string",
+  follow: "a boolean",
+  signal: "an AbortSignal",
+};
 
 export interface FeedItem extends AttestedResult {
   /** The module of the process after the slot, or else that of its first spawn. */
@@ -62,8 +68,6 @@ function getMaximum(first: bigint, second = 0n): bigint {
 }
 
 function validateFilter({ owner, module, tags = [], failed = false }: FeedOptions): FeedFilter {
-  if (!Array.isArray(tags) || !tags.every(isUnicodeText))
-    throw new InvalidInputError("tags must be an array of strings without lone surrogates");
   const filter = {
     owner: owner === undefined ? null : validateId("owner", owner),
     module: module === undefined ? null : validateId("module", module),
@@ -135,8 +139,9 @@ async function fetchProgress(
 
 export async function* readProcessFeed(
   connection: Connection,
-  options: FeedOptions,
+  options: FeedOptions | undefined,
 ): AsyncGenerator<FeedItem, void> {
+  options = parseOptions(options, FEED_OPTIONS);
   const { after, follow = false, signal } = options;
   const filter = validateFilter(options);
   const scope = formatScope(connection.registry, filter);

@@ -1,6 +1,7 @@
 /** The attested results of one process, in slot order. */
 
 import { ensure, ensureEqual, StaleAnswerError } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { defineStruct, u64 } from "../protocol/codec.js";
 import { hashCodec } from "../protocol/hash.js";
@@ -9,12 +10,12 @@ import type { CheckContext } from "../protocol/signatures.js";
 import { hasFailure } from "../protocol/statements.js";
 import { type AttestedResult, checkBatches, resultsCodec } from "./cascade.js";
 import type { Connection } from "./connection.js";
-import { checkCursor, type Cursor, resolveStart } from "./cursor.js";
+import { checkCursor, type Cursor, resolveStart, type Start, START_OPTIONS } from "./cursor.js";
 import { decodeField } from "./gateway.js";
 import {
   checkContinuation,
   checkRange,
-  type LogRange,
+  SUBSCRIBE_OPTIONS,
   type SubscribeOptions,
   subscribePages,
 } from "./log.js";
@@ -24,16 +25,38 @@ import { defineReadRule } from "./refusals.js";
 /** With the slot and message id of a result, the preimage of its log hash. */
 const linkCodec = defineStruct({ previous: hashCodec, timestamp: u64, flags: entryFlagsCodec });
 
-export type ResultRange = Omit<LogRange, "provenance">;
-
 /** The filters apply after verification, so a gateway cannot omit a match. */
-export interface ResultSubscription extends SubscribeOptions {
-  /** The last slot, after which the subscription ends. Default: none. */
-  to?: bigint;
-  /** Yield only the results that have an event with one of these tags. */
+export interface ResultFilter {
+  /** Selects the results that have an event with one of these tags. */
   tags?: string[];
-  /** Yield only the results in which the message or a timer failed. */
+  /** Selects the results in which the message or a timer failed. */
   failed?: boolean;
+}
+
+export const RESULT_FILTER_OPTIONS: OptionSchema<ResultFilter> = {
+  tags: "an array of strings without lone surrogates",
+  failed: "a boolean",
+};
+
+export interface ResultRange extends Start, ResultFilter {
+  /** The last slot. Default: none. */
+  to?: bigint;
+}
+
+export const RESULT_RANGE_OPTIONS: OptionSchema<ResultRange> = {
+  ...START_OPTIONS,
+  to: "a bigint",
+  ...RESULT_FILTER_OPTIONS,
+};
+
+export interface ResultSubscription extends ResultRange, SubscribeOptions {}
+
+export function isMatch(
+  result: AttestedResult,
+  { tags = [], failed = false }: ResultFilter,
+): boolean {
+  const hasTag = tags.length === 0 || result.events.some(({ tag }) => tags.includes(tag));
+  return hasTag && (!failed || hasFailure(result));
 }
 
 /** Returns the results of a response, which must continue those of `process` before slot `from`. */
@@ -70,11 +93,11 @@ function checkPage(
   return results;
 }
 
-/** Reads one page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
-export async function readResults(
+/** Reads one unfiltered page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
+export async function readResultPage(
   connection: Connection,
   process: Hex,
-  { to, ...start }: ResultRange,
+  { to, ...start }: Omit<ResultRange, keyof ResultFilter>,
   knownSlot: bigint,
 ): Promise<AttestedResult[]> {
   const { from, cursor } = resolveStart(start);
@@ -102,8 +125,10 @@ export async function readResults(
 export async function* subscribeResults(
   connection: Connection,
   process: Hex,
-  { to, tags = [], failed = false, ...options }: ResultSubscription,
+  subscription: ResultSubscription | undefined,
 ): AsyncGenerator<AttestedResult, void> {
+  const schema = { ...RESULT_RANGE_OPTIONS, ...SUBSCRIBE_OPTIONS };
+  const { to, ...options } = parseOptions(subscription, schema);
   const { from, cursor } = resolveStart(options);
   if (cursor && cursor.slot === to) return checkCursor(connection, process, cursor, options.signal);
   checkRange(from, to);
@@ -120,8 +145,7 @@ export async function* subscribeResults(
   );
   for await (const page of pages) {
     for (const result of page) {
-      const hasTag = tags.length === 0 || result.events.some(({ tag }) => tags.includes(tag));
-      if (hasTag && (!failed || hasFailure(result))) yield result;
+      if (isMatch(result, options)) yield result;
       if (result.slot === to) return;
     }
   }

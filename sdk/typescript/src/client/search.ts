@@ -1,6 +1,7 @@
 /** Lists processes by owner and module. A gateway gives no proof of such a list. */
 
 import { ensure } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import { type Hex, isHex } from "../protocol/bytes.js";
 import type { Connection } from "./connection.js";
 import { getField } from "./gateway.js";
@@ -13,6 +14,11 @@ export interface ProcessFilter {
   module?: Hex;
 }
 
+export const PROCESS_FILTER_OPTIONS: OptionSchema<ProcessFilter> = {
+  owner: "a string",
+  module: "a string",
+};
+
 function checkProcessId(value: unknown): Hex {
   ensure(typeof value === "string" && isHex(value, 24), "expected a process id");
   return value;
@@ -20,8 +26,9 @@ function checkProcessId(value: unknown): Hex {
 
 export async function* findProcesses(
   connection: Connection,
-  filter: ProcessFilter,
+  filter: ProcessFilter | undefined,
 ): AsyncGenerator<Hex, void> {
+  filter = parseOptions(filter, PROCESS_FILTER_OPTIONS);
   const owner = filter.owner === undefined ? undefined : validateId("owner", filter.owner);
   const module = filter.module === undefined ? undefined : validateId("module", filter.module);
   const fetchPage = (from: Hex) =>

@@ -1,6 +1,7 @@
 /** Builds signed client messages. Retrying one signed message never executes it twice. */
 
 import { InvalidInputError, UnavailableError, VerificationError } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import { type ControlAction, withController } from "../protocol/body.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import type { SecretKey } from "../protocol/keys.js";
@@ -19,7 +20,7 @@ const DEFAULT_TTL_MS = 60_000;
 const DEFAULT_FUEL_PER_MESSAGE = 2_000_000_000n;
 
 export interface MessageOptions {
-  /** Default: random. */
+  /** With `signedAtMs`, the same arguments give the same message, which takes one slot at most. Default: random. */
   nonce?: bigint;
   /** The time during which the message can take a slot, at most 600,000. Default: 60,000. */
   ttlMs?: number;
@@ -30,10 +31,16 @@ export interface MessageOptions {
   signedAtMs?: number;
 }
 
+export const MESSAGE_OPTIONS: OptionSchema<MessageOptions> = {
+  nonce: "a bigint",
+  ttlMs: "a finite number",
+  signedAtMs: "a finite number",
+};
+
 export interface SpawnOptions extends MessageOptions {
   /** The init payload. */
   payload?: Payload;
-  /** Default: random. */
+  /** Default: one that `nonce` and `signedAtMs` determine, or else a random one. */
   shard?: number;
   /** The memory limit in pages of 64 KiB. Default: 16,384. */
   memoryPages?: number;
@@ -42,6 +49,15 @@ export interface SpawnOptions extends MessageOptions {
   /** The public key or process id that may upgrade the process. Default: none, so it is immutable. */
   controller?: Hex;
 }
+
+export const SPAWN_OPTIONS: OptionSchema<SpawnOptions> = {
+  ...MESSAGE_OPTIONS,
+  payload: "a string or a Uint8Array",
+  shard: "a finite number",
+  memoryPages: "a finite number",
+  fuelPerMessage: "a bigint",
+  controller: "a string",
+};
 
 /** `signedMessage` may have a slot. Submitting it again is safe, and signing it again is not. */
 export class OutcomeUnknownError extends UnavailableError {
@@ -77,11 +93,11 @@ export function getSignedMessage(error: unknown): ClientMessage | undefined {
 /** Copies the buffers of a call, which its caller may reuse before they are signed. */
 export function copyArguments<Options extends { payload?: Payload }>(
   module: Uint8Array | Hex,
-  options: Options | undefined,
-): [Uint8Array | Hex, Options | undefined] {
+  options: Options,
+): [Uint8Array | Hex, Options] {
   return [
     typeof module === "string" ? module : new Uint8Array(module),
-    options && { ...options, payload: encodePayload(options.payload ?? "") },
+    { ...options, payload: encodePayload(options.payload ?? "") },
   ];
 }
 
@@ -129,7 +145,7 @@ export async function signMessage(
   options: MessageOptions = {},
 ): Promise<ClientMessage> {
   const target = validateId("process", process, 24);
-  return signContent(registry, key, options, () => ({
+  return signContent(registry, key, parseOptions(options, MESSAGE_OPTIONS), () => ({
     target,
     body: { spawn: null, payload: encodePayload(payload) },
   }));
@@ -146,6 +162,11 @@ export interface ControlOptions extends MessageOptions {
   payload?: Payload;
 }
 
+export const CONTROL_OPTIONS: OptionSchema<ControlOptions> = {
+  ...MESSAGE_OPTIONS,
+  payload: "a string or a Uint8Array",
+};
+
 /** Signs an upgrade, change of controller or retirement, which succeeds if `key` is the controller. */
 export async function signControl(
   registry: Registry,
@@ -154,12 +175,21 @@ export async function signControl(
   control: ControlAction,
   options: ControlOptions = {},
 ): Promise<ClientMessage> {
+  options = parseOptions(options, CONTROL_OPTIONS);
   const action = { ...control };
   if (action.kind === "upgrade") action.module = validateId("module", action.module);
   if (action.kind === "setController") action.controller = validateController(action.controller);
   const target = validateId("process", process, 24);
   const body = { spawn: null, action, payload: encodePayload(options.payload ?? "") };
   return signContent(registry, key, options, () => ({ target, body }));
+}
+
+/** A repeated call must choose the same shard, so it uses only the shards of the genesis. */
+function chooseShard(registry: Registry, { nonce, signedAtMs }: MessageOptions): number {
+  if (nonce === undefined || signedAtMs === undefined)
+    return Math.floor(Math.random() * registry.parameters.shardCount);
+  const seed = nonce + BigInt(Math.round(signedAtMs));
+  return Number(seed % BigInt(registry.genesis.parameters.shardCount));
 }
 
 /** Signs the spawn of an uploaded `module`. The message's `target` is the new process id. */
@@ -169,8 +199,9 @@ export async function signSpawn(
   module: Hex,
   options: SpawnOptions = {},
 ): Promise<ClientMessage> {
+  options = parseOptions(options, SPAWN_OPTIONS);
   const { memoryPages = MAX_MEMORY_PAGES, fuelPerMessage = DEFAULT_FUEL_PER_MESSAGE } = options;
-  const shard = options.shard ?? Math.floor(Math.random() * registry.parameters.shardCount);
+  const shard = options.shard ?? chooseShard(registry, options);
   const payload = encodePayload(options.payload ?? "");
   const spawn = withController(
     { module: validateId("module", module), memoryPages, fuelPerMessage, owner: key.publicKey },

@@ -1,28 +1,39 @@
 /** Downloads logs and replays them on the local engine. */
 
 import { ensure, ensureEqual, UnavailableError, VerificationError } from "../errors.js";
+import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
 import { RESTORE_REMEDY } from "../protocol/registry.js";
-import { hashExecutionResult } from "../protocol/statements.js";
+import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
 import { linkMessages, type ReplayedCascade } from "../verifier/cascade-bundle.js";
 import { openProofFile } from "../verifier/proof-file.js";
 import {
   createEnvironment,
+  REPLAY_OPTIONS,
   type ReplayedSlot,
   replayEntries,
   type ReplayOptions,
 } from "../verifier/replay.js";
 import { Process } from "../vm/process.js";
+import type { AttestedResult, Cascade } from "./cascade.js";
 import type { Client } from "./client.js";
-import { findFirstEntry } from "./evidence.js";
-import { validateSlot } from "./paths.js";
+import { isProcessPaused } from "./control.js";
+import { listAncestors } from "./evidence.js";
+
+/** Each costs one request while any process is paused. */
+const MAX_EXAMINED_SENDER_COUNT = 20;
 
 export interface VerifyOptions extends ReplayOptions {
   /** Default: `full` for a process, and `segment` for a cascade. */
   level?: Level;
 }
+
+const VERIFY_OPTIONS: OptionSchema<VerifyOptions> = {
+  ...REPLAY_OPTIONS,
+  level: '"segment" or "full"',
+};
 
 export interface VerifiedCascade extends ReplayedCascade {
   messageCount: number;
@@ -122,14 +133,18 @@ async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): P
   }
 }
 
-/** Replays `process` to `slot`, by default the latest, and checks the committee's state root. */
+/** Replays `process` to `slot`, by default the latest, and checks the committee's state root and result for that slot. */
 export async function verifyProcess(
   client: Client,
   process: Hex,
   options: VerifyOptions & { slot?: bigint } = {},
 ): Promise<VerifiedState> {
-  validateSlot("slot", options.slot);
+  options = parseOptions(options, { ...VERIFY_OPTIONS, slot: "a bigint" });
   return checkWithinHistory(client, () => checkProcess(client, process, options));
+}
+
+function describeContradiction({ signers, slot, process }: AttestedResult): string {
+  return `replay contradicts the result that nodes ${signers.join(", ")} signed for slot ${slot} of ${process}`;
 }
 
 async function checkProcess(
@@ -137,7 +152,7 @@ async function checkProcess(
   process: Hex,
   options: VerifyOptions & { slot?: bigint },
 ): Promise<VerifiedState> {
-  const attested = await client.readState(process, options);
+  const attested = await client.readState(process, { slot: options.slot });
   const state = await REPLAY_FUNCTIONS[options.level ?? "full"](
     client,
     process,
@@ -149,16 +164,93 @@ async function checkProcess(
     attested.stateRoot,
     state.stateRoot,
   );
+  // A true state root does not show that the committee has emitted the true outbox.
+  const [result] = await client.readResults(process, { from: state.slot, to: state.slot });
+  if (!result) throw new UnavailableError(`the gateway lacks slot ${state.slot} of ${process}`);
+  ensure(hashExecutionResult(result) === hashExecutionResult(state.result), () =>
+    describeContradiction(result),
+  );
   return state;
 }
 
 /** Waits for the whole cascade to which a message belongs, and checks every result by replay. */
-export function verifyCascade(
+export async function verifyCascade(
   client: Client,
   messageId: Hex,
   options: VerifyOptions & { process?: Hex } = {},
 ): Promise<VerifiedCascade> {
+  options = parseOptions(options, { ...VERIFY_OPTIONS, process: "a string" });
   return checkWithinHistory(client, () => checkCascade(client, messageId, options));
+}
+
+/** Checks by replay that each of `ancestors` sent the message before it, the first being `entry`. */
+async function checkSenders(
+  client: Client,
+  entry: HashedEntry,
+  ancestors: HashedEntry[],
+  { level = "segment", maxFuel, knownConvictions }: VerifyOptions,
+): Promise<void> {
+  const childIds = new Map(
+    ancestors.map(({ messageId }, index) => [messageId, (ancestors[index - 1] ?? entry).messageId]),
+  );
+  // A process's later slots come first, so that one replay covers the earlier ones in its range.
+  for (const { process, slot, messageId } of ancestors) {
+    if (!childIds.has(messageId)) continue;
+    const results = new Map<bigint, ExecutionResult>();
+    const onResult = (result: ExecutionResult) => {
+      if (childIds.has(result.messageId)) results.set(result.slot, result);
+    };
+    const options = { maxFuel, knownConvictions, onResult };
+    const { startSlot } = await REPLAY_FUNCTIONS[level](client, process, slot, options);
+    for (const result of results.values()) {
+      // A refused bundle may have left results outside the range of the accepted one.
+      const childId = childIds.get(result.messageId);
+      if (result.slot <= startSlot || childId === undefined) continue;
+      ensure(
+        result.outbox.some((sent) => sent.messageId === childId),
+        `message ${childId} is in the log, but the replay of slot ${result.slot} of ${process} does not send it`,
+      );
+      childIds.delete(result.messageId);
+    }
+  }
+}
+
+/** Fails at once if a pause holds a message of `cascade`, which then cannot settle. */
+async function checkNotHeld(client: Client, { messages }: Cascade): Promise<void> {
+  const parentIds = new Set(messages.flatMap(({ result, parent }) => (result ? [] : [parent])));
+  const senders = messages.filter(({ messageId }) => parentIds.has(messageId));
+  const processes = [...new Set(senders.map(({ process }) => process))];
+  for (const process of processes.slice(0, MAX_EXAMINED_SENDER_COUNT)) {
+    if (await isProcessPaused(client, process))
+      throw new UnavailableError(
+        `the cascade is not settled, because process ${process} is paused`,
+      );
+  }
+}
+
+/** Returns the settled cascade to which a message belongs. A forged message gets a verdict without that. */
+async function waitForCascade(
+  client: Client,
+  messageId: Hex,
+  options: VerifyOptions & { process?: Hex },
+): Promise<Cascade> {
+  const entry = await client.findMessage(messageId, { process: options.process });
+  const ancestors = await listAncestors(client, entry);
+  const { messageId: firstId, process } = ancestors.at(-1) ?? entry;
+  let cascade = await client.readCascade(firstId, { process }).catch(async (error: unknown) => {
+    await checkSenders(client, entry, ancestors, options);
+    throw error;
+  });
+  if (!cascade.isSettled) {
+    await checkSenders(client, entry, ancestors, options);
+    await checkNotHeld(client, cascade);
+    cascade = await client.readCascade(firstId, { process, wait: true });
+  }
+  ensure(
+    cascade.messages.some((message) => message.messageId === messageId),
+    `message ${messageId} is in the log, but the results of its senders do not send it`,
+  );
+  return cascade;
 }
 
 async function checkCascade(
@@ -166,15 +258,7 @@ async function checkCascade(
   messageId: Hex,
   options: VerifyOptions & { process?: Hex },
 ): Promise<VerifiedCascade> {
-  const first = await findFirstEntry(client, await client.findMessage(messageId, options));
-  const { messages } = await client.readCascade(first.messageId, {
-    process: first.process,
-    wait: true,
-  });
-  ensure(
-    messages.some((message) => message.messageId === messageId),
-    `message ${messageId} is in the log, but the results of its senders do not send it`,
-  );
+  const { entry: first, messages } = await waitForCascade(client, messageId, options);
   const results = messages.flatMap(({ result }) => result ?? []);
   const unverified = new Map(
     results.map((result) => [result.messageId, hashExecutionResult(result)]),
@@ -201,10 +285,7 @@ async function checkCascade(
         slots.set(messageId, slot);
       }
     }
-    ensure(
-      !unverified.has(result.messageId),
-      `replay contradicts the result that nodes ${result.signers.join(", ")} signed for slot ${result.slot} of ${result.process}`,
-    );
+    ensure(!unverified.has(result.messageId), () => describeContradiction(result));
   }
   return {
     level: states.every(({ level }) => level === "full") ? "full" : "segment",

@@ -123,8 +123,8 @@ function convertGenesisFile(file: GenesisFile): Genesis {
   const { version, administrator, parameters, nodes } = file;
   return {
     version,
-    administrator,
-    ...(file.admitted_keys && { admittedKeys: file.admitted_keys }),
+    administrator: administrator.toLowerCase(),
+    ...(file.admitted_keys && { admittedKeys: file.admitted_keys.map((key) => key.toLowerCase()) }),
     parameters: {
       laneCount: parameters.lane_count,
       shardCount: parameters.shard_count,
@@ -134,6 +134,10 @@ function convertGenesisFile(file: GenesisFile): Genesis {
       checkpointSlots: BigInt(parameters.checkpoint_slots),
       checkpointFuel: BigInt(parameters.checkpoint_fuel),
     },
-    nodes: nodes.map((node) => ({ ...node, publicKey: node.public_key, httpUrl: node.http_url })),
+    nodes: nodes.map((node) => ({
+      ...node,
+      publicKey: node.public_key.toLowerCase(),
+      httpUrl: node.http_url,
+    })),
   };
 }

@@ -24,6 +24,9 @@ export const bundleCodec = defineStruct({
 /** `segment` trusts the checkpoint at which the replay starts. `full` trusts no checkpoint. */
 export type Level = "segment" | "full";
 
+/** The end of a log prefix on which a verdict depends. */
+export type LogPosition = Pick<ExecutionResult, "process" | "slot" | "logHash">;
+
 /** A state that a replay reproduced. */
 export interface VerifiedState extends CodeHistory {
   level: Level;

@@ -5,7 +5,7 @@ import type { Hex } from "../protocol/bytes.js";
 import { type Decoded, defineList, defineStruct } from "../protocol/codec.js";
 import { hashCodec } from "../protocol/hash.js";
 import type { Registry } from "../protocol/registry.js";
-import { bundleCodec, type Level, replayBundle } from "./bundle.js";
+import { bundleCodec, type Level, type LogPosition, replayBundle } from "./bundle.js";
 import { buildEvidence, type Evidence } from "./evidence.js";
 import { DEFAULT_MAX_FUEL, type ReplayedSlot, type ReplayOptions } from "./replay.js";
 import { MAX_EXPANDED_BYTES } from "./segment.js";
@@ -59,7 +59,7 @@ export async function verifyCascadeBundle(
   registry: Registry,
   { messages: ids, bundles }: Decoded<typeof cascadeBundleCodec>,
   options: ReplayOptions,
-): Promise<ReplayedCascade & { evidence: Evidence }> {
+): Promise<ReplayedCascade & { evidence: Evidence; positions: LogPosition[] }> {
   const expandedSize = bundles.reduce((sum, { segment }) => sum + segment.expandedSize, 0n);
   ensureAtMost("expanded size of all segments in bytes", expandedSize, MAX_EXPANDED_BYTES);
   const [firstId] = ids;
@@ -70,6 +70,7 @@ export async function verifyCascadeBundle(
     if (expectedIds.has(slot.entry.messageId)) slots.set(slot.entry.messageId, slot);
   };
   const trustedStates = [];
+  const positions = [];
   let evidence: Evidence | undefined;
   let maxFuel = options.maxFuel ?? DEFAULT_MAX_FUEL;
   for (const bundle of bundles) {
@@ -80,6 +81,7 @@ export async function verifyCascadeBundle(
       maxFuel,
     });
     maxFuel -= segment.process.spentFuel;
+    positions.push(state.result);
     if (state.trustedState) trustedStates.push(state.trustedState);
     const index = segment.entries.findIndex(({ messageId }) => messageId === firstId);
     if (index >= 0)
@@ -98,5 +100,6 @@ export async function verifyCascadeBundle(
     messages,
     trustedStates,
     evidence,
+    positions,
   };
 }

@@ -1,6 +1,7 @@
 /** Proof files, which verify offline against a genesis. */
 
 import { ensure, ensureAtMost, ensureEqual } from "../errors.js";
+import { parseOptions } from "../options.js";
 import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { decodeText } from "../protocol/bytes.js";
 import {
@@ -17,11 +18,11 @@ import { hashCodec } from "../protocol/hash.js";
 import type { HashedEntry } from "../protocol/message.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
-import { bundleCodec, type VerifiedState, verifyBundle } from "./bundle.js";
+import { bundleCodec, type LogPosition, type VerifiedState, verifyBundle } from "./bundle.js";
 import { cascadeBundleCodec, type ReplayedCascade, verifyCascadeBundle } from "./cascade-bundle.js";
 import type { Evidence } from "./evidence.js";
 import { fraudProofCodec, type VerifiedFraud, verifyFraudProof } from "./fraud.js";
-import type { ReplayOptions } from "./replay.js";
+import { REPLAY_OPTIONS, type ReplayOptions } from "./replay.js";
 
 export const MAX_FILE_BYTES = 2_000_000_000;
 const MAGIC = "VERACTPF";
@@ -41,13 +42,24 @@ export const proofFileCodec = defineStruct({
 });
 
 type Finding =
-  | { kind: "assignment"; entries: HashedEntry[] }
-  | ({ kind: "bundle"; evidence: Evidence } & VerifiedState)
-  | ({ kind: "cascade"; evidence: Evidence } & ReplayedCascade)
+  | { kind: "assignment"; entries: HashedEntry[]; positions: LogPosition[] }
+  | ({ kind: "bundle"; evidence: Evidence; positions: LogPosition[] } & VerifiedState)
+  | ({ kind: "cascade"; evidence: Evidence; positions: LogPosition[] } & ReplayedCascade)
   | ({ kind: "fraud_proof" } & VerifiedFraud);
 
-/** `nodeNames` is indexed by node id, and includes the nodes that were added after genesis. */
-export type Verdict = Finding & { nodeNames: string[] };
+/**
+ * How a file relates to the network's current history. `unchecked` does not cover later restores.
+ * After a recovery its content is `kept` or `lost`, or else only known to be of an `ended` history.
+ */
+export type FileHistory = "unchecked" | "current" | "kept" | "lost" | "ended";
+
+export type Verdict = Finding & {
+  /** Indexed by node id. It includes the nodes that were added after genesis. */
+  nodeNames: string[];
+  /** That of the file's registry. */
+  recoveryEpoch: bigint;
+  history: FileHistory;
+};
 
 /** Returns the unverified proof in `file`, and `registry` with the file's update applied. */
 export async function openProofFile(registry: Registry, file: Uint8Array) {
@@ -68,6 +80,7 @@ export async function openProofFile(registry: Registry, file: Uint8Array) {
 
 /**
  * Verifies an assignment, a bundle of a state or a cascade, or a fraud proof, with no network access.
+ * So the verdict does not cover later restores; `verifyProofFileOnline` does.
  *
  * @throws VerificationError if the file is invalid. Any other error is not a verdict.
  */
@@ -76,9 +89,11 @@ export async function verifyProofFile(
   file: Uint8Array,
   options: ReplayOptions = {},
 ): Promise<Verdict> {
+  options = parseOptions(options, REPLAY_OPTIONS);
   const { proof, registry } = await openProofFile(new Registry(genesis), file);
   const nodeNames = registry.nodes.map(({ name }) => name);
-  return { ...(await verifyProof(registry, proof, options)), nodeNames };
+  const finding = await verifyProof(registry, proof, options);
+  return { ...finding, nodeNames, recoveryEpoch: registry.recoveryEpoch, history: "unchecked" };
 }
 
 async function verifyProof(
@@ -87,13 +102,14 @@ async function verifyProof(
   options: ReplayOptions,
 ): Promise<Finding> {
   switch (proof.kind) {
-    case "assignment":
-      return {
-        kind: proof.kind,
-        entries: await runChecks(registry, (context) => checkAssignment(context, proof)),
-      };
-    case "bundle":
-      return { kind: proof.kind, ...(await verifyBundle(registry, proof, options)) };
+    case "assignment": {
+      const entries = await runChecks(registry, (context) => checkAssignment(context, proof));
+      return { kind: proof.kind, entries, positions: entries };
+    }
+    case "bundle": {
+      const state = await verifyBundle(registry, proof, options);
+      return { kind: proof.kind, ...state, positions: [state.result] };
+    }
     case "cascade":
       return { kind: proof.kind, ...(await verifyCascadeBundle(registry, proof, options)) };
     case "fraud_proof":

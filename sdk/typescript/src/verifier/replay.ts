@@ -1,6 +1,7 @@
 /** Replay of certified entries under a fuel budget. */
 
 import { ensure, ensureEqual, ResourceError } from "../errors.js";
+import type { OptionSchema } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
 import type { HashedEntry } from "../protocol/message.js";
@@ -37,6 +38,15 @@ export interface ReplayOptions {
   /** Receives the bytes of each module that a replay loads, after the check of their hash. */
   onModule?: (hash: Hex, bytes: Uint8Array) => void;
 }
+
+export const REPLAY_OPTIONS: OptionSchema<ReplayOptions> = {
+  maxFuel: "a bigint",
+  knownConvictions: "an array",
+  onProgress: "a function",
+  onResult: "a function",
+  onSlot: "a function",
+  onModule: "a function",
+};
 
 /** Returns an environment that checks, rewrites and compiles the modules from `getModule`. */
 export function createEnvironment(

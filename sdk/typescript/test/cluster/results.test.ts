@@ -4,6 +4,7 @@ import {
   decodeText,
   hashObject,
   InvalidInputError,
+  type ResultRange,
   type ResultSubscription,
   SecretKey,
 } from "@veract/sdk";
@@ -41,6 +42,23 @@ test("a subscription yields stored and new results once, in order and filtered",
   );
   assert.deepEqual(await client.readResults(process, { from: 6n }), []);
   await assert.rejects(client.readResults(process, { from: 0n }), InvalidInputError);
+});
+
+test("a page of results is filtered, and is empty only after the last match", async () => {
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  await client.settleMessage(key, process, "event paid first");
+  // More slots than a page holds precede the next match.
+  for (let index = 0; index < 2; index++)
+    await client.settleMessage(key, process, "fanout 2500 self echo a");
+  await client.settleMessage(key, process, "trap");
+  const { entry } = await client.settleMessage(key, process, "event paid second");
+  const readSlots = async (range: ResultRange) =>
+    (await client.readResults(process, range)).map(({ slot }) => slot);
+  assert.deepEqual(await readSlots({ to: 9n, tags: ["paid"] }), [2n]);
+  assert.deepEqual(await readSlots({ from: 3n, tags: ["paid", "other"] }), [entry.slot]);
+  assert.deepEqual(await readSlots({ failed: true }), [entry.slot - 1n]);
+  assert.deepEqual(await readSlots({ to: entry.slot - 2n, failed: true }), []);
+  assert.deepEqual(await readSlots({ tags: ["other"] }), []);
 });
 
 test("processes are listed by owner and module", async () => {

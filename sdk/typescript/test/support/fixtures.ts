@@ -77,6 +77,11 @@ function convertVerdict(verdict: Verdict): object {
 
 /** Compares `actual` with the Rust verifier's JSON, in every field that the specification defines. */
 export function assertSameVerdict(actual: Verdict, expected: object): void {
-  const unspecified = { cause: undefined, valid: undefined, evidence: undefined };
+  const unspecified = {
+    cause: undefined,
+    valid: undefined,
+    evidence: undefined,
+    history: undefined,
+  };
   assert.deepEqual({ ...convertVerdict(actual), ...unspecified }, { ...expected, ...unspecified });
 }

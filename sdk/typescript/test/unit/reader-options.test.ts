@@ -17,7 +17,7 @@ async function connectToSilentGateway(
   onRequest = () => {},
 ): Promise<Client> {
   const gatewayUrls = [await startServer(context, onRequest)];
-  return Client.connect({ genesis, gatewayUrls, timeoutMs });
+  return Client.create({ genesis, gatewayUrls, timeoutMs });
 }
 
 test("a slot that is no bigint is invalid input", async (context) => {
