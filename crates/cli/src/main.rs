@@ -8,6 +8,7 @@ mod diagnosis;
 mod display;
 mod evidence;
 mod failure;
+mod file_verification;
 mod input;
 mod json_payload;
 mod message_template;

@@ -8,11 +8,13 @@ use std::time::Instant;
 
 use anyhow::{Context, anyhow};
 use serde::Serialize;
-use veract_protocol::{self as protocol, NodeId, Registry, Slot};
-use veract_verifier::{Error, FraudVerdict, Level, MAX_FILE_BYTES};
+use veract_client::ProofReceipt;
+use veract_protocol::{self as protocol, Hash, NodeId, ProcessId, Registry, Slot};
+use veract_verifier::{CascadeReport, Error, FraudVerdict, Level, MAX_FILE_BYTES};
 
+use crate::display::{format_excerpt, format_partial_bytes, format_status};
 use crate::failure::{Classify, CommandResult, Failure};
-use crate::output::Output;
+use crate::output::{Output, format_table};
 use crate::output_file::protect_input;
 
 impl From<Error> for Failure {
@@ -31,6 +33,9 @@ impl From<Error> for Failure {
         }
     }
 }
+
+/// A verification that ran to its end and printed its result, with the reason if it is negative.
+pub type Printed = Option<Failure>;
 
 /// The levels at which a log is replayed.
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -114,6 +119,19 @@ pub fn format_trust(start_slot: Slot) -> String {
     }
 }
 
+pub fn format_receipt(ProofReceipt { proof, registry_version }: ProofReceipt) -> String {
+    match proof {
+        Some(proof) => {
+            format!("fraud proof {proof} is recorded in registry version {registry_version}")
+        }
+        None => {
+            "the fraud proof is valid, but was not recorded, because the proofs in `veract dispute \
+                 list` already have its effect; keep the file if you need it"
+                .to_owned()
+        }
+    }
+}
+
 pub fn format_fraud(registry: &Registry, verdict: &FraudVerdict) -> String {
     let FraudVerdict { fraud, process, slot, culprits, storage_signers, cause, .. } = verdict;
     let format_list = |label, nodes: &[NodeId]| {
@@ -132,4 +150,49 @@ pub fn format_fraud(registry: &Registry, verdict: &FraudVerdict) -> String {
             .map(|slot| format!("trusts      the counted checkpoint at slot {slot}")),
     ];
     lines.into_iter().flatten().collect::<Vec<_>>().join("\n")
+}
+
+pub fn format_state(
+    verdict: &str,
+    process: ProcessId,
+    slot: Slot,
+    state_root: Hash,
+    trust: &str,
+) -> String {
+    format!(
+        "{verdict}\nprocess     {process}\nslot        {slot}\nstate root  {state_root}\nlevel       {trust}"
+    )
+}
+
+pub fn format_cascade(report: &CascadeReport, verdict: &str) -> String {
+    let rows = report.messages.iter().map(|message| {
+        [
+            message.depth.to_string(),
+            message.process.to_string(),
+            message.slot.to_string(),
+            format!("{:?}", message.status),
+            format_partial_bytes(&message.raw_output),
+            message.effects.timer.as_ref().map_or_else(String::new, |timer| {
+                format!(
+                    "{}: {}",
+                    format_status(timer.status),
+                    format_excerpt(timer.output.as_bytes())
+                )
+            }),
+        ]
+    });
+    let table = format_table(
+        ["HOP", "PROCESS", "SLOT", "STATUS", "OUTPUT", "TIMER"],
+        &rows.collect::<Vec<_>>(),
+    );
+    let trust = match report.level {
+        Level::Full => "trusting no compute unit",
+        Level::Segment => "trusting the previous checkpoints",
+    };
+    format!(
+        "{table}\n{verdict}: {} messages over {} hops replayed at level {}, {trust}",
+        report.messages.len(),
+        report.depth(),
+        report.level
+    )
 }

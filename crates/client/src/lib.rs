@@ -40,10 +40,10 @@ pub use client::Client;
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
-    ProcessFeed, ProcessPage, Requester, ResultLink, ResultPage, ResultReader,
+    ProcessFeed, ProcessPage, ProofReceipt, Requester, ResultLink, ResultPage, ResultReader,
 };
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;
 pub use veract_packets::{FeedRow, ProcessFilter, ResultFilter};
-pub use veract_verifier::{Cursor, HistoryChange, LogDivergence};
+pub use veract_verifier::{Cursor, FileHistory, HistoryChange, LogDivergence};

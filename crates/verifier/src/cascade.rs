@@ -111,6 +111,7 @@ impl CascadeReport {
 }
 
 /// A message, the unproven slot that the source reports for it, and the message that sent it.
+#[derive(Clone, Copy)]
 struct Hop {
     slot: Slot,
     message_id: MessageId,
@@ -142,31 +143,82 @@ impl Verifier<'_> {
         message_id: MessageId,
         level: Level,
     ) -> Result<(CascadeReport, Vec<TrustedState>)> {
-        let (_, entry) = self.require_message(message_id, None)?.slice.entries.items.remove(0);
-        let mut report =
-            CascadeReport { level: Level::Full, messages: Vec::new(), pending: Vec::new() };
-        let (mut states, mut trusted_states) = (BTreeMap::new(), Vec::new());
-        let first = self.find_first_entry(entry)?;
-        let hop = Hop { slot: first.slot, message_id: first.message_id(), parent: None };
-        let mut hops = Hops::from([(first.process(), vec![hop])]);
-        while !hops.is_empty() {
-            hops = self.replay_hops(hops, level, &mut states, &mut trusted_states, &mut report)?;
-        }
-        ensure!(
+        let chain = self.list_claimed_chain(message_id)?;
+        let replay = self.replay_descendants(chain[0], level);
+        let is_sent = |(report, _): &(CascadeReport, _)| {
             report.messages.iter().any(|message| message.message_id == message_id)
-                || !report.is_settled(),
+        };
+        // A forged message may have displaced a true one, so that its cascade never settles.
+        if !matches!(replay, Err(Error::Invalid(_))) && !replay.as_ref().is_ok_and(is_sent) {
+            self.check_chain(&chain, level)?;
+        }
+        let replay = replay?;
+        ensure!(
+            is_sent(&replay) || !replay.0.is_settled(),
             InvalidProof,
             "message {message_id} is in the log, but the replay of its senders does not send it"
         );
+        Ok(replay)
+    }
+
+    /// Checks by replay that `message_id` and each of its ancestors was sent. Unlike
+    /// [`Self::verify_cascade`], it depends on no other message of the cascade.
+    pub fn verify_senders(&self, message_id: MessageId, level: Level) -> Result<()> {
+        self.check_chain(&self.list_claimed_chain(message_id)?, level)
+    }
+
+    fn replay_descendants(
+        &self,
+        (process, first): (ProcessId, Hop),
+        level: Level,
+    ) -> Result<(CascadeReport, Vec<TrustedState>)> {
+        let mut report =
+            CascadeReport { level: Level::Full, messages: Vec::new(), pending: Vec::new() };
+        let (mut states, mut trusted_states) = (BTreeMap::new(), Vec::new());
+        let mut hops = Hops::from([(process, vec![first])]);
+        while !hops.is_empty() {
+            hops = self.replay_hops(hops, level, &mut states, &mut trusted_states, &mut report)?;
+        }
         Ok((report, trusted_states))
     }
 
-    /// Follows the claimed senders of `entry` back to a client message or timer.
-    fn find_first_entry(&self, mut entry: HashedEntry) -> Result<HashedEntry> {
-        let mut depth = 1;
-        while let Message::Delivery(delivery) = &entry.message {
-            depth += 1;
-            check_cascade_size(depth)?;
+    /// Checks that the replayed outbox of each message of `chain` holds the next.
+    fn check_chain(&self, chain: &[(ProcessId, Hop)], level: Level) -> Result<()> {
+        let (mut senders, mut children) = (Hops::new(), BTreeMap::new());
+        for [(process, sender), (_, child)] in chain.array_windows() {
+            senders.entry(*process).or_default().push(*sender);
+            children.insert(sender.message_id, child.message_id);
+        }
+        for (process, hops) in senders {
+            let replayed =
+                self.replay_process_hops(process, hops, None, level, 0, &AtomicUsize::new(0))?;
+            for (VerifiedMessage { message_id, slot, .. }, outbox) in replayed.messages {
+                let child = children[&message_id];
+                ensure!(
+                    outbox.into_iter().any(|(_, sent)| sent == child),
+                    InvalidProof,
+                    "message {child} is in the log, but the replay of slot {slot} of process \
+                     {process} does not send it; `veract dispute refute {child}` writes the fraud proof"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the messages that claim to lead from a client message or timer to `message_id`.
+    fn list_claimed_chain(&self, message_id: MessageId) -> Result<Vec<(ProcessId, Hop)>> {
+        let (_, mut entry) = self.require_message(message_id, None)?.slice.entries.items.remove(0);
+        let (mut chain, mut visited) = (Vec::new(), BTreeSet::new());
+        loop {
+            let message_id = entry.message_id();
+            ensure!(
+                visited.insert(message_id),
+                InvalidProof,
+                "message {message_id} claims to have caused itself"
+            );
+            chain.push((entry.process(), Hop { slot: entry.slot, message_id, parent: None }));
+            check_cascade_size(chain.len())?;
+            let Message::Delivery(delivery) = &entry.message else { break };
             let (source, slot) = (delivery.source, delivery.source_slot);
             if !(1..=self.get_last_slot(source)?).contains(&slot) {
                 let item = format!(
@@ -180,7 +232,8 @@ impl Verifier<'_> {
             }
             entry = self.read_entry(source, slot)?;
         }
-        Ok(entry)
+        chain.reverse();
+        Ok(chain)
     }
 
     /// Replays the hops of one depth and returns those of the next.

@@ -14,15 +14,15 @@ use crate::{
 pub struct Investigation {
     #[serde(flatten)]
     pub report: ProcessReport,
-    /// The units whose signed answer for the disputed slot equals replay.
+    /// The units whose state at the disputed slot, and whose results up to it, equal replay.
     pub agreeing_units: Vec<NodeId>,
-    /// The units that gave no valid answer, so that nothing is known about their states.
+    /// The units that gave no valid answer, for that state or for a result.
     pub unchecked_units: Vec<NodeId>,
-    /// The first false checkpoint, then each unit whose answer for the disputed slot is wrong.
+    /// The first false checkpoint, then each unit whose state or result is wrong.
     pub divergences: Vec<Divergence>,
 }
 
-/// Where the signed states of some compute units depart from replay.
+/// Where the signed states or results of some compute units depart from replay.
 #[derive(Clone, Debug, Serialize)]
 pub struct Divergence {
     pub units: Vec<NodeId>,
@@ -65,15 +65,15 @@ struct Bisection {
 }
 
 impl Verifier<'_> {
-    /// Replays `process`, and compares the result with its checkpoints and with the answers of
-    /// `units`, or of its committee if `units` is empty.
+    /// Replays `process`, and compares the result with its checkpoints, and with the state and the
+    /// results that `units` sign, or its committee if `units` is empty.
     pub fn investigate_state(
         &self,
         process: ProcessId,
         options: &ReplayOptions,
         units: &[NodeId],
     ) -> Result<Investigation> {
-        let (mut report, state) = self.replay_process(process, options)?;
+        let (report, state) = self.replay_process(process, options)?;
         let (mut agreeing_units, mut unchecked_units, mut divergences) =
             (Vec::new(), Vec::new(), Vec::new());
         if let Some(false_checkpoint) = report.false_checkpoints.first() {
@@ -91,8 +91,45 @@ impl Verifier<'_> {
                 Err(_) => unchecked_units.push(*unit),
             }
         }
+        let mut investigation =
+            Investigation { report, agreeing_units, unchecked_units, divergences };
+        self.investigate_results(&mut investigation, options)?;
+        let Investigation { report, agreeing_units, divergences, .. } = &mut investigation;
+        agreeing_units.retain(|unit| !divergences.iter().any(|found| found.units.contains(unit)));
         report.valid = divergences.is_empty();
-        Ok(Investigation { report, agreeing_units, unchecked_units, divergences })
+        Ok(investigation)
+    }
+
+    /// Keeps only those agreeing units whose results equal replay too.
+    fn investigate_results(
+        &self,
+        Investigation { report, agreeing_units, unchecked_units, divergences }: &mut Investigation,
+        options: &ReplayOptions,
+    ) -> Result<()> {
+        // An honest unit that restored a false checkpoint signs wrong results after it.
+        let last_slot = report.false_checkpoints.first().map_or(report.slot, |first| first.slot);
+        let start_slot = options.first_slot.unwrap_or(1).saturating_sub(1).min(last_slot);
+        let (mut state, _) = self.load_state(report.process, start_slot, Level::Segment)?;
+        while state.slot() < last_slot && !agreeing_units.is_empty() {
+            let page_start = state.fork();
+            let findings = self.compare_result_page(&mut state, last_slot, agreeing_units)?;
+            for (unit, finding) in std::mem::take(agreeing_units).into_iter().zip(findings) {
+                match finding {
+                    Ok(None) => agreeing_units.push(unit),
+                    Ok(Some(result)) => {
+                        let (mut correct_state, wrong_slot) =
+                            (page_start.fork(), result.value.slot);
+                        self.advance_state(&mut correct_state, wrong_slot - 1)?;
+                        let wrong_statement = ComputeStatement::Result(result);
+                        let bounds = Bisection { correct_state, wrong_slot, wrong_statement };
+                        divergences.push(self.describe_divergence(bounds)?);
+                    }
+                    Err(_) => unchecked_units.push(unit),
+                }
+            }
+            options.on_progress.inspect(|report_progress| report_progress(state.slot(), last_slot));
+        }
+        Ok(())
     }
 
     fn investigate_checkpoint(
@@ -160,7 +197,7 @@ impl Verifier<'_> {
         let mut differences = vec![match &refutation {
             Ok(refutation) => refutation.verdict.cause.clone(),
             Err(error) => {
-                format!("the signed state differs from replay, but yields no fraud proof: {error}")
+                format!("the statement differs from replay, but yields no fraud proof: {error}")
             }
         }];
         if last_correct_slot + 1 == wrong_slot
@@ -171,6 +208,7 @@ impl Verifier<'_> {
                 &self.apply_entry(&mut state, &entry)?.result,
             ));
         }
+        differences.dedup();
         let (message, fraud_proof) = ((&entry).into(), refutation.ok());
         Ok(Divergence {
             units,

@@ -19,6 +19,7 @@ mod parallel_replay;
 mod process;
 mod proof;
 mod refute;
+mod signed_results;
 mod source;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -233,7 +233,7 @@ impl Verifier<'_> {
         process: ProcessId,
         slot: Slot,
     ) -> Result<Cosigned<ExecutionResult>> {
-        let batch = self.source.read_result(unit, process, slot).map_err(Error::Source)?;
+        let batch = self.source.read_results(unit, process, &[slot]).map_err(Error::Source)?;
         batch.verify(&self.get_registry())?;
         Cosigned::from_batch(&batch, |result| {
             (batch.signer, result.process, result.slot) == (unit, process, slot)

@@ -118,11 +118,11 @@ pub trait DataSource: Sync {
         slot: Slot,
     ) -> Result<Signed<StateAnswer>>;
 
-    /// Asks the compute unit `unit` for the result of `slot`.
-    fn read_result(
+    /// Asks the compute unit `unit` for the results of `slots`. It may answer only some.
+    fn read_results(
         &self,
         unit: NodeId,
         process: ProcessId,
-        slot: Slot,
+        slots: &[Slot],
     ) -> Result<Attested<ExecutionResult>>;
 }

@@ -303,13 +303,14 @@ impl DataSource for MemorySource {
         answer.cloned().ok_or_else(|| Error::Unavailable(format!("compute unit {unit}")))
     }
 
-    fn read_result(
+    /// Answers only the last slot that it can, as a unit with a cache of recent results does.
+    fn read_results(
         &self,
         unit: NodeId,
         process: ProcessId,
-        slot: Slot,
+        slots: &[Slot],
     ) -> Result<Attested<ExecutionResult>> {
-        let result = self.results.get(&(unit, process, slot));
+        let result = slots.iter().rev().find_map(|slot| self.results.get(&(unit, process, *slot)));
         result.cloned().ok_or_else(|| Error::Unavailable(format!("compute unit {unit}")))
     }
 }

@@ -1,24 +1,27 @@
 //! A watcher: replays one process as it grows, and refutes what its committee signs wrongly.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use veract_protocol::{CountedCheckpoint, ExecutionResult, Hash, ProcessId, Slot, Statement};
+use veract_protocol::{Attestable, CountedCheckpoint, Hash, NodeId, ProcessId, Slot, Statement};
 use veract_vm::Process;
 
 use crate::{
     ComputeStatement, Cursor, Error, FalseCheckpoint, HistoryChange, Level, LogDetail,
     LogDivergence, Refutation, ReplayOptions, Result, Verifier, error::build_invalid_proof,
-    process::CheckpointRoots,
+    execution::create_empty_state, process::CheckpointRoots,
 };
+
+/// Bounds the results that one poll compares for a unit, so that a long log delays no other check.
+const MAX_PAGES_PER_POLL: usize = 16;
 
 /// The state of one watched process. It descends from the empty state and trusts no checkpoint.
 pub struct Watcher {
     state: Process,
-    /// The result of the last slot, once this watcher has executed one.
-    last_result: Option<ExecutionResult>,
-    /// The last slot for which the committee's answers were compared.
-    sampled_slot: Slot,
+    /// The hash of the last slot's result, once this watcher has executed one.
+    last_leaf: Option<Hash>,
+    /// For each unit, the state up to which its statements have been compared with replay.
+    compared_states: BTreeMap<NodeId, Process>,
     roots: CheckpointRoots,
     /// The digests of the false checkpoints that have been reported.
     false_digests: BTreeSet<Hash>,
@@ -34,6 +37,14 @@ pub struct WatcherUpdate {
     pub warnings: Vec<String>,
 }
 
+/// What one poll has found out about a committee. It counts only once its statements are refuted.
+#[derive(Default)]
+struct Comparison {
+    false_statements: Vec<ComputeStatement>,
+    /// The new values of [`Watcher::compared_states`].
+    states: BTreeMap<NodeId, Process>,
+}
+
 impl Watcher {
     /// Replays the whole log of `process`, in parallel.
     pub fn start(verifier: &Verifier, process: ProcessId) -> Result<Self> {
@@ -41,31 +52,36 @@ impl Watcher {
         let (report, state) = verifier
             .replay_process(process, &ReplayOptions { slot: Some(slot), ..Default::default() })?;
         let roots = report.checkpoint_roots;
-        Ok(Self {
-            state,
-            last_result: None,
-            sampled_slot: 0,
-            roots,
-            false_digests: BTreeSet::new(),
-        })
+        let registry = verifier.get_registry();
+        let members = registry.get_committee(process.shard()).iter();
+        let compared_states =
+            members.map(|unit| (*unit, create_empty_state(&registry, process))).collect();
+        Ok(Self { state, last_leaf: None, compared_states, roots, false_digests: BTreeSet::new() })
     }
 
-    /// Replays the new entries, then checks the checkpoints and the committee's answers for the last
-    /// slot. After an error, the next call continues from the state reached.
+    /// Replays the new entries, then checks the checkpoints, the committee's last state and its further
+    /// results. After an error, the next call continues from the state reached.
     pub fn poll(&mut self, verifier: &Verifier) -> Result<WatcherUpdate> {
         // A restored network's registry fails to refresh, so that error must not hide this one.
         let refresh = verifier.refresh_registry();
         self.check_history(verifier)?;
         refresh?;
+        let registry = verifier.get_registry();
+        let members = registry.get_committee(self.state.id().shard());
+        for unit in members {
+            // A new member has signed nothing about the earlier slots.
+            self.compared_states.entry(*unit).or_insert_with(|| self.state.fork());
+        }
         self.replay_new_entries(verifier)?;
-        let false_checkpoints = self.find_false_checkpoints(verifier)?;
+        let mut false_checkpoints = self.find_false_checkpoints(verifier)?;
+        // An honest unit that restored a false checkpoint signs wrong results.
+        let checks_results = false_checkpoints.is_empty();
+        false_checkpoints
+            .retain(|counted| !self.false_digests.contains(&counted.checkpoint.compute_digest()));
         let mut statements: Vec<_> =
             false_checkpoints.iter().cloned().map(ComputeStatement::Checkpoint).collect();
-        if self.sampled_slot < self.state.slot() {
-            // An honest unit that restored a false checkpoint signs wrong results.
-            let checks_results = false_checkpoints.is_empty() && self.false_digests.is_empty();
-            statements.extend(self.sample_committee(verifier, checks_results));
-        }
+        let comparison = self.compare_units(verifier, members, checks_results)?;
+        statements.extend(comparison.false_statements);
         let (process, slot, state_root) =
             (self.state.id(), self.state.slot(), self.state.get_state_root());
         let mut update = WatcherUpdate {
@@ -93,7 +109,7 @@ impl Watcher {
                 )),
             }
         }
-        self.sampled_slot = slot;
+        self.compared_states.extend(comparison.states);
         self.false_digests
             .extend(false_checkpoints.iter().map(|counted| counted.checkpoint.compute_digest()));
         Ok(update)
@@ -128,7 +144,7 @@ impl Watcher {
                 if applied.is_checkpoint_slot {
                     self.roots.insert(entry.slot, (entry.log_hash(), state.get_state_root()));
                 }
-                self.last_result = Some(applied.result);
+                self.last_leaf = Some(applied.result.compute_leaf());
             }
             Ok(())
         })
@@ -144,32 +160,78 @@ impl Watcher {
                 self.roots.extend([(slot, (state.log_hash(), state.get_state_root()))]);
             }
             let (log_hash, state_root) = self.roots[&slot];
-            if FalseCheckpoint::detect(&counted, log_hash, state_root).is_some()
-                && !self.false_digests.contains(&counted.checkpoint.compute_digest())
-            {
+            if FalseCheckpoint::detect(&counted, log_hash, state_root).is_some() {
                 false_checkpoints.push(counted);
             }
         }
         Ok(false_checkpoints)
     }
 
-    fn sample_committee(&self, verifier: &Verifier, checks_results: bool) -> Vec<ComputeStatement> {
-        let find_false_result = |unit| {
-            let replayed = self.last_result.as_ref().filter(|_| checks_results)?;
-            let signed = verifier.read_result(unit, replayed.process, replayed.slot).ok()?;
-            (signed.value != *replayed).then_some(ComputeStatement::Result(signed))
-        };
-        let find_false_statement =
-            |unit| match verifier.find_false_answer(unit, &self.state).ok()? {
-                Some(answer) => Some(answer.into()),
-                None => find_false_result(unit),
-            };
-        verifier
-            .get_registry()
-            .get_committee(self.state.id().shard())
-            .iter()
-            .copied()
-            .filter_map(find_false_statement)
-            .collect()
+    /// A unit that gives no valid answer keeps its position, and is asked again by the next poll.
+    fn compare_units(
+        &self,
+        verifier: &Verifier,
+        units: &[NodeId],
+        checks_results: bool,
+    ) -> Result<Comparison> {
+        let (mut comparison, mut groups) =
+            (Comparison::default(), BTreeMap::<Slot, Vec<NodeId>>::new());
+        for unit in units {
+            let slot = self.compared_states[unit].slot();
+            if slot == self.state.slot() {
+                continue;
+            }
+            match verifier.find_false_answer(*unit, &self.state) {
+                Ok(Some(answer)) => self.add_finding(&mut comparison, *unit, answer.into()),
+                Ok(None) if checks_results => groups.entry(slot).or_default().push(*unit),
+                _ => {}
+            }
+        }
+        for units in groups.into_values() {
+            self.compare_results(verifier, units, &mut comparison)?;
+        }
+        Ok(comparison)
+    }
+
+    /// Compares the next results of `units`, which have the same position.
+    fn compare_results(
+        &self,
+        verifier: &Verifier,
+        mut units: Vec<NodeId>,
+        comparison: &mut Comparison,
+    ) -> Result<()> {
+        let (mut state, last_slot) = (self.compared_states[&units[0]].fork(), self.state.slot());
+        for _ in 0..MAX_PAGES_PER_POLL {
+            let findings = verifier.compare_result_page(&mut state, last_slot, &units)?;
+            for (unit, finding) in std::mem::take(&mut units).into_iter().zip(findings) {
+                match finding {
+                    Ok(Some(result)) => {
+                        self.add_finding(comparison, unit, ComputeStatement::Result(result))
+                    }
+                    Ok(None) => {
+                        comparison.states.insert(unit, state.fork());
+                        units.push(unit);
+                    }
+                    Err(_) => {}
+                }
+            }
+            if units.is_empty() || state.slot() == last_slot {
+                return Ok(());
+            }
+        }
+        // The last result does not wait for a long log.
+        let leaves = BTreeMap::from_iter(self.last_leaf.map(|leaf| (last_slot, leaf)));
+        for unit in units {
+            if let Ok(Some(result)) = verifier.find_false_result(unit, state.id(), leaves.clone()) {
+                self.add_finding(comparison, unit, ComputeStatement::Result(result));
+            }
+        }
+        Ok(())
+    }
+
+    /// One proof convicts `unit`, so its other statements so far need no comparison.
+    fn add_finding(&self, comparison: &mut Comparison, unit: NodeId, statement: ComputeStatement) {
+        comparison.false_statements.push(statement);
+        comparison.states.insert(unit, self.state.fork());
     }
 }

@@ -17,7 +17,7 @@ use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 use crate::output_file::write_file;
-use crate::verification::{build_progress_printer, format_fraud};
+use crate::verification::{build_progress_printer, format_fraud, format_receipt};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -171,10 +171,7 @@ async fn publish_proof(
     }
     loop {
         match client.submit_fraud_proof(file.clone()).await {
-            Ok(version) => {
-                return output
-                    .print_text(format_args!("published   in registry version {version}"));
-            }
+            Ok(receipt) => return output.print_text(format_receipt(receipt)),
             Err(error) if error.kind() == ErrorKind::Unavailable => {
                 output.print_progress(format_args!("warning: {error}; retrying"))
             }

@@ -4,9 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_client::Client;
+use veract_client::{Client, ProofReceipt};
 use veract_protocol::{
-    Hash, MembershipChange, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot, hash_object,
+    Hash, MembershipChange, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
 };
 use veract_verifier::{
     DEFAULT_MAX_FUEL, Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier,
@@ -22,7 +22,8 @@ use crate::options::GlobalOptions;
 use crate::output::{Output, format_table};
 use crate::output_file::write_file;
 use crate::verification::{
-    ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_trust, read_proof_file,
+    ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_receipt, format_trust,
+    read_proof_file,
 };
 
 const EXAMPLES: &str = "Examples:
@@ -45,7 +46,7 @@ enum Command {
     Export(BundleArguments),
     /// Write the raw bytes of a process's linear memory, obtained by replay
     ExportState(ExportArguments),
-    /// Compare replay with the checkpoints and the committee's answers, and find the first wrong slot
+    /// Compare replay with the checkpoints and the committee's state and results, and find the first wrong slot
     Check(CheckArguments),
     /// Write the fraud proof against a scheduled message that its source process never sent
     Refute {
@@ -110,6 +111,9 @@ struct CheckArguments {
     /// The disputed slot [default: the last of the log]
     #[arg(long, value_name = "N")]
     slot: Option<Slot>,
+    /// The first slot to compare; the last checkpoint before it is trusted [default: 1]
+    #[arg(long, value_name = "N")]
+    from: Option<Slot>,
     /// A compute unit to ask [default: the process's committee]
     #[arg(long, value_name = "NAME")]
     unit: Vec<String>,
@@ -234,15 +238,19 @@ fn find_unit(registry: &Registry, name: &str) -> CommandResult<NodeId> {
 
 async fn check_state(
     client: &Client,
-    CheckArguments { process, slot, unit, out }: CheckArguments,
+    CheckArguments { process, slot, from, unit, out }: CheckArguments,
     output: Output,
 ) -> CommandResult {
     let (registry, print_progress) = (client.registry(), build_progress_printer(output, "slots"));
     let units =
         unit.iter().map(|name| find_unit(&registry, name)).collect::<CommandResult<Vec<_>>>()?;
     let investigation = client.run_verifier(move |verifier| {
-        let options =
-            ReplayOptions { slot, on_progress: Some(&print_progress), ..Default::default() };
+        let options = ReplayOptions {
+            slot,
+            first_slot: from,
+            on_progress: Some(&print_progress),
+            ..Default::default()
+        };
         verifier.investigate_state(process, &options, &units)
     });
     let investigation = investigation.await?;
@@ -271,14 +279,14 @@ async fn check_state(
     }
     match divergences.iter().map(|divergence| divergence.first_wrong_slot).min() {
         None if agreeing_units.is_empty() => Err(Failure::unavailable(anyhow!(
-            "no verdict: none of the compute units [{}] gave a valid answer for slot {}",
+            "no verdict: none of the compute units [{}] gave a valid answer for slot {} and the results up to it",
             format_nodes(&registry, unchecked_units),
             report.slot
         ))),
         None => Ok(()),
-        Some(slot) => {
-            Err(Failure::check_failed(anyhow!("a signed state differs from replay at slot {slot}")))
-        }
+        Some(slot) => Err(Failure::check_failed(anyhow!(
+            "a signed state or result differs from replay at slot {slot}"
+        ))),
     }
 }
 
@@ -325,9 +333,7 @@ async fn submit_proof(client: &Client, path: &Path, output: Output) -> CommandRe
         }
         _ => error.into(),
     });
-    let blob = blob.or_invalid_input()?;
-    let (proof, version) = (hash_object(&blob), client.submit_fraud_proof(blob).await?);
-    print_acceptance(proof, version, output)
+    print_receipt(client.submit_fraud_proof(blob.or_invalid_input()?).await?, output)
 }
 
 async fn record_conviction(
@@ -341,18 +347,17 @@ async fn record_conviction(
         verify_unpublished_proof(&registry, &vm, &file, DEFAULT_MAX_FUEL).or_invalid_input()?;
     let proof = conviction.proof;
     if registry.has_conviction(&conviction) {
-        return print_acceptance(proof, registry.version(), output);
+        return print_receipt(ProofReceipt::from_registry(&registry, proof), output);
     }
     let command = administrator.sign_change(MembershipChange::Convict(conviction))?;
-    let version = administrator.apply_command(command).await?;
-    print_acceptance(proof, version, output)
+    let registry_version = administrator.apply_command(command).await?;
+    print_receipt(ProofReceipt { proof: Some(proof), registry_version }, output)
 }
 
-fn print_acceptance(proof: Hash, version: u64, output: Output) -> CommandResult {
-    let result = json!({ "proof": proof, "registry_version": version });
-    output.print_result(&result, || {
-        format!("fraud proof {proof} is accepted as of registry version {version}")
-    });
+fn print_receipt(receipt: ProofReceipt, output: Output) -> CommandResult {
+    let ProofReceipt { proof, registry_version } = receipt;
+    let result = json!({ "recorded": proof.is_some(), "proof": proof, "registry_version": registry_version });
+    output.print_result(&result, || format_receipt(receipt));
     Ok(())
 }
 

@@ -1,26 +1,22 @@
 //! `veract verify`: a process, a cascade or a proof file.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_protocol::{Error::LimitExceeded, Hash, Message, MessageId, ProcessId, Registry, Slot};
-use veract_verifier::{
-    CascadeReport, DEFAULT_MAX_FUEL, Error, Level, ProcessReport, ReplayOptions, Verdict, Vm,
-};
+use veract_protocol::{Hash, MessageId, ProcessId, Registry, Slot};
+use veract_verifier::{DEFAULT_MAX_FUEL, Level, ProcessReport, ReplayOptions};
 
 use super::block_on;
 use crate::connection::connect_verifying_client;
-use crate::display::{
-    format_bytes, format_code_history, format_excerpt, format_partial_bytes,
-    format_replayed_effects, format_status,
-};
-use crate::evidence::{Account, WithEvidence, registry::check_registry};
-use crate::failure::{Classify, CommandResult, Failure, FailureKind};
+use crate::display::format_code_history;
+use crate::evidence::{Account, WithEvidence};
+use crate::failure::{CommandResult, Failure, FailureKind};
+use crate::file_verification::verify_file;
 use crate::options::GlobalOptions;
-use crate::output::{escape_text, format_table};
 use crate::verification::{
-    WithValidity, build_progress_printer, format_fraud, format_nodes, format_trust, read_proof_file,
+    Printed, WithValidity, build_progress_printer, format_cascade, format_nodes, format_state,
+    format_trust,
 };
 
 const EXAMPLES: &str = "Examples:
@@ -39,7 +35,7 @@ pub struct Arguments {
     /// Replay every sender and receiver in the cascade of this message
     #[arg(long, group = "subject")]
     message: Option<MessageId>,
-    /// Verify an assignment, a bundle of a state or a cascade, or a fraud proof offline
+    /// Verify an assignment, a bundle of a state or a cascade, or a fraud proof. It needs no network, but asks one for later restores
     #[arg(long, group = "subject")]
     file: Option<PathBuf>,
     /// What to trust [default: full for a process, segment for --message]
@@ -57,6 +53,9 @@ pub struct Arguments {
     /// Give no verdict on a file whose replay needs more fuel
     #[arg(long, conflicts_with_all = ["message", "process"], default_value_t = DEFAULT_MAX_FUEL, value_name = "N")]
     max_fuel: u64,
+    /// Make no request, so that the verdict on a file covers no later restore or conviction
+    #[arg(long, conflicts_with_all = ["message", "process"])]
+    offline: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
@@ -68,9 +67,6 @@ enum LevelArgument {
     /// Replay from slot 1, and trust no compute unit
     Full,
 }
-
-/// A verification that ran to its end and printed its result, with the reason if it is negative.
-type Printed = Option<Failure>;
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let result = select_verification(&arguments, options).inspect_err(|failure| {
@@ -86,7 +82,9 @@ fn select_verification(arguments: &Arguments, options: &GlobalOptions) -> Comman
     use LevelArgument::{Attested, Full, Segment};
     let refuse = |cause: &'static str| Err(Failure::invalid_input(anyhow!(cause)));
     match *arguments {
-        Arguments { file: Some(ref path), .. } => verify_file(path, arguments.max_fuel, options),
+        Arguments { file: Some(ref path), .. } => {
+            block_on(verify_file(path, arguments.max_fuel, arguments.offline, options))
+        }
         Arguments { from: Some(from), slot: Some(slot), .. } if from > slot => {
             refuse("--from is after --slot")
         }
@@ -135,7 +133,7 @@ async fn verify_attested(
             "attested: not replayed, trusting {}",
             format_nodes(&client.registry(), &signers)
         );
-        format_state(failure.is_none(), process, slot, state_root, &trust)
+        format_state(format_validity(failure.is_none()), process, slot, state_root, &trust)
     });
     Ok(failure)
 }
@@ -165,7 +163,7 @@ async fn verify_process(
             let signers = format_nodes(&client.registry(), &report.trusted_signers);
             trust += &format!("\ntrusts      {signers}, who signed that checkpoint");
         }
-        format_state(report.valid, process, report.slot, report.state_root, &trust) + &format_code_history(&report.code)
+        format_state(format_validity(report.valid), process, report.slot, report.state_root, &trust) + &format_code_history(&report.code)
             + "\nnot covered later slots, and whether other processes really sent the messages in this \
                log: their committees signed those, and `verify --message` replays them"
     });
@@ -181,17 +179,8 @@ fn describe_false_checkpoint(registry: &Registry, report: &ProcessReport) -> Pri
     )))
 }
 
-fn format_state(
-    is_valid: bool,
-    process: ProcessId,
-    slot: Slot,
-    state_root: Hash,
-    trust: &str,
-) -> String {
-    let verdict = if is_valid { "valid" } else { "invalid" };
-    format!(
-        "{verdict}\nprocess     {process}\nslot        {slot}\nstate root  {state_root}\nlevel       {trust}"
-    )
+fn format_validity(is_valid: bool) -> &'static str {
+    if is_valid { "valid" } else { "invalid" }
 }
 
 async fn verify_cascade(
@@ -210,130 +199,15 @@ async fn verify_cascade(
         Ok((report, account))
     });
     let (report, account) = verification.await?;
+    let verdict = if report.is_settled() { "valid" } else { "incomplete" };
     let details = WithEvidence { details: &report, evidence: Some(&account) };
     options.output.print_result(
         &WithValidity { valid: report.is_settled().then_some(true), details },
-        || format!("{account}\n\n{}", format_cascade(&report)),
+        || format!("{account}\n\n{}", format_cascade(&report, verdict)),
     );
     Ok(report.pending.first().map(|pending| {
         Failure::unavailable(anyhow!(
             "the cascade is not settled: storage knows no slot for message {pending}"
         ))
     }))
-}
-
-fn format_cascade(report: &CascadeReport) -> String {
-    let rows = report.messages.iter().map(|message| {
-        [
-            message.depth.to_string(),
-            message.process.to_string(),
-            message.slot.to_string(),
-            format!("{:?}", message.status),
-            format_partial_bytes(&message.raw_output),
-            message.effects.timer.as_ref().map_or_else(String::new, |timer| {
-                format!(
-                    "{}: {}",
-                    format_status(timer.status),
-                    format_excerpt(timer.output.as_bytes())
-                )
-            }),
-        ]
-    });
-    let table = format_table(
-        ["HOP", "PROCESS", "SLOT", "STATUS", "OUTPUT", "TIMER"],
-        &rows.collect::<Vec<_>>(),
-    );
-    let verdict = if report.is_settled() { "valid" } else { "incomplete" };
-    let trust = match report.level {
-        Level::Full => "trusting no compute unit",
-        Level::Segment => "trusting the previous checkpoints",
-    };
-    format!(
-        "{table}\n{verdict}: {} messages over {} hops replayed at level {}, {trust}",
-        report.messages.len(),
-        report.depth(),
-        report.level
-    )
-}
-
-#[derive(serde::Serialize)]
-struct FileVerdict<'a> {
-    #[serde(flatten)]
-    verdict: &'a Verdict,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    also_trusts: Option<&'static str>,
-}
-
-fn verify_file(path: &Path, max_fuel: u64, options: &GlobalOptions) -> CommandResult<Printed> {
-    let genesis_file = options.find_network_file().map_err(|_| {
-        Failure::invalid_input(anyhow!(
-            "a proof file is verified against the genesis file of its network: get that network.toml \
-             from a source that you trust, other than the proof's sender, and pass --network FILE"
-        ))
-    })?;
-    let registry = veract_config::read_registry(&genesis_file).or_invalid_input()?;
-    let vm = Vm::new(registry.parameters()).map_err(Error::from)?;
-    let file = read_proof_file(path)?;
-    let verification = veract_verifier::verify_file_for_reader(&registry, &vm, &file, max_fuel);
-    let (verdict, registry, update) = verification.map_err(|error| {
-        let note = match error {
-            Error::Inconclusive(LimitExceeded { .. }) => ": no verdict without a higher --max-fuel",
-            Error::Inconclusive(_) => ": no verdict",
-            _ => "",
-        };
-        let Failure { kind, error } = error.into();
-        Failure { kind, error: error.context(format!("{}{note}", path.display())) }
-    })?;
-    let also_trusts = check_registry(&genesis_file, update.as_ref())?;
-    let account = Account::from_verdict(&registry, &verdict);
-    let details = FileVerdict { verdict: &verdict, also_trusts };
-    let details = WithEvidence { details: &details, evidence: account.as_ref() };
-    options.output.print_result(&WithValidity { valid: Some(true), details }, || {
-        let account = account.iter().map(|account| format!("\n\n{account}")).collect::<String>();
-        let (path, network_id) = (escape_text(&path.display().to_string()), registry.network_id());
-        let verdict = format_verdict(&registry, &verdict);
-        let trust = also_trusts.map(|trust| format!("\nalso trusts {trust}")).unwrap_or_default();
-        format!(
-            "{verdict}\nfile        {path}, {} bytes\nnetwork     {network_id}{trust}{account}",
-            file.len()
-        )
-    });
-    Ok(None)
-}
-
-fn format_verdict(registry: &Registry, verdict: &Verdict) -> String {
-    match verdict {
-        Verdict::Assignment { entries } => {
-            entries.iter().fold("valid assignment".to_owned(), |text, entry| {
-                text + &format!(
-                    "\nmessage {} has slot {} of process {}",
-                    entry.message_id, entry.slot, entry.process
-                )
-            }) + "\nnot covered the outcome, because nothing was replayed"
-        }
-        Verdict::Bundle(bundle) => format!(
-            "{}\nmessage     {}\nstatus      {:?}\noutput      {}{}",
-            format_state(
-                true,
-                bundle.process,
-                bundle.slot,
-                bundle.state_root,
-                &format_trust(bundle.start_slot)
-            ),
-            bundle.message_id,
-            bundle.status,
-            escape_text(&format_bytes(&bundle.raw_output)),
-            format_replayed_effects(&bundle.effects) + &format_code_history(&bundle.code)
-        ),
-        Verdict::Cascade(cascade) => match cascade.evidence.entry.message {
-            Message::Delivery(_) => {
-                format_cascade(&cascade.report)
-                    + "\npartial: the file lacks the start of this cascade"
-            }
-            _ => format_cascade(&cascade.report),
-        },
-        Verdict::FraudProof(fraud) => {
-            format!("valid fraud proof\n{}", format_fraud(registry, fraud))
-        }
-    }
 }

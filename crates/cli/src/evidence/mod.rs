@@ -278,6 +278,10 @@ impl Account {
         account
     }
 
+    pub fn add_omission(&mut self, text: &str) {
+        self.omissions.push(text.to_owned());
+    }
+
     /// Adds what has become of a bid since, which only the network knows.
     pub fn add_standing(&mut self, verifier: &Verifier, evidence: &Evidence) {
         self.standing =

@@ -232,9 +232,16 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
 
     run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
     fixture.run_text(&["dispute", "export", process_text, "--out", "revoked.bundle"]);
-    fixture.run_text(&["dispute", "submit", "fraud.proof"]);
+    // Another registry version gives another file for the same lie.
+    fixture.client.upload_module(veract_examples::LEDGER.bytes).await.unwrap();
+    run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "second.proof"]);
+    let [first, second, repeated] = ["fraud.proof", "second.proof", "fraud.proof"]
+        .map(|file| fixture.run_json(&["dispute", "submit", file]));
+    assert_eq!((&first["recorded"], &repeated), (&json!(true), &first));
+    assert_eq!((&second["recorded"], &second["proof"]), (&json!(false), &Value::Null));
     assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
     fixture.run_text(&["dispute", "export", process_text, "--out", "rebuilt.bundle"]);
+    fixture.assert_failure(&["verify", "--file", "revoked.bundle"], 1, "is revoked");
     let registry = fixture.client.refresh_registry().await.unwrap();
     let updates = fixture.client.get_registry_history(registry.version()).await.unwrap();
     veract_config::write_registry_file(
@@ -242,7 +249,7 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
         &updates,
     )
     .unwrap();
-    fixture.assert_failure(&["verify", "--file", "revoked.bundle"], 1, "is revoked");
+    fixture.assert_failure(&["verify", "--offline", "--file", "revoked.bundle"], 1, "is revoked");
     let rebuilt = fixture.run_json(&["verify", "--file", "rebuilt.bundle"]);
     assert_eq!(
         (&rebuilt["level"], &rebuilt["state_root"]),
@@ -282,7 +289,8 @@ async fn administrator_revokes_checkpoints_with_a_proof_that_is_too_large_to_pub
     run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "second.proof"]);
     let [first, second] = ["fraud.proof", "second.proof"]
         .map(|file| fixture.run_json(&["dispute", "submit", file, "--as-administrator"]));
-    assert_ne!(first["proof"], second["proof"]);
+    assert_eq!(first["proof"], fixture.run_json(&["dispute", "list"])[0]["proof"]);
+    assert_eq!((&second["recorded"], &second["proof"]), (&json!(false), &Value::Null));
     assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
     assert_eq!(fixture.client.registry().convictions().len(), 1);
 }

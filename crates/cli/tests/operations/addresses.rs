@@ -124,8 +124,8 @@ fn check_forged_registry(storage_count: usize, replaced_count: usize) {
     let (path, network_file) = (directory.path(), directory.path().join("network.toml"));
     fs::write(path.join("forged"), file.encode()).unwrap();
     fs::write(&network_file, toml::to_string(network.registry.genesis()).unwrap()).unwrap();
-    let verdict = run_json(path, "verify --file forged");
+    let verdict = run_json(path, "verify --offline --file forged");
     assert!(verdict["also_trusts"].as_str().unwrap().contains("past administrator key"));
     veract_config::write_registry_updates(&network_file, &[rotation]).unwrap();
-    assert_failure(path, "verify --file forged", 1, "forged with an administrator key");
+    assert_failure(path, "verify --offline --file forged", 1, "forged with an administrator key");
 }

@@ -86,19 +86,19 @@ fn assert_state(directory: &Path, arguments: &str, expected: &State) -> Value {
 #[test]
 fn stored_proof_files_verify_offline() {
     for (fixture, expected) in list_fixtures() {
-        assert_state(&fixture, "verify --file process.bundle", &expected.states[0]);
-        let evidence = &run_json(&fixture, "verify --file process.bundle")["evidence"];
+        assert_state(&fixture, "verify --offline --file process.bundle", &expected.states[0]);
+        let evidence = &run_json(&fixture, "verify --offline --file process.bundle")["evidence"];
         assert_eq!(evidence["module_name"], "stress");
-        assert_eq!(run_json(&fixture, "verify --file message.assignment")["valid"], true);
+        assert_eq!(run_json(&fixture, "verify --offline --file message.assignment")["valid"], true);
     }
 }
 
 #[test]
 fn stored_cascade_bundle_and_fraud_proof_verify_offline() {
     for (fixture, _) in &list_fixtures()[1..] {
-        let cascade = run_json(fixture, "verify --file cascade.bundle");
+        let cascade = run_json(fixture, "verify --offline --file cascade.bundle");
         assert_eq!(cascade["messages"].as_array().unwrap().len(), 5);
-        assert_eq!(run_json(fixture, "verify --file fraud.proof")["culprits"], json!([5]));
+        assert_eq!(run_json(fixture, "verify --offline --file fraud.proof")["culprits"], json!([5]));
     }
 }
 

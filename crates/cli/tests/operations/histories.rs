@@ -297,6 +297,53 @@ fn restore_keeps_the_changes_in_registry_files() {
 }
 
 #[test]
+fn file_whose_slot_a_restore_has_erased_is_not_valid() {
+    let (directory, _) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    let export_files = |name: &str| {
+        let send = format!("send {process} --key user.key --wait --out {name}.assignment");
+        let message_id = run_json(path, &send)["message_id"].as_str().unwrap().to_owned();
+        run_json(path, &format!("dispute export {process} --out {name}.bundle"));
+        run_json(path, &format!("dispute export --message {message_id} --out {name}.cascade"));
+    };
+    let assert_verdicts =
+        |name: &str, option: &str, code: i32, valid: Option<bool>, history: &str| {
+            for kind in ["assignment", "bundle", "cascade"] {
+                let arguments = format!("verify --file {name}.{kind}{option}");
+                let output = build_command(path, &arguments).arg("--json").output().unwrap();
+                let verdict: Value = serde_json::from_slice(&output.stdout).unwrap();
+                let actual =
+                    (output.status.code(), verdict["valid"].as_bool(), verdict["history"].as_str());
+                assert_eq!(actual, (Some(code), valid, Some(history)), "{arguments}");
+                let text =
+                    String::from_utf8(build_command(path, &arguments).output().unwrap().stdout)
+                        .unwrap();
+                let is_plainly_valid = text.lines().any(|line| line.starts_with("valid"));
+                assert_eq!(is_plainly_valid, ["current", "unchecked"].contains(&history), "{text}");
+                assert_eq!(text.contains("does not cover later restores"), history == "unchecked");
+            }
+        };
+    export_files("kept");
+    create_backup(path, "saved");
+    export_files("lost");
+    assert_verdicts("lost", "", 0, Some(true), "current");
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    assert_verdicts("lost", "", 0, Some(true), "unchecked");
+    run_json(path, "cluster up --dir .");
+
+    assert_verdicts("lost", "", 1, Some(false), "lost");
+    export_files("new");
+    assert_verdicts("lost", "", 1, Some(false), "lost");
+    assert_verdicts("kept", "", 0, Some(true), "kept");
+    assert_verdicts("new", "", 0, Some(true), "current");
+    assert_verdicts("lost", " --offline", 0, Some(true), "unchecked");
+    // The administrator's command writes the registry file, with the recovery.
+    run_json(path, "network drain-node scheduler-1");
+    assert_verdicts("lost", " --offline", 3, None, "ended");
+}
+
+#[test]
 fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
     let (directory, cluster) = start_network("");
     let path = directory.path();

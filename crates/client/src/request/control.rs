@@ -23,6 +23,25 @@ const BACKGROUND_REFRESH_AGE: Duration = Duration::from_secs(1);
 /// Such a call waits for the refresh of an older registry.
 const MAX_REGISTRY_AGE: Duration = Duration::from_secs(10);
 
+/// What the network has made of a valid fraud proof.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ProofReceipt {
+    /// Its hash in the registry. `None` if it was not recorded, because earlier proofs have its effect.
+    pub proof: Option<Hash>,
+    /// A version that convicts its culprits: that of its own record, if it has one.
+    pub registry_version: RegistryVersion,
+}
+
+impl ProofReceipt {
+    /// Looks up `proof` in a `registry` that has its effect.
+    pub fn from_registry(registry: &Registry, proof: Hash) -> Self {
+        match registry.convictions().iter().find(|(_, conviction)| conviction.proof == proof) {
+            Some((version, _)) => Self { proof: Some(proof), registry_version: *version },
+            None => Self { proof: None, registry_version: registry.version() },
+        }
+    }
+}
+
 /// The latest verified registry.
 pub(super) struct RegistryCache {
     current: RwLock<Arc<Registry>>,
@@ -247,10 +266,13 @@ impl Requester {
         }
     }
 
-    /// Publishes a fraud proof file, and returns the registry version that convicts its culprits.
-    pub async fn submit_fraud_proof(&self, file: impl Into<Bytes>) -> Result<RegistryVersion> {
+    /// Submits a fraud proof file. The network publishes it unless earlier proofs have its effect.
+    pub async fn submit_fraud_proof(&self, file: impl Into<Bytes>) -> Result<ProofReceipt> {
         let blob = abridge_proof(file.into(), self.registry().network_id());
-        self.change_registry(Request::SubmitFraudProof(blob.map_err(ClientError::Rejected)?)).await
+        let blob = blob.map_err(ClientError::Rejected)?;
+        let hash = hash_object(&blob);
+        self.change_registry(Request::SubmitFraudProof(blob)).await?;
+        Ok(ProofReceipt::from_registry(&self.registry(), hash))
     }
 
     /// Returns the file of the published fraud proof `hash`, with all its registry records.

@@ -30,7 +30,7 @@ impl Requester {
 
     /// Returns a verified registry with a later recovery epoch than this client's. It asks a majority
     /// of the control lane's replicas, or those that respond within a look-up's timeout.
-    async fn find_later_history(&self) -> Option<Registry> {
+    pub(super) async fn find_later_history(&self) -> Option<Registry> {
         let (requester, known) = (self.with_lookup_timeout(1), self.registry());
         let (lane, epoch) = (LaneId::CONTROL, known.recovery_epoch());
         let majority = known.get_replicas(lane).len() / 2 + 1;

@@ -289,15 +289,13 @@ impl DataSource for NetworkSource {
         )
     }
 
-    fn read_result(
+    fn read_results(
         &self,
         unit: NodeId,
         process: ProcessId,
-        slot: Slot,
+        slots: &[Slot],
     ) -> Result<Attested<ExecutionResult>> {
-        expect_response!(
-            self.request_unit(unit, process, Request::GetResults(vec![(process, slot)]))?,
-            Results
-        )
+        let request = Request::GetResults(slots.iter().map(|slot| (process, *slot)).collect());
+        expect_response!(self.request_unit(unit, process, request)?, Results)
     }
 }

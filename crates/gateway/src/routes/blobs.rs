@@ -4,11 +4,10 @@ use axum::Json;
 use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
-use veract_client::Client;
+use veract_client::{Client, ProofReceipt};
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::{
     Bytes, Conviction, Error, Hash, NodeId, ProcessId, PublicKey, RegistryVersion, Signature,
-    hash_object,
 };
 
 use crate::encoding::Binary;
@@ -113,16 +112,25 @@ pub(super) async fn get_fraud_proof(
     Ok(Binary(client.get_blob(path.hash).await?))
 }
 
+#[derive(Serialize, ToSchema)]
+pub(super) struct ProofResponse {
+    /// False if earlier proofs have the effect of this one. The network then does not keep it.
+    recorded: bool,
+    /// Null unless it is recorded.
+    #[schema(value_type = Option<String>)]
+    hash: Option<Hash>,
+    /// A registry version that convicts the culprits.
+    registry_version: u64,
+}
+
 /// Submit a fraud proof file
 #[utoipa::path(post, path = "/v1/fraud-proofs", tag = "fraud proofs",
     request_body(content = Binary, content_type = "application/octet-stream"),
-    responses((status = OK, body = UploadResponse), ApiError))]
+    responses((status = OK, body = ProofResponse), ApiError))]
 pub(super) async fn submit_fraud_proof(
     State(client): State<Client>,
     file: Bytes,
-) -> ApiResult<Json<UploadResponse>> {
-    Ok(Json(UploadResponse {
-        hash: hash_object(&file),
-        registry_version: client.submit_fraud_proof(file).await?,
-    }))
+) -> ApiResult<Json<ProofResponse>> {
+    let ProofReceipt { proof, registry_version } = client.submit_fraud_proof(file).await?;
+    Ok(Json(ProofResponse { recorded: proof.is_some(), hash: proof, registry_version }))
 }

@@ -92,6 +92,7 @@ pub(super) async fn get_cascade_bundle(
     let is_included =
         |messages: &Vec<Position>| messages.iter().any(|(id, ..)| *id == path.message_id);
     if first.is_some() && !messages.as_ref().is_ok_and(is_included) {
+        check_senders(&client, path.message_id).await?;
         // A part of a cascade that is too large or unsettled still verifies, and is reported as a part.
         messages = list_descendants(&client, &assigned).await;
     }
@@ -116,10 +117,23 @@ async fn find_first_message(
             return Ok(Some(client.find_message(entry.message_id(), Some(entry.process())).await?));
         };
         let page = client.read_log(source, source_slot..=source_slot, false).await?;
-        let Some(parent) = page.entries.into_iter().next() else { break };
-        entry = parent;
+        entry = page.entries.into_iter().next().ok_or_else(|| {
+            ApiError::from_unavailable(format!(
+                "the log of process {source} lacks slot {source_slot}, which message {} names as its sender",
+                entry.message_id()
+            ))
+        })?;
     }
     Ok(None)
+}
+
+/// Refuses a forged message, whose descendants alone would make a valid file.
+async fn check_senders(client: &Client, message_id: MessageId) -> ApiResult<()> {
+    let check = move |verifier: &Verifier| verifier.verify_senders(message_id, Level::Segment);
+    run_replay(client, check).await?.map_err(|error| match error {
+        veract_verifier::Error::Invalid(cause) => ApiError::from_invalid_input(cause),
+        error => convert_export_error(error),
+    })
 }
 
 /// Returns `assigned` and all its descendants, once they are settled.
@@ -135,15 +149,24 @@ async fn export_proof(
     client: &Client,
     build_proof: impl FnOnce(&Verifier) -> veract_verifier::Result<Proof> + Send + 'static,
 ) -> ApiResult<Binary> {
+    let export = run_replay(client, |verifier| verifier.encode_proof(build_proof(verifier)?));
+    Ok(Binary(export.await?.map_err(convert_export_error)?.into()))
+}
+
+/// Runs `operation` once no other export does.
+async fn run_replay<T: Send + 'static>(
+    client: &Client,
+    operation: impl FnOnce(&Verifier) -> veract_verifier::Result<T> + Send + 'static,
+) -> ApiResult<veract_verifier::Result<T>> {
     let Ok(Ok(permit)) = tokio::time::timeout(QUEUE_TIMEOUT, EXPORT_PERMITS.acquire()).await else {
         return Err(ApiError::from_unavailable("overloaded: other bundles are being exported"));
     };
     // The closure owns the permit, because it keeps running if the caller disconnects.
-    let export = client.run_verifier(move |verifier| {
+    let replay = client.run_verifier(move |verifier| {
         let _permit = permit;
-        verifier.encode_proof(build_proof(verifier)?)
+        operation(verifier)
     });
-    Ok(Binary(export.await.map_err(convert_export_error)?.into()))
+    Ok(replay.await)
 }
 
 fn convert_export_error(error: impl std::fmt::Display) -> ApiError {

@@ -22,7 +22,7 @@ pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 use self::{
     backlog::Traffic,
     lane::{BlockMerger, LaneAudit},
-    partition::{Partition, distribute_work},
+    partition::{AuditedProcess, Partition, distribute_work},
     policy_history::PolicyHistory,
     settlement::Deadlines,
 };
@@ -203,7 +203,7 @@ impl Verifier<'_> {
         .collect()
     }
 
-    /// Compares committee answers with the final states of the longest logs and of evenly spaced others.
+    /// Compares committee answers with the final states and results of the longest logs and of evenly spaced others.
     fn sample_committees(
         &self,
         partitions: &[Partition],
@@ -211,26 +211,50 @@ impl Verifier<'_> {
         report: &mut AuditReport,
     ) {
         let registry = self.get_registry();
-        let mut states: Vec<_> = partitions.iter().flat_map(Partition::list_states).collect();
-        states.sort_unstable_by_key(|state| (std::cmp::Reverse(state.slot()), state.log_hash()));
+        let mut states: Vec<_> = partitions
+            .iter()
+            .flat_map(|partition| partition.processes.values())
+            .map(Box::as_ref)
+            .collect();
+        states.sort_unstable_by_key(|AuditedProcess { state, .. }| {
+            (std::cmp::Reverse(state.slot()), state.log_hash())
+        });
         let (longest, others) = states.split_at(states.len().min(sample_count.div_ceil(2)));
         let other_count = sample_count - longest.len();
         let samples = longest.iter().chain(
             others.iter().step_by((others.len() / other_count.max(1)).max(1)).take(other_count),
         );
         let requests: Vec<_> = samples
-            .flat_map(|state| {
-                registry.get_committee(state.id().shard()).iter().map(move |unit| (*unit, *state))
+            .flat_map(|audited| {
+                registry
+                    .get_committee(audited.state.id().shard())
+                    .iter()
+                    .map(move |unit| (*unit, *audited))
             })
             .collect();
-        let answers = map_parallel(self.thread_count, requests.iter(), |(unit, state)| {
-            self.find_false_answer(*unit, state)
-        });
+        let answers: Vec<Result<_>> = map_parallel(
+            self.thread_count,
+            requests.iter(),
+            |(unit, AuditedProcess { state, last_leaf, .. })| {
+                if self.find_false_answer(*unit, state)?.is_some() {
+                    return Ok(Some("state"));
+                }
+                let leaves = [(state.slot(), *last_leaf)].into();
+                Ok(self
+                    .find_false_result(*unit, state.id(), leaves)
+                    .ok()
+                    .flatten()
+                    .map(|_| "result"))
+            },
+        );
         // A unit that is down or sends an invalid answer has signed nothing false.
-        for ((unit, state), false_answer) in requests.into_iter().zip(answers) {
+        for ((unit, AuditedProcess { state, .. }), false_answer) in
+            requests.into_iter().zip(answers)
+        {
             report.answer_count += u64::from(false_answer.is_ok());
-            if let Ok(Some(_)) = false_answer {
-                let cause = format!("compute unit {unit} signs a state that differs from replay");
+            if let Ok(Some(subject)) = false_answer {
+                let cause =
+                    format!("compute unit {unit} signs a {subject} that differs from replay");
                 report.add_violation(Violation::at_slot(
                     Promise::P3,
                     state.id(),

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, hash_map};
 
 use foldhash::HashMap;
 use veract_protocol::{
-    Body, CountedCheckpoint, HashedBlock, HashedEntry, Message, MessageId, ProcessId, PublicKey,
-    Record, Registry, Slot, Timer, Timestamp,
+    Attestable, Body, CountedCheckpoint, Hash, HashedBlock, HashedEntry, Message, MessageId,
+    ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
     policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
@@ -74,6 +74,8 @@ pub(super) enum Side {
 
 pub(super) struct AuditedProcess {
     pub state: Process,
+    /// The hash of the last slot's result.
+    pub last_leaf: Hash,
     /// From the spawn's entry. The policy also applies to a failed spawn, whose state has no owner.
     pub owner: Option<PublicKey>,
     /// The timer that the process set last, even if it has fired, and the time at which it did so.
@@ -179,6 +181,7 @@ impl<'a> Partition<'a> {
             let state = create_empty_state(&self.registry, source);
             Box::new(AuditedProcess {
                 state,
+                last_leaf: Hash::ZERO,
                 owner: None,
                 last_timer: None,
                 first_runaway_slot: Slot::MAX,
@@ -211,6 +214,7 @@ impl<'a> Partition<'a> {
             self.unreplayed.insert(source);
             return Ok(());
         };
+        audited.last_leaf = applied.result.compute_leaf();
         if let Some(timer) = audited.state.timer().filter(|timer| timer.source_slot == source_slot)
         {
             audited.last_timer = Some((timer, entry.timestamp));

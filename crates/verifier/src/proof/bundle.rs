@@ -13,7 +13,8 @@ use super::{
     BundleStart, Compressed, Context, MAX_EXPANDED_BYTES, TrustedState, segment::SegmentBounds,
 };
 use crate::{
-    CodeHistory, Error, Evidence, Level, LogDetail, Result, SlotEffects, VerifiedMessage, Verifier,
+    CodeHistory, Cursor, Error, Evidence, Level, LogDetail, Result, SlotEffects, VerifiedMessage,
+    Verifier,
     error::build_invalid_proof,
     evidence::{SlotSummary, list_schedulers},
 };
@@ -61,6 +62,12 @@ pub struct BundleVerdict {
     /// About the message in `slot`.
     #[serde(skip)]
     pub evidence: Box<Evidence>,
+}
+
+impl BundleVerdict {
+    pub(super) fn get_position(&self) -> (ProcessId, Cursor) {
+        (self.process, Cursor { slot: self.slot, log_hash: self.log_hash })
+    }
 }
 
 pub(super) struct ReplayedMessage {

@@ -12,8 +12,8 @@ use veract_protocol::{
 
 use super::{Bundle, Context, TrustedState, bundle::ReplayedMessage};
 use crate::{
-    CascadeReport, Error, Evidence, Level, MAX_CASCADE_MESSAGES, Result, VerifiedMessage, Verifier,
-    error::build_invalid_proof,
+    CascadeReport, Cursor, Error, Evidence, Level, MAX_CASCADE_MESSAGES, Result, VerifiedMessage,
+    Verifier, error::build_invalid_proof,
 };
 
 /// Each costs the restoration of a state, and possibly the compilation of a module.
@@ -38,6 +38,9 @@ pub struct CascadeVerdict {
     /// About the first message.
     #[serde(skip)]
     pub evidence: Evidence,
+    /// The last slot of each bundle.
+    #[serde(skip)]
+    pub positions: Vec<(ProcessId, Cursor)>,
 }
 
 impl CascadeBundle {
@@ -57,12 +60,14 @@ impl CascadeBundle {
         let expected_ids = HashSet::from_iter(self.messages.iter().copied());
         let (mut replayed, mut trusted_states, mut evidence) =
             (HashMap::default(), Vec::new(), None);
+        let mut positions = Vec::new();
         for bundle in &self.bundles {
             let replay = bundle.verify_messages(context, &expected_ids, Some(first_id))?;
             check_limit("fuel used by the replay", replay.fuel_used, context.max_fuel)
                 .map_err(Error::Inconclusive)?;
             context.max_fuel -= replay.fuel_used;
             evidence = evidence.or(replay.evidence);
+            positions.push(replay.verdict.get_position());
             trusted_states.extend(replay.verdict.trusted_state);
             replayed.extend(
                 replay.messages.into_iter().map(|message| (message.summary.message_id, message)),
@@ -79,7 +84,7 @@ impl CascadeBundle {
         let level = if trusted_states.is_empty() { Level::Full } else { Level::Segment };
         let report = CascadeReport { level, messages, pending: Vec::new() };
         let evidence = evidence.expect("the first message was replayed");
-        Ok(CascadeVerdict { report, trusted_states, evidence })
+        Ok(CascadeVerdict { report, trusted_states, evidence, positions })
     }
 }
 

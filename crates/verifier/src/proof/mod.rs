@@ -36,7 +36,7 @@ pub(crate) use self::{
     revocation::are_all_convicted,
     statement::{Basis, Subject, compare_results, list_checkpoint_signers},
 };
-use crate::{Result, Verifier};
+use crate::{Cursor, Result, Verifier};
 
 /// The first bytes of every proof file.
 pub const FILE_MAGIC: [u8; 8] = *b"VERACTPF";
@@ -71,6 +71,47 @@ pub enum Verdict {
     Bundle(BundleVerdict),
     FraudProof(FraudVerdict),
     Cascade(CascadeVerdict),
+}
+
+impl Verdict {
+    /// Returns the end of each log prefix on which the verdict depends. A fraud proof has none.
+    pub fn list_positions(&self) -> Vec<(ProcessId, Cursor)> {
+        match self {
+            Self::Assignment { entries } => Vec::from_iter(entries.iter().map(
+                |&AssignedEntry { process, slot, log_hash, .. }| {
+                    (process, Cursor { slot, log_hash })
+                },
+            )),
+            Self::Bundle(bundle) => vec![bundle.get_position()],
+            Self::Cascade(cascade) => cascade.positions.clone(),
+            Self::FraudProof(_) => Vec::new(),
+        }
+    }
+}
+
+/// How a valid file relates to the network's current history. A [`Verdict`] is about the file's own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FileHistory {
+    /// No recovery is known, but the network has not confirmed that there was none.
+    Unchecked,
+    Current,
+    /// A recovery has followed the file, and kept its slots or the conviction of its culprits.
+    Kept,
+    /// A recovery has lost a slot of the file.
+    Lost,
+    /// A recovery has followed the file, and nothing more is known.
+    Ended,
+}
+
+impl FileHistory {
+    /// Returns what a reader can tell without the network. Epochs order histories; versions do not.
+    pub fn from_registries(file_registry: &Registry, reader_registry: &Registry) -> Self {
+        match file_registry.recovery_epoch() < reader_registry.recovery_epoch() {
+            true => Self::Ended,
+            false => Self::Unchecked,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -137,7 +178,8 @@ impl ProofFile {
     }
 }
 
-/// Verifies a proof file offline. A replay that needs more than `max_fuel` is [`crate::Error::Inconclusive`].
+/// Verifies a proof file offline, so the verdict covers no later recovery: see [`FileHistory`].
+/// A replay that needs more than `max_fuel` is [`crate::Error::Inconclusive`].
 pub fn verify_file(genesis: &Genesis, vm: &Vm, bytes: &[u8], max_fuel: u64) -> Result<Verdict> {
     Ok(verify_file_with_registry(genesis, vm, bytes, max_fuel)?.0)
 }

@@ -1,6 +1,6 @@
 //! Verification of whole cascades.
 
-use veract_protocol::{MessageId, ProcessId};
+use veract_protocol::{Body, Delivery, Message, MessageId, ProcessId};
 use veract_verifier::Level;
 
 use crate::{assert_error, network::Network};
@@ -38,4 +38,39 @@ fn unknown_message_is_not_a_verdict() {
         network.with_verifier(|verifier| verifier.verify_cascade(MessageId([7; 32]), Level::Full));
     assert!(matches!(result, Err(veract_verifier::Error::Source(_))));
     assert_error(result, "not found");
+}
+
+#[test]
+fn forged_message_that_displaced_a_true_one_is_invalid_and_so_are_its_descendants() {
+    let mut network = Network::new();
+    let [first, second, third] = [0, 1, 2].map(|shard| network.spawn_process(shard));
+    let first_id = network.send_message(first, &second.0).message_id();
+    let delivery = network.outbox.pop_front().unwrap();
+    let forged = Delivery { body: Body::from_payload(third.0.to_vec()), ..delivery };
+    let forged_id = network.schedule_message(Message::Delivery(forged)).message_id();
+    network.deliver_all();
+
+    let descendant_id = network.results[&(third, 2)].message_id;
+    network.with_verifier(|verifier| {
+        assert!(!verifier.verify_cascade(first_id, Level::Full).unwrap().is_settled());
+        verifier.verify_senders(first_id, Level::Full).unwrap();
+        for (message_id, level) in [(forged_id, Level::Full), (descendant_id, Level::Segment)] {
+            let cascade = verifier.verify_cascade(message_id, level).map(drop);
+            for result in [cascade, verifier.verify_senders(message_id, level)] {
+                assert!(matches!(result, Err(veract_verifier::Error::Invalid(_))), "{result:?}");
+                assert_error(result, &format!("message {forged_id} is in the log, but"));
+            }
+        }
+    });
+}
+
+#[test]
+fn message_that_names_its_own_slot_as_its_sender_is_invalid() {
+    let mut network = Network::new();
+    let process = network.spawn_process(0);
+    network.send_message(process, &process.0);
+    let forged = Delivery { source_slot: 3, ..network.outbox.pop_front().unwrap() };
+    let message_id = network.schedule_message(Message::Delivery(forged)).message_id();
+    let result = network.with_verifier(|verifier| verifier.verify_cascade(message_id, Level::Full));
+    assert_error(result, "claims to have caused itself");
 }

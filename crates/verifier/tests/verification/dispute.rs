@@ -1,7 +1,7 @@
 //! The search for the first wrong slot, and the watcher.
 
-use veract_protocol::{Attested, Status};
-use veract_verifier::{ReplayOptions, Watcher};
+use veract_protocol::{Attested, ProcessId, Slot, Status};
+use veract_verifier::{ReplayOptions, Watcher, testing::MemorySource};
 
 use crate::network::Network;
 
@@ -113,4 +113,108 @@ fn watcher_refutes_each_false_statement_once() {
     network.record_checkpoint(&network.build_false_state(process, 30));
     assert_eq!(poll_watcher(&network, network.build_source()), [(30, true)]);
     assert_eq!(poll_watcher(&network, network.build_source()), []);
+}
+
+const HIDDEN_SLOT: Slot = 12;
+
+/// Returns a source whose committee signs true states. Its first two members hide one outbox.
+fn build_hidden_outbox(network: &Network, process: ProcessId) -> MemorySource {
+    let (mut source, committee) = (network.build_source(), network.get_committee(process));
+    for unit in committee {
+        for state in &network.states[&process][1..] {
+            let (key, mut result) =
+                ((unit, process, state.slot()), network.results[&(process, state.slot())].clone());
+            if unit != committee[2] && state.slot() == HIDDEN_SLOT {
+                result.outbox.clear();
+            }
+            source.answers.insert(key, network.sign_statement(unit, network.build_answer(state)));
+            source
+                .results
+                .insert(key, Attested::sign(&network.chain.get_identity(unit), vec![result]));
+        }
+    }
+    source
+}
+
+/// Returns a log whose slot [`HIDDEN_SLOT`] sends a message.
+fn build_transfer_log(last_slot: Slot) -> (Network, ProcessId) {
+    let (mut network, process) = Network::with_log(HIDDEN_SLOT - 1);
+    network.send_message(process, &process.0);
+    network.extend_log(process, last_slot);
+    (network, process)
+}
+
+#[test]
+fn units_that_hide_an_outbox_in_any_slot_do_not_agree() {
+    for last_slot in [HIDDEN_SLOT, 35] {
+        let (mut network, process) = build_transfer_log(last_slot);
+        let (source, committee) =
+            (build_hidden_outbox(&network, process), network.get_committee(process));
+        let verifier = network.open_verifier(&source);
+        let investigation =
+            verifier.investigate_state(process, &ReplayOptions::default(), &[]).unwrap();
+        drop(verifier);
+        assert_eq!(
+            (investigation.report.valid, investigation.agreeing_units),
+            (false, vec![committee[2]])
+        );
+        assert_eq!(investigation.divergences.len(), 2);
+        for (divergence, unit) in investigation.divergences.iter().zip(committee) {
+            assert_eq!(divergence.first_wrong_slot, HIDDEN_SLOT);
+            assert!(divergence.differences.concat().contains("outbox length"), "{divergence:?}");
+            let file = &divergence.fraud_proof.as_ref().unwrap().file;
+            assert_eq!(network.publish_proof(file).unwrap().culprits, [unit]);
+        }
+    }
+}
+
+#[test]
+fn unit_that_withholds_a_result_is_unchecked() {
+    let (network, process) = build_transfer_log(25);
+    let (mut source, committee) =
+        (build_hidden_outbox(&network, process), network.get_committee(process));
+    source.results.retain(|(unit, _, slot), _| *unit == committee[2] || *slot != HIDDEN_SLOT);
+    let investigate = |first_slot| {
+        let options = ReplayOptions { first_slot, ..Default::default() };
+        let found =
+            network.open_verifier(&source).investigate_state(process, &options, &[]).unwrap();
+        (found.agreeing_units, found.unchecked_units)
+    };
+    assert_eq!(investigate(None), (vec![committee[2]], committee[..2].to_vec()));
+    assert_eq!(investigate(Some(HIDDEN_SLOT + 1)), (committee.to_vec(), vec![]));
+}
+
+#[test]
+fn watcher_refutes_a_hidden_outbox_before_its_start_and_between_its_polls() {
+    let (mut network, process) = Network::with_log(HIDDEN_SLOT - 1);
+    let start_watcher = |network: &Network| {
+        network.with_verifier(|verifier| Watcher::start(verifier, process)).unwrap()
+    };
+    let list_culprits = |network: &Network, watcher: &mut Watcher, source: &MemorySource| {
+        let proofs = watcher.poll(&network.open_verifier(source)).unwrap().fraud_proofs;
+        Vec::from_iter(proofs.into_iter().flat_map(|proof| proof.verdict.culprits))
+    };
+    let mut early_watcher = start_watcher(&network);
+    assert_eq!(
+        list_culprits(&network, &mut early_watcher, &build_hidden_outbox(&network, process)),
+        []
+    );
+    network.send_message(process, &process.0);
+    network.extend_log(process, 25);
+
+    let source = build_hidden_outbox(&network, process);
+    for watcher in &mut [early_watcher, start_watcher(&network)] {
+        // Units that are down are asked again.
+        assert_eq!(list_culprits(&network, watcher, &network.build_source()), []);
+        assert_eq!(list_culprits(&network, watcher, &source), network.get_committee(process)[..2]);
+        assert_eq!(list_culprits(&network, watcher, &source), []);
+    }
+}
+
+#[test]
+fn audit_reports_a_false_result_beside_a_true_state() {
+    let (network, process) = build_transfer_log(HIDDEN_SLOT);
+    let report = network.audit_source(&build_hidden_outbox(&network, process));
+    let causes = report.violations.iter().map(ToString::to_string);
+    assert_eq!(causes.filter(|cause| cause.contains("signs a result that differs")).count(), 2);
 }
