@@ -5,11 +5,16 @@ use std::path::Path;
 use anyhow::{Context, anyhow};
 use veract_examples::{EXAMPLE_MODULES, find_module};
 use veract_javascript::{Program, build_module, is_source_path};
-use veract_protocol::Bytes;
 use veract_protocol::limits::MAX_MODULE_BYTES;
+use veract_protocol::{Bytes, Hash, hash_object};
 
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::input::read_limited_file;
+
+/// Returns the hash that `argument` spells, or else that of the module which it names.
+pub fn parse_module_hash(argument: &str) -> CommandResult<Hash> {
+    argument.parse().or_else(|_| Ok(hash_object(&read_module(Path::new(""), argument)?)))
+}
 
 pub fn read_module(base_directory: &Path, argument: &str) -> CommandResult<Bytes> {
     let Some(name) = argument.strip_prefix("example:") else {

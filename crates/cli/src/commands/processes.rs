@@ -1,14 +1,12 @@
 //! `veract processes`.
 
-use std::path::Path;
-
 use serde_json::json;
 use veract_client::ProcessFilter;
-use veract_protocol::{PublicKey, hash_object};
+use veract_protocol::PublicKey;
 
 use crate::connection::TimeoutArguments;
 use crate::failure::CommandResult;
-use crate::module_file::read_module;
+use crate::module_file::parse_module_hash;
 use crate::options::GlobalOptions;
 
 const EXAMPLES: &str = "Examples:
@@ -39,13 +37,9 @@ pub struct FilterArguments {
 
 impl FilterArguments {
     pub fn resolve_filter(self) -> CommandResult<ProcessFilter> {
-        let resolve_module = |text: String| {
-            text.parse()
-                .or_else(|_| read_module(Path::new(""), &text).map(|bytes| hash_object(&bytes)))
-        };
         Ok(ProcessFilter {
             owner: self.owner,
-            module: self.module.map(resolve_module).transpose()?,
+            module: self.module.as_deref().map(parse_module_hash).transpose()?,
         })
     }
 }

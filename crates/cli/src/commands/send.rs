@@ -1,16 +1,14 @@
 //! `veract send`.
 
-use std::path::Path;
-
 use anyhow::anyhow;
-use veract_protocol::{Body, Hash, ProcessId, hash_object};
+use veract_protocol::{Body, ProcessId};
 
 use crate::connection::TimeoutArguments;
 use crate::failure::{Classify, CommandResult};
 use crate::input::{KeyArguments, PayloadArguments};
 use crate::json_payload::PayloadInput;
 use crate::message_template::MessageTemplate;
-use crate::module_file::read_module;
+use crate::module_file::parse_module_hash;
 use crate::options::GlobalOptions;
 use crate::submission::SubmissionArguments;
 
@@ -70,8 +68,4 @@ pub fn run(
         );
         Ok(())
     })
-}
-
-fn parse_module_hash(argument: &str) -> CommandResult<Hash> {
-    argument.parse().or_else(|_| Ok(hash_object(&read_module(Path::new(""), argument)?)))
 }

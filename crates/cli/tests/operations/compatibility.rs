@@ -98,7 +98,10 @@ fn stored_cascade_bundle_and_fraud_proof_verify_offline() {
     for (fixture, _) in &list_fixtures()[1..] {
         let cascade = run_json(fixture, "verify --offline --file cascade.bundle");
         assert_eq!(cascade["messages"].as_array().unwrap().len(), 5);
-        assert_eq!(run_json(fixture, "verify --offline --file fraud.proof")["culprits"], json!([5]));
+        assert_eq!(
+            run_json(fixture, "verify --offline --file fraud.proof")["culprits"],
+            json!([5])
+        );
     }
 }
 
