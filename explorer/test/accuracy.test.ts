@@ -53,7 +53,7 @@ test("a process whose spawn follows a message has its owner and its pause", asyn
   await messagePage.getByRole("heading", { name: "held" }).waitFor();
 });
 
-test("an early message is no failure, and its later failure names its sender", async (context) => {
+test("an early message fails in its own cascade, and not in that of the spawn", async (context) => {
   const module = await client.uploadModule(await readModule("stress"), key);
   const parent = (await client.spawnProcess(key, module)).process;
   const sender = (await client.spawnProcess(key, module)).process;
@@ -62,14 +62,10 @@ test("an early message is no failure, and its later failure names its sender", a
   const child = new TextDecoder().decode(outcome.output).trim();
   const early = await client.settleMessage(key, sender, `send ${child} send self recurse 1000000`);
   const page = await openPage(context, browser, `${url}#/message/${early.entry.messageId}`);
-  await page.getByText("A message reached an id without a process").waitFor();
+  await page.getByText(/^1 of 2 messages failed/).waitFor();
   const { entry } = await client.settleMessage(key, parent, spawn);
   await page.goto(`${url}#/message/${entry.messageId}`);
-  // The total includes the deferred copies.
-  await page.getByText(/^2 of \d+ messages failed/).waitFor();
-  const lines = page.locator(".line", { hasText: "sent before its target's spawn" });
-  await lines.locator(`a[href$="${sender}"]`).waitFor();
-  assert.match(await lines.innerText(), /stack overflow|trapped/);
+  await page.getByText(/^1 of 3 messages failed/).waitFor();
 });
 
 test("a process whose initialization failed is not spawned", async (context) => {

@@ -261,7 +261,7 @@ impl LaneUnit {
         for (entry, result, origin) in log.slots.drain(..) {
             self.reads.cache_slot(&entry, &result, origin);
             if !self.standby.has_shard(entry.process().shard()) {
-                self.results.push_result(result, origin);
+                self.results.push_result(&mut self.executor.outbox, result, origin);
             }
         }
         self.results.add_start_times(log.result_start_times.drain(..));

@@ -2,6 +2,7 @@
 //!
 //! A unit keeps nothing on disk. `docs/compute.md` describes its behaviour and limits.
 
+mod channel_positions;
 mod checkpoint;
 mod committee_memberships;
 mod cursor;

@@ -18,6 +18,7 @@ use veract_state_machine::{Instant, TaskKind};
 use veract_vm::{Applied, HostError, Process};
 
 use crate::{
+    channel_positions::ReplayedSpawns,
     checkpoint::{self, ChainLink},
     delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
@@ -78,6 +79,8 @@ pub struct ResultCollector {
     pub deliveries: Vec<(MessageId, Delivery)>,
     /// The results of all slots, chosen or not.
     pub passed: ResultRun,
+    /// The spawns of all slots, if the results wait for them.
+    pub spawns: Option<ReplayedSpawns>,
     byte_count: usize,
 }
 
@@ -271,6 +274,7 @@ impl Replay {
                 &limits,
                 |entry, applied, _| {
                     collector.passed.add_result(&applied.result, origin);
+                    collector.spawns.iter_mut().for_each(|spawns| spawns.add_slot(&applied));
                     if collector.slots.contains(&entry.slot) {
                         collector.add_slot(applied, origin);
                     }

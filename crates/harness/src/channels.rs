@@ -19,13 +19,19 @@ impl Channels {
         self.random = Some(Xoshiro256PlusPlus::seed_from_u64(seed));
     }
 
-    /// Removes the oldest message of one channel. As on a network, only channels keep their order.
+    /// Removes the oldest message of one channel. As on a network, only channels keep their order, and a
+    /// message follows the earlier spawns of its source.
     pub fn take_delivery(&mut self) -> Option<Delivery> {
         let Some(random) = self.random.as_mut().filter(|_| !self.queue.is_empty()) else {
             return self.queue.pop_front();
         };
         let get_channel = |delivery: &Delivery| (delivery.source, delivery.target.shard());
-        let channel = get_channel(&self.queue[random.random_range(0..self.queue.len())]);
+        let chosen = get_channel(&self.queue[random.random_range(0..self.queue.len())]);
+        let first = self.queue.iter().find(|delivery| {
+            delivery.source == chosen.0
+                && (delivery.body.spawn().is_some() || get_channel(delivery) == chosen)
+        });
+        let channel = get_channel(first?);
         let index = self.queue.iter().position(|delivery| get_channel(delivery) == channel)?;
         self.queue.remove(index)
     }

@@ -16,6 +16,8 @@ const NETWORK_ID: NetworkId = NetworkId([0; 32]);
 /// Limits of one call, which turn an endless exchange of messages or timers into an error.
 const MAX_EXECUTION_COUNT: usize = 250_000;
 const MAX_PRODUCED_BYTES: usize = 512 << 20;
+/// One call fires this many timers for the current time beyond its duration, so a polling loop ends it.
+const MAX_YIELD_COUNT: usize = 500;
 
 type Result<T> = std::result::Result<T, HarnessError>;
 
@@ -215,7 +217,8 @@ impl Harness {
         self.advance_time(0)
     }
 
-    /// Lets `duration_us` pass. Messages take no time, and each timer fires at its wake time.
+    /// Lets `duration_us` pass. Messages take no time. A timer is due 1 µs after its wake time, and
+    /// that microsecond is added to the duration.
     pub fn advance_time(&mut self, duration_us: u64) -> Result<Vec<Execution>> {
         let start_time = self.time;
         self.run_for(duration_us, |harness| {
@@ -234,7 +237,7 @@ impl Harness {
         let racer = self.racer.as_mut().filter(|_| !self.channels.queue.is_empty())?;
         let &(wake_time, _) = self.timers.first()?;
         let overtaking = racer.choose_overtaking(start_time, wake_time)?;
-        let timer = self.reach_next_timer(wake_time);
+        let timer = self.reach_next_timer(wake_time.saturating_add(1));
         timer.filter(|_| matches!(overtaking, Overtaking::TimerEntry))
     }
 
@@ -244,12 +247,20 @@ impl Harness {
         duration_us: u64,
         mut take_message: impl FnMut(&mut Self) -> Option<Message>,
     ) -> Result<Vec<Execution>> {
-        let (end_time, initial_bytes) =
+        let (mut end_time, initial_bytes) =
             (self.time.saturating_add(duration_us), self.produced_bytes);
-        let mut executions = Vec::new();
-        while let Some(message) =
-            take_message(self).or_else(|| self.reach_next_timer(end_time.max(self.time)))
-        {
+        let (mut executions, mut yield_count) = (Vec::new(), 0);
+        while let Some(message) = take_message(self).or_else(|| {
+            end_time = end_time.max(self.time);
+            let &(wake_time, _) = self.timers.first()?;
+            yield_count += usize::from(wake_time == self.time);
+            if (self.time..=end_time).contains(&wake_time)
+                && (wake_time > self.time || yield_count <= MAX_YIELD_COUNT)
+            {
+                end_time = end_time.saturating_add(1);
+            }
+            self.reach_next_timer(end_time)
+        }) {
             executions.push(self.execute_message(message)?);
             let (execution_count, byte_count) =
                 (executions.len(), self.produced_bytes - initial_bytes);
@@ -261,16 +272,19 @@ impl Harness {
         Ok(executions)
     }
 
-    /// Lets `duration_us` pass and delivers nothing, as in an outage.
+    /// Lets `duration_us` pass and delivers nothing, as in an outage. A timer for the end of that duration becomes due.
     pub fn skip_time(&mut self, duration_us: u64) {
-        self.time = self.time.saturating_add(duration_us);
+        let end_time = self.time.saturating_add(duration_us);
+        let first_timer = self.timers.range((end_time, ProcessId([0; 24]))..).next();
+        let has_timer = first_timer.is_some_and(|(wake_time, _)| *wake_time == end_time);
+        self.time = end_time.saturating_add(has_timer.into());
     }
 
-    /// Moves the clock to the earliest timer, unless that is after `end_time`.
+    /// Moves the clock past the earliest timer, unless that is not due at `end_time`.
     fn reach_next_timer(&mut self, end_time: Timestamp) -> Option<Message> {
         let &(wake_time, process) =
-            self.timers.first().filter(|(wake_time, _)| *wake_time <= end_time)?;
-        self.time = self.time.max(wake_time);
+            self.timers.first().filter(|(wake_time, _)| *wake_time < end_time)?;
+        self.time = self.time.max(wake_time + 1);
         self.processes[&process].timer().map(Message::Timer)
     }
 

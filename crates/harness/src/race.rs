@@ -17,7 +17,7 @@ pub struct Race {
 pub(crate) enum Overtaking {
     /// In a slot of its own.
     TimerEntry,
-    /// The delivery arrives at the wake time. At the same process, the timer fires first in its slot.
+    /// The delivery arrives just after the wake time. At the same process, the timer fires first in its slot.
     LateDelivery,
 }
 

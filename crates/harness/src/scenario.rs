@@ -193,18 +193,6 @@ struct Runner {
 }
 
 impl Runner {
-    /// Returns the outcome of the first early message in `executions` whose target is still not spawned.
-    fn find_missing_target<'a>(&self, executions: &'a [Execution]) -> Option<&'a Outcome> {
-        executions.iter().find_map(|Execution { result, .. }| {
-            let is_missing = result.outcome.status == Status::NotSpawnedYet
-                && self
-                    .harness
-                    .get_process(result.process)
-                    .is_ok_and(|state| state.module().is_none());
-            is_missing.then_some(&result.outcome)
-        })
-    }
-
     fn run_step(&mut self, step: &Step) -> Result<StepReport, StepError> {
         let (description, outcome, timers) = self.run_call(step)?;
         let duration_us = step.advance_ms.unwrap_or(0).saturating_mul(MILLISECOND);
@@ -236,8 +224,7 @@ impl Runner {
             Some(value) => self.is_json_output(step, value, expected),
             None => output == expected,
         };
-        let trap = (outcomes.iter().copied().find(|outcome| outcome.status.is_failure()))
-            .or_else(|| self.find_missing_target(&executions));
+        let trap = outcomes.iter().copied().find(|outcome| outcome.status.is_failure());
         let trap = trap.map(|outcome| {
             // A trap and an exhausted limit have no output, but the trace knows their cause.
             let mut failures = trace.calls.iter().filter_map(|call| call.failure.as_ref());

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use veract_harness::{Race, RunOptions, Scenario, ScenarioReport};
+use veract_harness::{Harness, Race, RunOptions, Scenario, ScenarioReport, derive_public_key};
 use veract_protocol::{Bytes, SECOND};
 
 /// `a` asks `b` for a message that cancels the trap of its timer.
@@ -66,13 +66,47 @@ fn deferral_is_no_trap() {
 }
 
 #[test]
-fn early_message_is_a_trap_unless_its_step_runs_it() {
+fn early_message_is_a_trap_even_if_its_step_spawns_the_target() {
     let spawn = "spawn ${module:m} inherit";
     let run_command = |command: &str| {
         run_scenario(&format!("{{send='a', data='{command}'}}"), &RunOptions::default())
     };
     let child = run_command(&format!("send self; {spawn}")).steps[2].output.trim().to_owned();
-    assert_eq!(run_command(&format!("send {child}; {spawn}")).get_failure(), None);
-    let report = run_command(&format!("send {child}"));
-    assert!(report.get_failure().unwrap().contains("NotSpawnedYet"));
+    for command in [format!("send {child}; {spawn}"), format!("send {child}")] {
+        assert!(run_command(&command).get_failure().unwrap().contains("NotSpawned"));
+    }
+}
+
+#[test]
+fn periodic_timer_fires_once_in_each_period_of_a_step() {
+    let (mut harness, key) = (Harness::new().unwrap(), derive_public_key("owner"));
+    let module = harness.load_module(veract_examples::STRESS.bytes).unwrap();
+    let process = harness.spawn_process(key, module, "").unwrap().process;
+    harness.send_message(key, process, "timer 1000 ".repeat(10) + "echo").unwrap();
+    let counts =
+        [1_500, 500, 7_999, 1].map(|duration| harness.advance_time(duration).unwrap().len());
+    assert_eq!(counts, [1, 1, 7, 1]);
+}
+
+#[test]
+fn chain_of_timers_for_the_current_time_runs_within_its_step() {
+    let (mut harness, key) = (Harness::new().unwrap(), derive_public_key("owner"));
+    let module = harness.load_module(veract_examples::STRESS.bytes).unwrap();
+    let process = harness.spawn_process(key, module, "").unwrap().process;
+    for (step_count, expected_count) in [(20, 20), (600, 500)] {
+        harness.send_message(key, process, "timer 0 ".repeat(step_count) + "echo").unwrap();
+        assert_eq!(harness.deliver_all().unwrap().len(), expected_count);
+    }
+}
+
+#[test]
+fn shuffled_message_follows_the_earlier_spawns_of_its_source() {
+    let (mut harness, key) = (Harness::new().unwrap(), derive_public_key("owner"));
+    let module = harness.load_module(veract_examples::STRESS.bytes).unwrap();
+    let [parent, peer] = [(); 2].map(|()| harness.spawn_process(key, module, "").unwrap().process);
+    for seed in 0..20 {
+        harness.shuffle_deliveries(seed);
+        harness.send_message(key, parent, format!("spawn {module} 5; send {peer}")).unwrap();
+        assert!(harness.deliver_all().unwrap()[0].message.spawn().is_some());
+    }
 }

@@ -9,7 +9,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{Controller, Deferral, Timestamp};
 
-/// Lower sequence numbers belong to [`crate::deferred::DeferredQueues`].
+/// Lower sequence numbers belong to [`crate::legacy::sender_queues::DeferredQueues`].
 const FIRST_SEQUENCE: u64 = 1 << 56;
 /// A filler's sequence number exceeds that of its message by this.
 const FILLER_OFFSET: u64 = FIRST_SEQUENCE;

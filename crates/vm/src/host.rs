@@ -60,7 +60,7 @@ pub struct Call {
     pub payload: Payload,
     /// Present in both calls of an upgrade.
     pub transfer: Option<Box<StateTransfer>>,
-    /// For a timer in a loop that does not advance, the latest wake time that its slot has fired.
+    /// For a timer in a loop: a new wake time up to this one becomes at least the slot's time, and exceeds this one.
     pub wake_time: Option<Timestamp>,
 }
 

@@ -6,12 +6,10 @@
 
 mod arrival_queue;
 mod checkpoint_rule;
-mod copy_scan;
-mod deferred;
-mod early_messages;
 mod engine;
 mod error;
 mod host;
+mod legacy;
 mod memory;
 mod packed;
 mod process;

@@ -11,10 +11,10 @@ use veract_protocol::{
 
 use crate::HostError;
 use crate::arrival_queue::ArrivalQueue;
-use crate::copy_scan::CopyScan;
-use crate::deferred::DeferredQueues;
-use crate::early_messages::{EarlyMessages, MessagePage};
 use crate::engine::{CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence};
+use crate::legacy::copy_scan::CopyScan;
+use crate::legacy::early_messages::{EarlyMessages, MessagePage};
+use crate::legacy::sender_queues::DeferredQueues;
 use crate::limits::PAGE_BYTES;
 use crate::memory::CHUNK_BYTES;
 use crate::packed::ProcessMemory;
@@ -241,7 +241,7 @@ impl Process {
         self.guest.as_ref().is_some_and(|guest| guest.is_retired)
     }
 
-    /// Whether the process is not spawned, although an entry with `VERSION_5` was its spawn.
+    /// Whether the process is not spawned, although an entry of version 5 or later was its spawn.
     pub fn has_failed_spawn(&self) -> bool {
         self.has_failed_spawn
     }

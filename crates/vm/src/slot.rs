@@ -1,9 +1,8 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
-mod arrival_order;
-mod before_spawn;
 mod control;
-mod deferral;
+pub mod copies;
+mod order;
 mod timers;
 
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
@@ -62,28 +61,12 @@ pub(crate) fn apply_entry(
     let mut executor = Executor::new(vm, &process.record, entry.slot, entry.timestamp, fuel_budget);
     executor.set_flags(entry.flags);
     executor.max_growth_bytes = max_growth_bytes;
-    let is_ordered = entry.flags.contains(EntryFlags::ARRIVAL_ORDER);
     let input = match &entry.message {
         Message::Client(message) => Some((Controller::Key(message.sender), &message.body)),
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
-    executor.is_timer_entry = input.is_none();
-    let outcome = match input {
-        Some((sender, body)) if process.guest.is_none() && executor.context.version >= 5 => {
-            executor.run_unspawned_slot(process, sender, body)?
-        }
-        _ if is_ordered => executor.run_ordered_slot(&mut process.guest, input)?,
-        _ => executor.run_slot(&mut process.guest, input)?,
-    };
-    if let Some(GuestState { timers, .. }) = &mut process.guest {
-        (process.early_messages, process.has_failed_spawn) = (None, false);
-        // A moved timer is due within 1 µs, unless the guest has cancelled it.
-        let SlotContext { version, timestamp, .. } = executor.context;
-        if version >= 5 && !timers.has_due_timer(timestamp.saturating_add(1)) {
-            timers.progress = None;
-        }
-    }
+    let outcome = executor.run_slot(process, input)?;
     (process.record.shard_count, process.is_version_6) =
         (executor.context.shard_count, entry.flags.contains(EntryFlags::VERSION_6));
     let total_fuel = executor.total_fuel;
@@ -140,11 +123,10 @@ pub(crate) fn run_dry_run(
     let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
     executor.max_growth_bytes = max_growth_bytes;
     let input = (Controller::Key(sender), &Body::from_payload(payload));
-    let mut state = process.guest.clone();
     // The message would wait, and the deferred ones decide which timers fire before it.
-    let has_queue = state.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
+    let has_queue = process.guest.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
     executor.set_flags(EntryFlags::new(vm.parameters.shard_count, false, has_queue));
-    let outcome = executor.run_ordered_slot(&mut state, Some(input))?;
+    let outcome = executor.run_slot(&mut process.fork(), Some(input))?;
     Ok(DryRun {
         outcome,
         outbox: executor.outbox,
@@ -153,7 +135,7 @@ pub(crate) fn run_dry_run(
     })
 }
 
-fn check_payload(payload: &[u8]) -> Result<(), HostError> {
+pub(crate) fn check_payload(payload: &[u8]) -> Result<(), HostError> {
     if payload.len() > MAX_PAYLOAD_BYTES {
         return Err(HostError::PayloadTooLarge { length: payload.len(), limit: MAX_PAYLOAD_BYTES });
     }
@@ -206,33 +188,39 @@ fn compute_growth_fuel(guest: &GuestState, growth_bytes: usize) -> u64 {
     }
 }
 
-fn build_outcome(Failure { status, output }: Failure, fuel_used: u64) -> Outcome {
+pub(crate) fn build_outcome(Failure { status, output }: Failure, fuel_used: u64) -> Outcome {
     Outcome { status, fuel_used, output }
 }
+
+/// The sender and body of an entry's message; `None` for a timer entry.
+pub(crate) type Input<'a> = Option<(Controller, &'a Body)>;
 
 /// A successful call whose writes are still only in the instance.
 type Uncommitted = (Box<Instance>, Transaction);
 
 /// Runs the transactions of one slot and collects their messages.
-struct Executor<'a> {
+pub(crate) struct Executor<'a> {
     vm: &'a Vm,
-    context: SlotContext,
+    pub context: SlotContext,
     fuel_budget: u64,
     max_growth_bytes: usize,
     /// Those of the slot's entry.
-    flags: EntryFlags,
-    is_timer_entry: bool,
-    outbox: Vec<(ProcessId, Body)>,
+    pub flags: EntryFlags,
+    pub outbox: Vec<(ProcessId, Body)>,
     timers: Vec<FiredTimer>,
     events: Vec<ProcessEvent>,
     /// The size of `events` and of the payloads and attachments in `outbox`.
-    sent_bytes: usize,
+    pub sent_bytes: usize,
     total_fuel: u64,
     written_chunk_count: u64,
     /// The host's cost of comparing interface descriptions, in fuel.
     comparison_cost: u64,
     /// Whether a timer in a loop has got a later wake time than it asked for.
-    has_moved_timer: bool,
+    pub has_moved_timer: bool,
+    /// Whether a transaction has asked for a wake time before the slot's time.
+    has_past_wake_time: bool,
+    /// The size of the payloads and outputs in `timers`.
+    timer_bytes: usize,
 }
 
 impl<'a> Executor<'a> {
@@ -257,7 +245,6 @@ impl<'a> Executor<'a> {
             fuel_budget,
             max_growth_bytes: usize::MAX,
             flags: EntryFlags::default(),
-            is_timer_entry: false,
             outbox: Vec::new(),
             timers: Vec::new(),
             events: Vec::new(),
@@ -266,6 +253,8 @@ impl<'a> Executor<'a> {
             written_chunk_count: 0,
             comparison_cost: 0,
             has_moved_timer: false,
+            has_past_wake_time: false,
+            timer_bytes: 0,
         }
     }
 
@@ -274,57 +263,17 @@ impl<'a> Executor<'a> {
         self.context.shard_count = self.context.shard_count.max(flags.shard_count().unwrap_or(0));
     }
 
-    /// Fires the due timers, then handles `input`, which is `None` for a timer entry.
-    fn run_slot(
-        &mut self,
-        state: &mut Option<GuestState>,
-        input: Option<(Controller, &Body)>,
-    ) -> Result<Outcome, HostError> {
-        let Some(guest) = state.as_mut() else { return self.handle_input(state, input) };
-        let Some(cutoff) = self.find_timer_cutoff(guest, input.map(|(_, body)| body)) else {
-            // The log admits each wake-up once, so one that fired nothing needs a successor.
-            if input.is_none() {
-                guest.timers.update_wakeup(&self.context);
-            }
-            return self.handle_input(state, input);
-        };
-        if !guest.timers.has_due_timer(cutoff) {
-            return self.handle_input(state, input);
+    /// Fires the due timers, then handles `input`. An error leaves `process` unchanged.
+    fn run_slot(&mut self, process: &mut Process, input: Input) -> Result<Outcome, HostError> {
+        match process.guest {
+            _ if self.is_legacy_slot(process) => self.run_legacy_slot(process, input),
+            Some(_) => self.run_guest_slot(&mut process.guest, input),
+            None => self.run_slot_before_spawn(process, input),
         }
-        // The transactions run on a fork, so that a host error in one undoes the earlier ones.
-        let mut guest = guest.clone();
-        self.fire_timers(&mut guest, cutoff)?;
-        let mut next_state = Some(guest);
-        let outcome = self.handle_input(&mut next_state, input)?;
-        *state = next_state;
-        Ok(outcome)
-    }
-
-    fn handle_input(
-        &mut self,
-        state: &mut Option<GuestState>,
-        input: Option<(Controller, &Body)>,
-    ) -> Result<Outcome, HostError> {
-        let Some((sender, body)) = input else {
-            let outcome =
-                FiredTimer::find_principal(&self.timers).map(|timer| timer.outcome.clone());
-            return Ok(outcome.unwrap_or_else(|| build_outcome(Status::Success.into(), 0)));
-        };
-        check_payload(&body.payload)?;
-        let deferral = body.deferral();
-        let sender = deferral.map_or(sender, |deferral| deferral.sender);
-        if state.as_mut().is_some_and(|guest| self.defer_message(guest, sender, body)) {
-            return Ok(build_outcome(Status::Deferred.into(), 0));
-        }
-        let outcome = self.handle_and_reply(state, sender, body)?;
-        if let (Some(guest), Some(_)) = (state.as_mut(), deferral) {
-            deferral::finish_deferral(guest, sender);
-        }
-        Ok(outcome)
     }
 
     /// Handles `body`, and sends the reply that it requests.
-    fn handle_and_reply(
+    pub fn handle_and_reply(
         &mut self,
         state: &mut Option<GuestState>,
         sender: Controller,
@@ -403,6 +352,7 @@ impl<'a> Executor<'a> {
         self.vm.instances.release_instance(guest, instance);
         self.sent_bytes += transaction.count_sent_bytes();
         self.has_moved_timer |= transaction.timers.has_moved_timer;
+        self.has_past_wake_time |= transaction.timers.has_past_wake_time;
         guest.timers.commit_changes(transaction.timers, &self.context);
         self.events.append(&mut transaction.events);
         if self.outbox.is_empty() {

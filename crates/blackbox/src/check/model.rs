@@ -65,10 +65,13 @@ impl<'a> Model<'a> {
     /// Fires a due timer, then handles the message of `entry`.
     pub fn apply_entry(&mut self, entry: &Entry) -> SlotEffects {
         let mut fired = Transaction::default();
-        let due_timer = self.state.timer.take_if(|(timer, _)| timer.wake_time <= entry.timestamp);
+        let due_timer = self.state.timer.take_if(|(timer, _)| timer.wake_time < entry.timestamp);
         if let Some((_, command)) = due_timer {
             self.state.timer_count += 1;
             fired = self.run_commands(entry, &command).unwrap_or_default();
+        }
+        if let (Message::Timer(_), Some((timer, _))) = (&entry.message, &mut self.state.timer) {
+            timer.source_slot = entry.slot;
         }
         let handled = match entry.message.body() {
             None => Some(std::mem::take(&mut fired)),

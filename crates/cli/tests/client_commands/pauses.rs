@@ -121,18 +121,21 @@ fn deferred_message_is_reported_with_the_outcome_of_its_copy() {
 }
 
 #[test]
-fn report_does_not_call_a_kept_message_failed() {
+fn report_names_the_failure_of_a_message_to_an_id_without_a_process() {
     let fixture = Fixture::start();
     let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
     let (process, command) = (spawned["process"].as_str().unwrap(), format!("send {:048}", 0));
     let receipt = fixture.run_json(&["send", process, "--data", &command, "--wait"]);
     let report =
         fixture.run_text(&["verify", "--message", receipt["message_id"].as_str().unwrap()]);
-    assert!(report.contains("the message is kept") && !report.contains("failed"), "{report}");
+    assert!(
+        report.contains("failed in slot 1 (not_spawned)") && !report.contains("kept"),
+        "{report}"
+    );
 }
 
 #[test]
-fn early_message_is_no_failure_and_a_report_of_its_run_names_its_sender() {
+fn early_message_fails_in_its_own_cascade_and_not_in_that_of_the_spawn() {
     let fixture = Fixture::start();
     let [parent, sender] = [(); 2].map(|()| {
         let spawned = fixture.run_json(&["spawn", "example:stress", "--wait"]);
@@ -143,18 +146,13 @@ fn early_message_is_no_failure_and_a_report_of_its_run_names_its_sender() {
     let child = dry_run["output"].as_str().unwrap().trim();
     let command = format!("send {child} trap early; send {child} send self trap early");
     let receipt = fixture.run_json(&["send", &sender, "--data", &command, "--wait"]);
-    assert_eq!([&receipt["failure_count"], &receipt["early_message_count"]], [0, 2]);
-    let trace = fixture.run_text(&["trace", receipt["message_id"].as_str().unwrap(), "--wait"]);
-    assert!(trace.contains("early message count 2") && !trace.contains("failure"), "{trace}");
+    assert_eq!([&receipt["failure_count"], &receipt["early_message_count"]], [2, 0]);
 
     let receipt = fixture.run_json(&["send", &parent, "--data", &spawn, "--wait"]);
-    let report =
-        fixture.run_json(&["verify", "--message", receipt["message_id"].as_str().unwrap()]);
-    let outcomes = report["evidence"]["outcomes"].as_array().unwrap().iter();
-    let failures = outcomes.filter_map(Value::as_str).filter(|text| text.contains("failed"));
-    let mut names_sender = Vec::from_iter(failures.map(|text| text.contains(&sender)));
-    names_sender.sort();
-    assert_eq!(names_sender, [false, true, true], "{report}");
+    assert_eq!([&receipt["message_count"], &receipt["failure_count"]], [3, 1]);
+    let command = format!("send {child} echo; request-reply");
+    let receipt = fixture.run_json(&["send", &sender, "--data", &command, "--wait"]);
+    assert_eq!(receipt["failure_count"], 0);
 }
 
 #[tokio::test]

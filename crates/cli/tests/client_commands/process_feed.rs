@@ -287,7 +287,7 @@ async fn slots_before_a_spawn_are_in_feeds_from_any_cursor() {
 
     let lines = read_lines(&fixture, &["--owner", &owner, "--after", cursor]);
     let statuses = Vec::from_iter(lines.iter().map(|line| json!([line["slot"], line["status"]])));
-    let expected = json!([[1, "not_spawned_yet"], [2, "not_spawned_yet"], [3, "success"]]);
+    let expected = json!([[1, "not_spawned"], [2, "not_spawned"], [3, "success"]]);
     assert_eq!(Value::from(statuses), expected);
     assert_eq!(read_lines(&fixture, &["--module", "example:stress"]).len(), 6);
     // No unit then has the results in memory.

@@ -10,6 +10,7 @@ mod route;
 mod spawn_order;
 mod timers;
 mod window;
+mod withheld_results;
 
 pub use channel::PendingDelivery;
 pub use outbox::Outbox;

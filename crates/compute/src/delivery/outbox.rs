@@ -19,6 +19,7 @@ use super::{
     route::Route,
     spawn_order::SpawnOrder,
     timers::Timers,
+    withheld_results::WithheldResults,
 };
 use crate::{
     Context,
@@ -105,6 +106,7 @@ pub struct Outbox {
     pub timers: Timers,
     batches: Batches,
     spawn_order: SpawnOrder,
+    pub(super) withheld_results: WithheldResults,
     poll_interval: u64,
     /// The holders whose connection failed since the last resend to them.
     disconnected: BTreeSet<NodeId>,
@@ -133,6 +135,7 @@ impl Outbox {
             timers: Timers::default(),
             batches: Batches::default(),
             spawn_order: SpawnOrder::default(),
+            withheld_results: WithheldResults::default(),
             poll_interval: compute_poll_interval(&registry),
             disconnected: BTreeSet::new(),
             next_reconnect: 0,
@@ -149,6 +152,11 @@ impl Outbox {
 
     pub fn count_channels(&self) -> usize {
         self.targets.iter().map(|target| target.channels.len()).sum()
+    }
+
+    /// Whether `process` has sent a spawn, in `last_slot` or earlier, that storage has not confirmed.
+    pub fn has_unconfirmed_spawn(&self, process: ProcessId, last_slot: Slot) -> bool {
+        self.spawn_order.has_unconfirmed_spawn(process, last_slot)
     }
 
     /// Queues the next message of its channel, and returns its size. `is_sent` tells that
@@ -173,10 +181,12 @@ impl Outbox {
         });
         let dependency = self.spawn_order.add_delivery(delivery, channel.get_last_dependency());
         channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
+        // The source's results wait for a spawn's confirmation.
+        let is_spawn = delivery.body.spawn().is_some();
         channel.push_message(message, dependency, is_sent);
         self.batches
             .add_window(target.route.get_holder(self.parameters.get_shard_index(shard)), channel);
-        let (lane, is_urgent) = (target.route.lane, channel.has_unsent());
+        let (lane, is_urgent) = (target.route.lane, is_spawn || channel.has_unsent());
         select_poller(&mut self.pollers, lane).schedule_poll(now, self.poll_interval, is_urgent);
         size
     }
@@ -238,6 +248,7 @@ impl Outbox {
         for target in &mut self.targets {
             target.channels.retain(|(source, _), _| !is_source(*source));
         }
+        self.withheld_results.remove_sources(&is_source);
         self.spawn_order.remove_sources(is_source);
     }
 
@@ -295,6 +306,7 @@ impl Outbox {
                 let target = &self.targets[usize::from(self.parameters.get_lane(shard).0)];
                 Some(target.channels.get(&(*source, shard))?.first()?.delivery.sequence)
             });
+            self.withheld_results.release_results(*source, &self.spawn_order);
         }
         for (ChannelQuery { lane, channels, .. }, answer) in answers {
             self.handle_status(context, *lane, &answer.status);
@@ -308,6 +320,7 @@ impl Outbox {
             channels.len() > limit || channels.values().any(Channel::has_unsent)
         });
         let has_channels = targets.iter().any(|target| !target.channels.is_empty());
+        let is_urgent = is_urgent || !self.spawn_order.is_empty();
         let next = has_channels.then_some((self.poll_interval, is_urgent));
         poller.finish_poll(&self.io, (context.now, context.wall_time), &poll, next);
         confirmed
@@ -347,7 +360,8 @@ impl Outbox {
     pub fn get_deadline(&self) -> Option<Instant> {
         let polls = self.pollers.iter().filter_map(Poller::get_deadline);
         let reconnect = (!self.disconnected.is_empty()).then_some(self.next_reconnect);
-        let unsent = (!self.batches.is_empty()).then_some(0);
+        let has_unsent = !(self.batches.is_empty() && self.withheld_results.released.is_empty());
+        let unsent = has_unsent.then_some(0);
         polls.chain(reconnect).chain(unsent).chain(self.timers.get_deadline()).min()
     }
 

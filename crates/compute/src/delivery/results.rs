@@ -15,7 +15,7 @@ use veract_protocol::{
 };
 use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 
-use super::{Outbox, estimate_result_size, split_batches};
+use super::{Outbox, estimate_result_size, split_batches, withheld_results::PendingResult};
 use crate::Context;
 
 /// The least average time between batches. Clients verify one signature for each.
@@ -31,9 +31,6 @@ const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
 
 /// From the round that receives the certificate of a process's entries to the round that sends their results.
 const RESULT_STAGE: LatencyHistogram = define_histogram!("stage_unit_result");
-
-/// A result with its origin.
-type PendingResult = (ExecutionResult, Option<Parent>);
 
 /// The results of one flush, each with its route.
 struct SentResults {
@@ -62,9 +59,18 @@ pub struct ResultSender {
 }
 
 impl ResultSender {
-    pub fn push_result(&mut self, result: ExecutionResult, origin: Option<Parent>) {
+    /// Queues `result`, or leaves it with `outbox` until the spawns up to its slot are confirmed.
+    pub fn push_result(
+        &mut self,
+        outbox: &mut Outbox,
+        result: ExecutionResult,
+        origin: Option<Parent>,
+    ) {
         self.routes.count_result(&result);
-        self.pending.push((result, origin));
+        match outbox.has_unconfirmed_spawn(result.process, result.slot) {
+            true => outbox.withheld_results.insert_result((result, origin)),
+            false => self.pending.push((result, origin)),
+        }
     }
 
     pub fn add_start_times(&mut self, times: impl Iterator<Item = Instant>) {
@@ -78,6 +84,7 @@ impl ResultSender {
 
     pub fn flush(&mut self, context: &mut Context, identity: &Identity, outbox: &mut Outbox) {
         let now = context.now;
+        self.pending.append(&mut outbox.withheld_results.released);
         if now >= self.next_route_check {
             self.next_route_check = now + ROUTE_CHECK_INTERVAL;
             self.requeue_misrouted(context, outbox);

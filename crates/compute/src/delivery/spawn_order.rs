@@ -5,20 +5,18 @@
 //! storage has confirmed the earlier spawns of its source in all other channels.
 //!
 //! A spawn that waits, by itself or behind another message, starts a new **stage**. Stages are confirmed
-//! one after the other, so a message waits only for the first few, and no backlog can build up.
+//! one after the other, so a message waits only for the first few, unless it names a later child.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use veract_protocol::{Delivery, Payload, ProcessId, ShardId};
+use veract_protocol::{Delivery, Payload, ProcessId, ShardId, Slot};
 
 use super::channel::ChannelId;
 
 /// The unpredictable part of a process id has at least this many bytes.
 const MIN_ID_BYTES: usize = 20;
-/// The further stages for which a spawn or message waits if its payload has a child's id as bytes or in hexadecimal.
-const NAMED_STAGE_COUNT: usize = 63;
-/// The stages for which a spawn waits in any case, since it may have an id in another encoding.
+/// The stages for which a spawn waits in any case, since it may have an id that is not in bytes or hexadecimal.
 const SPAWN_STAGE_COUNT: usize = 1;
 /// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out or chain.
 const MESSAGE_STAGE_COUNT: usize = 3;
@@ -32,8 +30,8 @@ type IdSuffix = u64;
 /// Consecutive unconfirmed spawns of one source into one shard.
 struct SpawnRun {
     shard: ShardId,
-    /// The number, the channel's sequence number and the child of each. It is never empty.
-    spawns: VecDeque<(SpawnNumber, u64, IdSuffix)>,
+    /// The number, the channel's sequence number, the source slot and the child of each. It is never empty.
+    spawns: VecDeque<(SpawnNumber, u64, Slot, IdSuffix)>,
 }
 
 struct UnconfirmedSpawns {
@@ -55,15 +53,12 @@ impl UnconfirmedSpawns {
         if is_spawn && *payload == self.last_spawn.0 {
             return self.last_spawn.1;
         }
-        let get_last_spawn =
-            |stage_count| self.stage_starts.get(stage_count).map_or(last_number, |start| start - 1);
         let stage_count = if is_spawn { SPAWN_STAGE_COUNT } else { MESSAGE_STAGE_COUNT };
-        let minimum = get_last_spawn(stage_count);
+        let minimum = self.stage_starts.get(stage_count).map_or(last_number, |start| start - 1);
         if minimum == last_number {
             return minimum;
         }
-        self.find_named_spawn(payload)
-            .clamp(minimum, get_last_spawn(stage_count + NAMED_STAGE_COUNT))
+        self.find_named_spawn(payload).max(minimum)
     }
 
     /// Returns the last spawn whose child's id is in `payload`, as bytes or in hexadecimal.
@@ -122,6 +117,15 @@ impl SpawnOrder {
         runs.find(|run| run.shard != shard).map_or(SpawnNumber::MAX, |run| run.spawns[0].0)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.sources.is_empty()
+    }
+
+    /// Whether `source` has an unconfirmed spawn from `last_slot` or an earlier slot.
+    pub fn has_unconfirmed_spawn(&self, source: ProcessId, last_slot: Slot) -> bool {
+        self.sources.get(&source).is_some_and(|source| source.runs[0].spawns[0].2 <= last_slot)
+    }
+
     /// Whether none of `deliveries`, the next outbox of one source, may have to wait.
     pub fn is_outbox_independent<'a>(
         &self,
@@ -155,7 +159,7 @@ impl SpawnOrder {
         while let Some(SpawnRun { shard, spawns }) = runs.front_mut() {
             let first_sequence = find_first_sequence(*shard).unwrap_or(u64::MAX);
             let confirmed_count =
-                spawns.partition_point(|(_, sequence, _)| *sequence < first_sequence);
+                spawns.partition_point(|(_, sequence, ..)| *sequence < first_sequence);
             for (.., suffix) in spawns.drain(..confirmed_count) {
                 numbers.remove(&suffix);
             }
@@ -190,8 +194,10 @@ impl SpawnOrder {
         source.last_spawn = last_spawn;
         let suffix =
             IdSuffix::from_be_bytes(*delivery.target.0.last_chunk().expect("an id has 24 bytes"));
-        let (shard, spawn) =
-            (delivery.target.shard(), (self.last_number, delivery.sequence, suffix));
+        let (shard, spawn) = (
+            delivery.target.shard(),
+            (self.last_number, delivery.sequence, delivery.source_slot, suffix),
+        );
         source.numbers.insert(suffix, self.last_number);
         if source.needs_new_stage(shard, dependency.max(channel_dependency)) {
             source.stage_starts.push_back(self.last_number);

@@ -5,18 +5,14 @@
 
 use std::collections::BTreeMap;
 
-use veract_packets::{ChannelQuery, Request, Response};
-use veract_protocol::{Error, ProcessId, Result, SECOND, ShardId, Slot};
+use veract_protocol::{SECOND, Slot};
 use veract_vm::Applied;
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, Hold},
 };
-use crate::{
-    storage::{self, unpack_response},
-    tasks::Io,
-};
+use crate::channel_positions::count_scheduled;
 
 /// A message may still be in flight, and a replica may lag, so the check is repeated.
 const CHECK_COUNT: usize = 3;
@@ -28,14 +24,14 @@ impl Executor {
         let (source, slot) = (applied.result.process, applied.result.slot);
         let mut first_sequences = BTreeMap::new();
         for (_, delivery) in &applied.deliveries {
-            first_sequences.entry(delivery.target.shard()).or_insert(delivery.sequence);
+            first_sequences.entry((source, delivery.target.shard())).or_insert(delivery.sequence);
         }
         self.io.start_task(async move |io| {
             let mut check_count = 0;
             while check_count < CHECK_COUNT {
-                match is_any_scheduled(&io, source, &first_sequences).await {
-                    Ok(true) => return io.emit_event(ExecutionEvent::OutputScheduled(key, slot)),
-                    Ok(false) => check_count += 1,
+                match count_scheduled(&io, &first_sequences, CHECK_INTERVAL).await {
+                    Ok(0) => check_count += 1,
+                    Ok(_) => return io.emit_event(ExecutionEvent::OutputScheduled(key, slot)),
                     Err(error) => tracing::debug!(%source, slot, %error, "channel poll failed"),
                 }
                 io.sleep(CHECK_INTERVAL).await;
@@ -50,33 +46,4 @@ impl Executor {
             self.release_process(key);
         }
     }
-}
-
-/// Whether the channel from `source` to a shard has reached the sequence number in `sequences`.
-async fn is_any_scheduled(
-    io: &Io,
-    source: ProcessId,
-    sequences: &BTreeMap<ShardId, u64>,
-) -> Result<bool> {
-    let mut lanes = BTreeMap::<_, Vec<_>>::new();
-    for shard in sequences.keys() {
-        lanes.entry(io.registry().get_lane(*shard)).or_default().push((source, *shard));
-    }
-    for (lane, channels) in lanes {
-        let query = ChannelQuery { lane, channels: channels.clone(), holder_digest: 0 };
-        let (replica, request) =
-            (storage::select_replica(io, lane)?, Request::PollChannels(vec![query]));
-        let response =
-            storage::request_from_node(io, lane, replica, request, CHECK_INTERVAL).await?;
-        let answers = unpack_response!(response, Response::ChannelAnswers(answers) => answers)?;
-        let Some(Some(answer)) = answers.first() else {
-            storage::avoid_replica(io, lane, replica);
-            return Err(Error::Unavailable(format!("replica {replica} cannot serve lane {lane}")));
-        };
-        let mut pairs = channels.iter().zip(&answer.sequences);
-        if pairs.any(|((_, shard), last_sequence)| sequences[shard] <= *last_sequence) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
 }

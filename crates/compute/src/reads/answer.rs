@@ -177,7 +177,9 @@ async fn answer_results(
     mut collector: ResultCollector,
     replays: &mut [Replay],
 ) -> Result<Response> {
-    let mut failure = Error::Unavailable("the requested slots are not executed yet".to_owned());
+    let mut failure = Error::Unavailable(
+        "the requested slots are not executed yet, or their spawns have no slots".to_owned(),
+    );
     for replay in replays {
         let Some(&last_slot) = replay.collector.slots.last().filter(|_| !collector.is_full())
         else {
@@ -188,6 +190,12 @@ async fn answer_results(
         if let Err(error) = replay.advance_with_permit(io, last_slot, last_slot, &mut permit).await
         {
             failure = error;
+        }
+        if let Some(spawns) = &replay.collector.spawns
+            && spawns.has_unscheduled_spawn(io).await
+        {
+            replay.collector.results.retain(|(result, _)| Some(result.slot) < spawns.first_slot);
+            replay.collector.passed = ResultRun::default();
         }
         replay
             .collector

@@ -273,6 +273,9 @@ impl ReadSources<'_> {
         let mut cached = ResultCollector::default();
         let mut missing = BTreeMap::<ProcessId, BTreeSet<Slot>>::new();
         for &(process, slot) in slots {
+            if self.executor.outbox.has_unconfirmed_spawn(process, slot) {
+                continue;
+            }
             let replayed = || self.replayed.get_result(process, slot).cloned();
             if let Some((result, origin)) = self.recent.get_result(process, slot).or_else(replayed)
             {
@@ -291,6 +294,11 @@ impl ReadSources<'_> {
             / missing.len().clamp(1, MAX_REPLAYS_PER_REQUEST);
         let plan_replay = |(process, slots): (ProcessId, BTreeSet<Slot>)| {
             let mut replay = self.plan_replay(process, slots.first()? - 1, *slots.last()?);
+            // The policy may hold a spawn for ever, and an upgrade in a pause needs its result.
+            let is_held = |slot: &Slot| {
+                self.executor.get_backlog_status(process, *slot) == Some(BacklogStatus::Held)
+            };
+            replay.collector.spawns = (!slots.iter().any(is_held)).then(Default::default);
             (replay.collector.slots, replay.collector.passed.max_bytes) = (slots, run_bytes);
             Some(replay)
         };

@@ -5,41 +5,10 @@
 mod expect_failure;
 
 use veract_compute::ComputeOptions;
-use veract_examples::STRESS;
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
-use crate::spawns;
-
-#[test]
-fn cascade_of_a_spawn_has_no_message_of_a_stranger() {
-    let mut harness = Harness::new();
-    let [parent, sender] = ["owner", "stranger"].map(|owner| harness.spawn_process(owner, 0));
-    let child = spawns::derive_child_id(&harness, parent, 0, "");
-    harness.send_command(sender, &format!("send {child} trap"));
-    harness.run_for(SECOND);
-    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), spawns::CHILD_SHARD.0));
-    harness.run_for(SECOND);
-    let (_, slots) = harness.replay_log(child, 3);
-    expect_failure!(assert!(slots[2].result.cascade != slots[1].result.cascade));
-}
-
-#[test]
-fn request_to_a_child_id_that_a_client_has_read_runs() {
-    let mut harness = Harness::new();
-    let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
-    let child = spawns::derive_child_id(&harness, parent, 0, "");
-    spawns::drop_spawns(&mut harness);
-    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), spawns::CHILD_SHARD.0));
-    // The result of that slot has the id in its outbox.
-    harness.run_for(SECOND);
-    harness.send_command(sender, &format!("send {child}; request-reply"));
-    harness.run_for(SECOND);
-    harness.drop_deliveries(false);
-    harness.run_for(3 * SECOND);
-    expect_failure!(assert!(!spawns::list_statuses(&harness, child).contains(&Status::NotSpawned)));
-}
 
 #[test]
 fn loop_with_one_request_in_flight_does_not_get_its_service_throttled() {

@@ -225,9 +225,14 @@ fn dry_run_whose_answer_exceeds_a_frame_is_refused() {
     harness.drop_deliveries(true);
     harness.send_command(process, &format!("timer 0 {command}"));
     harness.run_for(100 * MILLISECOND);
+    // A paused wake-up moves the state's time past the timer, and does not fire it.
+    let wakeup = Message::Timer(harness.replay_log(process, 2).0.timer().unwrap());
+    let flags = EntryFlags::new(harness.registry().parameters().shard_count, false, true);
+    harness.backend.schedule_with_flags(wakeup, flags);
+    harness.run_for(100 * MILLISECOND);
     let unit = harness.list_members(process)[0];
     let sender = derive_key("owner").public_key();
-    let request = Request::DryRun { process, slot: 2, sender, payload: command.into() };
+    let request = Request::DryRun { process, slot: 3, sender, payload: command.into() };
     let error = harness.send_read(unit, process, request).err();
     assert!(matches!(error, Some(Error::LimitExceeded { .. })), "{error:?}");
 }

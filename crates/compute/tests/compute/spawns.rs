@@ -1,14 +1,16 @@
 //! The order of a spawn and of the other messages to its child.
 
+use std::collections::BTreeSet;
+
 use veract_examples::STRESS;
-use veract_packets::Packet;
+use veract_packets::{Packet, Request};
 use veract_protocol::{
     policy::{PolicyAction, Scope},
     testing::derive_key,
     *,
 };
 
-use crate::harness::Harness;
+use crate::{harness::Harness, reads::feed::build_query};
 
 /// How the units learn of new entries.
 #[derive(Clone, Copy, Debug)]
@@ -124,29 +126,115 @@ fn message_to_a_child_id_that_was_passed_on_follows_the_spawn() {
     }
 }
 
-/// The statuses of a child whose first message overtakes its spawn. The last is that of the copy.
-const OVERTAKEN_STATUSES: [Status; 3] = [Status::NotSpawnedYet, Status::Success, Status::Success];
+/// Returns the slots of `process` whose results the units have sent to a scheduler.
+fn list_sent_results(harness: &Harness, process: ProcessId) -> BTreeSet<Slot> {
+    let batches = harness.recorded.iter().filter_map(|(_, packet)| match packet {
+        Packet::Results(attested) => Some(attested.batch.values()),
+        _ => None,
+    });
+    batches.flatten().filter(|result| result.process == process).map(|result| result.slot).collect()
+}
 
 #[test]
-fn child_id_that_a_client_has_read_is_usable_at_once() {
-    for has_restart in [false, true] {
+fn results_are_returned_only_once_the_spawns_up_to_their_slots_have_slots() {
+    for source in ENTRY_SOURCES {
         let mut harness = Harness::new();
         let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
         let child = derive_child_id(&harness, parent, 0, "");
+        harness.run_for(100 * MILLISECOND);
         drop_spawns(&mut harness);
-        harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
-        // The result of that slot has the id in its outbox.
-        harness.run_for(SECOND);
-        harness.send_command(sender, &format!("send {child}"));
-        harness.run_for(SECOND);
-        if has_restart {
-            harness.restart_all_units();
+        let commands = [format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0), "echo".to_owned()];
+        let network = &mut harness.backend.network;
+        let messages = commands.map(|text| {
+            network.sign_message(&derive_key("client"), parent, text.as_bytes()).into()
+        });
+        schedule_block(&mut harness, source, messages.into());
+        let count_answers = |harness: &mut Harness, units: Vec<NodeId>, slot| {
+            let request = Request::GetResults(vec![(parent, slot)]);
+            let is_answered =
+                |unit: &NodeId| harness.send_read(*unit, parent, request.clone()).is_ok();
+            units.into_iter().filter(is_answered).count()
+        };
+        let (members, units) = (harness.list_members(parent), harness.list_units());
+        assert_eq!(list_sent_results(&harness, parent).last(), Some(&1), "{source:?}");
+        assert_eq!(count_answers(&mut harness, units.clone(), 1), units.len());
+        // The other units replay the slot. A second request meets their caches.
+        for _ in 0..2 {
+            assert_eq!(count_answers(&mut harness, units.clone(), 2), 0, "{source:?}");
         }
+        assert_eq!(count_answers(&mut harness, members, 3), 0, "{source:?}");
+
         harness.drop_deliveries(false);
-        harness.run_for(3 * SECOND);
-        assert_eq!(list_statuses(&harness, child), OVERTAKEN_STATUSES);
+        harness.run_until(3 * SECOND, |harness| list_sent_results(harness, parent).contains(&3));
+        assert!(
+            list_sent_results(&harness, parent).contains(&2) && harness.get_head_slot(child) == 1
+        );
+        harness.send_command(sender, &format!("send {child}; request-reply"));
+        harness.run_for(SECOND);
+        assert_eq!(list_statuses(&harness, child), [Status::Success; 2]);
+        assert_eq!(count_answers(&mut harness, units.clone(), 2), units.len());
         harness.check_exactly_once();
     }
+}
+
+#[test]
+fn feed_page_waits_up_to_three_seconds_for_the_spawns_of_its_rows() {
+    for (is_member, is_spawn_lost) in [(true, true), (true, false), (false, true), (false, false)] {
+        let mut harness = Harness::new();
+        let parent = harness.spawn_process("owner", 0);
+        drop_spawns(&mut harness);
+        harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+        harness.run_for(100 * MILLISECOND);
+        let units =
+            if is_member { harness.list_members(parent) } else { harness.list_non_members(parent) };
+        let request = Request::ReadFeedPage(build_query(&harness, "owner", 1 << 20));
+        harness.start_requests(units[0], LaneId(0), vec![request]);
+        harness.run_for(500 * MILLISECOND);
+        assert!(harness.client_responses.is_empty());
+        if !is_spawn_lost {
+            harness.drop_deliveries(false);
+        }
+        let timeout = if is_spawn_lost { 2_700 } else { 1_000 } * MILLISECOND;
+        harness
+            .run_until(timeout, |harness| matches!(harness.client_responses.get(&0), Some(Ok(_))));
+    }
+}
+
+#[test]
+fn result_of_a_spawn_follows_its_slot_within_one_urgent_poll() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 0);
+    harness.run_for(500 * MILLISECOND);
+    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+    harness.run_until(20 * MILLISECOND, |harness| list_sent_results(harness, parent).contains(&2));
+}
+
+#[test]
+fn result_of_a_paused_process_is_returned_although_its_spawn_is_held() {
+    let mut harness = Harness::new();
+    let parent = harness.spawn_process("owner", 0);
+    drop_spawns(&mut harness);
+    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+    harness.run_for(SECOND);
+    harness.change_policy("owner", PolicyAction::Pause(Scope::Process(parent)));
+    harness.run_for(SECOND);
+    let (unit, request) = (harness.list_members(parent)[0], Request::GetResults(vec![(parent, 2)]));
+    harness.send_read(unit, parent, request).unwrap();
+}
+
+#[test]
+fn early_message_fails_in_its_own_cascade_and_not_in_that_of_the_spawn() {
+    let mut harness = Harness::new();
+    let [parent, sender] = ["owner", "stranger"].map(|owner| harness.spawn_process(owner, 0));
+    let child = derive_child_id(&harness, parent, 0, "");
+    harness.send_command(sender, &format!("send {child} trap"));
+    harness.run_for(SECOND);
+    harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+    harness.run_for(SECOND);
+    assert_eq!(list_statuses(&harness, child), [Status::NotSpawned, Status::Success]);
+    let (sent, received) = (harness.replay_log(sender, 2).1, harness.replay_log(child, 2).1);
+    assert_eq!(received[0].result.cascade, sent[1].result.cascade);
+    assert!(received[1].deliveries.is_empty());
 }
 
 #[test]
@@ -161,7 +249,7 @@ fn child_id_at_the_end_of_a_long_chain_waits_for_its_spawn() {
         assert_eq!(harness.get_head_slot(directory), 1);
 
         harness.drop_deliveries(false);
-        harness.run_until(10 * SECOND, |harness| harness.get_head_slot(directory) == 2);
+        harness.run_until(20 * SECOND, |harness| harness.get_head_slot(directory) == 2);
         harness.send_command(directory, &format!("send {child}; request-reply"));
         harness.run_until(SECOND, |harness| harness.get_head_slot(directory) == 4);
         assert_eq!(list_statuses(&harness, child), [Status::Success; 2]);
@@ -177,8 +265,10 @@ fn message_of_a_sibling_at_the_end_of_a_long_chain_runs_after_the_spawn() {
     drop_spawn_of(&mut harness, child);
     harness.run_for(3 * SECOND);
     harness.drop_deliveries(false);
-    harness.run_until(10 * SECOND, |harness| harness.get_head_slot(child) == 3);
-    assert_eq!(list_statuses(&harness, child), OVERTAKEN_STATUSES);
+    harness.run_until(10 * SECOND, |harness| {
+        harness.backend.logs.get(&child).is_some_and(|log| log.len() == 2)
+    });
+    assert_eq!(list_statuses(&harness, child), [Status::Success; 2]);
     harness.check_exactly_once();
 }
 
@@ -228,7 +318,7 @@ fn message_after_a_fan_out_waits_for_its_last_spawn() {
 }
 
 #[test]
-fn spawn_waits_for_the_sibling_that_it_names_and_a_long_chain_builds_no_backlog() {
+fn spawn_waits_for_the_sibling_that_it_names_and_for_one_confirmation_of_each() {
     let mut harness = Harness::new();
     let parent = harness.spawn_process("owner", 0);
     let children = spawn_chain(&mut harness, parent, 1_000);
@@ -236,7 +326,8 @@ fn spawn_waits_for_the_sibling_that_it_names_and_a_long_chain_builds_no_backlog(
     harness.run_for(3 * SECOND);
     assert_eq!(harness.backend.logs.len(), 1 + 62);
     harness.drop_deliveries(false);
-    harness.run_until(3 * SECOND, |harness| harness.backend.logs.len() == 1 + children.len());
+    harness.run_until(20 * SECOND, |harness| harness.backend.logs.len() == 1 + children.len());
+    assert!(children.iter().all(|child| list_statuses(&harness, *child)[0] == Status::Success));
 }
 
 #[test]
@@ -283,7 +374,7 @@ fn policy_of_the_owner_applies_to_a_spawn_that_is_not_the_first_entry() {
         let outbox = harness.replay_log(parent, 2).1.remove(1).deliveries;
         let messages = outbox.into_iter().map(|(_, item)| Message::Delivery(item)).collect();
         schedule_block(&mut harness, source, messages);
-        assert_eq!(list_statuses(&harness, child), [Status::NotSpawnedYet, Status::Success]);
+        assert_eq!(list_statuses(&harness, child), [Status::NotSpawned, Status::Success]);
         assert_eq!(harness.backend.logs.len(), 2, "{restriction:?} {source:?}");
 
         harness.change_policy("administrator", release);

@@ -222,7 +222,7 @@ fn close_timeout_counts_from_the_end_of_a_pause() {
         vm.apply(&mut auction, &entry).unwrap().deliveries
     };
     let deadline = test.harness.time() + AUCTION_DURATION_US;
-    let (_, copy) = apply_message(quote, deadline, true).remove(0);
+    let (_, copy) = apply_message(quote, deadline + 1, true).remove(0);
     let resumed_at = deadline + 2 * CLOSE_TIMEOUT_US;
     apply_message(Message::Delivery(copy), resumed_at, false);
     assert_eq!(auction.timer().unwrap().wake_time, resumed_at + CLOSE_TIMEOUT_US);

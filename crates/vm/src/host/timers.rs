@@ -13,6 +13,7 @@ use crate::timers::TimerId;
 impl Transaction {
     /// A message waits for every due timer, so the wake times in a chain of timers must pass its arrival.
     fn adjust_wake_time(&mut self, wake_time: Timestamp) -> Timestamp {
+        self.timers.has_past_wake_time |= (1..self.context.timestamp).contains(&wake_time);
         match self.call.wake_time {
             Some(fired) if (1..=fired).contains(&wake_time) => {
                 self.timers.has_moved_timer = true;

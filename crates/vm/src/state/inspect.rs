@@ -117,13 +117,13 @@ impl Vm {
     }
 }
 
-fn format_fields(process: &Process) -> [(&'static str, String); 17] {
+fn format_fields(process: &Process) -> [(&'static str, String); 18] {
     let (record, guest) = (&process.record, process.guest.as_ref());
     let timers = process.timer_queue().map(|queue| {
         let page_hashes: Vec<_> = queue.pages().iter().map(|page| page.get_hash()).collect();
         (queue.timer_count(), queue.last_sequence(), hash_object(&encode(&page_hashes)))
     });
-    let fields: [(_, &dyn std::fmt::Debug); 17] = [
+    let fields: [(_, &dyn std::fmt::Debug); 18] = [
         ("process", &record.process),
         ("shard_count", &record.shard_count),
         ("slot", &record.slot),
@@ -137,6 +137,7 @@ fn format_fields(process: &Process) -> [(&'static str, String); 17] {
         ("timer", &process.timer()),
         ("channels", &process.channels.0),
         ("started_timers", &timers),
+        ("past_slot_count", &guest.map_or(0, |guest| guest.timers.past_slot_count)),
         ("early_pages", &Vec::from_iter(process.early_pages().iter().map(|page| page.get_hash()))),
         ("has_failed_spawn", &process.has_failed_spawn),
         ("upgrades", &process.upgrades()),

@@ -8,7 +8,7 @@ use veract_protocol::{Hash, hash_object};
 use super::objects::{decode_group, decode_leaf};
 use super::root::RootObject;
 use crate::Process;
-use crate::early_messages::MessagePage;
+use crate::legacy::early_messages::MessagePage;
 use crate::memory::{ChunkPath, GroupHashes, Leaf, SparseMemory, iterate_bits};
 use crate::timers::TimerPage;
 

@@ -9,13 +9,14 @@ use veract_protocol::{Hash, Spawn, Timer, Timestamp, Upgrade, decode, encode};
 use super::objects::{ROOT_TAG, get_group_hashes};
 use crate::Process;
 use crate::arrival_queue::ArrivalQueue;
-use crate::copy_scan::CopyScan;
-use crate::deferred::DeferredQueues;
-use crate::early_messages::{EarlyMessages, MessagePage};
+use crate::legacy::copy_scan::CopyScan;
+use crate::legacy::early_messages::{EarlyMessages, MessagePage};
+use crate::legacy::progress::TimerProgress;
+use crate::legacy::sender_queues::DeferredQueues;
 use crate::limits::{MAX_GLOBAL_COUNT, MAX_LISTED_UPGRADE_COUNT, MAX_PAGE_COUNT};
 use crate::memory::{CHUNKS_PER_GROUP, CHUNKS_PER_PAGE, SparseMemory};
 use crate::process::{Channels, GuestState, HostRecord};
-use crate::timers::{TimerPage, TimerProgress, TimerQueue, Timers};
+use crate::timers::{TimerPage, TimerQueue, Timers};
 
 pub struct RootObject {
     record: HostRecord,
@@ -26,8 +27,8 @@ pub struct RootObject {
     /// What version 4 adds. In a root of that version it is present.
     arrival_queue: Option<ArrivalQueue>,
     backlog: Backlog,
-    /// Whether the root has version 6, which has the fields of version 5 even if they are empty.
-    is_version_6: bool,
+    /// What version 6 adds. A root has that version exactly if its last entry has.
+    past_slot_count: Option<u8>,
 }
 
 /// What version 5 adds. An earlier entry's root has that version unless this has the default value.
@@ -70,7 +71,8 @@ struct TimersRecord {
 impl RootObject {
     pub fn from_process(process: &Process) -> Self {
         let (record, channels) = (process.record, process.channels.clone());
-        let is_version_6 = process.is_version_6;
+        let past_slot_count = (process.is_version_6)
+            .then(|| process.guest.as_ref().map_or(0, |guest| guest.timers.past_slot_count));
         let Some(guest) = &process.guest else {
             let extension = Extension { unspawned_channels: channels, ..Extension::default() };
             return Self {
@@ -84,7 +86,7 @@ impl RootObject {
                     has_failed_spawn: process.has_failed_spawn,
                     ..Backlog::default()
                 },
-                is_version_6,
+                past_slot_count,
             };
         };
         let extension = Extension {
@@ -123,7 +125,7 @@ impl RootObject {
             deferred,
             arrival_queue,
             backlog,
-            is_version_6,
+            past_slot_count,
         }
     }
 
@@ -134,8 +136,10 @@ impl RootObject {
         timer_pages: Vec<Arc<TimerPage>>,
         early_pages: Vec<Arc<MessagePage>>,
     ) -> Option<Process> {
-        let Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 } =
+        let Self { record, guest, extension, deferred, arrival_queue, backlog, past_slot_count } =
             self;
+        let (is_version_6, past_slot_count) =
+            (past_slot_count.is_some(), past_slot_count.unwrap_or(0));
         let Some(GuestRecord { spawn, page_count, globals, timer: wakeup, channels, .. }) = guest
         else {
             let early_messages = match early_pages.is_empty() {
@@ -154,10 +158,22 @@ impl RootObject {
         let wake_time = wakeup.map(|wakeup| wakeup.wake_time);
         let progress = backlog.timer_progress.map(Box::new);
         let timers = match extension.timers {
-            None => Timers { wakeup, default_wake_time: wake_time, queue: None, progress },
+            None => Timers {
+                wakeup,
+                default_wake_time: wake_time,
+                queue: None,
+                past_slot_count,
+                progress,
+            },
             Some(TimersRecord { default_wake_time, last_sequence, .. }) => {
                 let queue = TimerQueue::from_pages(timer_pages, last_sequence)?;
-                Timers { wakeup, default_wake_time, queue: Some(queue.into()), progress }
+                Timers {
+                    wakeup,
+                    default_wake_time,
+                    queue: Some(queue.into()),
+                    past_slot_count,
+                    progress,
+                }
             }
         };
         let mut guest = GuestState {
@@ -199,11 +215,13 @@ impl RootObject {
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
-        let Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 } =
+        let Self { record, guest, extension, deferred, arrival_queue, backlog, past_slot_count } =
             self;
-        if *is_version_6 || *backlog != Backlog::default() {
-            let version = 5 + u8::from(*is_version_6);
-            encode(&(ROOT_TAG, version, record, guest, extension, deferred, arrival_queue, backlog))
+        let fields = (record, guest, extension, deferred, arrival_queue, backlog);
+        if let Some(count) = past_slot_count {
+            encode(&(ROOT_TAG, 6_u8, fields, count))
+        } else if *backlog != Backlog::default() {
+            encode(&(ROOT_TAG, 5_u8, fields))
         } else if let Some(queue) = arrival_queue {
             encode(&(ROOT_TAG, 4_u8, record, guest, extension, deferred, queue))
         } else if !deferred.is_empty() {
@@ -217,7 +235,8 @@ impl RootObject {
 
     /// Decodes an untrusted object. The error describes the first violated rule.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, String> {
-        let (mut arrival_queue, mut backlog) = (None, Backlog::default());
+        let (mut arrival_queue, mut backlog, mut past_slot_count) =
+            (None, Backlog::default(), None);
         let fields = match bytes {
             [ROOT_TAG, 1, body @ ..] => decode(body).map(|common| (common, Default::default())),
             [ROOT_TAG, 2, body @ ..] => {
@@ -228,16 +247,19 @@ impl RootObject {
                 arrival_queue = Some(queue);
                 fields
             }),
-            [ROOT_TAG, 5 | 6, body @ ..] => decode(body).map(|(fields, additions)| {
+            [ROOT_TAG, 5, body @ ..] => decode(body).map(|(fields, additions)| {
                 (arrival_queue, backlog) = additions;
+                fields
+            }),
+            [ROOT_TAG, 6, body @ ..] => decode(body).map(|(fields, additions, count)| {
+                ((arrival_queue, backlog), past_slot_count) = (additions, Some(count));
                 fields
             }),
             _ => return Err("expected a root object of VM version 1 to 6".to_owned()),
         };
         let ((record, guest), (extension, deferred)) = fields.map_err(|error| error.to_string())?;
-        let is_version_6 = bytes[1] == 6;
         let root =
-            Self { record, guest, extension, deferred, arrival_queue, backlog, is_version_6 };
+            Self { record, guest, extension, deferred, arrival_queue, backlog, past_slot_count };
         if (bytes[1] == 2 && root.extension == Extension::default())
             || (bytes[1] == 3 && root.deferred.is_empty())
             || (bytes[1] == 5 && root.backlog == Backlog::default())
@@ -254,6 +276,10 @@ impl RootObject {
         let record = &self.record;
         if record.checkpoint_slot > record.slot {
             return Some("checkpoint_slot");
+        }
+        let has_timer = self.guest.as_ref().is_some_and(|guest| guest.timer.is_some());
+        if self.past_slot_count > Some(0) && !has_timer {
+            return Some("past_slot_count");
         }
         let are_channels_valid = |channels: &Channels| {
             is_ascending_below(

@@ -6,21 +6,18 @@
 //! A postponed timeout keeps the id that the guest knows, through an alias: an entry with the same
 //! sequence number, the last possible wake time, and both other wake times as its payload.
 
-mod loop_detector;
-mod progress;
 mod queue;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub use loop_detector::LoopDetector;
-pub use progress::TimerProgress;
 pub use queue::{TimerId, TimerPage, TimerQueue};
 use veract_protocol::limits::MAX_TIMERS_PER_SLOT;
 use veract_protocol::{Timer, Timestamp, decode, encode};
 
 use crate::host::SlotContext;
+use crate::legacy::progress::TimerProgress;
 use crate::limits::MAX_TIMER_COUNT;
 
 /// The sequence number of the default timer. Those of started timers count from 1.
@@ -37,7 +34,9 @@ pub struct Timers {
     pub default_wake_time: Option<Timestamp>,
     /// `None` until the first `start_timer`.
     pub queue: Option<Arc<TimerQueue>>,
-    /// `None` unless the last slot that fired timers left one due, or moved one.
+    /// The slots in which timers have asked for past wake times, since the timers last kept up.
+    pub past_slot_count: u8,
+    /// `None` unless the last legacy slot that fired timers left one due, or moved one.
     pub progress: Option<Box<TimerProgress>>,
 }
 
@@ -46,6 +45,11 @@ impl Timers {
         self.queue.as_ref().map_or(0, |queue| queue.last_sequence())
     }
 
+    pub fn has_timer_before(&self, time: Timestamp) -> bool {
+        self.wakeup.is_some_and(|wakeup| wakeup.wake_time < time)
+    }
+
+    /// Whether a timer's wake time is at most `time`.
     pub fn has_due_timer(&self, time: Timestamp) -> bool {
         self.wakeup.is_some_and(|wakeup| wakeup.wake_time <= time)
     }
@@ -135,6 +139,8 @@ pub struct TimerChanges {
     pub message_count: usize,
     /// Whether a timer has got a later wake time than the guest asked for, to end a loop.
     pub has_moved_timer: bool,
+    /// Whether the guest has asked for a wake time before the slot's time.
+    pub has_past_wake_time: bool,
     /// The new id of each timeout that the transaction has postponed.
     postponed_ids: BTreeMap<TimerId, TimerId>,
 }

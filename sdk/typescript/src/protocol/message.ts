@@ -144,6 +144,12 @@ const hashSpawn = defineHash(
   defineStruct({ creator: creatorCodec, spawn: spawnCodec, payload: bytes }),
 );
 
+/** Returns the sender that the guest sees: for a deferred copy, that of its original. */
+export function getOriginalSender(message: Exclude<Message, { kind: "timer" }>): Hex {
+  const sender = message.kind === "client" ? message.sender : message.source;
+  return message.body.deferral?.sender ?? sender;
+}
+
 /** Returns the message id. */
 export function hashMessage(message: Message): Hex {
   if (message.kind === "client") return hashClientMessage(message);

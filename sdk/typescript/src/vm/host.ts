@@ -77,7 +77,7 @@ export interface Transaction {
   /** The limit of an exported state. */
   maxStateBytes: number;
   timers: TimerView;
-  /** For a timer in a loop that does not advance, the latest wake time that its slot has fired. */
+  /** For a timer in a loop: a new wake time up to this one becomes at least the slot's time, and exceeds this one. */
   wakeTime?: bigint;
   /** The microseconds by which the entry's timestamp exceeds `timestamp`. */
   delay?: bigint;
@@ -126,6 +126,8 @@ export class HostCall {
   defaultWakeTime: bigint | null | undefined;
   /** Whether a timer has got a later wake time than the guest asked for, to end a loop. */
   hasMovedTimer = false;
+  /** Whether the guest has asked for a wake time before the slot's time. */
+  hasPastWakeTime = false;
   /** Whether each timer of `timerOperations` is pending. */
   #isPending: Map<string, boolean> | undefined;
   #isTransferUsed = false;
@@ -259,6 +261,7 @@ export class HostCall {
   /** A message waits for every due timer, so the wake times in a chain of timers must pass its arrival. */
   #adjustWakeTime(wakeTime: bigint): bigint {
     const { wakeTime: fired = 0n, timestamp } = this.transaction;
+    this.hasPastWakeTime ||= wakeTime < timestamp;
     if (wakeTime > fired) return wakeTime;
     this.hasMovedTimer = true;
     return timestamp > fired || timestamp === MAX_TIMESTAMP ? timestamp : fired + 1n;

@@ -15,10 +15,11 @@ import {
 } from "../protocol/message.js";
 import type { ExecutionResult, Outcome, ProcessCode } from "../protocol/statements.js";
 import { isEarlyCheckpoint } from "./checkpoint-rule.js";
-import { EarlyMessages } from "./early-messages.js";
 import { Guest } from "./guest.js";
 import { PAGE_BYTES } from "./host.js";
 import type { CompiledModule } from "./instance.js";
+import { EarlyMessages } from "./legacy/early-messages.js";
+import { runSlot } from "./order.js";
 import { Executor, type SpawnedState } from "./slot.js";
 import {
   decodeRootObject,
@@ -110,7 +111,7 @@ export class Process {
     const root = decodeRootObject(getObject(stateRoot));
     const process = new Process(environment, root.process);
     process.#shardCount = root.shardCount;
-    process.#isVersion6 = root.isVersion6;
+    process.#isVersion6 = root.pastSlotCount !== null;
     process.position = root.position;
     process.checkpointSlot = root.checkpointSlot;
     process.#fuelSinceCheckpoint = root.fuelSinceCheckpoint;
@@ -127,6 +128,7 @@ export class Process {
     ensure(timers.findEarliestWakeTime() === wakeTime, "the state's timer is not its earliest one");
     const guest = root.isRetired ? null : await restoreGuest(environment, root.spawned, getObject);
     timers.progress = root.timerProgress;
+    timers.pastSlotCount = root.pastSlotCount ?? 0;
     const { upgrades, deferred, arrivalQueue, copyScan } = root;
     process.#spawned = { spawn, guest, timers, upgrades, deferred, arrivalQueue, copyScan };
     process.timer = timer;
@@ -158,7 +160,7 @@ export class Process {
     return hashRootObject({
       process: this.id,
       shardCount: this.#shardCount,
-      isVersion6: this.#isVersion6,
+      pastSlotCount: this.#isVersion6 ? (spawned?.timers.pastSlotCount ?? 0) : null,
       position: this.position,
       checkpointSlot: this.checkpointSlot,
       fuelSinceCheckpoint: this.#fuelSinceCheckpoint,
@@ -192,7 +194,7 @@ export class Process {
     this.#isVersion6 = version === 6;
     this.#shardCount = Math.max(this.#shardCount, getEntryShardCount(entry.flags) ?? 0);
     const executor = this.#createExecutor(version);
-    const outcome = await executor.runSlot(entry, this.#earlyMessages);
+    const outcome = await runSlot(executor, entry, this.#earlyMessages);
     this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
     const outbox = executor.outbox.map(({ target, body }, outboxIndex) => {

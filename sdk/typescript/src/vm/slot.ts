@@ -1,4 +1,4 @@
-/** The rules of one slot: which transactions run, and what each does to the state. */
+/** The transactions of one slot, and what each does to the state. */
 
 import { listIncompatibilities } from "../interface/compatibility.js";
 import {
@@ -15,26 +15,11 @@ import {
   findPrincipalTimer,
   type FiredTimer,
   MAX_EVENTS_PER_CALL,
+  MAX_TIMERS_PER_SLOT,
   type Outcome,
   type ProcessEvent,
 } from "../protocol/statements.js";
-import {
-  advanceQueue,
-  buildCopy,
-  buildFillers,
-  decodeFiller,
-  findNextCopy,
-  findSenderEnds,
-  hasDeferredMessages,
-  isFromArrivalQueue,
-  isStalled,
-  mustWaitInPause,
-  type QueueState,
-  recordBatch,
-} from "./arrival-order.js";
-import { type CopyScan, findEarliestArrival, recordCopy, startCopyScan } from "./copy-scan.js";
-import { deferMessage, findTimerCutoff, finishDeferral, markControllerQueue } from "./deferred.js";
-import type { EarlyMessages } from "./early-messages.js";
+import { buildCopy, buildFillers, findSenderEnds, type QueueState } from "./arrival-queue.js";
 import { Guest } from "./guest.js";
 import {
   MAX_OUTBOX_MESSAGES,
@@ -43,11 +28,11 @@ import {
   type Transaction,
   TransactionKind,
 } from "./host.js";
-import { LoopDetector } from "./loop-detector.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
+import type { CopyScan } from "./legacy/copy-scan.js";
+import { type DeferredQueues, markControllerQueue } from "./legacy/sender-queues.js";
 import { MAX_LISTED_UPGRADE_COUNT, type Upgrade } from "./state.js";
-import { createProgress, isProgressStalled, recordSlot, recordTimer } from "./timer-progress.js";
-import { DEFAULT_SEQUENCE, Timers, TimerView } from "./timers.js";
+import { type TimerId, Timers, TimerView } from "./timers.js";
 
 /** A slot fires no further timer once its outputs, events and payloads have this many bytes. */
 const MAX_TIMER_BATCH_BYTES = 1 << 20;
@@ -73,13 +58,15 @@ export interface SpawnedState extends QueueState {
   guest: Guest | null;
   timers: Timers;
   upgrades: Upgrade[];
+  /** The queues of older logs. Their messages precede those of `arrivalQueue`. */
+  deferred: DeferredQueues;
   /** Null unless `deferred` has a queue. */
   copyScan: CopyScan | null;
 }
 
-type RunningState = SpawnedState & { guest: Guest };
+export type RunningState = SpawnedState & { guest: Guest };
 
-function isRunning(state: SpawnedState): state is RunningState {
+export function isRunning(state: SpawnedState): state is RunningState {
   return state.guest !== null;
 }
 
@@ -91,7 +78,7 @@ export interface SlotContext extends Pick<
   loadModule: (hash: Hex) => Promise<CompiledModule>;
 }
 
-function createOutcome(status: Outcome["status"], text = ""): Outcome {
+export function createOutcome(status: Outcome["status"], text = ""): Outcome {
   return { status, fuelUsed: 0n, output: encodePayload(text) };
 }
 
@@ -120,167 +107,39 @@ export class Executor {
   totalFuel = 0n;
   haveTimersChanged = false;
   /** The size of `events` and of the payloads and attachments in `outbox`. */
-  #sentBytes = 0;
+  sentBytes = 0;
   /** The microseconds by which the entry's timestamp exceeds the one that the guest sees. */
-  #delay = 0n;
-  #isTimerEntry = false;
+  delay = 0n;
   /** Whether a timer in a loop has got a later wake time than it asked for. */
-  #hasMovedTimer = false;
+  hasMovedTimer = false;
+  /** Whether a transaction has asked for a wake time before the slot's time. */
+  hasPastWakeTime = false;
+  /** The size of the payloads and outputs in `timers`. */
+  #timerBytes = 0;
 
   constructor(
-    private readonly context: SlotContext,
+    readonly context: SlotContext,
     public state: SpawnedState | undefined,
   ) {}
 
-  /** Fires the due timers, then handles the message of `entry`. */
-  async runSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
-    const isOrdered = this.context.version >= 4;
-    this.#isTimerEntry = entry.message.kind === "timer";
-    if (this.state && isOrdered) {
-      const outcome = await this.#runOrderedSlot(this.state, entry);
-      // A moved timer is due within 1 µs, unless the guest has cancelled it.
-      const { timers } = this.state;
-      if (this.context.version >= 5 && !timers.findDueTimer(this.context.timestamp + 1n))
-        timers.progress = null;
-      return outcome;
-    }
-    return this.context.version >= 5
-      ? this.#runUnspawnedSlot(entry, earlyMessages)
-      : this.#runUnorderedSlot(entry);
-  }
-
-  /** Keeps a process's message until the spawn. One that requests a reply is answered at once instead. */
-  async #runUnspawnedSlot(entry: HashedEntry, earlyMessages: EarlyMessages): Promise<Outcome> {
-    const { message, timestamp } = entry;
-    const outcome = await this.#runUnorderedSlot(entry);
-    if (message.kind === "timer") return outcome;
-    if (!message.body.spawn) {
-      const isKept =
-        message.kind === "delivery" && earlyMessages.keepMessage(message.source, message.body);
-      return isKept ? createOutcome("not_spawned_yet") : outcome;
-    }
-    const messages = earlyMessages.takeMessages();
-    earlyMessages.hasFailedSpawn = !this.state;
-    // Anyone can derive the id of a key's process long before it exists.
-    if (!this.state || message.kind !== "delivery") return outcome;
-    for (const { sender, payload } of messages) {
-      const body = buildCopy(this.state, sender, { spawn: null, payload }, timestamp);
-      this.outbox.push({ target: this.context.process, body });
-    }
-    return outcome;
-  }
-
-  async #runUnorderedSlot({ message, flags }: HashedEntry): Promise<Outcome> {
-    const { timestamp } = this.context;
-    const wakeTime = this.state?.timers.findEarliestWakeTime() ?? null;
-    const deferralContext = {
-      queues: this.state?.deferred ?? [],
-      controller: this.state?.spawn.controller,
-      timestamp,
-      isPaused: (flags & EntryFlag.paused) !== 0,
-      hasDueTimer: wakeTime !== null && wakeTime <= timestamp,
-    };
-    const deferral = message.kind === "timer" ? undefined : message.body.deferral;
-    const cutoff = findTimerCutoff(deferralContext, deferral);
-    if (cutoff !== null && wakeTime !== null && wakeTime <= cutoff)
-      await this.#fireTimers(cutoff, false);
-    if (message.kind === "timer") {
-      // The log admits each wake-up once, so one that fired nothing needs a successor.
-      this.haveTimersChanged ||= cutoff === null;
-      return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
-    }
-    const sender =
-      deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
-    const copy = this.state?.guest && deferMessage(deferralContext, sender, message.body);
-    if (copy) {
-      this.outbox.push({ target: this.context.process, body: copy });
-      return createOutcome("deferred");
-    }
-    const outcome = await this.#handleAndReply(sender, message.body, flags);
-    if (deferral && this.state) finishDeferral(this.state.deferred, sender);
-    return outcome;
-  }
-
-  async #runOrderedSlot(state: SpawnedState, entry: HashedEntry): Promise<Outcome> {
-    const copy = entry.message.kind === "timer" ? undefined : entry.message.body.deferral;
-    if (
-      this.context.version < 5 ||
-      !copy ||
-      isFromArrivalQueue(copy) ||
-      state.deferred.length === 0
-    )
-      return this.#runTimersAndInput(state, entry);
-    const scan = state.copyScan ?? startCopyScan(state.deferred);
-    const outcome = await this.#runTimersAndInput(
-      state,
-      entry,
-      findEarliestArrival(scan, copy.timestamp),
-    );
-    if (this.state)
-      this.state.copyScan = recordCopy(scan, copy.timestamp, outcome.status === "deferred");
-    return outcome;
-  }
-
-  /**
-   * It changes the timestamp of the context to the one that the guest sees. It fires no timer whose
-   * wake time exceeds `maxWakeTime`. The message still waits for such a timer.
-   */
-  async #runTimersAndInput(
-    state: SpawnedState,
-    { message, flags, timestamp: arrivalTime }: HashedEntry,
-    maxWakeTime?: bigint,
-  ): Promise<Outcome> {
-    const isPaused = (flags & EntryFlag.paused) !== 0;
-    const filler = message.kind === "timer" ? undefined : decodeFiller(message.body);
-    // A filler fires the same timers as the copy that it precedes.
-    const nextCopy =
-      message.kind === "timer" ? undefined : findNextCopy(state, filler ?? message.body.deferral);
-    // Older entries may have shown the guest a time after the arrival of their copies.
-    const time =
-      (nextCopy && isFromArrivalQueue(nextCopy) ? nextCopy : state.arrivalQueue)?.timestamp ??
-      arrivalTime;
-    this.context.timestamp = time;
-    this.#delay = arrivalTime > time ? arrivalTime - time : 0n;
-    const cutoff = nextCopy?.timestamp ?? time;
-    // The queues of older logs do not record when their messages arrived.
-    const mayFire = !isPaused && (state.deferred.length === 0 || nextCopy !== undefined);
-    maxWakeTime ??= cutoff;
-    if (mayFire && state.timers.findDueTimer(maxWakeTime))
-      await this.#fireTimers(maxWakeTime, true);
-    const isTimerDue = mayFire && state.timers.findDueTimer(cutoff) !== undefined;
-    if (isTimerDue && this.timers.length > 0 && state.arrivalQueue) recordBatch(state.arrivalQueue);
-    if (message.kind === "timer") {
-      // The log admits each wake-up once, so one that fired nothing needs a successor.
-      this.haveTimersChanged ||= isPaused || hasDeferredMessages(state);
-      return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
-    }
-    if (filler) {
-      if (nextCopy) advanceQueue(state, nextCopy, true);
-      return createOutcome("deferred");
-    }
-    const { body } = message;
-    const sender =
-      body.deferral?.sender ?? (message.kind === "client" ? message.sender : message.source);
-    const isBlocked = isPaused
-      ? mustWaitInPause(state, sender, body)
-      : isTimerDue || (hasDeferredMessages(state) && !nextCopy);
-    const isDeferred = isBlocked && isRunning(state) && !body.spawn;
-    if (isDeferred) {
-      const fillers = isPaused
-        ? []
-        : buildFillers(state, this.context.process, body, nextCopy !== undefined);
-      for (const sent of [...fillers, buildCopy(state, sender, body, arrivalTime)])
-        this.outbox.push({ target: this.context.process, body: sent });
-    }
-    const outcome = isDeferred
-      ? createOutcome("deferred")
-      : await this.#handleAndReply(sender, body, flags);
-    if (nextCopy && this.state) advanceQueue(this.state, nextCopy, isDeferred);
-    return outcome;
+  /** Defers `body`. `isNext` tells that it is a copy which no deferred message precedes. */
+  sendCopy(
+    state: QueueState,
+    sender: Hex,
+    entry: HashedEntry,
+    body: Body,
+    isNext: boolean,
+  ): Outcome {
+    const { process } = this.context;
+    const fillers =
+      entry.flags & EntryFlag.paused ? [] : buildFillers(state, process, body, isNext);
+    for (const sent of [...fillers, buildCopy(state, sender, body, entry.timestamp)])
+      this.outbox.push({ target: process, body: sent });
+    return createOutcome("deferred");
   }
 
   /** Handles `body`, and sends the reply that it requests. */
-  async #handleAndReply(sender: Hex, body: Body, flags: number): Promise<Outcome> {
+  async handleAndReply(sender: Hex, body: Body, flags: number): Promise<Outcome> {
     const { payload, replyRequest } = body;
     const senderKind = sender.length === PUBLIC_KEY_DIGITS ? SenderKind.key : SenderKind.process;
     const outcome = await this.#handleMessage(body, { senderKind, sender, payload }, flags);
@@ -304,71 +163,41 @@ export class Executor {
       .outcome;
   }
 
-  async #fireTimers(cutoff: bigint, isOrdered: boolean): Promise<void> {
-    const { state } = this;
-    if (!state || !isRunning(state)) return;
-    let resultBytes = 0;
-    // In an older log, a timer that a timer sets waits for a later slot.
-    const ids = isOrdered
-      ? state.timers.iterateDueTimers(cutoff)
-      : state.timers.listDueTimers(cutoff);
-    const { lastSequence } = state.timers;
-    const progress = { ...(state.timers.progress ?? createProgress(lastSequence, false)) };
-    let [latestWakeTime, hasDefaultFired, hasProgress] = [0n, false, false];
-    // In a punctual wake-up, a chain for its deadline also asks for the slot's time.
-    const mayPoll =
-      !this.#isTimerEntry || state.timers.findEarliestWakeTime() !== this.context.timestamp;
-    let detector = new LoopDetector();
-    for (const id of ids) {
-      const payload = state.timers.takeTimer(id);
-      if (!payload) continue;
-      this.haveTimersChanged = true;
-      const [firstMessage, firstEvent] = [this.outbox.length, this.events.length];
-      const isDefault = id.sequence === DEFAULT_SEQUENCE;
-      const isNew = id.sequence > lastSequence || (isDefault && hasDefaultFired);
-      const isRepeated = isNew && id.wakeTime <= latestWakeTime;
-      const isPolling = mayPoll && isRepeated && id.wakeTime === this.context.timestamp;
-      // A loop whose every call ends a slot shows only in the length of the wait.
-      const isLoop =
-        this.context.version >= 5
-          ? (isRepeated && (progress.hasLoop || this.#hasMovedTimer)) ||
-            (isPolling && detector.hasLoop()) ||
-            isProgressStalled(progress)
-          : isRepeated || isStalled(state);
-      if (recordTimer(progress, id)) hasProgress = true;
-      if (id.wakeTime > latestWakeTime) latestWakeTime = id.wakeTime;
-      hasDefaultFired ||= isDefault;
-      const [startSequence, startBytes] = [state.timers.lastSequence, this.#sentBytes];
-      const outcome = await this.#runAndCommit(state, TransactionKind.timer, {
-        ...NO_SENDER,
-        payload,
-        wakeTime: isOrdered && isLoop ? latestWakeTime : undefined,
-      });
-      const messageCount = this.outbox.length - firstMessage;
-      if (isPolling)
-        detector.recordCall(id.sequence, startSequence, messageCount, this.#sentBytes - startBytes);
-      else detector = new LoopDetector();
-      resultBytes += payload.length + outcome.output.length;
-      this.timers.push({
-        wakeTime: id.wakeTime,
-        payload,
-        outcome,
-        messageCount,
-        eventCount: this.events.length - firstEvent,
-      });
-      if (
-        this.totalFuel >= state.spawn.fuelPerMessage ||
-        this.outbox.length >= MAX_OUTBOX_MESSAGES ||
-        this.events.length >= MAX_EVENTS_PER_CALL ||
-        resultBytes + this.#sentBytes >= MAX_TIMER_BATCH_BYTES
-      )
-        break;
-    }
-    if (this.context.version < 5) return;
-    const { timers } = state;
-    if (timers.findDueTimer(cutoff))
-      timers.progress = recordSlot(progress, hasProgress, this.#hasMovedTimer);
-    else timers.progress = this.#hasMovedTimer ? createProgress(timers.lastSequence, true) : null;
+  /** Runs the transaction of the timer `id`, which is no longer pending. See {@link Transaction.wakeTime}. */
+  async fireTimer(
+    state: RunningState,
+    id: TimerId,
+    payload: Uint8Array,
+    wakeTime?: bigint,
+  ): Promise<void> {
+    this.haveTimersChanged = true;
+    const [firstMessage, firstEvent] = [this.outbox.length, this.events.length];
+    const input = { ...NO_SENDER, payload, wakeTime };
+    const outcome = await this.#runAndCommit(state, TransactionKind.timer, input);
+    this.#timerBytes += payload.length + outcome.output.length;
+    this.timers.push({
+      wakeTime: id.wakeTime,
+      payload,
+      outcome,
+      messageCount: this.outbox.length - firstMessage,
+      eventCount: this.events.length - firstEvent,
+    });
+  }
+
+  /** Whether the slot fires no further timer after the last one. */
+  isTimerBatchFull({ spawn }: RunningState): boolean {
+    return (
+      this.timers.length >= MAX_TIMERS_PER_SLOT ||
+      this.totalFuel >= spawn.fuelPerMessage ||
+      this.outbox.length >= MAX_OUTBOX_MESSAGES ||
+      this.events.length >= MAX_EVENTS_PER_CALL ||
+      this.#timerBytes + this.sentBytes >= MAX_TIMER_BATCH_BYTES
+    );
+  }
+
+  /** Returns the outcome of a timer entry. */
+  getTimerOutcome(): Outcome {
+    return findPrincipalTimer(this.timers)?.outcome ?? createOutcome("success");
   }
 
   async #handleMessage({ spawn, action }: Body, input: Input, flags: number): Promise<Outcome> {
@@ -496,8 +325,9 @@ export class Executor {
     const { defaultWakeTime, timerOperations } = effects;
     this.outbox.push(...effects.outbox);
     this.events.push(...effects.events);
-    this.#sentBytes += effects.sentBytes;
-    this.#hasMovedTimer ||= effects.hasMovedTimer;
+    this.sentBytes += effects.sentBytes;
+    this.hasMovedTimer ||= effects.hasMovedTimer;
+    this.hasPastWakeTime ||= effects.hasPastWakeTime;
     if (defaultWakeTime !== undefined) state.timers.defaultWakeTime = defaultWakeTime;
     for (const operation of timerOperations) state.timers.applyOperation(operation);
     this.haveTimersChanged ||= defaultWakeTime !== undefined || timerOperations.length > 0;
@@ -525,7 +355,7 @@ export class Executor {
       ...(limits ?? { fuelLimit: spawn.fuelPerMessage, maxStateBytes: 0 }),
       timers: new TimerView(timers),
       wakeTime,
-      delay: this.#delay,
+      delay: this.delay,
       version: this.context.version,
       exportedState,
       needsAcceptance,

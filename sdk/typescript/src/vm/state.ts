@@ -19,14 +19,19 @@ import {
   u16,
   u32,
   u64,
+  u8,
 } from "../protocol/codec.js";
 import { hashCodec, hashObject, processIdCodec } from "../protocol/hash.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { checkSpawnLimits, spawnCodec, timerCodec } from "../protocol/message.js";
-import { arrivalQueueCodec, isArrivalQueueValid } from "./arrival-order.js";
-import { copyScanCodec, isCopyScanValid } from "./copy-scan.js";
-import { areQueuesValid, type DeferredQueues, deferredQueuesCodec } from "./deferred.js";
-import { timerProgressCodec } from "./timer-progress.js";
+import { arrivalQueueCodec, isArrivalQueueValid } from "./arrival-queue.js";
+import { copyScanCodec, isCopyScanValid } from "./legacy/copy-scan.js";
+import {
+  areQueuesValid,
+  type DeferredQueues,
+  deferredQueuesCodec,
+} from "./legacy/sender-queues.js";
+import { timerProgressCodec } from "./legacy/timer-progress.js";
 import { timersRecordCodec } from "./timers.js";
 
 export const CHUNK_BYTES = 1024;
@@ -97,7 +102,11 @@ const rootCodec = defineStruct({
 type Extension = Decoded<typeof extensionCodec>;
 export type RootObject = Decoded<typeof rootCodec> &
   Extension &
-  Decoded<typeof backlogCodec> & { deferred: DeferredQueues; isVersion6: boolean };
+  Decoded<typeof backlogCodec> & {
+    deferred: DeferredQueues;
+    /** What version 6 adds. A root has that version exactly if its last entry has. */
+    pastSlotCount: number | null;
+  };
 /** A successful replacement of a process's code. */
 export type Upgrade = Decoded<typeof upgradeCodec>;
 type Groups = Decoded<typeof groupsCodec>;
@@ -109,7 +118,7 @@ function describesGuest({ isRetired, upgrades, timers }: Extension): boolean {
 }
 
 function getVersion(root: RootObject): number {
-  if (root.isVersion6) return 6;
+  if (root.pastSlotCount !== null) return 6;
   if (root.earlyPages.length > 0 || root.hasFailedSpawn || root.timerProgress || root.copyScan)
     return 5;
   if (root.arrivalQueue) return 4;
@@ -123,8 +132,10 @@ export function hashRootObject(root: RootObject): Hex {
   const deferred = version >= 3 ? encode(deferredQueuesCodec, root.deferred) : [];
   const queue = root.arrivalQueue ? encode(arrivalQueueCodec, root.arrivalQueue) : [];
   const backlog = version >= 5 ? encode(backlogCodec, root) : queue;
+  const count = root.pastSlotCount === null ? [] : [root.pastSlotCount];
+  const common = encode(rootCodec, root);
   return hashObject(
-    concatenateBytes([[ROOT_TAG, version], encode(rootCodec, root), extension, deferred, backlog]),
+    concatenateBytes([[ROOT_TAG, version], common, extension, deferred, backlog, count]),
   );
 }
 
@@ -136,7 +147,6 @@ export function decodeRootObject(object: Uint8Array): RootObject {
   );
   const reader = new Reader(object.subarray(2));
   const root = {
-    isVersion6: version === 6,
     ...rootCodec.read(reader),
     ...(version >= 2
       ? extensionCodec.read(reader)
@@ -146,6 +156,7 @@ export function decodeRootObject(object: Uint8Array): RootObject {
     ...(version >= 5
       ? backlogCodec.read(reader)
       : { earlyPages: [], hasFailedSpawn: false, timerProgress: null, copyScan: null }),
+    pastSlotCount: version === 6 ? u8.read(reader) : null,
   };
   ensureEqual("trailing byte count", reader.remainingLength, 0);
   ensureEqual("version of the root object", version, getVersion(root));
@@ -187,6 +198,10 @@ function checkRootObject(root: RootObject) {
   ensure(
     !root.copyScan || (root.deferred.length > 0 && isCopyScanValid(root.copyScan)),
     "the state has an invalid scan of deferred messages",
+  );
+  ensure(
+    !root.pastSlotCount || spawned?.timer,
+    "the state counts slots of timers, but has no timer",
   );
   if (!spawned) return;
   const { spawn, pageCount, globals, timer, groups } = spawned;

@@ -16,7 +16,7 @@ import {
 } from "../protocol/codec.js";
 import { hashCodec, hashObject } from "../protocol/hash.js";
 import { MAX_TIMERS_PER_SLOT } from "../protocol/statements.js";
-import type { TimerProgress } from "./timer-progress.js";
+import type { TimerProgress } from "./legacy/timer-progress.js";
 
 export const MAX_TIMER_COUNT = 1 << 18;
 const MAX_TIMERS_PER_PAGE = 128;
@@ -78,7 +78,9 @@ export class Timers {
   /** The sequence number of the last timer that was started. */
   lastSequence = 0n;
   startedCount = 0;
-  /** Null unless the last slot that fired timers left one due, or moved one. */
+  /** The slots in which timers have asked for past wake times, since the timers last kept up. */
+  pastSlotCount = 0;
+  /** Null unless the last legacy slot that fired timers left one due, or moved one. */
   progress: TimerProgress | null = null;
   /** In ascending order. No page is empty. */
   #pages: StartedTimer[][] = [];

@@ -30,9 +30,6 @@ type GeneratedLogs = Record<"network_id" | "process", Hex> &
 /** The number of hexadecimal digits that an `EntryStep` keeps of a hash. */
 const HASH_DIGITS = 8;
 
-const path = join(import.meta.dirname, "../../../../crates/vm/tests/generated.json.gz");
-const file = JSON.parse(gunzipSync(readFileSync(path)).toString()) as GeneratedLogs;
-
 function createLookup<T>(objects: Hex[], convert: (bytes: Uint8Array) => T): (hash: Hex) => T {
   const decoded = objects.map((object) => decodeHex(object));
   const values = new Map(decoded.map((bytes) => [hashObject(bytes), convert(bytes)]));
@@ -43,18 +40,24 @@ function createLookup<T>(objects: Hex[], convert: (bytes: Uint8Array) => T): (ha
   };
 }
 
-const environment: Environment = {
-  networkId: file.network_id,
-  parameters: {
-    shardCount: file.shard_count,
-    checkpointSlots: BigInt(file.checkpoint_slots),
-    checkpointFuel: BigInt(file.checkpoint_fuel),
-  },
-  loadModule: createLookup(file.modules, compileModule),
-};
+function createEnvironment(file: GeneratedLogs): Environment {
+  return {
+    networkId: file.network_id,
+    parameters: {
+      shardCount: file.shard_count,
+      checkpointSlots: BigInt(file.checkpoint_slots),
+      checkpointFuel: BigInt(file.checkpoint_fuel),
+    },
+    loadModule: createLookup(file.modules, compileModule),
+  };
+}
 
 /** Returns null for an invalid state. */
-async function restoreState(stateRoot: Hex, objects: Hex[]): Promise<Process | null> {
+async function restoreState(
+  environment: Environment,
+  stateRoot: Hex,
+  objects: Hex[],
+): Promise<Process | null> {
   try {
     const getObject = createLookup(objects, (bytes) => bytes);
     return await Process.restoreState(environment, stateRoot, getObject);
@@ -64,13 +67,17 @@ async function restoreState(stateRoot: Hex, objects: Hex[]): Promise<Process | n
   }
 }
 
-async function replayLog(steps: (EntryStep | RestoreStep)[]): Promise<void> {
-  let process = new Process(environment, file.process);
+async function replayLog(
+  environment: Environment,
+  id: Hex,
+  steps: (EntryStep | RestoreStep)[],
+): Promise<void> {
+  let process = new Process(environment, id);
   const objects: Hex[] = [];
   for (const [index, step] of steps.entries()) {
     if ("objects" in step) {
       objects.push(...step.objects);
-      const restored = await restoreState(step.state_root, objects);
+      const restored = await restoreState(environment, step.state_root, objects);
       const expected = step.is_valid ? step.state_root : undefined;
       assert.equal(await restored?.computeStateRoot(), expected, `restore in step ${index}`);
       process = restored ?? process;
@@ -85,12 +92,16 @@ async function replayLog(steps: (EntryStep | RestoreStep)[]): Promise<void> {
   }
 }
 
-test("generated logs and forged states give the results of the Rust VM", async () => {
-  const failures: string[] = [];
-  for (const [seed, steps] of file.logs.entries())
-    await replayLog(steps).catch((error: unknown) =>
-      failures.push(`seed ${seed}: ${String(error)}`),
-    );
-  assert(file.logs.length > 0);
-  assert.deepEqual(failures, []);
-});
+for (const name of ["generated.json.gz", "generated-v6.json.gz"])
+  test(`${name}: logs and forged states give the results of the Rust VM`, async () => {
+    const path = join(import.meta.dirname, "../../../../crates/vm/tests", name);
+    const file = JSON.parse(gunzipSync(readFileSync(path)).toString()) as GeneratedLogs;
+    const environment = createEnvironment(file);
+    const failures: string[] = [];
+    for (const [seed, steps] of file.logs.entries())
+      await replayLog(environment, file.process, steps).catch((error: unknown) =>
+        failures.push(`seed ${seed}: ${String(error)}`),
+      );
+    assert(file.logs.length > 0);
+    assert.deepEqual(failures, []);
+  });

@@ -59,7 +59,7 @@ pub enum Base {
 pub struct Chunk {
     pub steps: Vec<(PositionedEntry, Step)>,
     pub bases: BTreeMap<ProcessId, Base>,
-    /// The last entries, from the first one on that this unit is about to execute.
+    /// The last entries, from the first one on that this unit is about to execute or whose spawns are unconfirmed.
     pub postponed: Vec<PositionedEntry>,
     /// The slots that only an earlier execution has excluded.
     pub excluded: Vec<ExecutedSlot>,
@@ -70,6 +70,7 @@ pub struct Lookup {
     pub entries: Vec<PositionedEntry>,
     pub filter: ProcessFilter,
     pub may_postpone: bool,
+    pub may_wait_for_spawns: bool,
     pub states: Arc<Mutex<StateCache>>,
     pub slots: Arc<Mutex<SlotCache>>,
     pub sender: oneshot::Sender<Chunk>,
@@ -88,6 +89,12 @@ impl Lookup {
             let live = sources.executor.get_snapshot(process).map(|snapshot| &snapshot.state);
             if is_excluded(&entry, live, self.filter) {
                 continue;
+            }
+            if self.may_wait_for_spawns
+                && sources.executor.outbox.has_unconfirmed_spawn(process, slot)
+            {
+                chunk.postponed = [(position, entry)].into_iter().chain(entries).collect();
+                break;
             }
             if let Some(state) = live.filter(|state| lists_upgrades_since(state, slot))
                 && let Some((result, _)) = sources.recent.get_result(process, slot)

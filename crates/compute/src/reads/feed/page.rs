@@ -113,6 +113,9 @@ impl PageTask {
             *snapshots = take_progress(&mut writer);
         }
         let end = outcome?.unwrap_or(end);
+        while self.may_wait_for_spawns(io) && writer.spawns.has_unscheduled_spawn(io).await {
+            io.sleep(INITIAL_WAIT << MAX_WAIT_COUNT).await;
+        }
         let sign_rows = move |io: &Io| {
             let (query, rows) = writer.into_rows();
             let outcome = PageOutcome::Rows { end, last_time, hash: hash_object(&rows) };
@@ -140,6 +143,7 @@ impl PageTask {
                     entries: entries.drain(..entries.len().min(MAX_CHUNK_ENTRIES)).collect(),
                     filter: writer.query.processes,
                     may_postpone: wait_count < MAX_WAIT_COUNT,
+                    may_wait_for_spawns: self.may_wait_for_spawns(io),
                     states: self.states.clone(),
                     slots: self.slots.clone(),
                     sender,
@@ -157,13 +161,18 @@ impl PageTask {
                 Err(error) => return (writer, Err(error)),
             }
             if !postponed.is_empty() {
-                io.sleep(INITIAL_WAIT << wait_count).await;
+                io.sleep(INITIAL_WAIT << wait_count.min(MAX_WAIT_COUNT)).await;
                 wait_count += 1;
             }
             let unused = writer.steps.drain(..).map(|(entry, _)| entry).chain(postponed);
             unused.rev().for_each(|entry| entries.push_front(entry));
         }
         (writer, Ok(None))
+    }
+
+    /// A row waits until its spawns have slots, but one process must not stop the feeds of its shard.
+    fn may_wait_for_spawns(&self, io: &Io) -> bool {
+        io.now() < self.received_at + SLOW_PAGE_TIME
     }
 
     fn keep_slots(&self, slots: Vec<ExecutedSlot>) {

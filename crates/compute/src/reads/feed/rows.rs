@@ -19,6 +19,7 @@ use super::{
     states::StateCache,
 };
 use crate::{
+    channel_positions::ReplayedSpawns,
     reads::cheap_replay::apply_cheap_entries,
     replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES},
 };
@@ -54,6 +55,7 @@ pub struct RowWriter {
     /// The heads that were read to fill `failed_spawns`.
     pub heads: BTreeMap<ProcessId, Head>,
     pub replayed_slot_count: u64,
+    pub spawns: ReplayedSpawns,
     /// The slots up to the next step. A retry needs them if the caller does not get this page.
     pub passed_slots: Vec<ExecutedSlot>,
     /// The slots beyond those, which the states have passed too.
@@ -81,6 +83,7 @@ impl RowWriter {
             failed_spawns: BTreeMap::new(),
             heads: BTreeMap::new(),
             replayed_slot_count,
+            spawns: ReplayedSpawns::default(),
             bytes: vec![0; 4],
             row_count,
             cost,
@@ -238,7 +241,9 @@ impl RowWriter {
         let Base::Ready(snapshot) = base else { unreachable!("the base was just made ready") };
         let initial_bytes = snapshot.state.resident_bytes();
         let output = vm.apply_with_limits(&mut snapshot.state, entry, u64::MAX, max_growth_bytes);
-        let (Applied { result, .. }, cost) = output.map_err(Stop::Failed)?;
+        let (applied, cost) = output.map_err(Stop::Failed)?;
+        self.spawns.add_slot(&applied);
+        let Applied { result, .. } = applied;
         *slice_fuel = slice_fuel.saturating_sub(cost);
         self.grown_bytes += snapshot.state.resident_bytes().saturating_sub(initial_bytes);
         self.replayed_slot_count += 1;

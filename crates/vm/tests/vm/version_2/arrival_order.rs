@@ -10,6 +10,7 @@ mod older_copies;
 mod past_timers;
 mod sending_timers;
 mod timeouts;
+mod version_6;
 
 use std::collections::VecDeque;
 
@@ -22,14 +23,14 @@ use veract_protocol::{
 
 use super::script::{Operation::*, SCRATCH, Script};
 use super::{PEER, create_process, remove_version_5, spawn_controlled};
-use crate::harness::{OWNER, SHARED_VM, TestProcess};
+use crate::harness::{OWNER, PARAMETERS, SHARED_VM, TestProcess};
 
 /// Schedules a process's entries with the flags of a scheduler, and collects its events.
 struct Scheduler {
     process: TestProcess,
     is_paused: bool,
-    /// Whether its entries lack the flag `VERSION_5`.
-    is_version_4: bool,
+    /// That of its entries, from 4 to 6.
+    version: u8,
     /// The messages that the process has sent itself.
     outbox: VecDeque<Message>,
     /// The bodies of its messages to others.
@@ -44,7 +45,7 @@ impl Scheduler {
         Self {
             process,
             is_paused: false,
-            is_version_4: false,
+            version: 5,
             outbox: VecDeque::new(),
             sent_bodies: Vec::new(),
             events: Vec::new(),
@@ -54,7 +55,7 @@ impl Scheduler {
     }
 
     fn with_version_4(process: TestProcess) -> Self {
-        Self { is_version_4: true, ..Self::new(process) }
+        Self { version: 4, ..Self::new(process) }
     }
 
     /// Checks the golden log `name`, whose entries are those of this log without the flag `VERSION_5`.
@@ -99,7 +100,11 @@ impl Scheduler {
     fn schedule_message(&mut self, message: Message) {
         let entry = self.process.build_entry(message).into_entry();
         let flags = build_version_5_flags(&entry.message, false, self.is_paused);
-        let flags = if self.is_version_4 { remove_version_5(flags) } else { flags };
+        let flags = match self.version {
+            4 => remove_version_5(flags),
+            5 => flags,
+            _ => EntryFlags::new(PARAMETERS.shard_count, false, self.is_paused),
+        };
         let applied = self.process.apply_entry(HashedEntry::new(Entry { flags, ..entry }));
         self.fired_count += applied.result.timers.len();
         self.statuses.push(applied.result.outcome.status);
@@ -163,7 +168,8 @@ impl Scheduler {
 
     fn find_due_wakeup(&self) -> Option<Message> {
         let wakeup = self.process.process.timer()?;
-        (wakeup.wake_time <= self.process.timestamp).then_some(Message::Timer(wakeup))
+        (wakeup.wake_time + u64::from(self.version == 6) <= self.process.timestamp)
+            .then_some(Message::Timer(wakeup))
     }
 
     /// Ends a pause, runs every copy and due timer, and returns all events.
@@ -314,10 +320,12 @@ fn messages_that_an_older_log_deferred_run_first() {
 
 #[test]
 fn pauses_do_not_change_the_order_of_messages_and_timers() {
-    for seed in 0..20 {
+    for (seed, version) in (0..20).flat_map(|seed| [(seed, 5), (seed, 6)]) {
         let [expected, actual] = [false, true].map(|has_pauses| {
-            let (mut random, mut scheduler) =
-                (StdRng::seed_from_u64(seed), Scheduler::new(spawn_controlled()));
+            let (mut random, mut scheduler) = (
+                StdRng::seed_from_u64(seed),
+                Scheduler { version, ..Scheduler::new(spawn_controlled()) },
+            );
             for time in (2_000..32_000).step_by(100) {
                 scheduler.process.timestamp = time.into();
                 scheduler.is_paused ^= random.random_bool(0.1) && has_pauses;
@@ -342,7 +350,7 @@ fn pauses_do_not_change_the_order_of_messages_and_timers() {
             scheduler.process.timestamp = 40_000;
             scheduler.run_until_idle().to_vec()
         });
-        assert!(expected.len() >= 300 && actual == expected, "seed {seed}");
+        assert!(expected.len() >= 300 && actual == expected, "seed {seed}, version {version}");
     }
 }
 
@@ -350,8 +358,11 @@ fn pauses_do_not_change_the_order_of_messages_and_timers() {
 fn slots_grow_linearly_with_messages_that_each_start_several_batches_of_timers() {
     // Its events end a slot.
     let timer = build_event(u32::MAX).repeat_call(1_024, 0);
-    for (message_count, batch_count) in [(100_u32, 2), (100, 5), (3, 2)] {
-        let (mut scheduler, mut expected) = (Scheduler::new(spawn_controlled()), Vec::new());
+    let cases =
+        [(100_u32, 2), (100, 5), (3, 2)].into_iter().flat_map(|case| [(case, 5), (case, 6)]);
+    for ((message_count, batch_count), version) in cases {
+        let (mut scheduler, mut expected) =
+            (Scheduler { version, ..Scheduler::new(spawn_controlled()) }, Vec::new());
         for number in 0..message_count {
             // Only a slot that knows the next message's arrival may fire these timers.
             scheduler.process.timestamp = (2_000 + 10 * number).into();
@@ -369,8 +380,10 @@ fn slots_grow_linearly_with_messages_that_each_start_several_batches_of_timers()
         assert!(scheduler.run_until_idle() == expected);
         let slot_count = scheduler.process.process.slot();
         assert!(slot_count <= (4 * message_count * batch_count).into(), "{slot_count} slots");
-        if message_count == 3 {
-            scheduler.check_version_4_log("fillers", 1);
+        match (message_count, version) {
+            (3, 5) => scheduler.check_version_4_log("fillers", 1),
+            (3, _) => scheduler.process.check_golden_log_v2("v6-fillers", 1),
+            _ => {}
         }
     }
 }

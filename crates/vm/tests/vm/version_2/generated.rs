@@ -1,11 +1,10 @@
 //! Seeded logs with malformed host call arguments and forged states. Their results are recorded in
-//! `tests/generated.json.gz`, which the TypeScript VM replays. `VERACT_UPDATE_GOLDEN=1` rewrites that
-//! file, with `VERACT_SEED_COUNT` logs.
+//! `tests/generated*.json.gz`, which the TypeScript VM replays. `VERACT_UPDATE_GOLDEN=1` rewrites a
+//! test's file, with `VERACT_SEED_COUNT` logs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{Read, Write};
 use std::path::Path;
-use std::sync::LazyLock;
 
 use flate2::{Compression, read::GzDecoder, write::GzEncoder};
 use rand::prelude::*;
@@ -17,7 +16,7 @@ use veract_protocol::{
 use veract_vm::{Process, restore_process};
 
 use super::script::{OUT_OF_BOUNDS, Operation, SCRATCH, Script};
-use super::{CALLS_TEXT, PEER, create_process};
+use super::{CALLS_TEXT, LOSSLESS_EXPORT, PEER, create_process};
 use crate::generated::get_seed_count;
 use crate::harness::{NETWORK_ID, OWNER, PARAMETERS, SHARED_VM, TestProcess};
 
@@ -35,19 +34,23 @@ const FIRST_ORDERED_SEED: u64 = 100;
 const VERSION_5_FLAG_PROBABILITIES: [(u8, f64); 5] =
     [(1, 0.05), (2, 0.25), (4, 0.5), (16, 0.7), (32, 0.9)];
 const FIRST_VERSION_5_SEED: u64 = 200;
+/// In the logs with version 6, the probability that an entry has it. The others leave legacy states.
+const VERSION_6_PROBABILITY: f64 = 0.75;
 
-/// The calls module with a mutable global of each type: with 1, 2 and 5 pages of memory.
-static MODULES: LazyLock<[Vec<u8>; 3]> = LazyLock::new(|| {
+/// Returns the calls module with `extra_field` and a mutable global of each type: with 1, 2 and 5 pages of memory.
+fn build_modules(extra_field: &str) -> [Vec<u8>; 3] {
     let globals =
         ["i32", "i64", "f32", "f64"].map(|kind| format!("(global (mut {kind}) ({kind}.const 1))"));
     [1, 2, 5].map(|page_count| {
-        let fields = format!("\"memory\") {page_count}) {}", globals.concat());
+        let fields = format!("\"memory\") {page_count}) {} {extra_field}", globals.concat());
         wat::parse_str(CALLS_TEXT.replace("\"memory\") 1)", &fields)).unwrap()
     })
-});
+}
 
 struct Generator {
     random: StdRng,
+    modules: [Hash; 3],
+    has_version_6: bool,
     process: TestProcess,
     /// The messages that the process has sent itself.
     outbox: VecDeque<Delivery>,
@@ -61,7 +64,8 @@ impl Generator {
     }
 
     fn generate_module(&mut self) -> Hash {
-        SHARED_VM.load_module(&MODULES[self.choose_value(&[0, 0, 1, 1, 2])]).unwrap()
+        let index = self.choose_value(&[0, 0, 1, 1, 2]);
+        self.modules[index]
     }
 
     fn generate_controller(&mut self) -> Controller {
@@ -195,7 +199,12 @@ impl Generator {
         let flags = flag_probabilities
             .iter()
             .map(|&(bit, probability)| bit * u8::from(self.random.random_bool(probability)));
-        let flags: EntryFlags = decode(&[flags.sum()]).unwrap();
+        let mut flags: EntryFlags = decode(&[flags.sum()]).unwrap();
+        if self.has_version_6 && self.random.random_bool(VERSION_6_PROBABILITY) {
+            let shard_count = PARAMETERS.shard_count + self.choose_value(&[0, 0, 0, 45]);
+            let is_paused = flags.contains(EntryFlags::PAUSED);
+            flags = EntryFlags::new(shard_count, flags.is_module_missing(), is_paused);
+        }
         let entry = Entry { flags, ..self.process.build_entry(message).into_entry() };
         let encoded = hex::encode(encode(&entry));
         let applied = self.process.apply_entry(HashedEntry::new(entry));
@@ -267,10 +276,16 @@ fn abbreviate_hash(hash: Hash) -> String {
     hex::encode(&hash.0[..4])
 }
 
-fn generate_log(seed: u64) -> Value {
+fn generate_log(seed: u64, modules: [Hash; 3], has_version_6: bool) -> Value {
     let (random, process) = (StdRng::seed_from_u64(seed), create_process(0, None));
-    let mut generator =
-        Generator { random, process, outbox: VecDeque::new(), listed_hashes: BTreeSet::new() };
+    let mut generator = Generator {
+        random,
+        modules,
+        has_version_6,
+        process,
+        outbox: VecDeque::new(),
+        listed_hashes: BTreeSet::new(),
+    };
     let generate_step = |index| match index > 3 && index % 3 == 0 {
         true => generator.restore_forged_state(),
         false => generator.apply_generated_entry(match seed {
@@ -284,8 +299,18 @@ fn generate_log(seed: u64) -> Value {
 
 #[test]
 fn generated_logs_and_forged_states_keep_their_recorded_results() {
-    MODULES.iter().for_each(|module| _ = SHARED_VM.load_module(module).unwrap());
-    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/generated.json.gz");
+    check_generated_logs("generated.json.gz", &build_modules(""), false);
+}
+
+#[test]
+fn generated_logs_of_version_6_keep_their_recorded_results() {
+    check_generated_logs("generated-v6.json.gz", &build_modules(LOSSLESS_EXPORT), true);
+}
+
+fn check_generated_logs(file_name: &str, modules: &[Vec<u8>; 3], has_version_6: bool) {
+    let hashes = modules.each_ref().map(|module| SHARED_VM.load_module(module).unwrap());
+    let generate_log = |seed| generate_log(seed, hashes, has_version_6);
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(file_name);
     if std::env::var_os("VERACT_UPDATE_GOLDEN").is_some() {
         let file = json!({
             "network_id": NETWORK_ID,
@@ -293,7 +318,7 @@ fn generated_logs_and_forged_states_keep_their_recorded_results() {
             "checkpoint_slots": PARAMETERS.checkpoint_slots,
             "checkpoint_fuel": PARAMETERS.checkpoint_fuel,
             "process": create_process(0, None).process.id(),
-            "modules": Value::from_iter(MODULES.iter().map(hex::encode)),
+            "modules": Value::from_iter(modules.iter().map(hex::encode)),
             "logs": Value::from_iter((0..get_seed_count(300)).map(generate_log)),
         });
         let mut encoder = GzEncoder::new(Vec::new(), Compression::best());

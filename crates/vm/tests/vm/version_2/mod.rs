@@ -37,13 +37,17 @@ const DELAY_TEXT: &str = r#"(module
   (func (export "veract_handle") (param i32 i32)
     (call $read_delay (i32.const 0))
     (call $emit_event (i32.const 100) (i32.const 1) (i32.const 0) (i32.const 4))))"#;
+/// The mark of a module whose upgrades keep every value.
+const LOSSLESS_EXPORT: &str = r#"(func (export "veract_lossless"))"#;
+const LOSSLESS_MODULE_INDEX: usize = 9;
 const PEER: ProcessId =
     ProcessId([0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 0, 1, 2, 3]);
 const LIMITS: ProcessLimits = ProcessLimits { memory_pages: 4, fuel_per_message: 10_000_000 };
 
 /// The calls module with 1, 2 and 5 pages of memory, a module of version 1, one that
-/// reads a prefix of its payload, three with interface descriptions, and [`DELAY_TEXT`].
-static MODULES: LazyLock<[Vec<u8>; 9]> = LazyLock::new(|| {
+/// reads a prefix of its payload, three with interface descriptions, [`DELAY_TEXT`], and the calls
+/// module with [`LOSSLESS_EXPORT`].
+static MODULES: LazyLock<[Vec<u8>; 10]> = LazyLock::new(|| {
     let build_module = |page_count| {
         wat::parse_str(CALLS_TEXT.replace("\"memory\") 1", &format!("\"memory\") {page_count}")))
             .unwrap()
@@ -60,6 +64,10 @@ static MODULES: LazyLock<[Vec<u8>; 9]> = LazyLock::new(|| {
         swapped,
         extended,
         wat::parse_str(DELAY_TEXT).unwrap(),
+        wat::parse_str(
+            CALLS_TEXT.replace("\"memory\") 1)", &format!("\"memory\") 1) {LOSSLESS_EXPORT}")),
+        )
+        .unwrap(),
     ]
 });
 

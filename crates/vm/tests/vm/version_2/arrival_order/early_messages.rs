@@ -94,14 +94,32 @@ fn early_messages_are_bounded_and_one_sender_cannot_exclude_others() {
 }
 
 #[test]
-fn early_message_runs_after_strangers_have_sent_theirs() {
-    let mut scheduler = Scheduler::with_unspawned_process();
-    for sender_index in [1, 1, 2, 2, 3, 3, 4, 4] {
-        scheduler.deliver_payload(sender_index, MAX_PAYLOAD_BYTES - 28);
-    }
-    scheduler.send_from_process(PARENT, build_event(1));
+fn version_6_fails_every_early_message_and_keeps_none() {
+    let mut scheduler = Scheduler { version: 6, ..Scheduler::with_unspawned_process() };
+    let mut request = Body::from_payload(build_event(2).encode());
+    request.set_reply_request(ReplyRequest { is_failure_only: true, attachment: "a".into() });
+    scheduler.send_from_process(PEER, build_event(1));
+    scheduler.deliver_body(PEER, request);
+    scheduler.deliver_spawn(Script::default().add_call(Abort, &[0, 0]));
+    assert!(scheduler.process.process.has_failed_spawn());
     scheduler.deliver_spawn(build_event(0));
-    let events = scheduler.run_until_idle();
-    assert_eq!(events[0], 0);
-    expect_failure!(assert_eq!(events, [0, 1]));
+    assert_eq!(scheduler.run_until_idle(), [0]);
+    use Status::*;
+    assert_eq!(scheduler.statuses, [NotSpawned, NotSpawned, Aborted, Success]);
+    let reply = Action::Reply { status: NotSpawned, attachment: "a".into() };
+    assert_eq!(scheduler.sent_bodies, [Body::new(reply, "")]);
+    scheduler.process.check_golden_log_v2("v6-early-messages", 3);
+}
+
+#[test]
+fn version_6_runs_the_messages_that_version_5_has_kept() {
+    let mut scheduler = Scheduler::with_unspawned_process();
+    scheduler.send_from_process(PEER, build_event(1));
+    scheduler.version = 6;
+    scheduler.send_from_process(PEER, build_event(2));
+    scheduler.deliver_spawn(build_event(0));
+    scheduler.send_from_process(PEER, build_event(3));
+    assert_eq!(scheduler.run_until_idle(), [0, 1, 3]);
+    assert_eq!(scheduler.statuses[..2], [Status::NotSpawnedYet, Status::NotSpawned]);
+    scheduler.process.check_golden_log_v2("v6-kept-messages", 2);
 }

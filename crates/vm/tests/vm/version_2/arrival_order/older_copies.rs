@@ -77,3 +77,15 @@ fn copies_of_an_older_log_with_two_pauses_take_at_most_three_rotations() {
         check_older_copies(&mut scheduler, 500, |index| 200 * usize::from(index == 499));
     assert!(slot_count <= 3 * 500, "{slot_count} slots");
 }
+
+#[test]
+fn version_6_keeps_the_order_of_the_copies_that_an_older_log_has_left() {
+    for seed in 0..50 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let mut scheduler = Scheduler { version: 6, ..Scheduler::new(spawn_controlled()) };
+        check_older_copies(&mut scheduler, 7 + seed as u32, |_| random.random_range(0..4));
+        if seed == 0 {
+            scheduler.process.check_golden_log_v2("v6-reordered-copies", 36);
+        }
+    }
+}

@@ -17,12 +17,14 @@ struct Chain {
     /// The expression for the next step's wake time.
     wake_time: &'static str,
     timer_call: &'static str,
+    /// That of the entries.
+    version: u8,
 }
 
 impl Chain {
     /// For each message, the guest emits the number of steps that have run.
     fn build_module(&self) -> Vec<u8> {
-        let Self { step_count, message_count, payload_bytes, wake_time, timer_call } = self;
+        let Self { step_count, message_count, payload_bytes, wake_time, timer_call, .. } = self;
         let module = wat::parse_str(format!(
             r#"(module
               (import "veract" "read_context" (func $read_context (param i32)))
@@ -54,10 +56,10 @@ impl Chain {
         let mut process = create_process(0, Some(Controller::Key(OWNER)));
         process.spawn.module = SHARED_VM.load_module(&self.build_module()).unwrap();
         process.send_spawn(&[]);
-        let mut scheduler = Scheduler::new(process);
+        let mut scheduler = Scheduler { version: self.version, ..Scheduler::new(process) };
         if let Some(time) = wakeup_time {
             scheduler.process.timestamp = time;
-            scheduler.schedule_message(scheduler.find_due_wakeup().unwrap());
+            scheduler.schedule_message(Message::Timer(scheduler.process.process.timer().unwrap()));
         }
         scheduler.process.timestamp = arrival_time;
         scheduler.send_from_key(Script::default());
@@ -75,6 +77,7 @@ const DEADLINE_CHAIN: Chain = Chain {
     payload_bytes: 0,
     wake_time: DEADLINE,
     timer_call: START_TIMER,
+    version: 5,
 };
 const POLLING_LOOP: Chain =
     Chain { step_count: u32::MAX, message_count: 1, wake_time: CURRENT_TIME, ..DEADLINE_CHAIN };
@@ -118,20 +121,30 @@ fn polling_loop_that_sends_messages_is_detected_within_its_first_slot() {
 }
 
 #[test]
-fn chain_that_fills_twenty_slots_precedes_a_late_message() {
-    let chain = Chain { step_count: 20 * 1_024, message_count: 1, ..DEADLINE_CHAIN };
-    expect_failure!(assert_eq!(chain.run_until_message(None, 3_000).events, [chain.step_count]));
+fn version_6_chain_for_a_deadline_precedes_a_late_message_for_255_slots() {
+    for (step_count, message_count, expected_count) in
+        [(40_000, 1, 40_000), (256, 4_096, 256), (257, 4_096, 256)]
+    {
+        let chain = Chain { step_count, message_count, version: 6, ..DEADLINE_CHAIN };
+        for wakeup_time in [None, Some(2_000), Some(2_001)] {
+            assert_eq!(chain.run_until_message(wakeup_time, 3_000).events, [expected_count]);
+        }
+    }
 }
 
 #[test]
-fn chain_of_nineteen_steps_for_the_current_time_precedes_a_message() {
-    let chain = Chain { step_count: 19, message_count: 40, ..POLLING_LOOP };
-    expect_failure!(assert_eq!(chain.run_until_message(None, 2_000).events, [19]));
-}
-
-#[test]
-fn polling_loop_with_large_calls_is_detected_within_four_slots() {
-    let chain = Chain { message_count: 300, ..POLLING_LOOP };
-    // 14 calls fill a slot.
-    expect_failure!(assert!(chain.run_until_message(None, 3_000).events[0] <= 4 * 14));
+fn version_6_timer_for_the_current_time_yields_after_each_call() {
+    for (message_count, payload_bytes, timer_call) in
+        [(1, 0, SET_TIMER), (300, 0, START_TIMER), (1, 60_000, START_TIMER)]
+    {
+        let chain = Chain { message_count, payload_bytes, timer_call, version: 6, ..POLLING_LOOP };
+        assert_eq!(chain.run_until_message(None, 2_000).events, [0]);
+        assert_eq!(chain.run_until_message(None, 3_000).events, [1]);
+        let scheduler = chain.run_until_message(Some(2_500), 3_000);
+        assert_eq!(scheduler.events, [2]);
+        if timer_call == SET_TIMER {
+            let modules = [chain.build_module()];
+            scheduler.process.check_golden_log_with_modules("v6-polling-loop", 2, &modules);
+        }
+    }
 }

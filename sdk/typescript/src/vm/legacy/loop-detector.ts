@@ -1,6 +1,6 @@
 /** Detects a loop that polls, by setting timers for the current time, within one slot. */
 
-import { DEFAULT_SEQUENCE } from "./timers.js";
+import { DEFAULT_SEQUENCE } from "../timers.js";
 
 /** A chain with fewer generations is no loop, whatever it sends. */
 const MIN_GENERATION_COUNT = 16;

@@ -1,6 +1,6 @@
 /** Tells an endless loop of timers for past times from a chain that ends. */
 
-import { bool, type Decoded, defineStruct, u64, u8 } from "../protocol/codec.js";
+import { bool, type Decoded, defineStruct, u64, u8 } from "../../protocol/codec.js";
 
 /** After this many consecutive slots without progress, every due timer counts as part of a loop. */
 const MAX_STALLED_SLOT_COUNT = 16;

@@ -1,4 +1,4 @@
-//! Finds the earliest arrival among the copies of [`crate::deferred::DeferredQueues`].
+//! Finds the earliest arrival among the copies of [`crate::legacy::sender_queues::DeferredQueues`].
 //!
 //! Those queues have no order among senders, so a copy may precede one that arrived earlier. All copies
 //! pass through one channel in rotations, and each rotation records the order of the next.

@@ -4,10 +4,11 @@
  * These are the rules of entries without the flag `arrivalOrder`, which older logs contain.
  */
 
-import { type Body, type Deferral, PUBLIC_KEY_DIGITS } from "../protocol/body.js";
-import type { Hex } from "../protocol/bytes.js";
-import { type Decoded, defineList, defineStruct, u64, u8 } from "../protocol/codec.js";
-import { isStrictlyAscending } from "../protocol/merkle.js";
+import { type Body, type Deferral, PUBLIC_KEY_DIGITS } from "../../protocol/body.js";
+import type { Hex } from "../../protocol/bytes.js";
+import { type Decoded, defineList, defineStruct, u64, u8 } from "../../protocol/codec.js";
+import { isStrictlyAscending } from "../../protocol/merkle.js";
+import { isControlAction } from "../arrival-queue.js";
 
 /**
  * `start` is the sequence number of the next message to handle, and `end` of the next to defer.
@@ -57,10 +58,6 @@ export function findTimerCutoff(
   if (isPaused) return null;
   if (queues.length === 0) return timestamp;
   return deferral && isNext(queues, deferral) ? deferral.timestamp : null;
-}
-
-export function isControlAction({ action }: Body): boolean {
-  return action !== undefined && action.kind !== "reply";
 }
 
 export function mustWait(

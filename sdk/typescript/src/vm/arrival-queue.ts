@@ -1,34 +1,15 @@
-/**
- * The order of messages and timers in an entry with the flag `arrivalOrder`. A guest handles messages
- * in the order of their first slots, each with that slot's timestamp and after exactly the timers
- * that were due then. A message that cannot run yet waits in the process's own outbox.
- */
+/** The order of the deferred messages, which wait in the process's own outbox. */
 
-import {
-  type Body,
-  controllerCodec,
-  type Deferral,
-  PUBLIC_KEY_DIGITS,
-  type Spawn,
-} from "../protocol/body.js";
+import { type Body, controllerCodec, type Deferral, type Spawn } from "../protocol/body.js";
 import { EMPTY_BYTES, type Hex } from "../protocol/bytes.js";
 import { type Decoded, defineList, defineStruct, u16, u64 } from "../protocol/codec.js";
-import {
-  type DeferredQueues,
-  finishDeferral,
-  isControlAction,
-  isNext,
-  mustWait,
-} from "./deferred.js";
 
-/** Lower sequence numbers belong to {@link DeferredQueues}. */
+/** Lower sequence numbers belong to the sender queues of older logs. */
 const FIRST_SEQUENCE = 1n << 56n;
 /** A filler is an empty message whose slot fires timers. Its sequence number exceeds its copy's by this. */
 const FILLER_OFFSET = FIRST_SEQUENCE;
 const MAX_FILLER_COUNT = 1024;
 const MAX_SENDER_COUNT = 1024;
-/** After this many slots of timers without a message, every timer counts as part of a loop. */
-const STALLED_BATCH_COUNT = 16;
 
 /** A sender's messages are all below `messageEnd`, and its control actions below `controlEnd`. */
 const senderEndsCodec = defineStruct({ messageEnd: u64, controlEnd: u64 });
@@ -60,8 +41,6 @@ export interface QueueState {
   spawn: Spawn;
   /** Null unless a message is deferred. */
   arrivalQueue: ArrivalQueue | null;
-  /** Those of the entries of older logs. Their messages precede those of `arrivalQueue`. */
-  deferred: DeferredQueues;
 }
 
 export function isArrivalQueueValid(queue: ArrivalQueue): boolean {
@@ -77,8 +56,8 @@ export function isArrivalQueueValid(queue: ArrivalQueue): boolean {
   );
 }
 
-export function hasDeferredMessages({ arrivalQueue, deferred }: QueueState): boolean {
-  return arrivalQueue !== null || deferred.length > 0;
+export function isControlAction({ action }: Body): boolean {
+  return action !== undefined && action.kind !== "reply";
 }
 
 /** Returns upper bounds for the sequence numbers of the messages of `sender`. */
@@ -106,10 +85,6 @@ export function recordBatch(queue: ArrivalQueue): void {
   queue.batchCount = Math.min(queue.batchCount + 1, MAX_FILLER_COUNT);
 }
 
-export function isStalled({ arrivalQueue }: QueueState): boolean {
-  return arrivalQueue !== null && arrivalQueue.batchCount >= STALLED_BATCH_COUNT;
-}
-
 /** Returns the fillers of `body`, which waits outside a pause. The next copy raises their limit. */
 export function buildFillers(
   { arrivalQueue: queue }: QueueState,
@@ -124,33 +99,6 @@ export function buildFillers(
     payload: EMPTY_BYTES,
     deferral: { ...deferral, sender: process, sequence: deferral.sequence + FILLER_OFFSET },
   }));
-}
-
-/** Returns `deferral` if no deferred message precedes its copy. */
-export function findNextCopy(
-  { arrivalQueue, deferred }: QueueState,
-  deferral: Deferral | undefined,
-): Deferral | undefined {
-  if (!deferral) return undefined;
-  const isFirst =
-    deferred.length > 0 ? isNext(deferred, deferral) : deferral.sequence === arrivalQueue?.start;
-  return isFirst ? deferral : undefined;
-}
-
-/** Whether `body` is deferred in a paused slot. The controller may act before the messages of others. */
-export function mustWaitInPause(
-  { spawn: { controller }, arrivalQueue, deferred }: QueueState,
-  sender: Hex,
-  body: Body,
-): boolean {
-  const context = { queues: deferred, controller, isPaused: true, hasDueTimer: false };
-  if (!isControlAction(body) || body.deferral || mustWait(context, sender, body)) return true;
-  if (!arrivalQueue) return false;
-  if (sender !== controller) return true;
-  // A key's message that met the pause must get the new code too.
-  const isKeyUpgrade = sender.length === PUBLIC_KEY_DIGITS && body.action?.kind === "upgrade";
-  const { messageEnd, controlEnd } = arrivalQueue.controllerEnds;
-  return arrivalQueue.start < (isKeyUpgrade ? controlEnd : messageEnd);
 }
 
 /** Returns the copy of `body`. An original joins the queue of `state`. */
@@ -182,12 +130,9 @@ export function buildCopy(state: QueueState, sender: Hex, body: Body, timestamp:
 /** Records that the next copy, which has `deferral`, was handled or `isDeferred` again. */
 export function advanceQueue(state: QueueState, deferral: Deferral, isDeferred: boolean): void {
   const queue = state.arrivalQueue;
-  if (!isFromArrivalQueue(deferral)) {
-    if (!isDeferred) finishDeferral(state.deferred, deferral.sender);
-  } else if (queue) {
-    queue.timestamp = deferral.timestamp;
-    if (isDeferred) return;
-    queue.batchCount = 0;
-    if (++queue.start === queue.end) state.arrivalQueue = null;
-  }
+  if (!queue) return;
+  queue.timestamp = deferral.timestamp;
+  if (isDeferred) return;
+  queue.batchCount = 0;
+  if (++queue.start === queue.end) state.arrivalQueue = null;
 }

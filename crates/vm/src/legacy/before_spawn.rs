@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use veract_protocol::{Body, Controller, Outcome, Status};
 
-use super::{Executor, arrival_order::build_copy};
+use crate::slot::{Executor, copies::build_copy};
 use crate::{HostError, Process};
 
 impl Executor<'_> {
@@ -18,17 +18,7 @@ impl Executor<'_> {
     ) -> Result<Outcome, HostError> {
         let mut outcome = self.handle_input(&mut process.guest, Some((sender, body)))?;
         if body.spawn().is_some() {
-            process.has_failed_spawn = process.guest.is_none();
-            // Anyone can derive the id of a key's process long before it exists.
-            if let (Some(messages), Some(guest), Controller::Process(_)) =
-                (process.early_messages.take(), &mut process.guest, sender)
-            {
-                for (source, payload) in messages.list_messages() {
-                    let (source, body) = (Controller::Process(source), Body::from_payload(payload));
-                    let copy = build_copy(guest, source, &body, self.context.timestamp);
-                    self.outbox.push((self.context.process, copy));
-                }
-            }
+            self.release_early_messages(process, sender);
         } else if let Controller::Process(source) = sender
             && body.is_plain()
             && !process.has_failed_spawn
@@ -40,5 +30,20 @@ impl Executor<'_> {
             outcome.status = Status::NotSpawnedYet;
         }
         Ok(outcome)
+    }
+
+    /// Records the spawn that `sender` has just sent, and defers or discards the kept messages.
+    pub(crate) fn release_early_messages(&mut self, process: &mut Process, sender: Controller) {
+        process.has_failed_spawn = process.guest.is_none();
+        // Anyone can derive the id of a key's process long before it exists.
+        if let (Some(messages), Some(guest), Controller::Process(_)) =
+            (process.early_messages.take(), &mut process.guest, sender)
+        {
+            for (source, payload) in messages.list_messages() {
+                let (source, body) = (Controller::Process(source), Body::from_payload(payload));
+                let copy = build_copy(guest, source, &body, self.context.timestamp);
+                self.outbox.push((self.context.process, copy));
+            }
+        }
     }
 }

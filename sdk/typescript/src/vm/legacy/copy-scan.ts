@@ -3,9 +3,9 @@
  * among senders. All copies pass through one channel in rotations, and each records the order of the next.
  */
 
-import { type Decoded, defineList, defineStruct, u64 } from "../protocol/codec.js";
-import type { DeferredQueues } from "./deferred.js";
-import { MAX_TIMESTAMP } from "./timers.js";
+import { type Decoded, defineList, defineStruct, u64 } from "../../protocol/codec.js";
+import type { DeferredQueues } from "./sender-queues.js";
+import { MAX_TIMESTAMP } from "../timers.js";
 
 const MAX_BOUND_COUNT = 1024;
 

@@ -5,18 +5,19 @@
 
 use veract_protocol::{Body, Controller, Deferral, EntryFlags, Outcome, Status, Timestamp};
 
-use super::{Executor, build_outcome, check_payload, deferral::finish_deferral};
+use super::copy_scan::CopyScan;
+use super::unordered::finish_deferral;
 use crate::HostError;
 use crate::arrival_queue::{ArrivalQueue, decode_filler};
-use crate::copy_scan::CopyScan;
 use crate::process::GuestState;
+use crate::slot::{Executor, Input, build_outcome, check_payload, copies};
 
 impl Executor<'_> {
-    /// Like [`Self::run_slot`]. It changes the timestamp of the context to the one that the guest sees.
+    /// Like [`Self::run_unordered_slot`]. It changes the timestamp of the context to the one that the guest sees.
     pub(super) fn run_ordered_slot(
         &mut self,
         state: &mut Option<GuestState>,
-        input: Option<(Controller, &Body)>,
+        input: Input,
     ) -> Result<Outcome, HostError> {
         let older_copy = (input.and_then(|(_, body)| body.deferral()))
             .filter(|deferral| self.context.version >= 5 && !ArrivalQueue::is_origin_of(*deferral));
@@ -37,7 +38,7 @@ impl Executor<'_> {
     fn run_timers_and_input(
         &mut self,
         state: &mut Option<GuestState>,
-        input: Option<(Controller, &Body)>,
+        input: Input,
         max_wake_time: Timestamp,
     ) -> Result<Outcome, HostError> {
         let Some(guest) = state.as_mut() else { return self.handle_input(state, input) };
@@ -68,7 +69,7 @@ impl Executor<'_> {
         }
         // The transactions run on a fork, so that a host error in one undoes the earlier ones.
         let mut guest = guest.clone();
-        self.fire_timers(&mut guest, max_wake_time)?;
+        self.fire_legacy_timers(&mut guest, max_wake_time, input.is_none())?;
         let is_timer_due = guest.timers.has_due_timer(cutoff);
         if is_timer_due && let Some(queue) = &mut guest.arrival_queue {
             queue.record_batch();
@@ -83,7 +84,7 @@ impl Executor<'_> {
     fn handle_ordered_input(
         &mut self,
         state: &mut Option<GuestState>,
-        input: Option<(Controller, &Body)>,
+        input: Input,
         arrival_time: Timestamp,
         is_timer_due: bool,
     ) -> Result<Outcome, HostError> {
@@ -102,10 +103,7 @@ impl Executor<'_> {
         let is_blocked = is_timer_due || (guest.has_deferred_messages() && next_copy.is_none());
         let is_deferred = self.must_wait_in_order(guest, sender, body, is_blocked);
         let outcome = if is_deferred {
-            self.send_fillers(guest, body, next_copy.is_some());
-            let copy = build_copy(guest, sender, body, arrival_time);
-            self.outbox.push((self.context.process, copy));
-            build_outcome(Status::Deferred.into(), 0)
+            self.send_copy(guest, sender, body, arrival_time, next_copy.is_some())
         } else {
             self.handle_and_reply(state, sender, body)?
         };
@@ -113,24 +111,6 @@ impl Executor<'_> {
             advance_queue(guest, deferral, is_deferred);
         }
         Ok(outcome)
-    }
-
-    /// Sends the fillers of `body`, if it is a copy of the arrival queue that waits again outside a pause.
-    fn send_fillers(&mut self, guest: &mut GuestState, body: &Body, is_next: bool) {
-        let deferral = body.deferral().filter(|deferral| {
-            ArrivalQueue::is_origin_of(*deferral) && !self.flags.contains(EntryFlags::PAUSED)
-        });
-        let (Some(queue), Some(deferral)) = (&mut guest.arrival_queue, deferral) else { return };
-        if is_next {
-            queue.record_rotation();
-        }
-        // No report may attribute a filler to the message's sender.
-        let sender = Controller::Process(self.context.process);
-        for deferral in queue.list_fillers(Deferral { sender, ..deferral }) {
-            let mut filler = Body::from_payload("");
-            filler.set_deferral(deferral);
-            self.outbox.push((self.context.process, filler));
-        }
     }
 
     fn must_wait_in_order(
@@ -173,33 +153,10 @@ fn is_next_copy(guest: &GuestState, deferral: Deferral) -> bool {
     }
 }
 
-/// Returns the copy of `body`. An original joins the queue of `guest`.
-pub(super) fn build_copy(
-    guest: &mut GuestState,
-    sender: Controller,
-    body: &Body,
-    timestamp: Timestamp,
-) -> Body {
-    let mut copy = body.clone();
-    if body.deferral().is_none() {
-        let queue = guest.arrival_queue.get_or_insert_with(|| ArrivalQueue::new(timestamp).into());
-        let is_controller = guest.spawn.controller == Some(sender);
-        let sequence = queue.push_message(sender, is_controller, body.is_control());
-        copy.set_deferral(Deferral { sender, sequence, timestamp });
-    }
-    copy
-}
-
 /// Records that the next copy, which has `deferral`, was handled or `is_deferred` again.
 fn advance_queue(guest: &mut GuestState, deferral: Deferral, is_deferred: bool) {
     if ArrivalQueue::is_origin_of(deferral) {
-        guest.arrival_queue.take_if(|queue| {
-            queue.timestamp = deferral.timestamp;
-            if !is_deferred {
-                queue.pop_message();
-            }
-            queue.count_messages() == 0
-        });
+        copies::advance_queue(guest, deferral, is_deferred);
     } else if !is_deferred {
         finish_deferral(guest, deferral.sender);
     }

@@ -1,10 +1,10 @@
 /** The messages that reach a process before its spawn. */
 
-import { ensure, ensureAtMost } from "../errors.js";
-import type { Body } from "../protocol/body.js";
-import { concatenateBytes, type Hex } from "../protocol/bytes.js";
-import { bytes, type Decoded, defineStruct, encode, Reader } from "../protocol/codec.js";
-import { hashObject, processIdCodec } from "../protocol/hash.js";
+import { ensure, ensureAtMost } from "../../errors.js";
+import type { Body } from "../../protocol/body.js";
+import { concatenateBytes, type Hex } from "../../protocol/bytes.js";
+import { bytes, type Decoded, defineStruct, encode, Reader } from "../../protocol/codec.js";
+import { hashObject, processIdCodec } from "../../protocol/hash.js";
 
 const PAGE_TAG = "M".charCodeAt(0);
 /** The encoded messages are split into objects of this size. Only the last may be shorter. */

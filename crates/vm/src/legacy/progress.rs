@@ -3,8 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::Timestamp;
 
-use super::{DEFAULT_SEQUENCE, TimerId};
-
 /// After this many consecutive slots without progress, every due timer counts as part of a loop.
 const MAX_STALLED_SLOT_COUNT: u8 = 16;
 
@@ -29,11 +27,11 @@ impl TimerProgress {
         self.stalled_slot_count >= MAX_STALLED_SLOT_COUNT
     }
 
-    /// Records that the timer `id` fires, and returns whether that is progress.
-    pub fn record_timer(&mut self, id: TimerId) -> bool {
-        let is_progress = id.wake_time > self.wake_time
-            || (id.sequence != DEFAULT_SEQUENCE && id.sequence <= self.last_sequence);
-        self.wake_time = self.wake_time.max(id.wake_time);
+    /// Records that a timer fires, and returns whether that is progress.
+    pub fn record_timer(&mut self, wake_time: Timestamp, sequence: u64) -> bool {
+        let is_progress =
+            wake_time > self.wake_time || (1..=self.last_sequence).contains(&sequence);
+        self.wake_time = self.wake_time.max(wake_time);
         is_progress
     }
 

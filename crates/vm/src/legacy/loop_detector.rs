@@ -2,7 +2,7 @@
 //!
 //! A later message waits until a byte limit has let through all that the loop has sent.
 
-use super::{DEFAULT_SEQUENCE, TimerId};
+use crate::timers::{DEFAULT_SEQUENCE, TimerId};
 
 /// A chain with fewer generations is no loop, whatever it sends.
 const MIN_GENERATION_COUNT: usize = 16;
