@@ -7,7 +7,7 @@ A gateway fell back to the message's own descendants, and exported them as a val
 
 **Cause.** The check asked whether the settled cascade holds the message. A forged message takes the true one's channel number, so the true one never gets a slot and the cascade never settles.
 
-**Fix.** Whenever the cascade's replay does not reach the message, both verifiers replay its claimed senders, and require each outbox to hold the next message. The gateway does so before it exports a part.
+**Fix.** Whenever the cascade's replay does not reach the message, both verifiers replay its claimed senders, and require each outbox to hold the next message. The gateway does so before it exports the cascade of a delivery; after the wait for settlement, its refusal took 30 s.
 A chain that returns to one of its own messages fails at once; it was followed for 100,000 reads.
 
 | Rejected | Reason |
@@ -17,4 +17,4 @@ A chain that returns to one of its own messages fails at once; it was followed f
 
 **Tests.** `forged_message_that_displaced_a_true_one_is_invalid_and_so_are_its_descendants`, and `collusion.test.ts`.
 
-**Cost.** None for a settled cascade. For an unsettled one, a second replay of the senders.
+**Cost.** None for a settled cascade. For an unsettled one, a second replay of the senders, as in a gateway's export that names a delivery.

@@ -88,11 +88,14 @@ pub(super) async fn get_cascade_bundle(
 ) -> ApiResult<Binary> {
     let assigned = client.find_message(path.message_id, process).await?;
     let first = find_first_message(&client, &assigned).await?;
+    if first.is_some() {
+        // The cascade of a forged message may never settle, so this precedes the wait.
+        check_senders(&client, path.message_id).await?;
+    }
     let mut messages = list_descendants(&client, first.as_ref().unwrap_or(&assigned)).await;
     let is_included =
         |messages: &Vec<Position>| messages.iter().any(|(id, ..)| *id == path.message_id);
     if first.is_some() && !messages.as_ref().is_ok_and(is_included) {
-        check_senders(&client, path.message_id).await?;
         // A part of a cascade that is too large or unsettled still verifies, and is reported as a part.
         messages = list_descendants(&client, &assigned).await;
     }
