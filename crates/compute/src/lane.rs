@@ -276,6 +276,7 @@ impl LaneUnit {
         self.executor.start_loads();
         self.executor.evict_states(context.now);
         self.executor.report_usage(context.now);
+        self.executor.report_stalls(context.now);
         self.cursors.flush(context.now, &self.subscription, &mut self.executor);
         if let Some(monitor) = self.monitor.take_if(|monitor| monitor.next_check <= context.now) {
             self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));

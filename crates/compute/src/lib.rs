@@ -20,6 +20,7 @@ mod replay_permit;
 mod replicas;
 mod role;
 mod site;
+mod stalls;
 mod standby;
 mod storage;
 mod subscription;
@@ -29,6 +30,7 @@ mod workload;
 
 pub use options::ComputeOptions;
 pub use role::{ComputeMachine, ComputeRole};
+pub use stalls::{Stall, StallCause, StallTracker};
 pub use tasks::Completion;
 pub use workload::{Busiest, WorkloadTracker};
 

@@ -10,6 +10,8 @@ pub struct ComputeOptions {
     pub is_speculative: bool,
     /// Receives the count of executed slots by process and owner.
     pub workload: std::sync::Arc<crate::WorkloadTracker>,
+    /// Receives the processes that make no progress.
+    pub stalls: std::sync::Arc<crate::StallTracker>,
 }
 
 impl Default for ComputeOptions {
@@ -19,6 +21,7 @@ impl Default for ComputeOptions {
             max_concurrent_loads: 32,
             is_speculative: true,
             workload: Default::default(),
+            stalls: Default::default(),
         }
     }
 }

@@ -30,6 +30,7 @@ pub enum ProblemKind {
     LaneStalled,
     NoScheduler,
     NoCommittee,
+    ProcessStalled,
     BlocksLost,
     DiskFull,
     DiskFailed,
@@ -94,7 +95,7 @@ impl fmt::Display for Problem {
 pub struct Assessment {
     /// Whether no problem is more than a notice.
     pub healthy: bool,
-    /// Whether a message to any shard can settle.
+    /// Whether a message to any process can settle, unless the policy holds it.
     pub can_settle: bool,
     pub shard_count: usize,
     /// Shards in which a message cannot get its slot or its attested result.
@@ -117,7 +118,7 @@ impl Assessment {
         });
         Self {
             healthy: problems.iter().all(|problem| problem.severity == Severity::Notice),
-            can_settle: blocked_shard_count == 0,
+            can_settle: problems.iter().all(|problem| problem.severity != Severity::Outage),
             shard_count,
             blocked_shard_count,
             answering_node_count,

@@ -13,6 +13,7 @@ mod latency_rules;
 mod node_rules;
 mod observation;
 mod policy_rules;
+mod process_rules;
 mod rules;
 mod settlement_rules;
 mod site_rules;
@@ -23,6 +24,7 @@ pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
 pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
 pub use observation::{
-    Disks, LaneLatencies, Latency, Misconduct, ObjectRepair, Observation, Volume,
+    Disks, LaneLatencies, Latency, MAX_STALLS_PER_SHARD, Misconduct, ObjectRepair, Observation,
+    ProcessStall, StallCause, Volume,
 };
 pub use status_scan::{Answer, StatusScan, fetch_answer, is_version_mismatch};

@@ -2,10 +2,13 @@
 
 use serde::{Deserialize, Serialize};
 use veract_config::NodeReport;
-use veract_protocol::{Height, LaneId, NodeId, RegistryVersion};
+use veract_protocol::{Height, LaneId, NodeId, ProcessId, RegistryVersion};
 
 /// A healthy disk under any load completes a write or fsync sooner.
 const MAX_PENDING_WRITE_MS: u64 = 3_000;
+
+/// A compute unit reports the stalls of this many processes of each shard, those with the lowest ids.
+pub const MAX_STALLS_PER_SHARD: usize = 8;
 
 /// The JSON in a node's answer to `Request::GetObservation`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -24,6 +27,8 @@ pub struct Observation {
     pub unreachable_peers: Vec<(NodeId, u64)>,
     /// Lanes in which this scheduler's proposals have waited for seconds without any receipt.
     pub stalled_lanes: Vec<LaneId>,
+    /// The processes that have made no progress on this compute unit for seconds.
+    pub stalled_processes: Vec<ProcessStall>,
     /// The lanes in which this scheduler has had commits throughout the last seconds.
     pub latencies: Vec<LaneLatencies>,
     /// This storage node's certified heights about four seconds ago.
@@ -38,6 +43,21 @@ pub struct Observation {
     pub registry_file_error: Option<String>,
     /// `None` except on a storage node.
     pub object_repair: Option<ObjectRepair>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ProcessStall {
+    pub process: ProcessId,
+    pub cause: StallCause,
+    pub duration_ms: u64,
+}
+
+/// What a process waits for. On one member, an earlier cause explains a later one on the others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum StallCause {
+    Load,
+    Execution,
+    Delivery,
 }
 
 /// The progress of a storage node in fetching the checkpoints of which it is a holder.
@@ -140,6 +160,7 @@ impl Observation {
             duplicated_peers,
             unreachable_peers,
             stalled_lanes,
+            stalled_processes: Vec::new(),
             latencies,
             earlier_heights,
             moved_lanes,

@@ -79,19 +79,32 @@ struct Findings<'a> {
     status_scan: &'a StatusScan,
     problems: Vec<Problem>,
     blocked_shards: BTreeSet<ShardId>,
+    /// The working members of the committees in the lanes that work.
+    committees: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 /// Returns the problems, and the number of shards that they block.
 pub(crate) fn list_problems(status_scan: &StatusScan) -> (Vec<Problem>, usize) {
-    let mut findings =
-        Findings { status_scan, problems: Vec::new(), blocked_shards: BTreeSet::new() };
+    let mut findings = Findings {
+        status_scan,
+        problems: Vec::new(),
+        blocked_shards: BTreeSet::new(),
+        committees: BTreeMap::new(),
+    };
     let working_lanes = findings.check_lanes();
     findings.check_schedulers(&working_lanes);
     findings.check_committees(&working_lanes);
     findings
         .problems
         .extend(working_lanes.iter().filter_map(|lane| describe_lost_blocks(status_scan, *lane)));
-    (findings.problems, findings.blocked_shards.len())
+    let Findings { mut problems, blocked_shards, mut committees, .. } = findings;
+    committees.retain(|shard, _| !blocked_shards.contains(shard));
+    problems.extend(crate::process_rules::list_problems(
+        status_scan,
+        &committees,
+        !blocked_shards.is_empty(),
+    ));
+    (problems, blocked_shards.len())
 }
 
 /// Reports units that cannot load processes of `lane` while all its replicas lack blocks. The other
@@ -269,6 +282,9 @@ impl Findings<'_> {
             for shard in registry.parameters().get_shards(lane) {
                 let committee = registry.get_committee(shard);
                 let failed_members = list_inabilities(status_scan, committee, lane);
+                let working =
+                    committee.iter().filter(|member| !failed_members.contains_key(member));
+                self.committees.insert(shard, working.copied().collect());
                 if committee.len() - failed_members.len() < registry.threshold() {
                     shards.push(shard);
                     inabilities.extend(failed_members);

@@ -1,17 +1,19 @@
 //! The rules, on status scans that are built by hand.
 
+use std::ops::Range;
+
 use veract_config::{ArchiveReport, LaneReport, NodeReport};
 use veract_health::ProblemKind::*;
 use veract_health::Severity::*;
 use veract_health::{
-    Answer, Assessment, LaneLatencies, Latency, Misconduct, Observation, ProblemKind, Severity,
-    StatusScan, Volume,
+    Answer, Assessment, LaneLatencies, Latency, Misconduct, Observation, ProblemKind, ProcessStall,
+    Severity, StallCause, StatusScan, Volume,
 };
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::{
     AdministratorCommand, Conviction, Genesis, Hash, LaneId, MembershipChange, Node, NodeId,
-    NodeRole, Parameters, Registry, RegistryChange, SECOND, SiteAssignment,
+    NodeRole, Parameters, ProcessId, Registry, RegistryChange, SECOND, SiteAssignment,
 };
 
 const TIME: u64 = 1_000_000 * SECOND;
@@ -109,6 +111,60 @@ fn full_disks_degrade_the_network_and_then_break_its_quorum() {
     let expected = [(Outage, NoQuorum), (Degraded, DiskFull), (Degraded, NodeDown)];
     let outage = assert_problems(&status_scan, &expected).find_outage().unwrap().to_string();
     assert!(outage.contains("storage-0 (full disk), storage-2 (down). Free space"), "{outage}");
+}
+
+/// Makes unit `name` report stalls of the processes of shard 0 whose ids end in `suffixes`.
+fn set_stalls(status_scan: &mut StatusScan, name: &str, cause: StallCause, suffixes: Range<u8>) {
+    let build_stall = |suffix| {
+        let mut process = ProcessId([0; 24]);
+        process.0[23] = suffix;
+        ProcessStall { process, cause, duration_ms: 7_000 }
+    };
+    get_answer(status_scan, name).observation.stalled_processes =
+        suffixes.map(build_stall).collect();
+}
+
+#[test]
+fn process_that_too_few_members_advance_is_an_outage_that_blocks_no_shard() {
+    let mut status_scan = build_status_scan(3);
+    set_stalls(&mut status_scan, "compute-0", StallCause::Load, 1..2);
+    set_stalls(&mut status_scan, "compute-1", StallCause::Load, 2..3);
+    assert_problems(&status_scan, &[]);
+
+    set_stalls(&mut status_scan, "compute-2", StallCause::Delivery, 1..2);
+    let assessment = assert_problems(&status_scan, &[(Outage, ProcessStalled)]);
+    let cause = &assessment.problems[0].cause;
+    assert!(
+        cause.ends_with("01 has waited 7 s for its state, log or module to load on compute-0"),
+        "{cause}"
+    );
+    assert_eq!(assessment.blocked_shard_count, 0);
+
+    stop_node(&mut status_scan, "compute-2");
+    let assessment =
+        assert_problems(&status_scan, &[(Outage, ProcessStalled), (Degraded, NodeDown)]);
+    assert_eq!(assessment.problems[0].nodes, ["compute-0", "compute-1"]);
+}
+
+#[test]
+fn full_list_of_stalls_vouches_for_no_higher_id() {
+    let mut status_scan = build_status_scan(3);
+    set_stalls(&mut status_scan, "compute-0", StallCause::Load, 1..9);
+    for (suffixes, expected) in [(0..1, &[][..]), (20..21, &[(Outage, ProcessStalled)])] {
+        set_stalls(&mut status_scan, "compute-1", StallCause::Load, suffixes);
+        assert_problems(&status_scan, expected);
+    }
+}
+
+#[test]
+fn wait_behind_the_work_of_its_owner_is_a_notice_and_an_ignored_message_an_outage() {
+    for (cause, severity) in [(StallCause::Execution, Notice), (StallCause::Delivery, Outage)] {
+        let mut status_scan = build_status_scan(3);
+        for name in ["compute-0", "compute-1"] {
+            set_stalls(&mut status_scan, name, cause, 1..2);
+        }
+        assert_problems(&status_scan, &[(severity, ProcessStalled)]);
+    }
 }
 
 #[test]

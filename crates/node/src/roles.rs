@@ -34,6 +34,7 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 memory_budget_bytes,
                 is_speculative,
                 workload: node.sources.workload.clone(),
+                stalls: node.sources.process_stalls.clone(),
                 ..ComputeOptions::default()
             };
             node.serve(ComputeRole::new(identity, options))

@@ -150,6 +150,17 @@ impl Outbox {
         self.targets.get(usize::from(self.parameters.get_lane(shard).0))?.channels.get(&id)
     }
 
+    /// Iterates over the sources of the messages and timers that have been sent several times, each
+    /// with the time of its first sending.
+    pub fn iterate_ignored_sources(&self) -> impl Iterator<Item = (ProcessId, Instant)> {
+        let channels = self.targets.iter().flat_map(|target| &target.channels);
+        let ignored = channels.filter(|(_, channel)| {
+            channel.backoff.should_escalate() && !channel.is_waiting_for_spawn()
+        });
+        let timers = self.timers.ignored_timers().map(|(timer, sent_at)| (timer.process, sent_at));
+        ignored.map(|((source, _), channel)| (*source, channel.backoff.started_at)).chain(timers)
+    }
+
     pub fn count_channels(&self) -> usize {
         self.targets.iter().map(|target| target.channels.len()).sum()
     }

@@ -16,6 +16,7 @@ mod owners;
 mod pending_work_items;
 mod prefetch;
 mod preloading;
+mod progress;
 mod record;
 mod remote_timers;
 mod running;
@@ -127,6 +128,7 @@ pub struct Executor {
     /// The states that eviction has examined since it last aged those of every owner.
     eviction_step_count: usize,
     waiting: WaitingProcesses,
+    progress: progress::ProgressScan,
     pub outbox: Outbox,
     pub log: ExecutionLog,
 }
@@ -157,6 +159,7 @@ impl Executor {
             largest_state_bytes: 0,
             eviction_step_count: 0,
             waiting: WaitingProcesses::default(),
+            progress: progress::ProgressScan::default(),
             log: ExecutionLog::default(),
         }
     }

@@ -139,6 +139,8 @@ pub struct ProcessRecord {
     pub last_fork: (Slot, Instant),
     /// Whether the next entries run on a worker.
     pub is_slow: bool,
+    /// Whether a worker has some of its certified entries.
+    pub is_on_worker: bool,
     /// Whether each quota has admitted its next slice, indexed by [`Quota`].
     pub quota_releases: QuotaReleases,
     /// The number of eviction scans that the state survives unused.
@@ -174,6 +176,7 @@ impl ProcessRecord {
             checkpoints: None,
             last_fork: (head_slot, 0),
             is_slow: false,
+            is_on_worker: false,
             quota_releases: QuotaReleases::default(),
             eviction_credit: 0,
         }

@@ -201,6 +201,7 @@ impl Executor {
         let access = self.owners.get_worker_access(record.owner);
         let state = record.snapshot.as_ref().expect("the state needs no load").state.fork();
         let entries = record.queue.drain(..record.queue.len().min(max_entry_count)).collect();
+        record.is_on_worker = true;
         self.io.count("compute_worker_slices", 1);
         self.io.start_task(async move |io| {
             let output = run_worker_slice(&io, access, state, entries).await;
@@ -210,7 +211,9 @@ impl Executor {
 
     pub(super) fn finish_worker(&mut self, now: Instant, key: ProcessKey, output: WorkerSlice) {
         let WorkerSlice { state, executed, unexecuted, slice } = output;
-        let Some(record) = self.records.get(key) else { return };
+        let Some(record) = self.records.get_mut(key) else { return };
+        record.is_on_worker = false;
+        let record = &self.records[key];
         if executed.len() > 1 && self.has_output_rules(record) {
             // The slice began before those rules applied, so its slots run again one at a time.
             self.hold_process(key, Hold::Output);

@@ -16,3 +16,4 @@ mod policy;
 mod reads;
 mod recovery;
 mod spawns;
+mod stalls;

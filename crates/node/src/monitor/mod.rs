@@ -4,6 +4,7 @@ mod conduct;
 mod disks;
 mod history;
 mod latency;
+mod processes;
 mod stalls;
 
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::time::{Duration, Instant};
 use futures::FutureExt;
 use parking_lot::Mutex;
 use veract_client::{Client, get_wall_time};
-use veract_compute::{Busiest, WorkloadTracker};
+use veract_compute::{Busiest, StallTracker, WorkloadTracker};
 use veract_config::ArchiveReport;
 use veract_health::{
     Assessment, Assessor, Observation, Problem, ProblemKind, Severity, fetch_answer,
@@ -59,6 +60,8 @@ pub(crate) struct RoleSources {
     pub disk: Option<Arc<DirectoryDisk>>,
     /// Only a compute unit fills it.
     pub workload: Arc<WorkloadTracker>,
+    /// Likewise.
+    pub process_stalls: Arc<StallTracker>,
     /// That of the file beside a storage node's key.
     pub registry_file_error: WriteError,
     pub object_repair: RepairStatus,
@@ -118,6 +121,7 @@ pub(crate) struct Monitor {
     latencies: Mutex<LatencyTracker>,
     conduct: Mutex<ConductTracker>,
     stall_meter: StallMeter,
+    process_stalls: Arc<StallTracker>,
     is_duplicate: AtomicBool,
     registry_file_error: WriteError,
     object_repair: RepairStatus,
@@ -142,7 +146,15 @@ impl Monitor {
         host: &Arc<Host<R>>,
         client: Client,
         node_id: NodeId,
-        RoleSources { store, disk, workload, registry_file_error, object_repair, archive }: RoleSources,
+        RoleSources {
+            store,
+            disk,
+            workload,
+            process_stalls,
+            registry_file_error,
+            object_repair,
+            archive,
+        }: RoleSources,
     ) -> Arc<Self> {
         let sampled_host = host.clone();
         let monitor = Arc::new(Self {
@@ -159,6 +171,7 @@ impl Monitor {
             latencies: Mutex::default(),
             conduct: Mutex::default(),
             stall_meter: StallMeter::start(),
+            process_stalls,
             is_duplicate: AtomicBool::new(false),
             registry_file_error,
             object_repair,
@@ -214,6 +227,7 @@ impl Monitor {
                 .filter_map(list_failure)
                 .collect(),
             stalled_lanes: history.list_stalled_lanes(&snapshot),
+            stalled_processes: processes::list_stalled_processes(&self.process_stalls),
             earlier_heights: history.list_earlier_heights(),
             moved_lanes: history.list_moved_lanes(&snapshot),
             latencies: self.latencies.lock().list_latencies(),

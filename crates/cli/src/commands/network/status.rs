@@ -183,6 +183,9 @@ fn format_health(
             "degraded: the messages of some processes cannot settle".to_owned()
         }
         (_, true) => "degraded: messages still settle".to_owned(),
+        _ if blocked_shard_count == 0 => {
+            "outage: the messages of some processes cannot settle".to_owned()
+        }
         _ => format!(
             "outage: messages cannot settle in {blocked_shard_count} of {shard_count} shards"
         ),
