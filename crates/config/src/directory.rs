@@ -24,6 +24,8 @@ use crate::{ConfigError, Inventory, NodeConfig, PlannedNode, Result, Settings, c
 
 const NETWORK_FILE_NAME: &str = "network.toml";
 const NODE_KEY_FILE_NAME: &str = "node.key";
+/// The network's directory, from that of a node's configuration.
+pub(crate) const RELATIVE_ROOT: &str = "../..";
 
 /// A directory of one network's files. They refer to each other by relative paths.
 #[derive(Clone, Debug)]
@@ -137,7 +139,7 @@ impl NetworkDirectory {
         if let Some(key) = &node.secret_key {
             create_key_file(&self.node_key_file(name), key)?;
         }
-        let relative_root = Path::new("../..");
+        let relative_root = Path::new(RELATIVE_ROOT);
         let data_root = relative_root.join(data_root.unwrap_or(Path::new("data")));
         let config = NodeConfig {
             version: NODE_CONFIG_VERSION,

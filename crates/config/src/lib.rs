@@ -10,6 +10,7 @@ mod key_file;
 mod local_path;
 mod network_file;
 mod node_config;
+mod node_defaults;
 mod report;
 mod sites;
 mod sizing;
@@ -29,6 +30,7 @@ pub use network_file::{
     write_registry_file, write_registry_updates,
 };
 pub use node_config::{LogFormat, NodeConfig, Settings};
+pub use node_defaults::NodeDefaults;
 pub use report::{ArchiveReport, LaneReport, NodeReport, format_lane};
 pub use sites::{normalize_site_name, read_site_command};
 pub use sizing::ParameterOverrides;

@@ -78,11 +78,21 @@ pub(crate) fn get_disk_reserve_bytes(settings: &Settings) -> u64 {
     configured.max(veract_log_store::StoreOptions::default().reserve_bytes)
 }
 
-/// Returns the machine's memory, or the container's limit if that is lower.
+/// Returns the lowest of the machine's memory and the limits of this process's control groups, which a
+/// container or systemd's `MemoryMax` sets.
 fn query_memory_bytes() -> usize {
     let query = |mut system: sysinfo::System| {
         system.refresh_memory();
-        system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
+        let pid = sysinfo::Pid::from_u32(std::process::id());
+        let details = sysinfo::ProcessRefreshKind::nothing();
+        system.refresh_processes_specifics(
+            sysinfo::ProcessesToUpdate::Some(&[pid]),
+            false,
+            details,
+        );
+        let own_limits = system.process(pid).and_then(sysinfo::Process::cgroup_limits);
+        let limits = own_limits.into_iter().chain(system.cgroup_limits());
+        limits.map(|limits| limits.total_memory).fold(system.total_memory(), u64::min)
     };
     sysinfo::System::new().map_or(FALLBACK_MEMORY_BYTES, query) as usize
 }

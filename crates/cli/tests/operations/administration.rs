@@ -224,3 +224,32 @@ fn reader_whose_registry_records_were_lost_gives_no_verdict_on_a_later_file() {
     fs::write(path.join("network.registry"), lost_registry).unwrap();
     assert_failure(path, "verify --file later.assignment", 3, "rename that registry file");
 }
+
+#[test]
+fn added_node_gets_the_data_root_and_the_settings_of_most_nodes() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    let add_node = |options: &str| {
+        let added = run_json(
+            path,
+            &format!("network add-node --role scheduler --host 127.0.0.1 --name {options}"),
+        );
+        veract_config::NodeConfig::read(added["config"].as_str().unwrap().as_ref()).unwrap()
+    };
+    assert!(add_node("first").data_directory.ends_with("first/../../data/first"));
+    for node in cluster.nodes() {
+        let own_setting = if node.name == "compute-0" { "thread_count = 3" } else { "" };
+        let text =
+            std::fs::read_to_string(&node.config).unwrap().replace("../../data", "/var/lib/veract");
+        std::fs::write(&node.config, format!("{text}speculation = false\n{own_setting}")).unwrap();
+    }
+    let config = add_node("second");
+    assert_eq!(config.data_directory.to_str(), Some("/var/lib/veract/second"));
+    assert_eq!((config.settings.speculation, config.settings.thread_count), (Some(false), None));
+    let config = add_node("third --data-directory /srv");
+    assert_eq!(config.data_directory.to_str(), Some("/srv/third"));
+    for node in cluster.nodes() {
+        let text = std::fs::read_to_string(&node.config).unwrap();
+        std::fs::write(&node.config, text.replace("/var/lib/veract", "../../data")).unwrap();
+    }
+}

@@ -9,7 +9,7 @@ use serde::de::value::StrDeserializer;
 use serde_json::json;
 use veract_cluster::reserve_port_pairs;
 use veract_config::{
-    ConfigError, NetworkDirectory, NodeConfig, NodeGroup, PlannedNode, Settings,
+    ConfigError, NetworkDirectory, NodeConfig, NodeDefaults, NodeGroup, PlannedNode, Settings,
     create_directory_durably, read_key_file, remove_file_durably, write_file_durably,
 };
 use veract_protocol::{
@@ -42,7 +42,7 @@ pub struct Arguments {
     /// Public key of an operator who keeps the secret key [default: generate a key]
     #[arg(long, value_name = "KEY")]
     public_key: Option<PublicKey>,
-    /// Parent of the node's data directory on its host [default: data beside the genesis file]
+    /// Parent of the node's data directory on its host [default: that of most nodes]
     #[arg(long, value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
     #[command(flatten)]
@@ -61,7 +61,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
             administrator.save_registry(registry.version()).await;
             (descriptor, registry.version())
         }
-        None => register_node(&arguments, group, &administrator).await?,
+        None => register_node(&arguments, group, &administrator, options).await?,
     };
     if descriptor.role == NodeRole::Storage {
         administrator.save_node_registry(&descriptor.name).await?;
@@ -144,6 +144,7 @@ async fn register_node(
     arguments: &Arguments,
     group: NodeGroup,
     administrator: &Administrator,
+    options: &GlobalOptions,
 ) -> CommandResult<(NodeDescriptor, RegistryVersion)> {
     let node = plan_node(group, administrator)?;
     let descriptor = node.descriptor.clone();
@@ -158,9 +159,19 @@ async fn register_node(
     })?;
     let colocated_node_count =
         count_colocated_nodes(&administrator.client.registry(), &node.descriptor);
-    let settings = Settings { colocated_node_count, ..Settings::default() };
-    // The key is on disk before the network depends on it.
     let directory = &administrator.directory;
+    let members = registry.nodes().iter().filter(|node| node.can_connect());
+    let NodeDefaults { data_root, settings } =
+        directory.read_node_defaults(members.map(|node| node.name.as_str()));
+    let settings = Settings { colocated_node_count, ..settings };
+    let data_root = arguments.data_directory.clone().or(data_root);
+    if data_root.is_none() {
+        options.output.print_progress(format_args!(
+            "warning: without --data-directory or the other nodes' configurations, the node keeps its \
+             data beside the genesis file, where the systemd unit cannot write"
+        ));
+    }
+    // The key is on disk before the network depends on it.
     let marker = get_pending_marker(directory, &node.descriptor.name);
     if !directory.node_key_file(&node.descriptor.name).exists() {
         // A repetition refuses a key without a marker. The request follows the configuration.
@@ -168,7 +179,7 @@ async fn register_node(
             .and_then(|()| write_file_durably(&marker, b""))
             .map_err(ConfigError::from_io("write", &marker))?;
     }
-    directory.create_node_files(&node, arguments.data_directory.as_deref(), settings)?;
+    directory.create_node_files(&node, data_root.as_deref(), settings)?;
     write_file_durably(&marker, format_request(arguments).as_bytes())
         .map_err(ConfigError::from_io("write", &marker))?;
     let version = administrator.apply_command(command).await.map_err(|failure| Failure {
