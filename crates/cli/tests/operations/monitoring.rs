@@ -26,7 +26,7 @@ pub fn fetch_path(node: &LocalNode, path: &str) -> (u16, String) {
 
 fn assert_valid_metrics(text: &str) {
     let (mut family, mut seen_lines) = ("", BTreeSet::new());
-    for line in text.lines() {
+    for line in text.lines().filter(|line| !line.starts_with("# HELP ")) {
         let (key, value) = line.rsplit_once(' ').unwrap();
         assert!(seen_lines.insert(key), "duplicate {line}");
         match key.strip_prefix("# TYPE ") {
@@ -45,6 +45,11 @@ fn assert_valid_metrics(text: &str) {
             "{family}"
         );
     }
+    assert!(
+        text.contains(
+            "# HELP veract_rounds_total Rounds of the machine.\n# TYPE veract_rounds_total"
+        )
+    );
     assert!(seen_lines.contains(r#"veract_rounds_total{lane="control"}"#));
 }
 

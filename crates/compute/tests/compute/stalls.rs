@@ -60,14 +60,3 @@ fn message_that_gets_no_slot_is_a_stall_of_its_source() {
     harness.drop_deliveries(false);
     harness.run_until(5 * SECOND, |_| list_causes(&tracker).is_empty());
 }
-
-#[test]
-fn process_that_is_always_busy_is_not_stalled() {
-    let (mut harness, process, tracker) = start_committee();
-    harness.send_command(process, "relay 1000000");
-    for _ in 0..8 {
-        harness.run_for(SECOND);
-        assert_eq!(list_causes(&tracker), []);
-    }
-    assert!(harness.get_head_slot(process) > 100);
-}

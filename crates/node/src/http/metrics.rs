@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
+use std::sync::LazyLock;
 
 use veract_compute::Busiest;
 use veract_config::{LaneReport, format_lane};
@@ -17,6 +18,11 @@ const MAX_NODES_PER_PROBLEM: usize = 16;
 /// What `define_histogram!` adds to a histogram's name for its counters.
 const BUCKET_INFIX: &str = "_bucket_";
 const SUM_SUFFIX: &str = "_sum_microseconds";
+
+/// Each line of the file has the name of a metric without `veract_`, a space, and its `HELP` text.
+static HELP_TEXTS: LazyLock<BTreeMap<&str, &str>> = LazyLock::new(|| {
+    include_str!("metric_help.txt").lines().filter_map(|line| line.split_once(' ')).collect()
+});
 
 /// The text of each metric family by name. The format requires a family's samples to be adjacent.
 #[derive(Default)]
@@ -35,8 +41,7 @@ impl Families {
     /// `suffix` holds the labels, after the name of the series in the case of a histogram.
     fn add_sample(&mut self, name: &str, kind: &str, suffix: &str, value: impl Display) {
         let text = self.0.entry(name.to_owned());
-        *text.or_insert_with(|| format!("# TYPE {name} {kind}\n")) +=
-            &format!("{name}{suffix} {value}\n");
+        *text.or_insert_with(|| format_header(name, kind)) += &format!("{name}{suffix} {value}\n");
     }
 
     fn add_histogram(&mut self, histogram: &str, lanes: &[LaneReport]) {
@@ -107,6 +112,12 @@ impl Families {
             );
         }
     }
+}
+
+fn format_header(name: &str, kind: &str) -> String {
+    let text = name.strip_prefix("veract_").and_then(|name| HELP_TEXTS.get(name));
+    let help = text.map(|text| format!("# HELP {name} {text}\n")).unwrap_or_default();
+    format!("{help}# TYPE {name} {kind}\n")
 }
 
 fn convert_to_seconds(microseconds: u64) -> f64 {
