@@ -117,7 +117,7 @@ fn build_client_packets(world: &World, workload: &Workload) -> Vec<Packet> {
             signature: Signature([0; 64]),
         }),
         Request::ReadState { process, slot: 66, query: Some(veract_sim::QUERY.into()) },
-        Request::DryRun { process, slot: 3, sender, payload: "dirty 1".into() },
+        Request::DryRun { process, slot: 3, min_timestamp: 0, sender, payload: "dirty 1".into() },
         Request::GetResults(vec![(process, 2), (process, 65)]),
     ];
     requests.map(|request| Packet::Request { id: 1, request: request.into() }).into()

@@ -1,12 +1,16 @@
 //! Text forms of payloads, outcomes and cascades.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use veract_client::{Cascade, CascadeMessage};
 use veract_gateway::view::decode_text;
-use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status};
+use veract_protocol::{FiredTimer, Outcome, ProcessEvent, Status, Timestamp};
 use veract_verifier::{CodeHistory, Excerpt, SlotEffects};
 
 use crate::output::escape_invisible_text;
 
+/// The last second of the year 9999, beyond which a time has no date.
+const MAX_TIMESTAMP: Timestamp = 253_402_300_799_000_000;
 const MAX_EXCERPT_CHARACTERS: usize = 100;
 /// Deeper branches are not indented further, so that the output stays linear in the message count.
 const MAX_INDENT_BYTES: usize = 120;
@@ -38,6 +42,14 @@ fn shorten_text(text: String, byte_count: usize) -> String {
         }
         None => escape_invisible_text(&text),
     }
+}
+
+pub fn format_time(timestamp: Timestamp) -> String {
+    if timestamp > MAX_TIMESTAMP {
+        return format!("{timestamp} microseconds after 1970");
+    }
+    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(timestamp));
+    time.to_string().replace('T', " ").replace('Z', " UTC")
 }
 
 pub fn format_status(status: Status) -> String {

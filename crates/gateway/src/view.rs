@@ -395,6 +395,8 @@ struct SentMessageView {
 pub struct DryRunView {
     #[serde(flatten)]
     answer: AnswerView,
+    /// The time at which the message has run, in microseconds since the Unix epoch.
+    timestamp: u64,
     #[serde(flatten)]
     effects: EffectsView,
     outbox: Vec<SentMessageView>,
@@ -409,6 +411,7 @@ impl From<&Answer<DryRun, DryRunAnswer>> for DryRunView {
             .map(|(target, body)| SentMessageView { target: *target, body: body.into() });
         Self {
             answer: answer.into(),
+            timestamp: answer.value.timestamp,
             effects: EffectsView::new(
                 &answer.value.outcome,
                 &answer.value.timers,

@@ -362,8 +362,14 @@ pub enum Request {
     // To any compute unit.
     /// `State`: the state root, or the answer to `query`.
     ReadState { process: ProcessId, slot: Slot, query: Option<Bytes> },
-    /// `DryRun`.
-    DryRun { process: ProcessId, slot: Slot, sender: PublicKey, payload: Bytes },
+    /// `DryRun`, at `min_timestamp` or at the timestamp of `slot` if that is later.
+    DryRun {
+        process: ProcessId,
+        slot: Slot,
+        min_timestamp: Timestamp,
+        sender: PublicKey,
+        payload: Bytes,
+    },
     /// `Results`: at least one of the requested results. The caller asks again for the others.
     GetResults(Vec<(ProcessId, Slot)>),
 

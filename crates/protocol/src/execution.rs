@@ -220,6 +220,10 @@ pub struct DryRunAnswer {
     pub sender: PublicKey,
     /// The object hash of the payload.
     pub payload: Hash,
+    /// The time in the request.
+    pub min_timestamp: Timestamp,
+    /// The time of the message: the later of `min_timestamp` and the timestamp of `slot`.
+    pub timestamp: Timestamp,
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
     /// The timers that are due at that timestamp, and so run before the message.

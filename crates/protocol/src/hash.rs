@@ -43,13 +43,13 @@ pub enum Domain {
     Checkpoint = 20,
     Cursor = 21,
     AdministratorCommand = 22,
-    // Tag 19 was that of version 1 dry runs.
+    // Tags 19 and 33 were those of dry runs of versions 1 and 2.
     ExecutionResult = 32,
-    DryRun = 33,
     Origin = 34,
     OriginDenial = 35,
     FeedPage = 36,
     SlotDenial = 37,
+    DryRun = 38,
     LaneReport = 40,
     PolicyCommand = 80,
     ModuleUpload = 81,

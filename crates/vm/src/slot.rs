@@ -44,6 +44,8 @@ pub struct Applied {
 /// What a message would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DryRun {
+    /// The timestamp of its entry.
+    pub timestamp: Timestamp,
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
     pub timers: Vec<FiredTimer>,
@@ -115,12 +117,14 @@ pub(crate) fn run_query(
 pub(crate) fn run_dry_run(
     vm: &Vm,
     process: &Process,
+    min_timestamp: Timestamp,
     sender: PublicKey,
     payload: Payload,
     max_growth_bytes: usize,
 ) -> Result<DryRun, HostError> {
     let slot = process.slot().saturating_add(1);
-    let mut executor = Executor::new(vm, &process.record, slot, process.timestamp(), u64::MAX);
+    let timestamp = process.timestamp().max(min_timestamp);
+    let mut executor = Executor::new(vm, &process.record, slot, timestamp, u64::MAX);
     executor.max_growth_bytes = max_growth_bytes;
     let input = (Controller::Key(sender), &Body::from_payload(payload));
     // The message would wait, and the deferred ones decide which timers fire before it.
@@ -128,6 +132,7 @@ pub(crate) fn run_dry_run(
     executor.set_flags(EntryFlags::new(vm.parameters.shard_count, false, has_queue));
     let outcome = executor.run_slot(&mut process.fork(), Some(input))?;
     Ok(DryRun {
+        timestamp,
         outcome,
         outbox: executor.outbox,
         timers: executor.timers,

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
-use veract_protocol::{Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, hash_object};
+use veract_protocol::{
+    Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, Timestamp, hash_object,
+};
 
 use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
 use crate::memory::CHUNK_BYTES;
@@ -169,26 +171,27 @@ impl Vm {
         slot::run_query(self, process, payload, fuel_budget, max_growth_bytes)
     }
 
-    /// Returns what a message from `sender` would do in the next slot, at the current timestamp.
+    /// Returns what a message from `sender` would do in the next slot, at the timestamp of the last.
     pub fn dry_run(
         &self,
         process: &Process,
         sender: PublicKey,
         payload: &[u8],
     ) -> Result<DryRun, HostError> {
-        self.dry_run_with_limit(process, sender, payload, usize::MAX)
+        self.dry_run_with_limit(process, 0, sender, payload, usize::MAX)
     }
 
-    /// Like [`Vm::dry_run`], with the `max_growth_bytes` of [`Vm::apply_with_limits`].
+    /// Like [`Vm::dry_run`], at `min_timestamp` if that is later, and with the `max_growth_bytes` of [`Vm::apply_with_limits`].
     pub fn dry_run_with_limit(
         &self,
         process: &Process,
+        min_timestamp: Timestamp,
         sender: PublicKey,
         payload: &[u8],
         max_growth_bytes: usize,
     ) -> Result<DryRun, HostError> {
         let payload = Payload::copy_from_slice(payload);
-        slot::run_dry_run(self, process, sender, payload, max_growth_bytes)
+        slot::run_dry_run(self, process, min_timestamp, sender, payload, max_growth_bytes)
     }
 
     pub(crate) fn get_module(&self, hash: Hash) -> Result<Arc<CompiledModule>, HostError> {

@@ -2,7 +2,7 @@
 
 export type { Answer } from "./client/answers.js";
 export type { AttestedResult, Cascade, CascadeMessage } from "./client/cascade.js";
-export { Client, type ReadOptions } from "./client/client.js";
+export { Client, type DryRunOptions, type ReadOptions } from "./client/client.js";
 export type { ConnectOptions } from "./client/connection.js";
 export { type Cursor, formatCursor, HistoryChangedError, type Start } from "./client/cursor.js";
 export { findFirstEntry, readEntries, readEvidence } from "./client/evidence.js";

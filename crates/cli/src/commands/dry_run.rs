@@ -2,10 +2,10 @@
 
 use veract_gateway::view::DryRunView;
 use veract_interface::Role;
-use veract_protocol::PublicKey;
+use veract_protocol::{PublicKey, Timestamp};
 
 use crate::connection::TimeoutArguments;
-use crate::display::{format_effects, format_excerpt};
+use crate::display::{format_effects, format_excerpt, format_time};
 use crate::failure::CommandResult;
 use crate::input::{KeyArguments, PayloadArguments, StateArguments};
 use crate::json_payload::DecodedEffects;
@@ -26,6 +26,10 @@ pub struct Arguments {
     /// Public key that the process sees as the sender [default: that of --key]
     #[arg(long, value_name = "PUBLIC_KEY")]
     sender: Option<PublicKey>,
+    /// Time of the message in microseconds since the Unix epoch, unless the slot's is later
+    /// [default: now, or with --slot the time of that slot]
+    #[arg(long, value_name = "MICROSECONDS")]
+    timestamp: Option<Timestamp>,
     #[command(flatten)]
     key: KeyArguments,
     #[command(flatten)]
@@ -33,7 +37,7 @@ pub struct Arguments {
 }
 
 pub fn run(
-    Arguments { state, payload, sender, key, timeout }: Arguments,
+    Arguments { state, payload, sender, timestamp, key, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> CommandResult {
     let input = payload.read_input()?;
@@ -42,7 +46,11 @@ pub fn run(
         let slot = Some(client.pin_slot(state.process, state.slot).await?);
         let (payload, interface) =
             input.encode_for_process(client, state.process, slot, Role::Message).await?;
-        let answer = client.dry_run(state.process, slot, sender, payload).await?;
+        let min_timestamp = match timestamp {
+            Some(timestamp) => timestamp,
+            None => client.select_dry_run_time(state.slot).await?,
+        };
+        let answer = client.dry_run_at(state.process, slot, min_timestamp, sender, payload).await?;
         let decoded = DecodedEffects::new(
             interface.as_ref(),
             Role::Output,
@@ -51,8 +59,9 @@ pub fn run(
         );
         options.output.print_result(&decoded.annotate(&DryRunView::from(&answer)), || {
             let mut lines = vec![format!(
-                "after slot {}: {}",
+                "after slot {}, at {}: {}",
                 answer.slot,
+                format_time(answer.value.timestamp),
                 format_effects(&answer.value.outcome, &answer.value.timers, &answer.value.events)
             )];
             lines.extend(decoded.format_lines());

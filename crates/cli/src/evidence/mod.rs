@@ -6,7 +6,7 @@ mod content;
 pub mod registry;
 
 use std::fmt;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use serde::Serialize;
 use serde_json::Value;
@@ -23,14 +23,12 @@ use veract_verifier::{
 
 use self::auction::{explain_bid, is_bid, is_rejected_bid, read_standing};
 use self::content::Decoder;
-use crate::display::{format_bytes, format_quoted_excerpt, format_status};
+use crate::display::{format_bytes, format_quoted_excerpt, format_status, format_time};
 use crate::output::{escape_invisible_text, format_table};
 use crate::verification::format_nodes;
 
 /// Further outcomes and trusted states are only counted.
 const MAX_LISTED_ITEMS: usize = 10;
-/// The last second of the year 9999, beyond which a time has no date.
-const MAX_TIMESTAMP: Timestamp = 253_402_300_799_000_000;
 
 /// A JSON object with the fields of `details` and `evidence`.
 #[derive(Serialize)]
@@ -353,14 +351,6 @@ fn format_duration(microseconds: u64) -> String {
         ..10_000_000 => format!("{:.1} ms", microseconds as f64 / 1e3),
         _ => humantime::format_duration(Duration::from_secs(microseconds / 1_000_000)).to_string(),
     }
-}
-
-fn format_time(timestamp: Timestamp) -> String {
-    if timestamp > MAX_TIMESTAMP {
-        return format!("{timestamp} microseconds after 1970");
-    }
-    let time = humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_micros(timestamp));
-    time.to_string().replace('T', " ").replace('Z', " UTC")
 }
 
 impl fmt::Display for Account {

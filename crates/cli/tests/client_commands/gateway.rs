@@ -133,7 +133,10 @@ fn answers_of_every_role_carry_valid_proofs() {
         }
         let dry_run = gateway
             .post(&format!("processes/{process}/dry-run?sender={}", key.public_key()), b"echo <b>");
-        assert_eq!(read_json(dry_run, 200)["output"], "<b>");
+        let dry_run = read_json(dry_run, 200);
+        assert_eq!(dry_run["output"], "<b>");
+        let head = read_json(gateway.get(&format!("processes/{process}")), 200);
+        assert!(dry_run["timestamp"].as_u64().unwrap() > head["timestamp"].as_u64().unwrap());
         assert_eq!(
             read_json(gateway.get("processes?count=1"), 200),
             json!([read_json(gateway.get(&format!("processes/{process}")), 200)])

@@ -111,7 +111,10 @@ async fn unread_responses_use_bounded_memory() {
     flood_node(&cluster, "storage-0", 400, &download).await;
     let (process, sender) = (cluster.process, cluster.key.public_key());
     let payload = "send-bytes 1048576 self;".repeat(16).into();
-    let dry_run = encode_request(LANE, Request::DryRun { process, slot: 1, sender, payload });
+    let dry_run = encode_request(
+        LANE,
+        Request::DryRun { process, slot: 1, min_timestamp: 0, sender, payload },
+    );
     flood_node(&cluster, "compute-0", 400, &dry_run).await;
     cluster.assert_healthy().await;
 }

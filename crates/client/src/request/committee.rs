@@ -9,7 +9,7 @@ use veract_protocol::limits::{MAX_PAYLOAD_BYTES, check_limit};
 use veract_protocol::{
     Body, DryRunAnswer, Error, FiredTimer, Hash, HashedEntry, NodeId, Outcome, ProcessCode,
     ProcessEvent, ProcessId, PublicKey, Registry, Signed, Slot, StateAnswer, StateValue, Statement,
-    ensure, hash_object,
+    Timestamp, ensure, hash_object,
 };
 
 use super::failover::Failover;
@@ -30,6 +30,8 @@ pub struct Answer<T, S = StateAnswer> {
 /// What a message would do.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DryRun {
+    /// The time at which the message has run.
+    pub timestamp: Timestamp,
     pub outcome: Outcome,
     pub outbox: Vec<(ProcessId, Body)>,
     /// The due timers, which run before the message.
@@ -160,7 +162,8 @@ impl Requester {
         })
     }
 
-    /// Returns what a message from `sender` would do directly after `slot`. It leaves no trace.
+    /// Returns what a message from `sender` would do now or, with `slot`, directly after that slot
+    /// and at its time. It leaves no trace.
     pub async fn dry_run(
         &self,
         process: ProcessId,
@@ -168,10 +171,35 @@ impl Requester {
         sender: PublicKey,
         payload: impl Into<Bytes>,
     ) -> Result<Answer<DryRun, DryRunAnswer>> {
+        let min_timestamp = self.select_dry_run_time(slot).await?;
+        self.dry_run_at(process, slot, min_timestamp, sender, payload).await
+    }
+
+    /// Returns the `min_timestamp` of [`Self::dry_run`]: the network's time, or 0 with a `slot`.
+    pub async fn select_dry_run_time(&self, slot: Option<Slot>) -> Result<Timestamp> {
+        if slot.is_some() {
+            return Ok(0);
+        }
+        // A new registry comes with a check of this machine's clock.
+        self.get_recent_registry().await;
+        self.fetch_network_time().await
+    }
+
+    /// Like [`Self::dry_run`], at `min_timestamp` or at the timestamp of the slot if that is later.
+    pub async fn dry_run_at(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+        min_timestamp: Timestamp,
+        sender: PublicKey,
+        payload: impl Into<Bytes>,
+    ) -> Result<Answer<DryRun, DryRunAnswer>> {
         let (payload, payload_hash) = check_payload(payload.into())?;
         let get_effects = |answer: &DryRunAnswer| {
-            let is_expected = answer.sender == sender && answer.payload == payload_hash;
+            let is_expected = (answer.min_timestamp, answer.sender, answer.payload)
+                == (min_timestamp, sender, payload_hash);
             is_expected.then(|| DryRun {
+                timestamp: answer.timestamp,
                 outcome: answer.outcome.clone(),
                 outbox: answer.outbox.clone(),
                 timers: answer.timers.clone(),
@@ -181,7 +209,7 @@ impl Requester {
         self.read_at_slot(
             process,
             slot,
-            |slot| Request::DryRun { process, slot, sender, payload },
+            |slot| Request::DryRun { process, slot, min_timestamp, sender, payload },
             get_effects,
         )
         .await

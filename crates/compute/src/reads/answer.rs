@@ -147,15 +147,18 @@ fn sign_answer(
                 io.vm().query_with_limits(&state, &query, query_fuel, max_growth_bytes)?;
             StateValue::Query { query: hash_object(&query), outcome }
         }
-        Question::DryRun { sender, payload } => {
-            let DryRun { outcome, outbox, timers, events } =
-                io.vm().dry_run_with_limit(&state, sender, &payload, max_growth_bytes)?;
+        Question::DryRun { min_timestamp, sender, payload } => {
+            let DryRun { timestamp, outcome, outbox, timers, events } = io
+                .vm()
+                .dry_run_with_limit(&state, min_timestamp, sender, &payload, max_growth_bytes)?;
             let answer = DryRunAnswer {
                 process,
                 slot,
                 log_hash,
                 sender,
                 payload: hash_object(&payload),
+                min_timestamp,
+                timestamp,
                 outcome,
                 outbox,
                 timers,

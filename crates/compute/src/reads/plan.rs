@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_packets::{ChannelRange, MAX_BATCHED_QUERY_BYTES, Request};
 use veract_protocol::{
-    Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, ensure,
+    Bytes, Error, LaneId, ProcessId, PublicKey, Registry, Result, Slot, Timestamp, ensure,
     limits::{MAX_BATCH_ITEMS, MAX_PAYLOAD_BYTES, check_limit},
 };
 use veract_state_machine::TaskKind;
@@ -35,7 +35,7 @@ pub enum Question {
     StateRoot,
     Code,
     Query(Bytes),
-    DryRun { sender: PublicKey, payload: Bytes },
+    DryRun { min_timestamp: Timestamp, sender: PublicKey, payload: Bytes },
 }
 
 /// A well-formed read of processes of this lane.
@@ -69,8 +69,8 @@ impl ReadRequest {
                 (process, slot, query.map_or(Question::StateRoot, Question::Query))
             }
             Request::ReadCode { process, slot } => (process, slot, Question::Code),
-            Request::DryRun { process, slot, sender, payload } => {
-                (process, slot, Question::DryRun { sender, payload })
+            Request::DryRun { process, slot, min_timestamp, sender, payload } => {
+                (process, slot, Question::DryRun { min_timestamp, sender, payload })
             }
             Request::RunQueries(queries) => {
                 for (process, _, query) in &queries {

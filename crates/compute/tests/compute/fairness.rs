@@ -135,7 +135,13 @@ fn only_expensive_reads_use_their_worker_pool() {
     for (request, expected_kind) in [
         (veract_packets::Request::ReadState { process, slot: 1, query: None }, TaskKind::Read),
         (
-            veract_packets::Request::DryRun { process, slot: 1, sender, payload: "spin 9".into() },
+            veract_packets::Request::DryRun {
+                process,
+                slot: 1,
+                min_timestamp: 0,
+                sender,
+                payload: "spin 9".into(),
+            },
             TaskKind::ExpensiveRead,
         ),
     ] {

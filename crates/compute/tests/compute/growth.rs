@@ -106,7 +106,13 @@ fn only_two_dry_runs_of_a_lane_grow_at_a_time() {
     let mut harness = Harness::with_settings(20_000, options);
     let process = harness.spawn_process("owner", 0);
     let sender = derive_key("owner").public_key();
-    let request = Request::DryRun { process, slot: 1, sender, payload: "grow 17000".into() };
+    let request = Request::DryRun {
+        process,
+        slot: 1,
+        min_timestamp: 0,
+        sender,
+        payload: "grow 17000".into(),
+    };
     assert_eq!(count_concurrent_reads(&mut harness, process, request), 2);
 }
 
@@ -123,7 +129,10 @@ fn cheap_query_does_not_wait_for_the_permits_of_dry_runs() {
     let mut harness = Harness::new();
     let (process, sender) = (spawn_filler(&mut harness, 400), derive_key("owner").public_key());
     let mut requests =
-        vec![Request::DryRun { process, slot: 1, sender, payload: "fill".into() }; 12];
+        vec![
+            Request::DryRun { process, slot: 1, min_timestamp: 0, sender, payload: "fill".into() };
+            12
+        ];
     requests.push(Request::ReadState { process, slot: 1, query: Some("1".into()) });
     harness.start_requests(harness.list_members(process)[0], LaneId(0), requests);
     harness.run_until(10 * SECOND, |harness| harness.client_responses.contains_key(&12));
@@ -162,7 +171,8 @@ fn large_dry_runs_of_all_lanes_run_one_at_a_time() {
         [0, 1].map(|shard| spawn_owned_filler(&mut harness, "owner", shard, LARGE_PAGE_COUNT));
     processes.iter().for_each(|process| _ = harness.check_state_root(unit, *process, 1));
     for (lane, process) in (0..).zip(processes) {
-        let request = Request::DryRun { process, slot: 1, sender, payload: "fill".into() };
+        let request =
+            Request::DryRun { process, slot: 1, min_timestamp: 0, sender, payload: "fill".into() };
         harness.start_requests(unit, LaneId(lane), vec![request]);
     }
     // Both responses have the same id, so two that end in the same step would appear as one.
@@ -204,7 +214,16 @@ fn small_dry_run_does_not_wait_for_a_large_one_in_another_lane() {
         [("stranger", 0, LARGE_PAGE_COUNT), ("owner", 1, 400)].map(|(owner, shard, page_count)| {
             let process = spawn_owned_filler(&mut harness, owner, shard, page_count);
             harness.check_state_root(unit, process, 1);
-            (process, Request::DryRun { process, slot: 1, sender, payload: "fill".into() })
+            (
+                process,
+                Request::DryRun {
+                    process,
+                    slot: 1,
+                    min_timestamp: 0,
+                    sender,
+                    payload: "fill".into(),
+                },
+            )
         });
     let [(_, large_request), (small_process, small_request)] = requests;
     // The small one starts at each phase of the large one, and first without it.

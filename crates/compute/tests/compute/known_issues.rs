@@ -97,7 +97,16 @@ fn measure_dry_run_delay(page_count: u64, small_count: usize) -> u64 {
         fillers.map(|(owner, shard, page_count)| {
             let process = spawn_owned_filler(&mut harness, owner, shard, page_count);
             harness.check_state_root(unit, process, 1);
-            (process, Request::DryRun { process, slot: 1, sender, payload: "fill".into() })
+            (
+                process,
+                Request::DryRun {
+                    process,
+                    slot: 1,
+                    min_timestamp: 0,
+                    sender,
+                    payload: "fill".into(),
+                },
+            )
         });
     let mut measure_duration = |other_requests, delay| {
         harness.start_requests(unit, LaneId(0), other_requests);

@@ -54,7 +54,13 @@ fn queries_and_dry_runs_leave_no_trace() {
         let response = harness.send_read(
             unit,
             process,
-            Request::DryRun { process, slot: 1, sender, payload: payload.clone() },
+            Request::DryRun {
+                process,
+                slot: 1,
+                min_timestamp: 0,
+                sender,
+                payload: payload.clone(),
+            },
         );
         let Ok(Response::DryRun(answer)) = response else {
             panic!("unexpected response {response:?}")
@@ -232,7 +238,8 @@ fn dry_run_whose_answer_exceeds_a_frame_is_refused() {
     harness.run_for(100 * MILLISECOND);
     let unit = harness.list_members(process)[0];
     let sender = derive_key("owner").public_key();
-    let request = Request::DryRun { process, slot: 3, sender, payload: command.into() };
+    let request =
+        Request::DryRun { process, slot: 3, min_timestamp: 0, sender, payload: command.into() };
     let error = harness.send_read(unit, process, request).err();
     assert!(matches!(error, Some(Error::LimitExceeded { .. })), "{error:?}");
 }

@@ -214,6 +214,9 @@ pub(super) struct DryRunParameters {
     sender: PublicKey,
     /// By default, the last certified slot.
     slot: Option<u64>,
+    /// The message's time in microseconds since the Unix epoch, unless the slot's is later. By default,
+    /// the network's current time, or with `slot` the time of that slot.
+    timestamp: Option<u64>,
 }
 
 /// Execute a message, whose payload is the request body, without storing it
@@ -226,7 +229,13 @@ pub(super) async fn run_dry_run(
     Query(parameters): Query<DryRunParameters>,
     payload: Bytes,
 ) -> ApiResult<Response> {
-    let answer = client.dry_run(path.process, parameters.slot, parameters.sender, payload).await?;
+    let DryRunParameters { sender, slot, timestamp } = parameters;
+    let answer = match timestamp {
+        Some(timestamp) => {
+            client.dry_run_at(path.process, slot, timestamp, sender, payload).await?
+        }
+        None => client.dry_run(path.process, slot, sender, payload).await?,
+    };
     let content_bytes = get_encoded_size(&answer.statements);
     serialize_response(content_bytes, move || AnswerResponse::<DryRunView>::new(&answer)).await
 }

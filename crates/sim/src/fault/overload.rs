@@ -22,6 +22,7 @@ impl World {
         let request = Request::DryRun {
             process,
             slot: self.oracle.get_last_slot(process),
+            min_timestamp: 0,
             sender: derive_key("reader").public_key(),
             payload: vec![0; MAX_PAYLOAD_BYTES].into(),
         };

@@ -89,7 +89,16 @@ export interface ReadOptions {
   slot?: bigint;
 }
 
+export interface DryRunOptions extends ReadOptions {
+  /**
+   * The message's time in microseconds since the Unix epoch, unless the slot's is later.
+   * Default: the network's current time, or with `slot` the time of that slot.
+   */
+  timestamp?: bigint;
+}
+
 const READ_OPTIONS: OptionSchema<ReadOptions> = { slot: "a bigint" };
+const DRY_RUN_OPTIONS: OptionSchema<DryRunOptions> = { ...READ_OPTIONS, timestamp: "a bigint" };
 const BUNDLE_OPTIONS = { slot: "a bigint", level: '"segment" or "full"' } as const;
 
 function checkAssignedEntry(context: CheckContext, json: unknown, messageId: Hex): HashedEntry {
@@ -485,22 +494,30 @@ export class Client {
     sender: Hex,
     process: Hex,
     payload: Payload,
-    options?: ReadOptions,
-  ): Promise<Answer & Pick<DryRunAnswer, "outcome" | "outbox" | "timers" | "events">> {
+    options?: DryRunOptions,
+  ): Promise<
+    Answer & Pick<DryRunAnswer, "timestamp" | "outcome" | "outbox" | "timers" | "events">
+  > {
+    const { slot, timestamp } = parseOptions(options, DRY_RUN_OPTIONS);
+    const [senderId, body] = [validateId("sender", sender), encodePayload(payload)];
+    const minTimestamp =
+      timestamp ??
+      (slot === undefined ? BigInt(Math.floor(await this.getNetworkTime())) * 1000n : 0n);
     const request = {
       path: "dry-run",
-      query: { sender: validateId("sender", sender) },
-      body: encodePayload(payload),
+      query: { sender: senderId, timestamp: minTimestamp },
+      body,
       // An answer of 32 MiB has its payloads as escaped text, as base64 and in each signer's proof.
       maxJsonBytes: MAX_CASCADE_JSON_BYTES,
     };
-    return this.#fetchAnswer(DRY_RUN_FORMAT, process, options, request, (answer) => {
+    return this.#fetchAnswer(DRY_RUN_FORMAT, process, { slot }, request, (answer) => {
       ensure(
         answer.sender === sender && answer.payload === hashObject(request.body),
         "the answer is for another message",
       );
+      ensureEqual("requested time of the dry run", answer.minTimestamp, minTimestamp);
       const { outcome, outbox, timers, events } = answer;
-      return { outcome, outbox, timers, events };
+      return { timestamp: answer.timestamp, outcome, outbox, timers, events };
     });
   }
 

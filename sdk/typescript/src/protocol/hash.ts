@@ -28,7 +28,7 @@ export const HashTag = {
   checkpoint: 20,
   administratorCommand: 22,
   executionResult: 32,
-  dryRun: 33,
+  dryRun: 38,
   origin: 34,
   originDenial: 35,
   feedPage: 36,

@@ -111,6 +111,8 @@ export const dryRunAnswerCodec = defineStruct({
   ...positionFields,
   sender: publicKeyCodec,
   payload: hashCodec,
+  minTimestamp: u64,
+  timestamp: u64,
   outcome: outcomeCodec,
   outbox: defineList(defineStruct({ target: processIdCodec, body: bodyCodec })),
   ...effectFields,

@@ -38,11 +38,21 @@ test("queries read any slot, and a dry run leaves no trace", async () => {
   const process = await spawnStressProcess();
   const { entry, outcome } = await client.settleMessage(key, process, "echo héllo");
   assert.deepEqual([entry.slot, decodeText(outcome.output)], [2n, "héllo"]);
+  // The client's clock has a resolution of 1 ms.
+  await new Promise((resolve) => setTimeout(resolve, 2));
   const dryRun = await client.dryRunMessage(key.publicKey, process, "send self echo x");
   assert.deepEqual(
     dryRun.outbox.map(({ target, body }) => [target, decodeText(body.payload)]),
     [[process, "echo x"]],
   );
+  assert.ok(dryRun.timestamp > entry.timestamp);
+  for (const [options, expected] of [
+    [{ slot: 2n }, entry.timestamp],
+    [{ timestamp: 1n << 60n }, 1n << 60n],
+  ] as const) {
+    const { timestamp } = await client.dryRunMessage(key.publicKey, process, "", options);
+    assert.equal(timestamp, expected);
+  }
   const [first, latest] = [
     await client.runQuery(process, "", { slot: 1n }),
     await client.runQuery(process, ""),

@@ -116,6 +116,11 @@ const LIES: Record<string, Lie> = {
     readValue: readRoot,
     alterPath: (path) => path.replace(process, otherProcess),
   },
+  "a dry run at another time": {
+    readValue: async (client) =>
+      (await client.dryRunMessage(key.publicKey, process, "echo")).outcome.status,
+    alterPath: (path) => path.replace(/timestamp=\d+/, "timestamp=0"),
+  },
   "a dry run for another sender": {
     readValue: async (client) =>
       (await client.dryRunMessage(key.publicKey, process, "echo")).outcome.status,
