@@ -427,7 +427,6 @@ mod tests {
                 "{send='a', data='send ${b} trap downstream'}",
                 "unexpected trap: Aborted: panicked at",
             ),
-            // The timer fires in the slot of the second message.
             ("{send='a', data='timer 0 trap overdue; send self echo'}", "overdue"),
             ("{send='a', expect_trap='x'}", "no trap"),
             ("{send='c'}", "step 3: unknown name \"c\""),
