@@ -71,10 +71,20 @@ pub fn drop_spawns(harness: &mut Harness) {
 /// Has `parent` spawn `child_count` children in two shards, each of which sends its predecessor a
 /// message. Returns their ids.
 pub fn spawn_chain(harness: &mut Harness, parent: ProcessId, child_count: u16) -> Vec<ProcessId> {
+    spawn_linked_children(harness, parent, child_count, |child| format!("send {child}"))
+}
+
+/// Like [`spawn_chain`]. `build_payload` returns a child's payload, given its predecessor.
+pub fn spawn_linked_children(
+    harness: &mut Harness,
+    parent: ProcessId,
+    child_count: u16,
+    build_payload: impl Fn(ProcessId) -> String,
+) -> Vec<ProcessId> {
     let (slot, mut children) = (harness.get_head_slot(parent) + 1, Vec::<ProcessId>::new());
     let spawn = Spawn::new(STRESS.hash(), derive_key("owner").public_key());
     let build_spawn = |outbox_index| {
-        let payload = children.last().map_or("echo".to_owned(), |child| format!("send {child}"));
+        let payload = children.last().copied().map_or("echo".to_owned(), &build_payload);
         let (shard, creator) = (
             ShardId(1 + outbox_index % 2),
             Creator::Process { process: parent, slot, outbox_index },
