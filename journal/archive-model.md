@@ -104,3 +104,6 @@ All are safe. Disks fail any number of times, and each version has any `k` from 
 | 4 | 1 | 1 | 2 | 1 | `recovery progress` | 3,241,410 | 31 s |
 | 4 | 2 | 0 | 1 | 1 | `full-disk progress` | 1,736,333 | 22 s |
 | 5 | 2 | 0 | 0 | 1 | `progress` | 1,342,067 | 27 s |
+| 3 | 2 | 1 | 1 | 1 | | 17,383,543 | 265 s |
+
+Five members with one version, two additions and two departures were stopped unfinished after 330 s.

@@ -13,16 +13,17 @@ fn main() -> ExitCode {
         &[
             member_count @ (3 | 5),
             first_lane_leader @ 0..=1,
-            block_count @ 1..=4,
+            block_count @ 0..=4,
             start_count @ 0..=3,
             max_campaign_count @ 0..=3,
             max_restart_count @ 0..=3,
             disk_count @ 1..=4,
+            ref archive_base_count @ ..,
         ],
     ) = arguments.as_deref()
     else {
         eprintln!(
-            "usage: check_cuts MEMBER_COUNT(3|5) FIRST_LANE_LEADER(0-1) BLOCK_COUNT(1-4) START_COUNT(0-3) CAMPAIGN_COUNT(0-3) RESTART_COUNT(0-3) DISK_STATE_COUNT(1-4)"
+            "usage: check_cuts MEMBER_COUNT(3|5) FIRST_LANE_LEADER(0-1) BLOCK_COUNT(0-4) START_COUNT(0-3) CAMPAIGN_COUNT(0-3) RESTART_COUNT(0-3) DISK_STATE_COUNT(1-4) [ARCHIVE_BASE_COUNT]"
         );
         return ExitCode::from(2);
     };
@@ -33,6 +34,7 @@ fn main() -> ExitCode {
         max_start_count: start_count.into(),
         max_campaign_count,
         max_restart_count,
+        max_archive_base_count: archive_base_count.first().copied().unwrap_or(0),
         disks: &DISKS[..disk_count.into()],
         mutation: None,
     };

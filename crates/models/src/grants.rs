@@ -5,7 +5,8 @@
 //! duplicated. The leader may grant at any time, which covers pauses and false suspicions.
 //!
 //! A generation starts by dropping such a suffix and appending the successor of the last grant,
-//! which [`veract_protocol::Grant::derive_successor`] computes.
+//! which [`veract_protocol::Grant::derive_successor`] computes. With validators, a generation starts
+//! with an empty block instead, and the lane leader appends the successor.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,8 @@ pub const NO_HONEST_CONVICTION: &str = "no honest scheduler is convicted";
 pub const SLOTS_ARE_CONSECUTIVE: &str = "assigned slots are consecutive";
 /// Name of the property that a scheduler starts each grant from the head that precedes it.
 pub const GRANTS_CONTINUE_THE_LOG: &str = "schedulers continue the log before their grant";
+/// Name of the property that no proposal is admitted under a grant of an earlier generation.
+pub const GRANTS_END_WITH_THEIR_GENERATION: &str = "grants end with their generation";
 
 const SCHEDULER_COUNT: usize = 2;
 const MESSAGES: [u8; 2] = [0, 1];
@@ -43,6 +46,12 @@ pub enum Mutation {
     SuccessorAfterRestart,
     /// The successor of a grant without proposals keeps even a requested nonce.
     RequestedNonceIsKept,
+    /// Other records may lie between a generation's empty block and the successor that it makes due.
+    SuccessorIsNotFirst,
+    /// A validator that loads a snapshot of the empty block does not know that a successor is due.
+    SnapshotOmitsDueSuccessor,
+    /// The second validator accepts a successor with any number of kept proposals.
+    UncheckedSuccessor,
 }
 
 /// The bounds of one check.
@@ -54,6 +63,8 @@ pub struct GrantModel {
     pub max_proposal_count: usize,
     /// Successors in the lane at once.
     pub max_successor_count: usize,
+    /// Empty first blocks in the lane at once. With 0, a successor needs none.
+    pub max_empty_block_count: usize,
     /// Length of the lane.
     pub max_record_count: usize,
     /// A scheduler that signs arbitrary proposals under any of its grants.
@@ -112,6 +123,8 @@ enum Record {
     Grant(Grant),
     Successor(Grant),
     Proposal(Proposal),
+    /// The first block of a generation, in a lane with validators.
+    EmptyBlock,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -140,7 +153,7 @@ pub struct State {
 fn list_grants(records: &[Record]) -> impl DoubleEndedIterator<Item = Grant> {
     records.iter().filter_map(|record| match record {
         Record::Grant(grant) | Record::Successor(grant) => Some(*grant),
-        Record::Proposal(_) => None,
+        Record::Proposal(_) | Record::EmptyBlock => None,
     })
 }
 
@@ -201,6 +214,16 @@ impl State {
         })
     }
 
+    fn have_grants_ended(&self) -> bool {
+        self.get_certified_records().iter().enumerate().all(|(index, record)| match record {
+            Record::Proposal(proposal) => {
+                let since_grant = self.records.get(proposal.grant.epoch..index).unwrap_or(&[]);
+                !since_grant.contains(&Record::EmptyBlock)
+            }
+            _ => true,
+        })
+    }
+
     fn has_consecutive_slots(&self) -> bool {
         list_proposals(self.get_certified_records())
             .try_fold(&[][..], |head, next| {
@@ -217,6 +240,7 @@ pub enum Action {
     RequestGrant(Request),
     AppendGrant(Request),
     AdoptGrant(Grant),
+    AppendEmptyBlock,
     AppendSuccessor(Grant),
     /// The scheduler undoes all but the first `kept_count` proposals of its grant.
     AdoptSuccessor {
@@ -267,23 +291,58 @@ impl GrantModel {
         }
     }
 
+    /// Returns the index of the first empty block whose successor is due.
+    fn find_due_block(&self, records: &[Record]) -> Option<usize> {
+        let is_postponed = self.has_mutation(Mutation::SuccessorIsNotFirst);
+        let ends_wait = |record: &Record| match record {
+            Record::Successor(_) => true,
+            Record::EmptyBlock => false,
+            Record::Grant(_) | Record::Proposal(_) => !is_postponed,
+        };
+        let start = records.iter().rposition(ends_wait).map_or(0, |index| index + 1);
+        (start..records.len()).find(|index| records[*index] == Record::EmptyBlock)
+    }
+
+    /// Lists the successor of the last grant among the first `record_count` records.
+    fn list_next_successors(&self, state: &State, record_count: usize, actions: &mut Vec<Action>) {
+        let records = &state.records[..record_count];
+        if let Some(grant) = list_grants(records).next_back()
+            && list_successors(&state.records).count() < self.max_successor_count
+        {
+            let kept_count = list_proposals(&records[grant.epoch..]).count();
+            let min_count =
+                if self.has_mutation(Mutation::UncheckedSuccessor) { 0 } else { kept_count };
+            actions.extend((min_count..=kept_count).map(|count| {
+                Action::AppendSuccessor(self.derive_successor(grant, count, state.records.len()))
+            }));
+        }
+    }
+
     fn list_lane_actions(&self, state: &State, actions: &mut Vec<Action>) {
         if state.certified_count < state.records.len() {
             actions.extend([Action::CertifyRecord, Action::DropRecord]);
         }
-        if state.records.len() < self.max_record_count {
-            actions.extend(state.requests.iter().copied().map(Action::AppendGrant));
-            if let Some(grant) = list_grants(&state.records).next_back()
-                && list_successors(&state.records).count() < self.max_successor_count
-            {
-                let proposal_count = list_proposals(&state.records[grant.epoch..]).count();
-                let successor = self.derive_successor(grant, proposal_count, state.records.len());
-                actions.push(Action::AppendSuccessor(successor));
-            }
-            let admissible =
-                state.proposals.iter().filter(|proposal| self.is_admissible(state, proposal));
-            actions.extend(admissible.cloned().map(Action::AdmitProposal));
+        if state.records.len() == self.max_record_count {
+            return;
         }
+        let empty_blocks = state.records.iter().filter(|record| **record == Record::EmptyBlock);
+        if !state.records.is_empty() && empty_blocks.count() < self.max_empty_block_count {
+            actions.push(Action::AppendEmptyBlock);
+        }
+        if self.max_empty_block_count == 0 {
+            self.list_next_successors(state, state.records.len(), actions);
+        } else if let Some(index) = self.find_due_block(&state.records) {
+            self.list_next_successors(state, index, actions);
+            if !self.has_mutation(Mutation::SuccessorIsNotFirst)
+                && !self.has_mutation(Mutation::SnapshotOmitsDueSuccessor)
+            {
+                return;
+            }
+        }
+        actions.extend(state.requests.iter().copied().map(Action::AppendGrant));
+        let admissible =
+            state.proposals.iter().filter(|proposal| self.is_admissible(state, proposal));
+        actions.extend(admissible.cloned().map(Action::AdmitProposal));
     }
 
     fn list_signatures(&self, state: &State, grant: Grant, head: &[u8], actions: &mut Vec<Action>) {
@@ -364,6 +423,7 @@ impl Model for GrantModel {
                 state.schedulers[grant.request.scheduler] =
                     Scheduler::Active { base_length: chain.len(), head: Proposal { grant, chain } };
             }
+            Action::AppendEmptyBlock => state.records.push(Record::EmptyBlock),
             Action::AppendSuccessor(successor) => state.records.push(Record::Successor(successor)),
             Action::AdoptSuccessor { successor, kept_count } => {
                 let scheduler = &mut state.schedulers[successor.request.scheduler];
@@ -402,6 +462,9 @@ impl Model for GrantModel {
             }),
             Property::always(GRANTS_CONTINUE_THE_LOG, |_, state: &State| {
                 state.are_grants_continued()
+            }),
+            Property::always(GRANTS_END_WITH_THEIR_GENERATION, |_, state: &State| {
+                state.have_grants_ended()
             }),
             Property::sometimes(
                 "a later grant replaces a signed proposal",

@@ -4,10 +4,13 @@
 //! every mutation, which shows both that the rule is necessary and that the properties can fail.
 
 pub mod archive;
+pub mod corrections;
 pub mod cuts;
+pub mod denials;
 pub mod gate;
 pub mod grants;
 pub mod premises;
+pub mod validators;
 
 use std::{fmt::Debug, hash::Hash, process::ExitCode};
 

@@ -16,10 +16,14 @@ use veract_protocol::{
 
 /// Name of the property that the source of each certified delivery is certified.
 pub const DELIVERIES_HAVE_SOURCES: &str = "certified deliveries have certified sources";
-/// Name of the property that a cut can cover every admitted block, so that no rollback is forced.
+/// Name of the property that a cut can cover every admitted block, unless its premise expires.
 pub const ADMITTED_BLOCKS_CLOSE: &str = "a cut can cover every admitted block";
 /// Name of the property that a sender drops no message that a rollback can leave undelivered.
 pub const CONFIRMED_MESSAGES_ARE_DELIVERED: &str = "confirmed messages are delivered";
+/// Name of the property that a block lacks a cut only if a cut of its generation drops hashes.
+pub const ROLLBACKS_DO_NOT_REPEAT: &str = "an expired premise causes one rollback";
+/// Name of the property that each replica finds an honest leader's cut closed.
+pub const REPLICAS_ACCEPT_CUTS: &str = "replicas accept every cut";
 
 const LANE_COUNT: usize = 2;
 
@@ -40,6 +44,12 @@ pub enum Mutation {
     OpenBlocks,
     /// A tentative block confirms its deliveries.
     TentativeConfirmation,
+    /// A premise whose block hash is no longer kept counts as true.
+    ExpiredPremiseHolds,
+    /// A lane leader admits a true premise whose block hash the replicas no longer keep.
+    ExpiredPremiseIsAdmitted,
+    /// Each node keeps the hashes below its own heads, instead of those of the previous cut.
+    HashesFollowOwnHeads,
 }
 
 /// The bounds of one check.
@@ -49,6 +59,8 @@ pub struct PremiseModel {
     pub max_block_count: usize,
     /// Generations after the first.
     pub max_start_count: u8,
+    /// The block hashes that nodes keep up to each head of the last cut. `None` stands for all.
+    pub kept_hash_count: Option<u8>,
     /// The removed rule, if any.
     pub mutation: Option<Mutation>,
 }
@@ -94,10 +106,32 @@ pub struct State {
     void_blocks: BTreeSet<BlockName>,
     /// The sources of the messages that their senders have dropped.
     confirmed: BTreeSet<BlockName>,
+    /// History variable: premises have expired in this generation.
+    has_dropped_hashes: bool,
+    /// History variable: a replica cannot check a cut.
+    has_refused_cut: bool,
+}
+
+/// The premises that a node cannot check, because it no longer has their block hashes.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+struct Expiry {
+    max_heights: [Height; LANE_COUNT],
+    /// What the node assumes about such a premise.
+    is_true: bool,
+}
+
+impl Expiry {
+    fn contains(&self, id: &BlockId) -> bool {
+        id.height <= self.max_heights[usize::from(id.lane.0)]
+    }
+
+    fn has_block(&self, state: &State, id: &BlockId) -> bool {
+        if self.contains(id) { self.is_true } else { state.has_block(id) }
+    }
 }
 
 /// The lanes of a [`State`] with the premises of each block.
-struct Graph<'a>(&'a State, [Vec<Vec<BlockId>>; LANE_COUNT]);
+struct Graph<'a>(&'a State, [Vec<Vec<BlockId>>; LANE_COUNT], Expiry);
 
 impl BlockGraph for Graph<'_> {
     fn get_premises(&self, lane: LaneId, height: Height) -> Option<&[BlockId]> {
@@ -105,7 +139,7 @@ impl BlockGraph for Graph<'_> {
     }
 
     fn has_block(&self, id: &BlockId) -> bool {
-        self.0.has_block(id)
+        self.2.has_block(self.0, id)
     }
 }
 
@@ -141,7 +175,11 @@ impl State {
         self.lanes.each_ref().map(|blocks| blocks.len() as Height)
     }
 
-    fn compute_closed_heights(&self, limits: [Height; LANE_COUNT]) -> [Height; LANE_COUNT] {
+    fn compute_closed_heights(
+        &self,
+        limits: [Height; LANE_COUNT],
+        expiry: Expiry,
+    ) -> [Height; LANE_COUNT] {
         let list_premises = |block: &Block| {
             let names = block.delivery.iter().flat_map(|delivery| delivery.premises).flatten();
             names.map(|name| name.to_premise().block).collect()
@@ -149,8 +187,12 @@ impl State {
         let premises =
             self.lanes.each_ref().map(|blocks| blocks.iter().map(list_premises).collect());
         let mut heights = self.cut;
-        extend_closed_heights(&Graph(self, premises), &mut heights, &limits);
+        extend_closed_heights(&Graph(self, premises, expiry), &mut heights, &limits);
         heights
+    }
+
+    fn are_all_blocks_closed(&self, expiry: Expiry) -> bool {
+        self.compute_closed_heights(self.list_heights(), expiry) == self.list_heights()
     }
 }
 
@@ -204,12 +246,43 @@ impl PremiseModel {
         self.mutation == Some(mutation)
     }
 
+    /// Returns the expired premises of a node whose lanes end at `heads`.
+    fn get_expiry(&self, state: &State, heads: [Height; LANE_COUNT]) -> Expiry {
+        let heads =
+            if self.has_mutation(Mutation::HashesFollowOwnHeads) { heads } else { state.cut };
+        let kept_count = self.kept_hash_count.map_or(Height::MAX, Height::from);
+        Expiry {
+            max_heights: heads.map(|height| height.saturating_sub(kept_count)),
+            is_true: self.has_mutation(Mutation::ExpiredPremiseHolds),
+        }
+    }
+
+    /// The cut leader holds the blocks up to `limits`, and another replica holds all.
+    fn certify_cut(&self, state: &mut State, limits: [Height; LANE_COUNT]) {
+        let cut = state.compute_closed_heights(limits, self.get_expiry(state, limits));
+        let expiry = self.get_expiry(state, state.list_heights());
+        state.has_refused_cut |= state.compute_closed_heights(cut, expiry) != cut;
+        state.cut = cut;
+        state.has_dropped_hashes |= self.get_expiry(state, state.list_heights()) != expiry;
+    }
+
     fn is_admissible(&self, state: &State, premises: &[Option<BlockName>]) -> bool {
         if self.has_mutation(Mutation::NoEqualPremises) && premises.len() > 1 {
             return premises.chunks(1).all(|premise| self.is_admissible(state, premise));
         }
-        let has_block =
-            |id: &BlockId| state.has_block(id) || self.has_mutation(Mutation::NoPremiseGeneration);
+        let expiry = if self.has_mutation(Mutation::ExpiredPremiseIsAdmitted) {
+            Expiry::default()
+        } else {
+            self.get_expiry(state, state.list_heights())
+        };
+        if premises.iter().flatten().any(|name| expiry.contains(&name.to_premise().block))
+            && !expiry.is_true
+        {
+            return false;
+        }
+        let has_block = |id: &BlockId| {
+            expiry.has_block(state, id) || self.has_mutation(Mutation::NoPremiseGeneration)
+        };
         check_premises(&build_proposal(premises), Some(state.get_generation().into()), has_block)
             .is_ok()
     }
@@ -307,9 +380,10 @@ impl Model for PremiseModel {
                 state.lanes[lane].last_mut()?.delivery = Some(delivery)
             }
             Action::Cut { limits } if self.has_mutation(Mutation::NoClosure) => state.cut = limits,
-            Action::Cut { limits } => state.cut = state.compute_closed_heights(limits),
+            Action::Cut { limits } => self.certify_cut(&mut state, limits),
             Action::Start => {
                 state.start_count += 1;
+                state.has_dropped_hashes = false;
                 for (blocks, height) in state.lanes.iter_mut().zip(state.cut) {
                     state
                         .void_blocks
@@ -322,7 +396,7 @@ impl Model for PremiseModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![
+        let mut properties = vec![
             Property::always(DELIVERIES_HAVE_SOURCES, |_, state: &State| {
                 let certified = state.list_blocks().filter(|block| state.is_certified(block.name));
                 certified
@@ -330,7 +404,7 @@ impl Model for PremiseModel {
                     .all(|delivery| state.is_certified(delivery.source))
             }),
             Property::always(ADMITTED_BLOCKS_CLOSE, |_, state: &State| {
-                state.compute_closed_heights(state.list_heights()) == state.list_heights()
+                state.are_all_blocks_closed(Expiry::default())
             }),
             Property::always(CONFIRMED_MESSAGES_ARE_DELIVERED, |_, state: &State| {
                 state.confirmed.iter().all(|source| {
@@ -347,6 +421,22 @@ impl Model for PremiseModel {
                 state.cut == [0; LANE_COUNT]
                     && state.list_blocks().filter(|block| block.delivery.is_some()).count() >= 3
             }),
-        ]
+        ];
+        if self.kept_hash_count.is_some() {
+            fn can_cut_all(model: &PremiseModel, state: &State) -> bool {
+                state.are_all_blocks_closed(model.get_expiry(state, state.list_heights()))
+            }
+            properties.extend([
+                Property::always(ROLLBACKS_DO_NOT_REPEAT, |model: &Self, state: &State| {
+                    state.has_dropped_hashes || can_cut_all(model, state)
+                }),
+                Property::always(REPLICAS_ACCEPT_CUTS, |_, state: &State| !state.has_refused_cut),
+                // So the rollback that follows must blame no unit.
+                Property::sometimes("a true premise expires", |model: &Self, state: &State| {
+                    !can_cut_all(model, state)
+                }),
+            ]);
+        }
+        properties
     }
 }

@@ -2,8 +2,8 @@
 
 use stateright::Checker;
 use veract_models::cuts::{
-    BASES_ARE_FINAL, BLOCKS_ARE_UNIQUE, CERTIFIED_BLOCKS_ARE_STORED, CERTIFIED_BLOCKS_SURVIVE,
-    CutModel, Disk, Mutation,
+    ARCHIVE_BASES_STAY, BASES_ARE_FINAL, BLOCKS_ARE_UNIQUE, CERTIFIED_BLOCKS_ARE_STORED,
+    CERTIFIED_BLOCKS_SURVIVE, CutModel, Disk, Mutation,
 };
 use veract_models::gate::{self, ONE_LEADER_PER_TERM};
 use veract_models::{check_model, find_violation};
@@ -21,6 +21,7 @@ fn build_model(
         max_start_count: start_count.into(),
         max_campaign_count,
         max_restart_count,
+        max_archive_base_count: 0,
         disks: &[Disk::Empty, Disk::Unsynced, Disk::Truncated, Disk::Intact],
         mutation: None,
     }
@@ -117,4 +118,31 @@ fn removing_term_adoption_elects_two_cut_leaders() {
         [0, 0, 2, 1],
         ONE_LEADER_PER_TERM,
     );
+}
+
+fn build_archive_model(counts: [u8; 4], mutation: Option<Mutation>) -> CutModel {
+    CutModel { max_archive_base_count: 1, disks: &[Disk::Empty], mutation, ..build_model(counts) }
+}
+
+#[test]
+fn archive_base_is_safe_across_an_empty_disk_and_an_election() {
+    assert_safe(build_archive_model([1, 0, 1, 1], None));
+}
+
+#[test]
+fn archive_base_is_safe_across_a_rollback_and_an_election() {
+    assert_safe(build_archive_model([1, 1, 1, 0], None));
+}
+
+#[test]
+fn removing_any_rule_of_archive_bases_loses_certified_blocks() {
+    for (mutation, counts, property) in [
+        (Mutation::CutTruncatesArchiveBase, [0, 2, 1, 1], ARCHIVE_BASES_STAY),
+        (Mutation::LeaderTakesArchiveBase, [1, 1, 1, 0], ARCHIVE_BASES_STAY),
+        (Mutation::AbandonedArchiveBaseVotes, [1, 1, 1, 0], CERTIFIED_BLOCKS_ARE_STORED),
+    ] {
+        let actions = find_violation(build_archive_model(counts, Some(mutation)), property);
+        println!("{mutation:?}: {actions:?}");
+        assert!(actions.is_some(), "{mutation:?} has no counterexample");
+    }
 }

@@ -2,7 +2,8 @@
 
 use stateright::Checker;
 use veract_models::grants::{
-    GRANTS_CONTINUE_THE_LOG, GrantModel, Mutation, NO_HONEST_CONVICTION, SLOTS_ARE_CONSECUTIVE,
+    GRANTS_CONTINUE_THE_LOG, GRANTS_END_WITH_THEIR_GENERATION, GrantModel, Mutation,
+    NO_HONEST_CONVICTION, SLOTS_ARE_CONSECUTIVE,
 };
 use veract_models::{check_model, find_violation};
 
@@ -11,12 +12,19 @@ const HONEST: GrantModel = GrantModel {
     max_request_count: 3,
     max_proposal_count: 3,
     max_successor_count: 0,
+    max_empty_block_count: 0,
     max_record_count: 5,
     dishonest_scheduler: None,
     mutation: None,
 };
 const GENERATIONS: GrantModel =
     GrantModel { max_request_count: 2, max_proposal_count: 2, max_successor_count: 2, ..HONEST };
+const VALIDATORS: GrantModel = GrantModel {
+    max_request_count: 1,
+    max_empty_block_count: 2,
+    max_record_count: 6,
+    ..GENERATIONS
+};
 
 fn assert_safe(model: GrantModel) {
     let checker = check_model(model, THREAD_COUNT);
@@ -119,4 +127,23 @@ fn removing_any_rule_of_successors_convicts_an_honest_scheduler() {
 fn adopting_a_successor_without_an_undo_leaves_the_log() {
     let model = GrantModel { mutation: Some(Mutation::NoUndo), ..GENERATIONS };
     assert!(find_violation(model, GRANTS_CONTINUE_THE_LOG).is_some());
+}
+
+#[test]
+fn successors_after_empty_first_blocks_convict_nobody() {
+    assert_safe(VALIDATORS);
+}
+
+#[test]
+fn removing_any_rule_of_due_successors_convicts_a_scheduler_or_keeps_its_grant() {
+    for (mutation, property) in [
+        (Mutation::SuccessorIsNotFirst, NO_HONEST_CONVICTION),
+        (Mutation::UncheckedSuccessor, NO_HONEST_CONVICTION),
+        (Mutation::SnapshotOmitsDueSuccessor, GRANTS_END_WITH_THEIR_GENERATION),
+    ] {
+        let actions =
+            find_violation(GrantModel { mutation: Some(mutation), ..VALIDATORS }, property);
+        println!("{mutation:?}: {:?} steps", actions.as_ref().map(Vec::len));
+        assert!(actions.is_some(), "{mutation:?} has no counterexample");
+    }
 }

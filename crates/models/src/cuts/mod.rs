@@ -4,6 +4,10 @@
 //! work as in [`crate::gate`]. Appends and pushed blocks stay in the network for ever. Each write is
 //! a step of its own, so a restart can come between a cut's blocks and the cut. [`crate::premises`]
 //! covers what needs a second lane.
+//!
+//! A member may take a lane's archive base instead of the blocks up to it. It cannot compare a cut
+//! with blocks below that base, and cannot remove them. It votes and campaigns without waiting for
+//! the base's record, which covers a member that does wait.
 
 mod state;
 
@@ -25,6 +29,8 @@ pub const CERTIFIED_BLOCKS_ARE_STORED: &str = "certified blocks are stored";
 pub const BLOCKS_ARE_UNIQUE: &str = "a generation has one block per height";
 /// Name of the property that a rollback on which a lane leader has built is never reversed.
 pub const BASES_ARE_FINAL: &str = "the base of a working generation is final";
+/// Name of the property that no member has to remove a block of its archive base.
+pub const ARCHIVE_BASES_STAY: &str = "no archive base is truncated";
 
 /// A rule to remove from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,6 +53,12 @@ pub enum Mutation {
     NumberWithoutTerm,
     /// A restarted member participates at once.
     NoGate,
+    /// A cut of a deposed leader replaces the blocks of an archive base with which it conflicts.
+    CutTruncatesArchiveBase,
+    /// A leader or a candidate takes an archive base.
+    LeaderTakesArchiveBase,
+    /// Member 2 keeps an archive base of height 1 from an earlier epoch, and votes.
+    AbandonedArchiveBaseVotes,
     /// A rule of the restart gate, other than the whole gate.
     Gate(gate::Mutation),
 }
@@ -79,6 +91,8 @@ pub struct CutModel {
     pub max_campaign_count: u8,
     /// At most 3.
     pub max_restart_count: u8,
+    /// Archive bases that members take. Each may end at any certified block.
+    pub max_archive_base_count: u8,
     /// The states in which a disk may return.
     pub disks: &'static [Disk],
     /// The removed rule, if any.
@@ -108,6 +122,7 @@ pub enum Action {
     ProposeCut { leader: usize },
     Start { leader: usize, lane_leader: usize },
     Append { term: u8, cut: u8, to: usize, progress: Progress },
+    TakeArchiveBase { member: usize, block: u8 },
 }
 
 impl CutModel {
@@ -134,7 +149,8 @@ impl CutModel {
         }
         let (head, member) = (state.get_last_cut(index).head, &mut state.members[index]);
         if disk != Disk::Intact && state.blocks.starts_with(member.log.lane, head) {
-            member.log.lane = head;
+            let base = member.log.archive_base;
+            member.log.lane = if state.blocks.starts_with(base, head) { base } else { head };
         }
         member.log = Logs { start_count, latest_start: 0, tallied_cut: 0, ..member.log };
         member.is_rolled_back |= matches!(disk, Disk::Truncated | Disk::Empty);
@@ -195,12 +211,32 @@ impl CutModel {
         if state.blocks.starts_with(log.lane, head) {
             return;
         }
+        state.has_truncated_archive_base |= !state.blocks.starts_with(head, log.archive_base);
         state.members[member].log.lane = head;
         let start =
             state.blocks.list_prefixes(head).find(|id| state.blocks.get(*id).value.is_start);
         let is_later =
             |start: &Id| state.get_generation(*start) > state.get_generation(log.latest_start);
         state.members[member].log.latest_start = start.filter(is_later).unwrap_or(log.latest_start);
+    }
+
+    /// Gets the blocks of a cut that ends at `head`, except those that an archive base stands for.
+    fn fetch_blocks(&self, state: &mut State, member: usize, head: Id) -> Option<()> {
+        let (base, height) =
+            (state.members[member].log.archive_base, state.blocks.get(head).height);
+        if self.has_mutation(Mutation::AbandonedArchiveBaseVotes) && member == 2 && height == 1 {
+            return Some(());
+        }
+        if !state.blocks.starts_with(head, base)
+            && !self.has_mutation(Mutation::CutTruncatesArchiveBase)
+        {
+            return (height <= state.blocks.get(base).height).then_some(());
+        }
+        // Any replica serves blocks by root.
+        let mut holders = state.members[..self.member_count].iter();
+        holders.any(|holder| state.blocks.starts_with(holder.log.lane, head)).then_some(())?;
+        self.store_head(state, member, head);
+        Some(())
     }
 
     fn receive_append(
@@ -218,13 +254,7 @@ impl CutModel {
                 state.cuts.list_prefixes(cut).find(|id| state.cuts.starts_with(log.cut, *id))?;
             state.set_cut_log(to, if progress == Progress::Deferred { common } else { cut });
             if progress == Progress::Deferred || !self.has_mutation(Mutation::CutBeforeBlocks) {
-                let head = state.cuts.get(cut).value.head;
-                // Any replica serves blocks by root.
-                let mut holders = state.members[..self.member_count].iter();
-                holders
-                    .any(|holder| state.blocks.starts_with(holder.log.lane, head))
-                    .then_some(())?;
-                self.store_head(state, to, head);
+                self.fetch_blocks(state, to, state.cuts.get(cut).value.head)?;
             }
         }
         if progress == Progress::Voted { self.count_vote(state, term, cut, to) } else { Some(()) }
@@ -323,6 +353,19 @@ impl CutModel {
         }
     }
 
+    fn list_archive_bases(&self, state: &State, member: usize, actions: &mut Vec<Action>) {
+        let Member { role, log, .. } = state.members[member];
+        if state.archive_base_count == self.max_archive_base_count
+            || role != Role::Follower && !self.has_mutation(Mutation::LeaderTakesArchiveBase)
+        {
+            return;
+        }
+        let missing = state.blocks.ids().filter(|block| {
+            state.is_block_certified(*block) && !state.blocks.starts_with(log.lane, *block)
+        });
+        actions.extend(missing.map(|block| Action::TakeArchiveBase { member, block }));
+    }
+
     fn list_deliveries(&self, state: &State, to: usize, actions: &mut Vec<Action>) {
         let receiver = &state.members[to];
         for block in state.list_built_blocks().filter(|block| *block != receiver.log.lane) {
@@ -372,7 +415,9 @@ impl Model for CutModel {
             certified_cuts: std::array::from_fn(|term| (term == 1).into()),
             restart_count: 0,
             campaign_count: 0,
+            archive_base_count: 0,
             has_duplicate_leader: false,
+            has_truncated_archive_base: false,
         };
         for index in 0..self.member_count {
             (state.members[index].term, state.members[index].has_voted) = (1, true);
@@ -387,6 +432,7 @@ impl Model for CutModel {
             self.list_gate_actions(state, member, actions);
             self.list_leader_actions(state, member, actions);
             self.list_deliveries(state, member, actions);
+            self.list_archive_bases(state, member, actions);
         }
     }
 
@@ -429,6 +475,11 @@ impl Model for CutModel {
             Action::Append { term, cut, to, progress } => {
                 self.receive_append(&mut state, term, cut, to, progress)?
             }
+            Action::TakeArchiveBase { member, block } => {
+                self.store_head(&mut state, member, block);
+                state.members[member].log.archive_base = block;
+                state.archive_base_count += 1;
+            }
         }
         (state != *previous).then_some(state)
     }
@@ -445,6 +496,19 @@ impl Model for CutModel {
             Property::always(BASES_ARE_FINAL, |_, state: &State| state.has_final_bases()),
             Property::always(ONE_LEADER_PER_TERM, |_, state: &State| !state.has_duplicate_leader),
         ];
+        if self.max_archive_base_count > 0 {
+            properties.extend([
+                Property::always(ARCHIVE_BASES_STAY, |_, state: &State| {
+                    !state.has_truncated_archive_base
+                }),
+                Property::sometimes("an archive base is ahead of its log", |_, state: &State| {
+                    state.members.iter().any(|member| {
+                        let head = state.cuts.get(member.log.cut).value.head;
+                        !state.blocks.starts_with(head, member.log.archive_base)
+                    })
+                }),
+            ]);
+        }
         if self.max_start_count > 0 {
             properties.push(Property::sometimes("a rollback voids a block", |_, state: &State| {
                 state.has_cut_and_block(|cut, block| !state.blocks.are_consistent(cut.head, block))

@@ -80,6 +80,8 @@ pub(super) struct Logs {
     /// The cut for which a leader's tally counts votes.
     pub tallied_cut: Id,
     pub start_count: u8,
+    /// The last archived block, if the member took the lane's archive base instead of its blocks.
+    pub archive_base: Id,
 }
 
 impl Positioned for Logs {
@@ -100,7 +102,9 @@ pub struct State {
     pub(super) certified_cuts: [u32; MAX_TERM + 1],
     pub(super) restart_count: u8,
     pub(super) campaign_count: u8,
+    pub(super) archive_base_count: u8,
     pub(super) has_duplicate_leader: bool,
+    pub(super) has_truncated_archive_base: bool,
 }
 
 impl State {
@@ -123,6 +127,10 @@ impl State {
 
     fn list_certified_cuts(&self) -> impl Iterator<Item = (Id, Cut)> {
         self.cuts.ids().filter(|id| self.is_certified(*id)).map(|id| (id, self.cuts.get(id).value))
+    }
+
+    pub(super) fn is_block_certified(&self, block: Id) -> bool {
+        self.list_certified_cuts().any(|(_, cut)| self.blocks.starts_with(cut.head, block))
     }
 
     /// Lists the blocks that lane leaders built, which units may have executed.

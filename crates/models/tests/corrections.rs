@@ -1,0 +1,43 @@
+//! Checks the model of corrections, and that it fails without each of its rules.
+
+use stateright::Checker;
+use veract_models::corrections::{
+    CorrectionModel, Mutation, NO_FALSE_MARK, NO_REPETITION, REPAIR_COMPLETES,
+};
+use veract_models::{check_model, find_violation};
+
+const THREAD_COUNT: usize = 2;
+
+fn build_model(colluder_count: u8, mutation: Option<Mutation>) -> CorrectionModel {
+    CorrectionModel { max_sequence: 4, max_collusion_count: 3, colluder_count, mutation }
+}
+
+#[test]
+fn each_true_message_arrives_once_with_any_number_of_colluders() {
+    for model in [1, 2, 3].map(|colluder_count| build_model(colluder_count, None)) {
+        let checker = check_model(model, THREAD_COUNT);
+        println!("{model:?}: {} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
+}
+
+#[test]
+fn removing_any_rule_repeats_loses_or_marks_a_true_message() {
+    for (mutation, colluder_count, property) in [
+        (Mutation::NoIdCheck, 2, NO_REPETITION),
+        (Mutation::EarlyCorrection, 2, NO_REPETITION),
+        (Mutation::MarkChangesId, 2, NO_REPETITION),
+        (Mutation::NoFence, 2, REPAIR_COMPLETES),
+        (Mutation::ConfirmByNumber, 2, REPAIR_COMPLETES),
+        (Mutation::RangeEndsAtSource, 2, REPAIR_COMPLETES),
+        (Mutation::RangeNotStored, 2, REPAIR_COMPLETES),
+        (Mutation::CursorSkipsRange, 2, REPAIR_COMPLETES),
+        (Mutation::CursorHidesMessages, 3, REPAIR_COMPLETES),
+        (Mutation::ProofMarksMessage, 1, NO_FALSE_MARK),
+        (Mutation::RangeMarksMessages, 2, NO_FALSE_MARK),
+    ] {
+        let actions = find_violation(build_model(colluder_count, Some(mutation)), property);
+        println!("{mutation:?}: {actions:?}");
+        assert!(actions.is_some(), "{mutation:?} has no counterexample");
+    }
+}
