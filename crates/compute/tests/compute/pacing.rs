@@ -23,11 +23,14 @@ fn count_slots_beside_neighbour(command: &str, neighbour_count: usize) -> Vec<u6
 
 #[test]
 fn doubling_loop_is_paced_from_its_start_beside_a_quiet_and_a_busy_owner() {
-    // A message counts 267 bytes, so the rates are 1,570 and 390 messages per 100 ms.
-    for (neighbour_count, expected) in [(1, 1_300..1_800), (500, 300..500)] {
+    // A message counts 316 bytes, so the rates are 1,327 and 332 messages per 100 ms. One interval
+    // can differ by a batch of about 30, which the next one makes up for.
+    for (neighbour_count, expected) in [(1, 1_300..1_360), (500, 300..360)] {
         let counts = count_slots_beside_neighbour("multiply 60", neighbour_count);
         assert!(counts[0] < expected.end + 2_000, "{counts:?}");
-        assert!(counts[1..].iter().all(|count| expected.contains(count)), "{counts:?}");
+        let mean = counts[1..].iter().sum::<u64>() / 3;
+        assert!(expected.contains(&mean), "{counts:?}");
+        assert!(counts[1..].iter().all(|count| count.abs_diff(mean) <= 40), "{counts:?}");
     }
 }
 
