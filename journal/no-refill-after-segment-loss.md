@@ -1,12 +1,12 @@
 # No empty disk is refilled after an accepted loss of segments
 
-**Found by** an independent model tester of the operator's tools. **It is open.**
+**Found by** an independent model tester of the operator's tools.
 
 **How it showed.** Every copy of a segment was lost, and the operator had accepted that. A node with an empty disk, or an added one, then never caught up. A second replacement stopped the network.
 
 **Cause.** A refill sends every block from height 1. The receiver builds its Merkle tree and its admission state from them, so it cannot skip any.
 
-**Attempt.** The aim was a refill with the existing messages, which skips the lost heights. Before writing it, its best possible result was tried on three real storage nodes:
+**First attempt.** The aim was a refill with the existing messages, which skips the lost heights. Before writing it, its best possible result was tried on three real storage nodes:
 an empty disk got a peer's backup, less one kind of file at a time. No code came of it.
 
 | The disk lacks | Result after 20 s |
@@ -17,9 +17,26 @@ an empty disk got a peer's backup, less one kind of file at a time. No code came
 | The index run of the lost segment | Ready, and it serves unsealed slots. But that run cannot be rebuilt, so by the code every lookup of a sealed slot returns `IndexRebuilding`. |
 
 Replicas exchange blocks and certificates, but no manifest, snapshot, index run or consent, and none of the last three follows from the blocks that remain.
-So no fix is possible in the present wire format. Nor may the receiver infer the consent from peers that send no blocks: that is also how an unmounted volume looks.
+So no fix was possible in that wire format. Nor may the receiver infer the consent from peers that send no blocks: that is also how an unmounted volume looks.
 A fix needs new messages for those four files, for Raft logs and under cuts, and a way to check a snapshot, which no certificate covers.
 
-**Mitigation.** A backup has those files. `network status` and the manual now say to restore one onto the new disk.
+**Options, once the format could change.** Only the last was built.
 
-**Tests.** The expected failure `empty_disk_is_refilled_after_an_accepted_loss_of_a_segment`, and `node_that_needs_blocks_which_all_replicas_have_lost_is_told_to_restore_a_backup`.
+| Option | Why not |
+| --- | --- |
+| Record the lost ranges in `Recovery`, and let a refill skip them | Replicas seal at different heights, so each has lost another range, and the control leader knows only its own. A range alone supplies neither the Merkle peaks nor the admission state after it. Every verifier would have to decode the new record. |
+| Send the peaks after the gap, and continue with ordinary fetches | A fetch under cuts needs a proof, and blocks on both sides of the gap may have none. They would be dropped with each replaced disk. |
+| Copy a peer's files | It replaces the receiver's own segments, which may be the only copy of blocks that the peer has lost. Index rows name segment numbers, so the two sets of files cannot be mixed. |
+| Install the leader's list of segments and its snapshot, with every segment missing | Chosen. The node is then in the state of one that has lost a volume, whose repair, gate and crash recovery were already tested. |
+
+**What else it needed.**
+
+- A repair asked only for the first damaged range, and rewrote only the first damaged segment. So one accepted loss stopped every later repair on that node. Accepted ranges now come last.
+- A rewrite computes a segment's Merkle nodes from the peaks before it, which may be lost. Peers now send the few nodes that span a batch's start.
+- The proof of a new block needs old peaks. The manifest drops a peak once the tree has doubled, so new slots would have lost their proofs long after the loss. Those peaks are now retained.
+- Blocks that were sealed before the loss need up to two nodes per level from the lost segment, and a segment that ends a power of two leaves half of the lane without proofs. Each seal now copies those nodes to the data directory, which costs one small file and its fsyncs per segment.
+- A refilled node replays old cuts, whose heads and premises it cannot check inside the gap. It accepts those, because the root of the next readable head covers them.
+
+**Cost.** The follower trusts its leader's snapshot. It lacks the whole segments that its leader has lost, even if another replica's loss is a few blocks smaller, and has no index rows for them.
+
+**Tests.** `accepted_losses` in `veract-replication`, in `veract-storage`, and on real nodes.

@@ -10,7 +10,10 @@ have run on with such orphans for months, and a restore must not drop those mont
 
 **Rejected.** A bound from the backups' creation times misses a lane that is behind, and a stale copy.
 
-**Tests.** `consistent_prefix` in `veract-storage`. There, `old_delivery_of_an_earlier_release_is_excluded_if_the_backup_lacks_its_source_slot` is the expected failure
-for an earlier release. The case of lost segments has no test.
+**Later, for those two cases.** In a lane with lost segments, the head of the source process decides: a slot up to it was there, and one beyond it is an orphan. The head comes from
+the lane's snapshot. For an earlier release's entry, or without that snapshot, the two histories give equal blocks, so `restore` names the delivery and the operator chooses `--orphans keep` or `exclude`.
+A restore starts an epoch, so the question does not return.
+
+**Tests.** `consistent_prefix` in `veract-storage`.
 
 **Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. The time was not measured.

@@ -15,4 +15,6 @@ Rejected: skipping the lost heights. Proofs of intact neighbouring blocks also n
 **Tests.** `units_become_ready_after_an_accepted_loss_of_segments`, `outboxes_are_delivered_although_the_feed_since_the_last_cursor_is_lost`.
 
 **Cost.** Such a unit executes its shards again from slot 1. A process with lost slots then never runs again, and its load is retried for ever.
-A failure reply for a message to a process that was never spawned is not sent if the message lies in the blocks that were not scanned.
+
+**Later.** That list had only spawned processes, so an id without a spawn never sent the failure replies for its surviving messages. The unit now lists all heads.
+The compute tests' storage had always listed them, which hid the bug; `id_without_a_spawn_sends_its_failure_reply_although_the_feed_is_lost` has a faithful one.

@@ -35,8 +35,6 @@ pub(crate) const DISK_REMEDY: &str =
 pub(crate) const REPAIR_REMEDY: &str = "Make its volumes writable. It recovers without a restart.";
 const REPLACEMENT_REMEDY: &str =
     "Stop it, and add a node with a new key through `veract network add-node`.";
-const LOST_BLOCKS_REMEDY: &str = "If this lasts, it needs blocks that every other replica has lost. Stop \
-    it, move its data directory aside, and run `veract restore` with new backups of the other storage nodes.";
 const RESTART_REMEDY: &str =
     "Start it, or restore its connectivity. If it is gone for good, replace it.";
 
@@ -183,25 +181,6 @@ fn describe_object_repair(node: &Node, severity: Severity) -> Problem {
     build_problem(severity, CopyingCheckpoints, node, predicate, remedy)
 }
 
-/// Whether the storage node `node` is behind in a lane whose longer copies are all damaged.
-fn needs_lost_blocks(status_scan: &StatusScan, node: &Node, observation: &Observation) -> bool {
-    const HEIGHT: &str = "replication_certified_height";
-    let mut unready = observation.report.lanes.iter().filter(|own| own.unready_reason.is_some());
-    node.role == NodeRole::Storage
-        && unready.any(|own| {
-            let peers =
-                status_scan.list_answers().filter(|(peer, _)| peer.role == NodeRole::Storage);
-            let mut longer = peers
-                .flat_map(|(_, answer)| &answer.observation.report.lanes)
-                .filter(|other| {
-                    other.lane == own.lane && other.get_gauge(HEIGHT) > own.get_gauge(HEIGHT)
-                })
-                .peekable();
-            longer.peek().is_some()
-                && longer.all(|other| other.get_gauge("replication_damaged_ranges") > 0)
-        })
-}
-
 pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
     let mut problems = Vec::new();
     for node in status_scan.registry.nodes() {
@@ -215,11 +194,6 @@ pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
                 {
                     local_problems.retain(|other| other.kind != NodeUnready);
                     local_problems.push(problem);
-                }
-                if needs_lost_blocks(status_scan, node, &answer.observation) {
-                    let unready =
-                        local_problems.iter_mut().filter(|problem| problem.kind == NodeUnready);
-                    unready.for_each(|problem| problem.remedy = LOST_BLOCKS_REMEDY.to_owned());
                 }
                 local_problems.extend(describe_feed_lag(status_scan, node));
                 problems.extend(local_problems.into_iter().map(|problem| Problem {

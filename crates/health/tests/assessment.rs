@@ -571,23 +571,6 @@ fn earlier_placement_of_a_quorum_in_a_minority_site_is_a_notice() {
 }
 
 #[test]
-fn node_that_needs_blocks_which_all_replicas_have_lost_is_told_to_restore_a_backup() {
-    let mut status_scan = build_status_scan(3);
-    get_answer(&mut status_scan, "storage-2").observation.report.lanes[0].unready_reason =
-        Some("catching up".to_owned());
-    for name in ["storage-0", "storage-1"] {
-        let gauges = &mut get_answer(&mut status_scan, name).observation.report.lanes[0].gauges;
-        gauges.insert("replication_certified_height".to_owned(), 1);
-    }
-    for (name, expected) in [("storage-0", false), ("storage-1", true)] {
-        let gauges = &mut get_answer(&mut status_scan, name).observation.report.lanes[0].gauges;
-        gauges.insert("replication_damaged_ranges".to_owned(), 1);
-        let problem = assert_problems(&status_scan, &[(Degraded, NodeUnready)]).problems.remove(0);
-        assert_eq!(problem.remedy.contains("veract restore"), expected);
-    }
-}
-
-#[test]
 fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
     let mut status_scan = build_status_scan(3);
     let set_gauge = |status_scan: &mut StatusScan, node: &str, gauge: &str, value| {

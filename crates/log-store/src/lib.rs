@@ -36,7 +36,7 @@ pub use error::{Result, StoreError};
 pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
-pub use lane::{ArchiveFile, LaneLog};
+pub use lane::{ArchiveFile, LaneLog, LaneOutline, NodePosition};
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;

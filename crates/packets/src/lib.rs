@@ -410,6 +410,8 @@ pub enum Request {
     /// To any replica. `Done` if a committed block requires this registry version of all later
     /// proposals. Otherwise the error `Unavailable`, and an idle leader appends a block.
     EnforceRegistryVersion(RegistryVersion),
+    /// Like `FindProcesses` without an owner, and includes the ids that have entries but no spawn.
+    ListHeads { first: ProcessId },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -31,7 +31,8 @@ pub use observed_certificates::ObservedCertificates;
 pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};
 pub use transfer_rate::TransferRate;
-use veract_protocol::{HashedBlock, Height, Result, encode, hash_object};
+use veract_log_store::LaneOutline;
+use veract_protocol::{HashedBlock, Height, LaneId, Registry, Result, encode, hash_object};
 pub use wire::{OtherRoles, Prepared};
 
 /// What became of a valid block.
@@ -51,6 +52,15 @@ pub trait Application {
 
     /// Undoes the blocks above `height`, which have left the log. None of them is committed.
     fn revert_after(&mut self, height: Height);
+
+    /// Passes `outline` to [`veract_log_store::LaneLog::install_outline`] of `lane`, which is this log
+    /// or one that it commits. Then derives that lane's state again, also after an error. Blocking.
+    fn install_outline(
+        &mut self,
+        registry: &Registry,
+        lane: LaneId,
+        outline: LaneOutline,
+    ) -> Result<()>;
 }
 
 /// Returns 64 bits of the hash of `value`, for digests, rankings and seeded jitter.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use veract_log_store::NodePosition;
 use veract_protocol::{
-    Certificate, Error, HashedBlock, Height, LaneId, NodeId, Result, Signature, Timestamp, encode,
-    ensure, limits::check_limit,
+    Certificate, Error, Hash, HashedBlock, Height, LaneId, NodeId, Result, Signature, Timestamp,
+    encode, ensure, limits::check_limit,
 };
 
 use crate::{
@@ -16,7 +17,7 @@ use crate::{
     log::{MAX_BATCH_BLOCKS, Position},
 };
 
-const FORMAT_VERSION: u8 = 3;
+const FORMAT_VERSION: u8 = 4;
 /// Bounds terms and heights, so that arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 
@@ -147,7 +148,9 @@ pub(crate) enum Body {
         last_height: Height,
     },
     /// The message's blocks are a prefix of the requested range.
-    RepairResponse,
+    RepairResponse {
+        spanning_nodes: Vec<(NodePosition, Hash)>,
+    },
     /// The message encloses encoded messages instead of blocks, and its own header is unused.
     Relay(RelayBody),
     /// Asks for an answer with `sent_at`, a time on the sender's clock. Both headers are unused.
@@ -162,6 +165,32 @@ pub(crate) enum Body {
     Serving {
         round: u64,
     },
+    Outline(OutlineBody),
+}
+
+/// A step in the transfer of an encoded [`veract_log_store::LaneOutline`].
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum OutlineBody {
+    /// Leader to follower: a copy of each of these lanes that ends below its height needs the outline.
+    Offer(Vec<(LaneId, Height)>),
+    Request {
+        lane: LaneId,
+        offset: u64,
+    },
+    Part {
+        description: OutlineDescription,
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OutlineDescription {
+    pub lane: LaneId,
+    pub height: Height,
+    /// The size and hash of the encoding.
+    pub byte_count: u64,
+    pub hash: Hash,
 }
 
 /// A step on the path of an append through a relay.

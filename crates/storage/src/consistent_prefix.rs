@@ -3,18 +3,20 @@
 //! Each Raft log ends where its own replica had got to. A block depends on the registry records that
 //! it names, and on the source slots of its deliveries.
 
+mod orphans;
+
 use std::{
-    collections::{BTreeMap, BTreeSet, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
 use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{
-    Block, Cut, EntryFlags, Generation, HashedBlock, Height, LaneHead, LaneId, Message, NodeId,
-    ProcessId, PublicKey, RecoveryEpoch, Registry, RegistryUpdate, Result, SECOND, Slot, Timestamp,
-    ensure, get_first_term, get_term_epoch,
+    Cut, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId, PublicKey, Registry,
+    RegistryUpdate, Result, SECOND, Timestamp, ensure,
 };
 
+pub use self::orphans::AmbiguousOrphan;
 use crate::{
     LaneStateMachine,
     cuts::{CutLog, has_head, read_last_cut},
@@ -45,9 +47,6 @@ pub struct LanePrefix<'a> {
 
 /// A lane of an image, and the key of the node that stored it, if that is known.
 type LaneCopy<'a> = (&'a StoreImage, LaneId, Option<PublicKey>);
-
-/// The lowest height that each other lane must have; `Height::MAX` if no height suffices.
-type Dependencies = BTreeMap<LaneId, Height>;
 
 impl<'a> Prefix<'a> {
     /// Selects among `copies` of lanes, and leaves out the blocks that name registry records which the
@@ -88,100 +87,6 @@ impl<'a> Prefix<'a> {
         Ok(prefix)
     }
 
-    /// Also leaves out the blocks with a delivery whose source slot is not in the prefix. A lane
-    /// without a copy counts as empty. Blocking.
-    pub fn exclude_orphaned_deliveries(&mut self) -> Result<()> {
-        // No cut covers such a block, and neither does the first cut over the whole logs of release 0.1.
-        if self.registry.parameters().has_cuts()
-            && (self.has_generation() || self.count_excluded_blocks() == 0)
-        {
-            return Ok(());
-        }
-        let data_lanes = Vec::from_iter(self.registry.parameters().lanes());
-        // A copy that missed a recovery may hold abandoned blocks from where that left the other lanes.
-        let copies = data_lanes.iter().filter_map(|lane| self.lanes.get(lane));
-        let shared_epoch = copies.map(|selected| get_last_epoch(&selected.log)).min();
-        let first_unshared_term = match shared_epoch {
-            Some(epoch) if !self.registry.parameters().has_cuts() => get_first_term(epoch + 1),
-            _ => u64::MAX,
-        };
-        let mut dependencies = BTreeMap::<(LaneId, Height), Dependencies>::new();
-        loop {
-            let mut end_time = Timestamp::MAX;
-            for lane in &data_lanes {
-                let end = self.lanes.get(lane).map(|selected| {
-                    let height = selected.height.min(selected.final_height);
-                    let log = &selected.log;
-                    read_time(log, height.min(log.find_height_before_term(first_unshared_term)))
-                });
-                end_time = end_time.min(end.transpose()?.unwrap_or(0));
-            }
-            let mut has_changed = false;
-            for lane in &data_lanes {
-                let Some(LanePrefix { log, height, .. }) = self.lanes.get(lane) else { continue };
-                let (mut limit, log) = (*height, log.clone());
-                for height in (1..=limit).rev() {
-                    if let Entry::Vacant(entry) = dependencies.entry((*lane, height)) {
-                        let Some(block) = read_remaining_block(&log, height)? else { continue };
-                        if block.metadata.time.saturating_add(MAX_CLOCK_DIFFERENCE) < end_time {
-                            break;
-                        }
-                        entry.insert(self.list_dependencies(&block)?);
-                    }
-                    let is_missing = |(source, required): (&LaneId, &Height)| {
-                        self.lanes.get(source).is_none_or(|source| source.height < *required)
-                    };
-                    if dependencies[&(*lane, height)].iter().any(is_missing) {
-                        (limit, has_changed) = (height - 1, true);
-                    }
-                }
-                self.lanes.entry(*lane).and_modify(|selected| selected.height = limit);
-            }
-            if !has_changed
-                && !self.exclude_older_orphans(shared_epoch.unwrap_or(0), &dependencies)?
-            {
-                return Ok(());
-            }
-        }
-    }
-
-    /// Checks the blocks since the recovery of `epoch` that are not among `checked`, because the times
-    /// of two Raft logs can differ by hours. Returns whether it has shortened a lane.
-    ///
-    /// A network runs on with deliveries from segments whose loss was accepted, and releases without
-    /// recovery epochs did so after any loss. Those do not end the prefix.
-    fn exclude_older_orphans(
-        &mut self,
-        epoch: RecoveryEpoch,
-        checked: &BTreeMap<(LaneId, Height), Dependencies>,
-    ) -> Result<bool> {
-        let parameters = *self.registry.parameters();
-        let mut has_changed = false;
-        for lane in parameters.lanes().filter(|_| !parameters.has_cuts()) {
-            let Some(LanePrefix { log, height, .. }) = self.lanes.get(&lane) else { continue };
-            let mut limit = *height;
-            let heights = log.find_height_before_term(get_first_term(epoch)) + 1..=limit;
-            for height in heights.filter(|height| !checked.contains_key(&(lane, *height))) {
-                let Some(block) = read_remaining_block(log, height)? else { continue };
-                // This flag is as old as recovery epochs.
-                if !block.entries().any(|entry| entry.flags.contains(EntryFlags::ARRIVAL_ORDER)) {
-                    continue;
-                }
-                let is_missing = |(source, required): (&LaneId, &Height)| {
-                    self.lanes.get(source).is_none_or(|source| {
-                        source.height < *required && source.log.get_damaged_ranges().is_empty()
-                    })
-                };
-                if self.list_dependencies(&block)?.iter().any(is_missing) {
-                    (limit, has_changed) = (height - 1, true);
-                    break;
-                }
-            }
-            self.lanes.entry(lane).and_modify(|selected| selected.height = limit);
-        }
-        Ok(has_changed)
-    }
-
     /// Returns the number of blocks that the selected copies have beyond the prefix.
     pub fn count_excluded_blocks(&self) -> u64 {
         self.lanes.values().map(|lane| lane.log.get_last_height() - lane.height).sum()
@@ -194,44 +99,6 @@ impl<'a> Prefix<'a> {
             return Ok(height);
         }
         Ok(self.find_last_cut()?.1.map_or(0, |cut| cut.heads[usize::from(lane.0)].height))
-    }
-
-    fn list_dependencies(&self, block: &Block) -> Result<Dependencies> {
-        let mut last_slots = BTreeMap::<ProcessId, Slot>::new();
-        for entry in block.entries() {
-            if let Message::Delivery(delivery) = &entry.message {
-                let slot = last_slots.entry(delivery.source).or_default();
-                *slot = delivery.source_slot.max(*slot);
-            }
-        }
-        let mut dependencies = Dependencies::new();
-        for (process, slot) in last_slots {
-            let lane = self.registry.get_lane(process.shard());
-            if lane == block.metadata.lane {
-                continue;
-            }
-            let height = match self.lanes.get(&lane) {
-                Some(source) => (source.image.find_slot_height(lane, process, slot))
-                    .map_err(convert_store_error)?
-                    .filter(|height| {
-                        *height <= source.final_height
-                            && self.is_in_history_of(block, &source.log, *height)
-                    }),
-                None => None,
-            };
-            let required = dependencies.entry(lane).or_default();
-            *required = height.unwrap_or(Height::MAX).max(*required);
-        }
-        Ok(dependencies)
-    }
-
-    /// Whether block `height` of the lane `source` is known to be in the history of `block`, and is not
-    /// another one that binds the same slots. Under cuts, the cuts show that.
-    fn is_in_history_of(&self, block: &Block, source: &LaneLog, height: Height) -> bool {
-        let source_epochs =
-            get_term_epoch(source.get_term(height).unwrap_or(0))..=get_last_epoch(source);
-        self.registry.parameters().has_cuts()
-            || source_epochs.contains(&get_term_epoch(block.metadata.term))
     }
 
     /// Whether a cut has committed the lanes. Before that, the first cut finds their closed prefix.
@@ -386,21 +253,10 @@ fn find_registry_limit(log: &LaneLog, lane: LaneId, registry: &Registry) -> Resu
     Ok(limit)
 }
 
-fn get_last_epoch(log: &LaneLog) -> RecoveryEpoch {
-    get_term_epoch(log.get_term(log.get_last_height()).unwrap_or(0))
-}
-
 /// Returns `None` if the loss of the block at `height` was accepted.
 fn read_remaining_block(log: &LaneLog, height: Height) -> Result<Option<Arc<HashedBlock>>> {
     match log.read_block(height) {
         Err(error) if log.is_accepted_loss(&error) => Ok(None),
         block => block.map(Some).map_err(convert_store_error),
-    }
-}
-
-fn read_time(log: &LaneLog, height: Height) -> Result<Timestamp> {
-    match height {
-        0 => Ok(0),
-        _ => Ok(log.read_block(height).map_err(convert_store_error)?.metadata.time),
     }
 }

@@ -22,11 +22,11 @@ pub fn plan_denial(
     state: &mut StateReader,
 ) -> Result<Step> {
     let OriginClaim { process, origin, .. } = claim;
-    state.read(1, |state_machine| state_machine.state.get_shard(process.shard()).map(drop))?;
+    let last_slot = state.read_head(process)?.slot;
     let membership = require_membership(state.lane.get_replica_state().membership)?;
     let denial = OriginDenial { claim, membership };
     state.defer_step(Step::Read(Box::new(move |reader| {
-        let recorded = reader.list_checkpoints(process, origin.slot..=origin.slot)?;
+        let recorded = reader.read_all_checkpoints(process, last_slot, origin.slot)?;
         ensure!(
             recorded.len() < MAX_LISTED_CHECKPOINTS
                 && recorded

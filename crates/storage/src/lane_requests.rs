@@ -189,6 +189,11 @@ impl LaneRequests {
                     self.process_ranking.find_processes(state, &registry, now, first, owner)?;
                 state.defer_step(Response::Processes(processes))
             }
+            Request::ListHeads { first } => {
+                let heads =
+                    self.process_ranking.find_heads(state, &registry, now, first, |_| true)?;
+                state.defer_step(Response::Processes(heads))
+            }
             Request::WaitForSlot { process, slot } => {
                 // The slot's commit must not fall between the read and the subscription.
                 self.set_waiting(true);

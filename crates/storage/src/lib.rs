@@ -37,7 +37,7 @@ mod stored_registry;
 
 pub use completion::Completion;
 use completion::Context;
-pub use consistent_prefix::{LanePrefix, Prefix};
+pub use consistent_prefix::{AmbiguousOrphan, LanePrefix, Prefix};
 pub use input::{Input, verify_scheduler_signatures};
 pub use machine::StorageMachine;
 pub use role::StorageRole;

@@ -50,13 +50,29 @@ impl ProcessRanking {
         first: ProcessId,
         owner: Option<PublicKey>,
     ) -> Result<Vec<(ProcessId, Head)>> {
-        let (head_count, owned_count) = state.read(1, |state_machine| {
+        let owned_count = state.read(1, |state_machine| {
             let shard = state_machine.state.get_shard(first.shard())?;
-            Ok((shard.process_count(), owner.map(|owner| shard.get_process_count(&owner))))
+            Ok(owner.map(|owner| shard.get_process_count(&owner)))
         })?;
         if owned_count == Some(0) {
             return Ok(Vec::new());
         }
+        let is_match = |head: &Head| head.is_spawned && (owner.is_none() || head.owner == owner);
+        self.find_heads(state, registry, now, first, is_match)
+    }
+
+    /// Returns one page of the ids in the shard of `first`, from it on, whose head `is_match`.
+    pub fn find_heads(
+        &mut self,
+        state: &mut StateReader,
+        registry: &Registry,
+        now: Instant,
+        first: ProcessId,
+        is_match: impl Fn(&Head) -> bool,
+    ) -> Result<Vec<(ProcessId, Head)>> {
+        let head_count = state.read(0, |state_machine| {
+            Ok(state_machine.state.get_shard(first.shard())?.process_count())
+        })?;
         ensure!(
             now >= self.next_search_at,
             Overloaded,
@@ -67,7 +83,7 @@ impl ProcessRanking {
         state.scan_heads(
             registry.parameters().get_shard_index(first.shard()),
             |process, head| {
-                if process >= first && head.is_spawned && (owner.is_none() || head.owner == owner) {
+                if process >= first && is_match(head) {
                     matches.push(process);
                 }
             },

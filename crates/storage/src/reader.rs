@@ -8,7 +8,7 @@ use veract_protocol::{
     Assignment, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint, Cursor,
     Entry, Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate,
     LaneProof, LogPage, MessageId, NodeId, ProcessId, Record, RecordKey, RecordProof, Registry,
-    RegistryUpdate, RegistryVersion, Result, ShardId, Signed, Slot,
+    RegistryUpdate, RegistryVersion, Result, ShardId, Signed, Slot, ensure,
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
 };
 
@@ -21,6 +21,13 @@ pub const MAX_LISTED_CHECKPOINTS: usize = 256;
 /// Every store failure is retryable at another replica.
 pub fn convert_store_error(error: StoreError) -> Error {
     Error::Unavailable(error.to_string())
+}
+
+/// Another replica may have the index of `heights`.
+fn describe_unknown(item: &str, heights: &RangeInclusive<Height>) -> Error {
+    Error::Unavailable(format!(
+        "{item} may be in blocks whose loss an operator has accepted, such as heights {heights:?}"
+    ))
 }
 
 /// A view of one lane up to a certificate.
@@ -88,14 +95,14 @@ impl Reader {
         let (mut answers, mut byte_count, mut has_uncertified) = (Vec::new(), 0, false);
         for &EntryRange { process, first_slot, last_slot, log_hash } in ranges {
             let heights = self.log.find_heights(process, last_slot, last_slot, 1);
-            let last_height = heights.map_err(convert_store_error)?.pop();
+            let last_height = self.ignore_accepted_loss(heights)?.pop();
             if last_height.is_none_or(|height| height > self.height()) {
                 has_uncertified |= last_height.is_some();
                 answers.push(Vec::new());
                 continue;
             }
             let entries = self.log.read_entries(process, first_slot, last_slot, TARGET_BATCH_BYTES);
-            let entries = entries.map_err(convert_store_error)?;
+            let entries = self.ignore_accepted_loss(entries)?;
             let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
             byte_count += entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>();
             answers.push(if last_hash == Some(log_hash) { entries } else { Vec::new() });
@@ -140,21 +147,36 @@ impl Reader {
         Ok(proof.map(|proof| BlockRange { blocks, proof }))
     }
 
+    /// `target` is the message's process with its last slot, if the caller knows it.
     pub fn find_assignment(
         &self,
         message_id: MessageId,
-        process: Option<ProcessId>,
+        target: Option<(ProcessId, Slot)>,
     ) -> Result<Assignment> {
-        let height = self.find_message_height(message_id, process)?;
+        let process = target.map(|(process, _)| process);
+        let height =
+            self.find_or_exclude(target, || self.find_message_height(message_id, process))?;
         let assignment = self.prove_entry(height, |entry| entry.message_id() == message_id)?;
         assignment.ok_or_else(|| Error::NotFound(format!("message {message_id}")))
     }
 
-    /// Returns the slot of each message that is certified.
+    /// Returns the slot of each message that is certified and can be found. `None` proves nothing.
     pub fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
         let locations = self.log.find_slots(messages).map_err(convert_store_error)?;
         let get_slot = |(height, slot)| (height <= self.height()).then_some(slot);
         Ok(locations.into_iter().map(|location| location.and_then(get_slot)).collect())
+    }
+
+    /// Returns the slot of `message_id` in the log of `process`, which ends at `last_slot`. `None`
+    /// means that it has none.
+    pub fn find_message_slot(
+        &self,
+        process: ProcessId,
+        last_slot: Slot,
+        message_id: MessageId,
+    ) -> Result<Option<Slot>> {
+        let find_slot = || Ok(self.find_slots(&[(process, message_id)])?.pop().flatten());
+        self.find_or_exclude(Some((process, last_slot)), find_slot)
     }
 
     pub fn read_grant(&self, hash: Hash) -> Result<CertifiedGrant> {
@@ -186,16 +208,13 @@ impl Reader {
         let mut keys = RecordKey::for_checkpoint(process, *slots.start(), 0)
             ..=RecordKey::for_checkpoint(process, *slots.end(), Height::MAX);
         let mut checkpoints = Vec::new();
-        let is_lost = |height| {
-            self.log.read_block(height).is_err_and(|error| self.log.is_accepted_loss(&error))
-        };
         loop {
             let first_key = *keys.start();
             let records = self.find_records(keys.clone(), MAX_LISTED_CHECKPOINTS)?;
             let is_last_page = records.len() < MAX_LISTED_CHECKPOINTS;
             for (key, height) in records {
                 match self.read_checkpoints(key, height) {
-                    Err(_) if is_lost(height) => keys = key..=*keys.end(),
+                    Err(_) if self.log.is_block_lost(height) => keys = key..=*keys.end(),
                     found => checkpoints.extend(found?),
                 }
             }
@@ -204,6 +223,34 @@ impl Reader {
                 return Ok(checkpoints);
             }
         }
+    }
+
+    /// Returns every checkpoint at `slot` of `process`, whose log ends at `last_slot`, or at least
+    /// [`MAX_LISTED_CHECKPOINTS`]. Unlike [`Self::list_checkpoints`], it fails if one may be lost.
+    pub fn read_all_checkpoints(
+        &self,
+        process: ProcessId,
+        last_slot: Slot,
+        slot: Slot,
+    ) -> Result<Vec<CountedCheckpoint>> {
+        // A checkpoint's record follows the block of its slot.
+        let check_index = || {
+            let loss = self.log.list_unindexed_losses().map_err(convert_store_error)?.pop();
+            let Some(heights) = loss.filter(|_| slot <= last_slot) else { return Ok(()) };
+            let slot_heights = self.log.find_heights(process, slot, slot, 1);
+            match self.ignore_accepted_loss(slot_heights)?.first() > Some(heights.end()) {
+                true => Ok(()),
+                false => Err(describe_unknown("a checkpoint's record", &heights)),
+            }
+        };
+        check_index()?;
+        let [first_key, last_key] =
+            [0, Height::MAX].map(|height| RecordKey::for_checkpoint(process, slot, height));
+        let mut checkpoints = Vec::new();
+        for (key, height) in self.find_records(first_key..=last_key, MAX_LISTED_CHECKPOINTS)? {
+            checkpoints.extend(self.read_checkpoints(key, height)?);
+        }
+        check_index().map(|()| checkpoints)
     }
 
     /// Returns the record of the last certified checkpoint at `slot`, revoked or not.
@@ -231,15 +278,18 @@ impl Reader {
         includes_uncertified: bool,
     ) -> Result<Option<CountedCheckpoint>> {
         let first_key = RecordKey::for_checkpoint(process, 0, 0);
-        let mut last_key = RecordKey::for_checkpoint(process, slot, Height::MAX);
+        let mut end_key = RecordKey::for_checkpoint(process, slot, Height::MAX);
         while let Some((key, height)) =
-            self.log.find_last_record(first_key..=last_key).map_err(convert_store_error)?
+            self.log.find_last_record(first_key..end_key).map_err(convert_store_error)?
         {
+            end_key = key;
+            if self.log.is_block_lost(height) {
+                continue;
+            }
             let Some(counted) = self.read_checkpoints(key, height)?.pop() else { break };
             if !registry.is_revoked(&counted) && (includes_uncertified || height <= self.height()) {
                 return Ok(Some(counted));
             }
-            last_key = RecordKey::for_checkpoint(process, counted.checkpoint.slot, height - 1);
         }
         Ok(None)
     }
@@ -250,8 +300,7 @@ impl Reader {
         unit: NodeId,
         after_height: Height,
     ) -> Result<Vec<(Height, Signed<Cursor>)>> {
-        // Without cursors, a unit only repeats more work.
-        if after_height >= self.height() || self.log.is_index_lost() {
+        if after_height >= self.height() {
             return Ok(Vec::new());
         }
         let get_keys = |is_full, first| {
@@ -301,6 +350,37 @@ impl Reader {
         let proof = last.location.clone().into_proof(self.prove_blocks(height..=height)?);
         let records = certified.iter().map(|located| located.record.clone()).collect();
         Ok(Some(RegistryUpdate { base_version, records, proof }))
+    }
+
+    /// Returns the result of `find`, which looks for a message of `target`: a process with its last
+    /// slot, or any. Fails instead of returning `None` if lost blocks without an index may hold it.
+    fn find_or_exclude<T>(
+        &self,
+        target: Option<(ProcessId, Slot)>,
+        find: impl Fn() -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
+        let list_losses = || self.log.list_unindexed_losses();
+        let (losses, found) = (list_losses(), find()?);
+        if found.is_some() {
+            return Ok(found);
+        }
+        let is_indexed =
+            |(process, last_slot)| self.log.check_slots_indexed(process, last_slot).is_ok();
+        let losses = losses.map_err(convert_store_error)?;
+        let is_excluded = losses.is_empty() || target.is_some_and(is_indexed);
+        ensure!(list_losses().as_ref() == Ok(&losses), Unavailable, "the index has changed");
+        match losses.last().filter(|_| !is_excluded) {
+            Some(heights) => Err(describe_unknown("the message", heights)),
+            None => Ok(None),
+        }
+    }
+
+    /// Returns no items in place of those that need an accepted loss.
+    fn ignore_accepted_loss<T>(&self, result: Result<Vec<T>, StoreError>) -> Result<Vec<T>> {
+        match result {
+            Err(error) if self.log.is_accepted_loss(&error) => Ok(Vec::new()),
+            result => result.map_err(convert_store_error),
+        }
     }
 
     fn read_block(&self, height: Height) -> Result<Arc<HashedBlock>> {
@@ -378,7 +458,10 @@ impl Reader {
 
     /// Returns the block and record index of the certified record with `key`.
     fn read_record(&self, key: RecordKey) -> Result<Option<(Arc<HashedBlock>, usize)>> {
-        let Some((_, height)) = self.find_records(key..=key, 1)?.pop() else { return Ok(None) };
+        // A module is uploaded again after the loss of its blob.
+        let records = self.find_records(key..=key, MAX_BATCH_ITEMS)?;
+        let record = records.iter().min_by_key(|(_, height)| self.log.is_block_lost(*height));
+        let Some(&(_, height)) = record else { return Ok(None) };
         let block = self.read_block(height)?;
         let index = block.records.iter().position(|record| record.get_key(height) == Some(key));
         Ok(index.map(|index| (block, index)))

@@ -53,7 +53,7 @@ pub fn plan_report(
     };
     let sign_report = Step::Read(Box::new(move |reader| {
         let message_slot = match query.process.zip(query.message_id) {
-            Some(message) => reader.find_slots(&[message])?.pop().flatten(),
+            Some((process, id)) => reader.find_message_slot(process, report.last_slot, id)?,
             None => None,
         };
         let report = Signed::new(&node.identity, LaneReport { message_slot, ..report });

@@ -38,6 +38,7 @@ pub fn accepts_committed_state(request: &Request) -> bool {
             | Request::WaitForSlot { .. }
             | Request::ListProcesses { .. }
             | Request::FindProcesses { .. }
+            | Request::ListHeads { .. }
             | Request::ReadLog { .. }
             | Request::FindMessage { .. }
             | Request::GetBlob(_)
@@ -115,8 +116,10 @@ pub fn plan_request(
             reader.read_blocks(first_height..=last_height).map(Response::Blocks)
         }),
         Request::FindMessage { message_id, process } => {
+            let head = process.map(|process| state.read_head(process)).transpose()?;
+            let target = process.zip(head.map(|head| head.slot));
             state.defer_step(read_response(move |reader| {
-                Ok(Response::Assignment(reader.find_assignment(message_id, process)?.into()))
+                Ok(Response::Assignment(reader.find_assignment(message_id, target)?.into()))
             }))?
         }
         Request::FindSlots(messages) => {

@@ -158,7 +158,7 @@ pub struct SharedLane {
     pub state_machine: RwLock<LaneStateMachine>,
     pub view: Mutex<LaneView>,
     replica: Arc<Mutex<ReplicaState>>,
-    node_id: NodeId,
+    pub node_id: NodeId,
 }
 
 impl SharedLane {

@@ -7,7 +7,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use veract_log_store::LaneLog;
+use veract_log_store::{LaneLog, LaneOutline};
 use veract_protocol::{
     Block, BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Record, Registry,
     RegistryVersion, Result,
@@ -164,6 +164,21 @@ impl LaneStateMachine {
         }
         self.is_current = true;
         Ok(())
+    }
+
+    /// Installs `outline` in the log of node `node`, and starts again from what the log then holds.
+    /// Blocking.
+    pub fn install_outline(
+        &mut self,
+        registry: &Registry,
+        node: NodeId,
+        outline: LaneOutline,
+    ) -> Result<()> {
+        let lane = self.lane();
+        ensure!(outline.has_snapshot(), Unavailable, "the leader has no snapshot of lane {lane}");
+        let result = self.log.install_outline(outline).map_err(convert_store_error);
+        *self = Self::open(self.log.clone(), registry, lane, node)?;
+        result.and(self.replay_log())
     }
 
     pub fn is_current(&self) -> bool {
@@ -357,7 +372,8 @@ impl LaneStateMachine {
         })
     }
 
-    fn begin_snapshot(&mut self) {
+    /// Makes a snapshot of the present state due.
+    pub fn begin_snapshot(&mut self) {
         self.bytes_since_snapshot = 0;
         self.pending_snapshot =
             Some(PendingSnapshot { copy: self.state.begin_copy(), accounted_bytes: 0 });

@@ -11,12 +11,13 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::anyhow;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file, read_registry};
 use veract_log_store::{RESTORE_MARKER_NAME, ReadOnlyDisk, StoreImage, copy_lanes, copy_store};
 use veract_protocol::{LaneId, NodeRole, PublicKey, RecoveryEpoch, Registry};
-use veract_storage::Prefix;
+use veract_storage::{AmbiguousOrphan, Prefix};
 
 use self::ownership::transfer_ownership;
 use self::registry::LatestRegistry;
@@ -50,6 +51,18 @@ pub struct Arguments {
     /// the blocks that depend on the rest of it
     #[arg(long)]
     allow_incomplete: bool,
+    /// What to do with an old delivery whose source slot is not found. Give every node the same
+    /// value [default: refuse, and name the delivery]
+    #[arg(long, value_name = "ACTION")]
+    orphans: Option<OrphanAction>,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum OrphanAction {
+    /// The network has run with it since an earlier loss
+    Keep,
+    /// The backup of its source lane is too old, so leave out the blocks from that delivery on
+    Exclude,
 }
 
 struct Backup {
@@ -100,7 +113,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let own_lanes = list_node_lanes(&latest.registry, &key).unwrap_or(all_lanes.clone());
     let mut heights = BTreeMap::new();
     if missing_lanes.is_empty() || arguments.allow_incomplete {
-        prefix.exclude_orphaned_deliveries().or_check_failed()?;
+        let excludes_ambiguous = arguments.orphans == Some(OrphanAction::Exclude);
+        let orphans = prefix.exclude_orphaned_deliveries(excludes_ambiguous).or_check_failed()?;
+        if arguments.orphans.is_none() && !orphans.is_empty() {
+            return Err(describe_orphans(&orphans, &prefix));
+        }
         heights.extend(missing_lanes.iter().map(|lane| (*lane, 0)));
     } else {
         check_missing_lanes(&missing_lanes, &own_lanes, &latest.registry)?;
@@ -156,6 +173,24 @@ fn open_backups(
         Reverse((*node_key == Some(*key)).then(|| record.heights.values().sum::<u64>()))
     });
     Ok(backups)
+}
+
+fn describe_orphans(orphans: &[AmbiguousOrphan], prefix: &Prefix) -> Failure {
+    let describe_orphan = |AmbiguousOrphan { lane, height, time, source, source_slot }: &_| {
+        format!(
+            "block {height} of {} in lane {lane}, of {}, has a delivery from slot {source_slot} of \
+             process {source}, which is not found in lane {}",
+            prefix.lanes[lane].height,
+            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(*time)),
+            prefix.registry.get_lane(source.shard())
+        )
+    };
+    Failure::check_failed(anyhow!(
+        "{}. Add later backups of the source lanes if you have any. If the network went on after a \
+         loss at that time, pass `--orphans keep`. Otherwise pass `--orphans exclude`, which leaves \
+         out that block and all that follow from it. Give every node the same option",
+        Vec::from_iter(orphans.iter().map(describe_orphan)).join("; ")
+    ))
 }
 
 /// Allows backups without `missing_lanes` only if those are other nodes' lanes, and have leaders.

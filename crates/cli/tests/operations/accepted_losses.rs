@@ -97,18 +97,62 @@ fn units_become_ready_after_an_accepted_loss_of_a_segment_and_its_index() {
     let neighbor = spawn_in_lane(&cluster, &user, lane);
     assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
 
-    // Known issue: no later segment is indexed either, so its slots are unreadable once sealed.
     (0..2).for_each(|_| seal_first_segment(&cluster, &user, &process));
     let third_segment =
         path.join(format!("data/storage-0/lane-{lane}/segments/0000000002.segment"));
     wait_until("the second segment is committed", || third_segment.exists());
-    let log = user.build_command(&format!("log {neighbor} --timeout 5")).output().unwrap();
-    assert!(matches!(log.status.code(), Some(0 | 3)), "{log:?}");
-    expect_failure!(assert!(log.status.success(), "{log:?}"));
+    assert_eq!(user.run_lines(&format!("log {neighbor} --timeout 90")).len(), 2);
     wait_until("the status names the lost blocks", || {
         let status = user.build_command("network status").output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains("blocks_lost")
     });
+}
+
+#[test]
+fn empty_disks_are_refilled_after_an_accepted_loss() {
+    for replication_factor in [None, Some(3)] {
+        let cluster = start_cluster(Layout { replication_factor, ..SMALL_LAYOUT });
+        let user = User::new(&cluster);
+        let (path, process) = (user.directory, user.spawn_process("example:counter --wait"));
+        let lane = get_lane(&cluster, &process);
+        seal_first_segment(&cluster, &user, &process);
+        accept_loss_of_first_segment(&cluster, &user, lane);
+        run_json(path, "cluster up --dir . --timeout 90");
+        let neighbor = spawn_in_lane(&cluster, &user, lane);
+        for name in list_storage_names(&cluster) {
+            cluster.kill_node(&name).unwrap();
+            fs::remove_dir_all(path.join("data").join(name)).unwrap();
+            run_json(path, "cluster up --dir . --timeout 90");
+        }
+        assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
+        assert_eq!(user.run_lines(&format!("verify {neighbor}"))[0]["valid"], true);
+        let backup = run_json(path, "backup --config nodes/storage-0/node.toml --out saved");
+        assert_eq!(backup["lost_heights"][lane.to_string()][0][0], 1, "{backup}");
+    }
+}
+
+#[test]
+fn module_in_an_accepted_loss_can_be_uploaded_again() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    user.spawn_process("example:counter --wait");
+    for index in 0..10 {
+        // A custom section of 4 MiB with an empty name.
+        let section = [&[0, 0x80, 0x80, 0x80, 2, 0][..], &vec![index; (4 << 20) - 1]].concat();
+        let module = [veract_examples::COUNTER.bytes, &section].concat();
+        fs::write(user.directory.join("large.wasm"), module).unwrap();
+        user.spawn_process("large.wasm --timeout 90");
+    }
+    wait_for_seal(&cluster, LaneId::CONTROL);
+    accept_loss_of_first_segment(&cluster, &user, LaneId::CONTROL);
+    run_json(user.directory, "cluster up --dir . --timeout 90");
+    let process = user.spawn_process("example:counter --wait --timeout 90");
+    assert_eq!(user.run_lines(&format!("verify {process}"))[0]["valid"], true);
+}
+
+fn list_storage_names(cluster: &Cluster) -> Vec<String> {
+    let names = cluster.nodes().into_iter().map(|node| node.name);
+    names.filter(|name| name.starts_with("storage")).collect()
 }
 
 fn get_lane(cluster: &Cluster, process: &str) -> LaneId {
@@ -126,29 +170,45 @@ fn kill_units(cluster: &Cluster) {
 
 /// Sends messages to `process` until its lane has a sealed segment and a snapshot.
 fn seal_first_segment(cluster: &Cluster, user: &User, process: &str) {
-    let (data, lane) = (user.directory.join("data/storage-0"), get_lane(cluster, process));
     fs::write(user.directory.join("payload"), vec![0; 1 << 20]).unwrap();
     let arguments = format!("send {process} --data-file payload --timeout 90");
     (0..40).for_each(|_| drop(user.run_lines(&arguments)));
-    // The segment's file exists before the manifest commits it. Its removal until then is no loss.
-    let names = [format!("manifests/{lane}.manifest"), format!("lane-{lane}/snapshot")];
-    wait_until("a manifest and a snapshot exist", || {
-        names.iter().all(|name| data.join(name).exists())
-    });
+    wait_for_seal(cluster, get_lane(cluster, process));
 }
 
-/// Leaves the storage node starting, with the saved data loss override.
+fn wait_for_seal(cluster: &Cluster, lane: LaneId) {
+    // The segment's file exists before the manifest commits it. Its removal until then is no loss.
+    let names = [format!("manifests/{lane}.manifest"), format!("lane-{lane}/snapshot")];
+    for node in list_storage_names(cluster) {
+        let data = cluster.directory().0.join("data").join(node);
+        wait_until("a manifest and a snapshot exist", || {
+            names.iter().all(|name| data.join(name).exists())
+        });
+    }
+}
+
+/// Leaves the storage nodes starting, with the saved acceptance.
 fn accept_loss_of_first_segment(cluster: &Cluster, user: &User, lane: LaneId) {
-    let directory = user.directory.join(format!("data/storage-0/lane-{lane}"));
-    cluster.kill_node("storage-0").unwrap();
-    fs::remove_file(directory.join("segments/0000000000.segment")).unwrap();
-    cluster.start_node("storage-0").unwrap();
-    wait_until("the node has saved the data loss override", || {
-        user.build_command(DATA_LOSS_OVERRIDE_COMMAND).output().unwrap();
-        directory.join("accepted-losses").exists()
+    let names = list_storage_names(cluster);
+    let get_directory = |name| user.directory.join(format!("data/{name}/lane-{lane}"));
+    for name in &names {
+        cluster.kill_node(name).unwrap();
+        fs::remove_file(get_directory(name).join("segments/0000000000.segment")).unwrap();
+    }
+    names.iter().for_each(|name| cluster.start_node(name).unwrap());
+    wait_until("the nodes have saved the acceptance", || {
+        let mut waiting =
+            names.iter().filter(|name| !get_directory(name).join("accepted-losses").exists());
+        let accept_loss = |name| {
+            let arguments =
+                format!("network accept-data-loss --config nodes/{name}/node.toml --yes");
+            user.build_command(&arguments).output().unwrap();
+        };
+        waiting.clone().for_each(accept_loss);
+        waiting.next().is_none()
     });
-    cluster.kill_node("storage-0").unwrap();
-    cluster.start_node("storage-0").unwrap();
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    names.iter().for_each(|name| cluster.start_node(name).unwrap());
 }
 
 fn continue_after_segment_loss(layout: Layout, create_process: fn(&User) -> String) {

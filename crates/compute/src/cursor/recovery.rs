@@ -241,8 +241,8 @@ async fn fetch_head_slots(
     Ok((head_slots, fetch_height(io, replica, required_height).await?))
 }
 
-/// Returns the last slots of all processes of `shards`, and the two heights between which they were
-/// read. Both are at least `required_height`.
+/// Returns the last slots of all ids of `shards`, and the two heights between which they were read.
+/// Both are at least `required_height`. An id without a spawn may owe failure replies.
 async fn fetch_all_heads(
     io: &Io,
     shards: &[ShardId],
@@ -254,7 +254,7 @@ async fn fetch_all_heads(
     let mut page_starts =
         Vec::from_iter(shards.iter().map(|shard| ProcessId::new(*shard, Hash::ZERO)));
     while let Some(first) = page_starts.pop() {
-        let request = Request::FindProcesses { first, owner: None };
+        let request = Request::ListHeads { first };
         let response =
             storage::request_from_node(io, io.lane, replica, request, REQUEST_TIMEOUT).await;
         // A replica spaces out its searches.

@@ -202,6 +202,25 @@ fn load_beside_lagging_replicas(indexes: std::ops::Range<usize>) -> u64 {
 }
 
 #[test]
+fn id_without_a_spawn_sends_its_failure_reply_although_the_feed_is_lost() {
+    let mut harness = Harness::new();
+    let source = harness.spawn_process("owner", 0);
+    let target = ProcessId::new(ShardId(1), hash_object(b"never spawned"));
+    harness.run_for(SECOND);
+    harness.list_units().into_iter().for_each(|unit| harness.stop_unit(unit));
+    harness.send_command(source, &format!("send {target}; request-reply"));
+    let (_, mut slots) = harness.replay_log(source, 2);
+    let (_, request) = slots.pop().unwrap().deliveries.remove(0);
+    harness.backend.schedule_messages(vec![Message::Delivery(request)]);
+    assert_eq!(harness.get_head_slot(target), 1);
+    harness.lost_height =
+        harness.backend.get_status(harness.registry().get_lane(ShardId(1))).height;
+    harness.restart_all_units();
+    harness.run_until(5 * SECOND, |harness| harness.get_head_slot(source) == 3);
+    harness.check_exactly_once();
+}
+
+#[test]
 fn outboxes_are_delivered_although_the_feed_since_the_last_cursor_is_lost() {
     let mut harness = Harness::new();
     let [source, target] = [0, 1].map(|shard| harness.spawn_process("owner", shard));

@@ -141,6 +141,16 @@ impl Index {
         Some(count_covered_sources(&self.runs.read())).filter(|&source| source < source_count)
     }
 
+    /// Returns the intact runs, and in rising order the sources below `source_count` that they omit.
+    pub fn get_partial_runs(&self, source_count: u32) -> (Vec<Arc<Run>>, Vec<Range<u32>>) {
+        let runs = Vec::from_iter(self.get_runs().iter().filter(|run| !run.is_damaged()).cloned());
+        let starts = [0].into_iter().chain(runs.iter().map(|run| run.sources.end));
+        let ends = runs.iter().map(|run| run.sources.start.min(source_count)).chain([source_count]);
+        let gaps = starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty());
+        let gaps = gaps.collect();
+        (runs, gaps)
+    }
+
     pub fn needs_merge(&self, source_count: u32) -> bool {
         find_merge_inputs(&self.runs.read(), source_count).is_some()
     }

@@ -1,25 +1,50 @@
-//! The lost segments that an operator has given up. A restart keeps that data loss override, and a repair ends it.
+//! The lost segments that an operator has given up. A restart keeps that decision, and a repair ends it.
+//!
+//! A segment also holds the Merkle nodes that its blocks complete, and the proofs of other blocks need
+//! some of those. They are retained from its boundary nodes, and from the peaks in the manifest.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
-use veract_protocol::LaneId;
+use veract_protocol::{Hash, Height, LaneId};
 
 use super::LaneLog;
 use super::manifest::{Manifest, get_lane_path};
+use super::tree::{NodePosition, list_peak_positions, locate_node};
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 use crate::index::SourceId;
 
 const ACCEPTED_LOSSES_FORMAT: Format = Format { magic: *b"VRCT-LOS", version: 1 };
+const RETAINED_NODES_FORMAT: Format = Format { magic: *b"VRCT-NOD", version: 1 };
 const FILE_NAME: &str = "accepted-losses";
+const NODES_FILE_NAME: &str = "retained-nodes";
 
-fn read_accepted_losses(files: &Files, lane: LaneId) -> Result<BTreeSet<SourceId>> {
-    let name = get_lane_path(lane, FILE_NAME);
-    Ok(files.read_value(&name, ACCEPTED_LOSSES_FORMAT)?.unwrap_or_default())
+/// What a lane stores about its accepted losses.
+#[derive(Clone, Default, PartialEq)]
+pub(super) struct LossRecord {
+    pub segments: BTreeSet<SourceId>,
+    /// Merkle nodes of those segments.
+    pub nodes: BTreeMap<NodePosition, Hash>,
+}
+
+impl LossRecord {
+    fn read(files: &Files, lane: LaneId) -> Result<Self> {
+        let segments = files.read_value(&get_lane_path(lane, FILE_NAME), ACCEPTED_LOSSES_FORMAT)?;
+        let nodes =
+            files.read_value(&get_lane_path(lane, NODES_FILE_NAME), RETAINED_NODES_FORMAT)?;
+        Ok(Self { segments: segments.unwrap_or_default(), nodes: nodes.unwrap_or_default() })
+    }
+
+    pub fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
+        let Self { segments, nodes } = self;
+        files.write_value(&get_lane_path(lane, NODES_FILE_NAME), RETAINED_NODES_FORMAT, nodes)?;
+        files.write_value(&get_lane_path(lane, FILE_NAME), ACCEPTED_LOSSES_FORMAT, segments)
+    }
 }
 
 impl Manifest {
-    /// Returns whether `source` has the override for the loss of the segment `number`, and copies it.
+    /// Returns whether `source` has accepted the loss of the segment `number`, and copies that record.
     pub fn copy_accepted_loss(
         &self,
         source: &Files,
@@ -27,14 +52,10 @@ impl Manifest {
         lane: LaneId,
         number: u32,
     ) -> Result<bool> {
-        let losses = read_accepted_losses(source, lane)?;
-        let is_accepted = losses.contains(&self.get_source_id(number));
+        let record = LossRecord::read(source, lane)?;
+        let is_accepted = record.segments.contains(&self.get_source_id(number));
         if is_accepted {
-            destination.write_value(
-                &get_lane_path(lane, FILE_NAME),
-                ACCEPTED_LOSSES_FORMAT,
-                &losses,
-            )?;
+            record.write(destination, lane)?;
         }
         Ok(is_accepted)
     }
@@ -43,18 +64,32 @@ impl Manifest {
 impl LaneLog {
     /// Whether a read of this lane has failed with `error` because it needs a segment that was given up.
     pub fn is_accepted_loss(&self, error: &StoreError) -> bool {
-        let StoreError::Corrupt { heights, .. } = error else { return false };
-        let number = self.get_manifest().find_segment(*heights.start());
-        self.0.damaged_segments.lock().get(&number).is_some_and(|damage| damage.is_loss_accepted)
+        matches!(error, StoreError::Corrupt { heights, .. } if self.is_block_lost(*heights.start()))
     }
 
-    /// Whether no lookup can succeed, because the index needs a segment that was given up.
-    pub fn is_index_lost(&self) -> bool {
-        let unindexed = self.0.index.find_unindexed_source(self.get_manifest().get_segment_count());
-        let segments = self.0.damaged_segments.lock();
-        unindexed
-            .and_then(|number| segments.get(&number))
-            .is_some_and(|damage| damage.is_loss_accepted)
+    /// Whether the block at `height` is in a segment that was given up.
+    pub fn is_block_lost(&self, height: Height) -> bool {
+        self.is_segment_lost(self.get_manifest().find_segment(height))
+    }
+
+    /// Returns, in rising order, the heights of the segments that were given up.
+    pub fn list_lost_ranges(&self) -> Vec<RangeInclusive<Height>> {
+        let (numbers, manifest) = (self.list_lost_segments(), self.get_manifest());
+        numbers.into_iter().map(|number| manifest.get_heights(number)).collect()
+    }
+
+    /// Returns the lowest height above which no block, and no proof of one, needs an accepted loss.
+    pub fn get_loss_horizon(&self) -> Height {
+        let mut height = self.list_lost_ranges().pop().map_or(0, |heights| *heights.end());
+        let is_lost = |position @ (level, index): &NodePosition| {
+            self.is_block_lost(locate_node(*level, *index).0)
+                && !self.0.retained_nodes.lock().contains_key(position)
+        };
+        // A peak is needed until its right sibling is complete.
+        while let Some((level, index)) = list_peak_positions(height).find(is_lost) {
+            height = locate_node(level, index + 1).0;
+        }
+        height
     }
 
     /// Excludes the segments that are lost now from [`Self::count_lost_segments`]. They are still
@@ -63,35 +98,64 @@ impl LaneLog {
         for damage in self.0.damaged_segments.lock().values_mut() {
             damage.is_loss_accepted = damage.is_file_lost;
         }
+        self.retain_lost_peaks();
     }
 
-    /// Applies the saved override for the segments that a start has found lost.
+    pub(super) fn is_segment_lost(&self, number: u32) -> bool {
+        self.0.damaged_segments.lock().get(&number).is_some_and(|damage| damage.is_loss_accepted)
+    }
+
+    /// Applies the saved record to the segments that a start has found lost.
     pub(super) fn load_accepted_losses(&self) -> Result<()> {
         let (manifest, saved) =
-            (self.get_manifest(), read_accepted_losses(&self.0.shared.files, self.0.id)?);
+            (self.get_manifest(), LossRecord::read(&self.0.shared.files, self.0.id)?);
         for (number, damage) in self.0.damaged_segments.lock().iter_mut() {
-            damage.is_loss_accepted = saved.contains(&manifest.get_source_id(*number));
+            damage.is_loss_accepted = saved.segments.contains(&manifest.get_source_id(*number));
         }
+        *self.0.retained_nodes.lock() = saved.nodes.clone();
         *self.0.saved_losses.lock() = saved;
-        Ok(())
+        self.retain_lost_peaks();
+        self.retain_boundary_nodes()
     }
 
     pub(super) fn has_unsaved_losses(&self) -> bool {
-        self.list_accepted_losses() != *self.0.saved_losses.lock()
+        self.build_loss_record() != *self.0.saved_losses.lock()
     }
 
     pub(super) fn save_accepted_losses(&self) -> Result<()> {
-        let (name, losses) = (get_lane_path(self.0.id, FILE_NAME), self.list_accepted_losses());
-        self.0.shared.files.write_value(&name, ACCEPTED_LOSSES_FORMAT, &losses)?;
-        *self.0.saved_losses.lock() = losses;
+        self.retain_boundary_nodes()?;
+        let record = self.build_loss_record();
+        record.write(&self.0.shared.files, self.0.id)?;
+        *self.0.saved_losses.lock() = record;
         Ok(())
     }
 
-    fn list_accepted_losses(&self) -> BTreeSet<SourceId> {
+    pub(super) fn build_loss_record(&self) -> LossRecord {
+        let get_source_id = |number| self.get_manifest().get_source_id(number);
+        let segments = self.list_lost_segments().into_iter().map(get_source_id).collect();
+        LossRecord { segments, nodes: self.0.retained_nodes.lock().clone() }
+    }
+
+    fn list_lost_segments(&self) -> Vec<u32> {
         let segments = self.0.damaged_segments.lock();
         let accepted = segments.iter().filter(|(_, damage)| damage.is_loss_accepted);
-        let numbers = Vec::from_iter(accepted.map(|(number, _)| *number));
-        drop(segments);
-        numbers.into_iter().map(|number| self.get_manifest().get_source_id(number)).collect()
+        accepted.map(|(number, _)| *number).collect()
+    }
+
+    fn retain_boundary_nodes(&self) -> Result<()> {
+        for number in self.list_lost_segments() {
+            let nodes = self.read_boundary_nodes(number)?;
+            self.0.retained_nodes.lock().extend(nodes);
+        }
+        Ok(())
+    }
+
+    fn retain_lost_peaks(&self) {
+        let manifest = self.get_manifest();
+        let peaks = list_peak_positions(manifest.get_last_height()).zip(manifest.peaks.clone());
+        let lost =
+            peaks.filter(|((level, index), _)| self.is_block_lost(locate_node(*level, *index).0));
+        let lost = Vec::from_iter(lost);
+        self.0.retained_nodes.lock().extend(lost);
     }
 }

@@ -11,7 +11,7 @@ use veract_protocol::{HashedBlock, Height, LaneId};
 use super::LaneLog;
 use super::manifest::Manifest;
 use super::recent_blocks::get_cache_weight;
-use crate::error::{Result, create_damage_error, ignore_damage, is_unreadable};
+use crate::error::{Result, StoreError, create_damage_error, ignore_damage, is_unreadable};
 use crate::files::Files;
 use crate::segment::Segment;
 
@@ -73,13 +73,16 @@ impl LaneLog {
     }
 
     /// Runs `read` on a sealed segment. Damage is recorded and becomes [`StoreError::Corrupt`].
-    ///
-    /// [`StoreError::Corrupt`]: crate::StoreError::Corrupt
     pub(super) fn read_segment<T>(
         &self,
         segment_number: u32,
         read: impl FnOnce(&Segment) -> io::Result<T>,
     ) -> Result<T> {
+        // The scrub notices if such a file returns.
+        if self.is_segment_lost(segment_number) {
+            let heights = self.get_manifest().get_heights(segment_number);
+            return Err(StoreError::Corrupt { lane: self.0.id, heights });
+        }
         match self.get_segment(segment_number).and_then(|segment| read(&segment)) {
             Err(error) if is_unreadable(&error) => Err(self.report_damage(segment_number, &error)),
             result => Ok(result?),

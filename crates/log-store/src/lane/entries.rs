@@ -2,12 +2,13 @@
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
 use veract_protocol::{Entry, Height, ProcessId, Slot, get_encoded_size};
 
 use super::LaneLog;
-use crate::error::{Result, create_damage_error};
-use crate::index::join_fields;
+use crate::error::{Result, StoreError, create_damage_error};
+use crate::index::{Run, join_fields};
 use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
 use crate::segment::{IndexedBlock, Segment, SegmentCursor};
 
@@ -35,7 +36,8 @@ impl EntryLocation<'_, '_> {
 
 impl LaneLog {
     /// Returns the stored entries of `process` in `first_slot..=last_slot`, in slot order. Stops
-    /// after the entry with which their encoded size reaches `max_bytes`. Blocking.
+    /// after the entry with which their encoded size reaches `max_bytes`. With
+    /// [`Self::list_unindexed_losses`], a first slot that is not found is an error. Blocking.
     pub fn read_entries(
         &self,
         process: ProcessId,
@@ -77,7 +79,31 @@ impl LaneLog {
         Ok(heights)
     }
 
-    /// Calls `visit` for each entry in slot order, while it returns `true`.
+    /// Fails with [`StoreError::Corrupt`] if one of the first `slot_count` slots of `process` is in
+    /// one of [`Self::list_unindexed_losses`]. The log must hold that many. Blocking.
+    pub fn check_slots_indexed(&self, process: ProcessId, slot_count: Slot) -> Result<()> {
+        let index = self.get_index_view(self.get_manifest().get_segment_count())?;
+        let Some(heights) = index.lost_ranges.last().cloned() else { return Ok(()) };
+        let mut next_slot = 1;
+        for run in index.runs.iter() {
+            for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &process.0, &process.0))? {
+                let row = SlotRangeRow::decode(&self.check_index(row)?);
+                if row.get_first_slot() == next_slot {
+                    next_slot = row.last_slot + 1;
+                }
+            }
+        }
+        // Every slot after one that follows the last loss is indexed.
+        match next_slot > slot_count
+            || self.find_heights(process, next_slot, next_slot, 1)?.pop() > Some(*heights.end())
+        {
+            true => Ok(()),
+            false => Err(StoreError::Corrupt { lane: self.0.id, heights }),
+        }
+    }
+
+    /// Calls `visit` for each entry in slot order, while it returns `true`. It ends before a slot that
+    /// may be in a loss without index rows, and fails if that is the first.
     fn visit_entries(
         &self,
         process: ProcessId,
@@ -88,32 +114,41 @@ impl LaneLog {
         let segment_count = state.manifest.get_segment_count();
         let (tail_blocks, starts_in_tail) = state.tail.find_process_blocks(process, &slots);
         drop(state);
-        if !starts_in_tail && !self.visit_sealed(segment_count, process, &slots, &mut visit)? {
-            return Ok(());
-        }
-        for block in &tail_blocks {
-            for entry in &block.entries {
-                if entry.process == process
-                    && slots.contains(&entry.slot)
-                    && !visit(entry.slot, EntryLocation::Unsealed { block, offset: entry.offset })?
-                {
-                    return Ok(());
-                }
+        let index = (!starts_in_tail).then(|| self.get_index_view(segment_count)).transpose()?;
+        let lost_ranges = index.as_ref().map_or(&[][..], |index| &index.lost_ranges);
+        let first_slot = (*slots.start()).max(1);
+        // The height of the first entry that follows a gap in the slots.
+        let (mut next_slot, mut later_height) = (first_slot, Height::MAX);
+        let mut visit = |slot, location: EntryLocation| {
+            if slot != next_slot && !lost_ranges.is_empty() {
+                later_height = location.get_height();
+                return Ok(false);
             }
+            next_slot += 1;
+            visit(slot, location)
+        };
+        let runs = index.as_ref().map_or(&[][..], |index| &index.runs);
+        if self.visit_sealed(runs, segment_count, process, &slots, &mut visit)? {
+            visit_unsealed(&tail_blocks, process, &slots, &mut visit)?;
         }
-        Ok(())
+        let lost_range = lost_ranges.iter().rfind(|heights| *heights.end() < later_height);
+        match lost_range.filter(|_| next_slot == first_slot && slots.contains(&first_slot)) {
+            Some(heights) => Err(StoreError::Corrupt { lane: self.0.id, heights: heights.clone() }),
+            None => Ok(()),
+        }
     }
 
     /// Visits the entries in the first `segment_count` segments. Returns whether to continue.
     fn visit_sealed(
         &self,
+        runs: &[Arc<Run>],
         segment_count: u32,
         process: ProcessId,
         slots: &RangeInclusive<Slot>,
         visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
     ) -> Result<bool> {
         let key: [u8; 32] = join_fields(&[&process.0, &slots.start().to_be_bytes()]);
-        for run in self.get_index_runs(segment_count)?.iter() {
+        for run in runs {
             for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
                 let row = SlotRangeRow::decode(&self.check_index(row)?);
                 if row.segment_number >= segment_count {
@@ -127,6 +162,25 @@ impl LaneLog {
         }
         Ok(true)
     }
+}
+
+fn visit_unsealed(
+    blocks: &[Arc<IndexedBlock>],
+    process: ProcessId,
+    slots: &RangeInclusive<Slot>,
+    visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
+) -> io::Result<()> {
+    for block in blocks {
+        for entry in &block.entries {
+            if entry.process == process
+                && slots.contains(&entry.slot)
+                && !visit(entry.slot, EntryLocation::Unsealed { block, offset: entry.offset })?
+            {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Visits the entries of `row` that are in `slots`. Returns whether to continue.

@@ -1,7 +1,7 @@
 //! Finding the blocks that hold a message or a record.
 
 use std::io;
-use std::ops::{Bound, RangeBounds};
+use std::ops::{Bound, RangeBounds, RangeInclusive};
 use std::sync::Arc;
 
 use veract_protocol::{HashedEntry, Height, MessageId, ProcessId, RecordKey};
@@ -12,6 +12,13 @@ use crate::index::Run;
 use crate::segment::tables::{RECORD_TABLE, decode_record_row, encode_record_row};
 
 type RecordRow = (RecordKey, Height);
+
+/// The index of a lane's sealed blocks at one moment.
+pub(super) struct IndexView {
+    pub runs: Arc<[Arc<Run>]>,
+    /// The heights of each segment that `runs` omit, in rising order.
+    pub lost_ranges: Vec<RangeInclusive<Height>>,
+}
 
 impl LaneLog {
     /// Returns the height of the block that holds `message_id`, if its target is `process` or
@@ -52,7 +59,7 @@ impl LaneLog {
             state.tail.records.range(start..end).take(max_count).copied().collect();
         drop(state);
         let start_key = encode_record_row(&start.0, start.1);
-        for run in self.get_index_runs(segment_count)?.iter() {
+        for run in self.get_index_view(segment_count)?.runs.iter() {
             for row in self.check_index(run.scan_from(RECORD_TABLE, &start_key))?.take(max_count) {
                 match decode_record_row(self.check_index(row)?) {
                     row if row < end => rows.push(row),
@@ -78,18 +85,34 @@ impl LaneLog {
         let mut last_row = state.tail.records.range(start..end).next_back().copied();
         drop(state);
         let end_key = encode_record_row(&end.0, end.1);
-        for run in self.get_index_runs(segment_count)?.iter() {
+        for run in self.get_index_view(segment_count)?.runs.iter() {
             let row = self.check_index(run.scan_before(RECORD_TABLE, &end_key))?.next();
             last_row = last_row.max(self.check_index(row.transpose())?.map(decode_record_row));
         }
         Ok(last_row.filter(|row| *row >= start))
     }
 
-    /// Returns runs that cover the first `segment_count` segments. A lookup in fewer would report
-    /// stored data as absent.
-    pub(super) fn get_index_runs(&self, segment_count: u32) -> Result<Arc<[Arc<Run>]>> {
-        let runs = self.0.index.get_complete_runs(segment_count);
-        runs.ok_or(StoreError::IndexRebuilding { lane: self.0.id })
+    /// Returns the heights of the accepted losses whose index rows are lost too, in rising order.
+    /// [`Self::find_message`], [`Self::find_slots`] and the lookups of records find nothing there, so
+    /// a caller that reports an absence must rule them out.
+    pub fn list_unindexed_losses(&self) -> Result<Vec<RangeInclusive<Height>>> {
+        Ok(self.get_index_view(self.get_manifest().get_segment_count())?.lost_ranges)
+    }
+
+    /// Returns runs that cover the first `segment_count` segments, except accepted losses. A lookup
+    /// in fewer would report stored data as absent.
+    pub(super) fn get_index_view(&self, segment_count: u32) -> Result<IndexView> {
+        if let Some(runs) = self.0.index.get_complete_runs(segment_count) {
+            return Ok(IndexView { runs, lost_ranges: Vec::new() });
+        }
+        let ((runs, gaps), manifest) =
+            (self.0.index.get_partial_runs(segment_count), self.get_manifest());
+        let get_lost_range = |number| match self.is_segment_lost(number) {
+            true => Ok(manifest.get_heights(number)),
+            false => Err(StoreError::IndexRebuilding { lane: self.0.id }),
+        };
+        let lost_ranges = gaps.into_iter().flatten().map(get_lost_range).collect::<Result<_>>()?;
+        Ok(IndexView { runs: runs.into(), lost_ranges })
     }
 
     /// Converts the result of an index read. A damaged run has marked itself for rebuilding.

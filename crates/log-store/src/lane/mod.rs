@@ -3,11 +3,13 @@
 mod accepted_losses;
 mod archive_files;
 mod blocks;
+mod boundary_nodes;
 mod entries;
 mod fingerprint_index;
 mod lookup;
 mod manifest;
 mod operation;
+mod outline;
 mod prefix;
 mod proofs;
 mod recent_blocks;
@@ -16,31 +18,35 @@ mod scrub;
 mod sealing;
 mod slots;
 mod snapshot;
+mod spanning_nodes;
 mod state;
 mod tail;
 mod tree;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::{Certificate, HashedBlock, Height, LaneId};
+use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId};
 
+use self::accepted_losses::LossRecord;
 pub use self::archive_files::ArchiveFile;
 pub(crate) use self::blocks::scan_recent_segments;
 use self::manifest::get_lane_path;
 pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};
 pub(crate) use self::operation::Operation;
+pub use self::outline::LaneOutline;
 use self::repair::SegmentDamage;
 use self::scrub::ScrubCursor;
 pub(crate) use self::state::LaneState;
+pub use self::tree::NodePosition;
 use crate::cache::Cache;
 use crate::disk::Placement;
 use crate::error::Result;
 use crate::files::Files;
-use crate::index::{Index, PageCache, SourceId, list_run_files};
+use crate::index::{Index, PageCache, list_run_files};
 use crate::segment::{IndexedBlock, Segment};
 use crate::wal::Wal;
 use crate::{StoreOptions, StoreStatistics};
@@ -94,8 +100,10 @@ struct Lane {
     state: RwLock<LaneState>,
     index: Index,
     damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
-    /// The segments whose loss is durably accepted.
-    saved_losses: Mutex<BTreeSet<SourceId>>,
+    /// Merkle nodes of the segments whose loss is accepted.
+    retained_nodes: Mutex<BTreeMap<NodePosition, Hash>>,
+    /// What the disk has of those losses.
+    saved_losses: Mutex<LossRecord>,
     /// Rises when a segment file is replaced, which invalidates the lane's open segments.
     segment_generation: AtomicU64,
     /// Held by whoever writes the lane's segments, index or manifest.
@@ -117,6 +125,7 @@ impl LaneLog {
             shared,
             state: RwLock::new(state),
             damaged_segments: Mutex::default(),
+            retained_nodes: Mutex::default(),
             saved_losses: Mutex::default(),
             segment_generation: AtomicU64::new(0),
             maintenance: Mutex::default(),
@@ -237,7 +246,7 @@ impl LaneLog {
     }
 }
 
-/// Returns the files of `lane` that can be rebuilt from its blocks: its snapshot and index runs.
+/// Returns the files of `lane` that can be rebuilt from its blocks: its snapshot, boundary nodes and index runs.
 /// A run beyond `manifest` is left out, since its segment may yet be sealed with other blocks.
 pub(crate) fn list_derived_files(
     files: &Files,
@@ -246,6 +255,9 @@ pub(crate) fn list_derived_files(
 ) -> Result<Vec<(String, Placement)>> {
     let directory = get_lane_path(lane, INDEX_DIRECTORY);
     let mut names = list_run_files(files, &directory, manifest.get_segment_count())?;
+    let boundaries = (0..manifest.get_segment_count())
+        .map(|number| (boundary_nodes::get_boundary_name(lane, number), Placement::Primary));
+    names.extend(boundaries);
     names.push((get_lane_path(lane, snapshot::SNAPSHOT_NAME), Placement::Primary));
     Ok(names)
 }

@@ -24,7 +24,8 @@ impl LaneLog {
             let file = self.0.shared.files.disk.open_file(&get_segment_name(self.0.id, number))?;
             prefix.stored_bytes = prefix.stored_bytes.saturating_sub(file.get_length()?);
             for height in manifest.get_heights(number) {
-                prefix.entry_count -= self.read_block(height)?.entries().count() as u64;
+                let entry_count = self.read_block(height)?.entries().count() as u64;
+                prefix.entry_count = prefix.entry_count.saturating_sub(entry_count);
             }
         }
         Ok(prefix)

@@ -26,6 +26,9 @@ impl NodeSource for StoredTree<'_> {
         let segment_number = state.manifest.find_segment(height);
         let first_height = *state.manifest.get_heights(segment_number).start();
         drop(state);
+        if let Some(node) = log.0.retained_nodes.lock().get(&(level, index)) {
+            return Ok(*node);
+        }
         let node_index = node_number - count_nodes(first_height - 1);
         log.read_segment(segment_number, |segment| segment.create_cursor().read_node(node_index))
     }

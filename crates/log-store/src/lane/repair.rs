@@ -12,7 +12,7 @@ use veract_protocol::{Hash, HashedBlock, Height};
 use super::LaneLog;
 use super::proofs::StoredTree;
 use super::sealing::compute_nodes;
-use super::tree::{count_nodes, get_peaks};
+use super::tree::{NodePosition, count_nodes, get_peaks};
 use crate::error::{Result, StoreError, create_damage_error, ignore_unreadable, is_unreadable};
 use crate::segment::{IndexedBlock, Segment, SegmentBuilder};
 
@@ -23,6 +23,8 @@ pub(super) struct SegmentDamage {
     /// cache still has the blocks.
     missing_heights: HeightSet,
     replacements: BTreeMap<Height, Arc<IndexedBlock>>,
+    /// From peers, for a segment that follows an accepted loss.
+    pub spanning_nodes: BTreeMap<NodePosition, Hash>,
     /// Whether the file is missing, cannot be opened or holds other blocks.
     pub is_file_lost: bool,
     pub is_loss_accepted: bool,
@@ -30,12 +32,33 @@ pub(super) struct SegmentDamage {
 
 type HeightSet = rangemap::RangeInclusiveSet<Height>;
 
+impl SegmentDamage {
+    /// Returns the damage of a segment with `heights` that has no file.
+    pub fn for_missing_file(heights: RangeInclusive<Height>, is_loss_accepted: bool) -> Self {
+        let missing_heights = HeightSet::from_iter([heights]);
+        Self { missing_heights, is_file_lost: true, is_loss_accepted, ..Self::default() }
+    }
+
+    /// Has the block at `height` fetched again.
+    pub fn discard_block(&mut self, height: Height) {
+        self.replacements.remove(&height);
+        self.missing_heights.insert(height..=height);
+    }
+}
+
 impl LaneLog {
     /// Returns, in rising order, the heights to fetch from peers for [`Self::repair`]. Fetch them
     /// in that order: a segment is rewritten when it is complete and earlier ones are readable.
     pub fn get_damaged_ranges(&self) -> Vec<RangeInclusive<Height>> {
         let segments = self.0.damaged_segments.lock();
         segments.values().flat_map(|damage| damage.missing_heights.iter().cloned()).collect()
+    }
+
+    /// Returns the first of [`Self::get_damaged_ranges`] whose loss was not accepted.
+    pub fn find_unaccepted_damage(&self) -> Option<RangeInclusive<Height>> {
+        let segments = self.0.damaged_segments.lock();
+        let mut damages = segments.values().filter(|damage| !damage.is_loss_accepted);
+        damages.find_map(|damage| damage.missing_heights.first().cloned())
     }
 
     /// Returns the number of segments of which no block can be read, as after the loss of a volume.
@@ -62,7 +85,8 @@ impl LaneLog {
     }
 
     /// Takes untrusted replacements for damaged blocks, in any number of calls, and ignores other
-    /// blocks. Nothing is served from a segment until its root has been reproduced. Blocking.
+    /// blocks. Nothing is served from a segment until its root has been reproduced, unless that needs
+    /// an accepted loss; see [`Self::add_spanning_nodes`]. Blocking.
     pub fn repair(&self, blocks: impl AsRef<[Arc<HashedBlock>]>) -> Result<()> {
         let _maintenance_guard = self.0.maintenance.lock();
         blocks.as_ref().iter().try_for_each(|block| self.add_replacement(block))?;
@@ -123,10 +147,12 @@ impl LaneLog {
         Ok(ignore_unreadable(segment.and_then(|segment| segment.verify_frames()))?.is_none())
     }
 
-    /// Returns the first damaged segment if no block of it is missing.
+    /// Returns the first damaged segment if no block of it is missing. No segment waits for an
+    /// accepted loss.
     pub(super) fn find_rewritable_segment(&self) -> Option<u32> {
         let segments = self.0.damaged_segments.lock();
-        let (segment_number, damage) = segments.first_key_value()?;
+        let (segment_number, damage) = (segments.iter())
+            .find(|(_, damage)| !damage.is_loss_accepted || damage.missing_heights.is_empty())?;
         damage.missing_heights.is_empty().then_some(*segment_number)
     }
 
@@ -134,10 +160,17 @@ impl LaneLog {
     pub(super) fn rewrite_segment(&self, segment_number: u32) -> Result<()> {
         let (lane, manifest) = (self.0.id, self.get_manifest());
         let heights = manifest.get_heights(segment_number);
-        let peaks = get_peaks(&StoredTree(self), heights.start() - 1)?;
+        let peaks = match get_peaks(&StoredTree(self), heights.start() - 1) {
+            Err(error) if self.is_accepted_loss(&error) => None,
+            peaks => Some(peaks?),
+        };
         let blocks = self.load_segment_blocks(segment_number)?;
-        let (root, nodes) = compute_nodes(peaks, &blocks);
-        if root != manifest.segments[segment_number as usize].root {
+        let root = manifest.segments[segment_number as usize].root;
+        let (computed_root, nodes) = match peaks.map(|peaks| compute_nodes(peaks, &blocks)) {
+            Some((root, nodes)) => (Some(root), nodes),
+            None => self.compute_nodes_after_loss(segment_number, &blocks)?,
+        };
+        if computed_root.is_some_and(|computed_root| computed_root != root) {
             // Without leaf hashes the false block is unknown, so all are fetched again.
             let missing_heights = HeightSet::from_iter([heights.clone()]);
             let mut segments = self.0.damaged_segments.lock();
@@ -145,6 +178,7 @@ impl LaneLog {
             (damage.missing_heights, damage.replacements) = (missing_heights, BTreeMap::new());
             return Err(StoreError::RepairMismatch { lane, heights });
         }
+        self.write_boundary_nodes(segment_number, heights, &nodes, root)?;
         let builder = SegmentBuilder::new(segment_number, &blocks);
         self.write_segment(segment_number, &builder, &nodes, root)?;
         self.clear_damage(segment_number);

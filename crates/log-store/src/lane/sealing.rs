@@ -19,8 +19,9 @@ const MIN_SEGMENT_DIVISOR: u64 = 8;
 
 /// A bounded unit of a lane's maintenance, in order of priority.
 enum LaneTask {
-    Seal,
+    /// It precedes a seal, whose manifest may lack the peaks that it retains.
     SaveAcceptedLosses,
+    Seal,
     RewriteSegment(u32),
     IndexSegment(u32),
     MergeRuns,
@@ -82,20 +83,27 @@ impl LaneLog {
     }
 
     fn find_task(&self) -> Option<LaneTask> {
+        if self.has_unsaved_losses() {
+            return Some(LaneTask::SaveAcceptedLosses);
+        }
         if self.0.pending_manifest.lock().is_some()
             || self.count_sealable_bytes() >= self.get_sealing_threshold()
         {
             return Some(LaneTask::Seal);
         }
-        if self.has_unsaved_losses() {
-            return Some(LaneTask::SaveAcceptedLosses);
-        }
         let (index, segment_count) = (&self.0.index, self.get_manifest().get_segment_count());
         let is_intact = |number: &u32| !self.0.damaged_segments.lock().contains_key(number);
-        let unindexed_segment = index.find_unindexed_source(segment_count).filter(is_intact);
+        let unindexed_segment = self.find_unindexed_segment(segment_count).filter(is_intact);
         (self.find_rewritable_segment().map(LaneTask::RewriteSegment))
             .or(unindexed_segment.map(LaneTask::IndexSegment))
             .or_else(|| index.needs_merge(segment_count).then_some(LaneTask::MergeRuns))
+    }
+
+    /// Returns the first segment that has no index run, except those whose loss was accepted.
+    fn find_unindexed_segment(&self, segment_count: u32) -> Option<u32> {
+        self.0.index.find_unindexed_source(segment_count)?;
+        let (_, gaps) = self.0.index.get_partial_runs(segment_count);
+        gaps.into_iter().flatten().find(|number| !self.is_segment_lost(*number))
     }
 
     /// Returns the size from which the committed blocks are sealed. Many lanes would reach the limit
@@ -118,7 +126,7 @@ impl LaneLog {
     }
 
     /// Moves up to one segment of committed blocks, of which there is at least one, out of the tail.
-    fn seal_segment(&self) -> Result<()> {
+    pub(super) fn seal_segment(&self) -> Result<()> {
         let shared = &self.0.shared;
         let pending_manifest = self.0.pending_manifest.lock().clone();
         let manifest = pending_manifest.map_or_else(|| self.write_next_segment(), Ok)?;
@@ -155,6 +163,7 @@ impl LaneLog {
             _ = self.load_index();
         }
         let (root, nodes) = compute_nodes(std::mem::replace(&mut manifest.peaks, peaks), &blocks);
+        self.write_boundary_nodes(segment_number, blocks[0].height..=last_height, &nodes, root)?;
         let builder = SegmentBuilder::new(segment_number, &blocks);
         manifest.stored_bytes += self.write_segment(segment_number, &builder, &nodes, root)?;
         manifest.segments.push(SegmentDescriptor { last_height, root });

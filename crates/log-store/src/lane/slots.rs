@@ -47,7 +47,7 @@ impl LaneLog {
     pub(super) fn find_sealed_heights(&self, message_id: MessageId) -> Result<Vec<Height>> {
         let segment_count = self.0.state.read().manifest.get_segment_count();
         let (prefix, mut heights) = (&message_id.0[..MESSAGE_PREFIX_BYTES], Vec::new());
-        for run in self.get_index_runs(segment_count)?.iter().rev() {
+        for run in self.get_index_view(segment_count)?.runs.iter().rev() {
             for row in self.check_index(run.scan_prefix(MESSAGE_TABLE, prefix, prefix))? {
                 heights.push(decode_message_height(&self.check_index(row)?));
             }
@@ -72,7 +72,7 @@ impl LaneLog {
         let segment_number = state.manifest.find_segment(height);
         drop(state);
         let mut entries = Vec::new();
-        for run in self.get_index_runs(segment_count)?.iter().rev() {
+        for run in self.get_index_view(segment_count)?.runs.iter().rev() {
             let mut is_segment_reached = false;
             for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &process.0, &process.0))? {
                 let row = SlotRangeRow::decode(&self.check_index(row)?);

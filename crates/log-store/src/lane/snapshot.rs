@@ -27,7 +27,21 @@ impl LaneLog {
     /// `bytes` must encode like a byte vector.
     fn replace_snapshot(&self, height: Height, bytes: impl BorshSerialize) -> Result<()> {
         let _snapshot_guard = self.0.snapshot_lock.lock();
-        let body = (height, self.get_root(height)?, bytes);
+        // No replay could continue it. It was due before an outline replaced the end of the log.
+        if self.list_lost_ranges().last().is_some_and(|heights| height < *heights.end()) {
+            return Ok(());
+        }
+        self.write_snapshot_file(height, self.get_root(height)?, bytes)
+    }
+
+    /// The caller holds `snapshot_lock`. `bytes` must encode like a byte vector.
+    pub(super) fn write_snapshot_file(
+        &self,
+        height: Height,
+        root: Hash,
+        bytes: impl BorshSerialize,
+    ) -> Result<()> {
+        let body = (height, root, bytes);
         // A crash must not leave a snapshot of blocks that were lost in place of a usable one.
         let SharedResources { files, wal, .. } = &*self.0.shared;
         wal.wait_until_durable(files, wal.get_next_position())?;

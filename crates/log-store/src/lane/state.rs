@@ -168,6 +168,13 @@ impl LaneState {
         }
     }
 
+    /// Continues with `manifest`, which extends the present one. The tail must be empty.
+    pub(super) fn extend_manifest(&mut self, manifest: Manifest) {
+        assert_eq!(self.tail.get_block_count(), 0, "lane {} has unsealed blocks", self.lane);
+        let (metadata, certificate) = (self.metadata.take(), self.certificate.take());
+        *self = Self { metadata, certificate, ..Self::from_manifest(self.lane, manifest) };
+    }
+
     pub(super) fn set_committed_height(&mut self, height: Height) {
         self.committed_height = height.clamp(self.committed_height, self.get_last_height());
     }

@@ -4,9 +4,13 @@
 //! block and is stored in that block's segment.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use veract_protocol::merkle::{NodeSource, hash_node};
 use veract_protocol::{Hash, Height};
+
+/// The level of a complete subtree, and its index in that level.
+pub type NodePosition = (u32, u64);
 
 /// Returns the number of complete subtrees over the first `height` blocks.
 pub(super) fn count_nodes(height: Height) -> u64 {
@@ -19,10 +23,25 @@ pub(super) fn locate_node(level: u32, index: u64) -> (Height, u64) {
     (height, count_nodes(height - 1) + u64::from(level))
 }
 
-/// Returns the roots of the largest complete subtrees over the first `height` blocks, left first.
+/// Returns the largest complete subtrees over the first `height` blocks, left first.
+pub(super) fn list_peak_positions(height: Height) -> impl Iterator<Item = NodePosition> {
+    let levels = (0..u64::BITS).rev().filter(move |level| height >> level & 1 == 1);
+    levels.map(move |level| (level, (height >> level) - 1))
+}
+
+/// Returns the roots of the subtrees of [`list_peak_positions`].
 pub(super) fn get_peaks<T: NodeSource>(tree: &T, height: Height) -> Result<Vec<Hash>, T::Error> {
-    let levels = (0..u64::BITS).rev().filter(|level| height >> level & 1 == 1);
-    levels.map(|level| tree.get_node(level, (height >> level) - 1)).collect()
+    list_peak_positions(height).map(|(level, index)| tree.get_node(level, index)).collect()
+}
+
+/// Returns the nodes that the blocks at `heights` complete, and that also cover earlier blocks.
+pub(super) fn list_spanning_positions(
+    heights: RangeInclusive<Height>,
+) -> impl Iterator<Item = NodePosition> {
+    let (first_index, last_height) = (heights.start().saturating_sub(1), *heights.end());
+    let levels = (1..u64::BITS).filter(move |level| first_index % (1 << level) != 0);
+    (levels.map(move |level| (level, first_index >> level)))
+        .take_while(move |(level, index)| *index < last_height >> level)
 }
 
 /// The peaks at `base_height` and all later nodes: enough for the root at any height from

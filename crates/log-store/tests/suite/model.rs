@@ -114,6 +114,10 @@ impl LaneModel {
         errors.0
     }
 
+    pub fn prove_block(&self, height: Height) -> Vec<Hash> {
+        self.build_tree().prove_leaves(self.get_height(), &[height - 1]).unwrap()
+    }
+
     fn build_tree(&self) -> Tree {
         Tree::new(self.blocks.iter().map(|block| block.hash()).collect())
     }

@@ -174,3 +174,42 @@ fn accepted_loss_of_a_segment_outlasts_a_restart_and_ends_with_its_repair() {
     remove_segment(0);
     assert_eq!(open_store().open_lane(LANE).count_lost_segments(), 1);
 }
+
+#[test]
+fn loss_of_a_segment_and_its_index_gives_no_wrong_entry_and_spares_later_blocks() {
+    // Earlier releases wrote no boundary nodes.
+    for (number, has_boundaries) in (0..3).flat_map(|number| [(number, false), (number, true)]) {
+        let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+        extend_lane(&model::open_store(&disk), &mut model, 60);
+        disk.remove_file(&format!("lane-0/segments/{number:010}.segment")).unwrap();
+        list_paths(&disk, "lane-0/index").iter().for_each(|name| disk.remove_file(name).unwrap());
+        for name in list_paths(&disk, "lane-0/boundaries").iter().filter(|_| !has_boundaries) {
+            disk.remove_file(name).unwrap();
+        }
+        let (store, first_height) = (model::open_store(&disk), model.get_height() + 1);
+        store.open_lane(LANE).accept_lost_segments();
+        extend_lane(&store, &mut model, 240);
+        drop(store);
+        let log = model::open_store(&disk).open_lane(LANE);
+        let [lost_heights] = log.list_unindexed_losses().unwrap().try_into().unwrap();
+        for block in &model.blocks {
+            let (height, is_lost) = (block.height(), lost_heights.contains(&block.height()));
+            if !is_lost && (has_boundaries || height >= first_height) {
+                assert_eq!(log.prove_blocks(height..=height, 300), Ok(model.prove_block(height)));
+            }
+            for entry in block.entries() {
+                let (process, slot) = (entry.process(), entry.slot);
+                match log.read_entries(process, slot, slot + 20, usize::MAX) {
+                    Ok(entries) => {
+                        assert_eq!(&entries[0], &**entry);
+                        assert!(entries.iter().zip(slot..).all(|(entry, slot)| entry.slot == slot));
+                    }
+                    Err(error) => assert!(is_lost && log.is_accepted_loss(&error), "{error}"),
+                }
+                let found = log.find_message(entry.message_id(), None).unwrap();
+                assert_eq!(found, Some(height).filter(|_| !is_lost));
+                assert!(!is_lost || log.check_slots_indexed(process, slot).is_err());
+            }
+        }
+    }
+}

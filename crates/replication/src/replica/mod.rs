@@ -9,6 +9,7 @@ mod follower;
 mod lag;
 mod leader;
 mod messaging;
+mod outline_transfer;
 mod peers;
 mod polling;
 mod probing;
@@ -39,6 +40,7 @@ use self::{
     follower::DeferredBlocks,
     leader::Leadership,
     messaging::Peer,
+    outline_transfer::{EncodedOutline, OutlineTransfer},
     probing::{Prober, send_probe_message},
     recovery::Epochs,
     relay::DeferredAppends,
@@ -68,7 +70,8 @@ enum TaskResult {
     Sync { offset: WriteOffset, result: Result<(), StoreError> },
     Verification { certificate: Arc<Certificate>, invalid_signers: Vec<NodeId> },
     RefillRead { term: u64, first_height: Height, blocks: Vec<Bytes> },
-    RepairRead { requester: NodeId, blocks: Vec<Bytes> },
+    RepairRead { requester: NodeId, response: Body, blocks: Vec<Bytes> },
+    OutlineRead { requester: NodeId, lane: LaneId, outline: Option<EncodedOutline> },
     RepairWrite(Result<(), StoreError>),
 }
 
@@ -123,6 +126,7 @@ pub struct Replica {
     balancer: Balancer,
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
+    outline_transfer: OutlineTransfer,
     prober: Prober,
     lag_meter: lag::LagMeter,
 }
@@ -196,6 +200,7 @@ impl Replica {
             balancer: Balancer::default(),
             deferred_appends: None,
             repair: Repair::default(),
+            outline_transfer: OutlineTransfer::default(),
             prober: Prober::default(),
             lag_meter: lag::LagMeter::default(),
         };
@@ -272,7 +277,10 @@ impl Replica {
             Body::RepairRequest { lane, first_height, last_height } => {
                 self.handle_repair_request(context, from, lane, first_height..=last_height)
             }
-            Body::RepairResponse => self.handle_repair_response(context, blocks),
+            Body::RepairResponse { spanning_nodes } => {
+                self.handle_repair_response(context, blocks, &spanning_nodes)
+            }
+            Body::Outline(body) => self.handle_outline_message(context, application, from, body),
         }
     }
 
@@ -292,8 +300,11 @@ impl Replica {
             TaskResult::RefillRead { term, first_height, blocks } => {
                 self.handle_refill_read(context, term, first_height, blocks)
             }
-            TaskResult::RepairRead { requester, blocks } => {
-                self.handle_repair_read(context, requester, &blocks)
+            TaskResult::RepairRead { requester, response, blocks } => {
+                self.handle_repair_read(context, requester, response, &blocks)
+            }
+            TaskResult::OutlineRead { requester, lane, outline } => {
+                self.handle_outline_read(context, requester, lane, outline)
             }
             TaskResult::RepairWrite(result) => self.handle_repair_write(context, result),
         }
@@ -332,6 +343,7 @@ impl Replica {
         self.run_election_timer(context, application);
         self.run_leader(context, application);
         self.run_repair(context);
+        self.offer_outlines(context);
         self.run_prober(context);
         self.flush_writes(context);
         if self.deferred_appends.as_ref().is_some_and(|batch| self.clock.uptime >= batch.deadline) {

@@ -3,8 +3,8 @@
 use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use veract_log_store::StoreError;
-use veract_protocol::{HashedBlock, Height, LaneId, NodeId, Registry};
+use veract_log_store::{NodePosition, StoreError};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, NodeId, Registry};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
@@ -26,7 +26,10 @@ pub(super) struct Repair {
 
 impl Replica {
     /// The lanes that this replica repairs: its own, and those that its log commits.
-    fn list_repaired_lanes(&self, registry: &Registry) -> impl Iterator<Item = LaneId> + use<> {
+    pub(super) fn list_repaired_lanes(
+        &self,
+        registry: &Registry,
+    ) -> impl Iterator<Item = LaneId> + use<> {
         let has_data_lanes = self.lane == LaneId::CUTS;
         [self.lane].into_iter().chain(registry.parameters().lanes().filter(move |_| has_data_lanes))
     }
@@ -61,17 +64,11 @@ impl Replica {
         if self.is_ready() {
             self.record_refill(&context.registry);
         }
-        let find_damage = |lane| {
-            let heights = self.store.open_lane(lane).get_damaged_ranges().into_iter().next()?;
-            Some((lane, heights))
-        };
-        let damage = self.list_repaired_lanes(&context.registry).find_map(find_damage);
-        if damage.as_ref().is_none_or(|(lane, _)| *lane != self.lane)
-            && self.log().get_last_metadata().is_none()
-        {
+        let lane_log = &self.log().lane_log;
+        if self.log().get_last_metadata().is_none() && lane_log.find_unaccepted_damage().is_none() {
             self.raft.mut_store().load_last_block();
         }
-        let Some((lane, heights)) = damage else { return };
+        let Some((lane, heights)) = self.select_damage(&context.registry) else { return };
         let sources: Vec<_> =
             self.membership.members.iter().filter(|node| **node != self.identity.node_id).collect();
         if let Some(index) = self.repair.request_count.checked_rem(sources.len()) {
@@ -84,6 +81,22 @@ impl Replica {
                 &[],
             );
         }
+    }
+
+    /// Returns the blocks to request next. A peer may come to have an accepted loss, so without other
+    /// damage each of those is requested from each peer in turn.
+    fn select_damage(&self, registry: &Registry) -> Option<(LaneId, RangeInclusive<Height>)> {
+        let open_logs =
+            || self.list_repaired_lanes(registry).map(|lane| (lane, self.store.open_lane(lane)));
+        open_logs().find_map(|(lane, log)| Some((lane, log.find_unaccepted_damage()?))).or_else(
+            || {
+                let mut losses = Vec::from_iter(open_logs().flat_map(|(lane, log)| {
+                    log.get_damaged_ranges().into_iter().map(move |heights| (lane, heights))
+                }));
+                let round = self.repair.request_count / self.membership.members.len().max(1);
+                Some(losses.swap_remove(round.checked_rem(losses.len())?))
+            },
+        )
     }
 
     pub(super) fn handle_repair_request<C: From<Completion>>(
@@ -99,8 +112,11 @@ impl Replica {
         {
             let lane_log = self.store.open_lane(lane);
             context.spawn(TaskKind::Read, move || {
-                let blocks = read_batch(&lane_log, heights);
-                Completion(TaskResult::RepairRead { requester, blocks }).into()
+                let (first_height, blocks) = (*heights.start(), read_batch(&lane_log, heights));
+                let last_height = (first_height + blocks.len() as Height).saturating_sub(1);
+                let spanning_nodes = lane_log.read_spanning_nodes(first_height..=last_height);
+                let response = Body::RepairResponse { spanning_nodes };
+                Completion(TaskResult::RepairRead { requester, response, blocks }).into()
             });
         }
     }
@@ -109,11 +125,12 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         requester: NodeId,
+        response: Body,
         blocks: &[Bytes],
     ) {
         self.repair.served_peers.remove(&requester);
         if !blocks.is_empty() {
-            self.send(context, vec![requester], Body::RepairResponse, blocks);
+            self.send(context, vec![requester], response, blocks);
         }
     }
 
@@ -121,6 +138,7 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         mut blocks: Vec<Arc<HashedBlock>>,
+        spanning_nodes: &[(NodePosition, Hash)],
     ) {
         let is_response_lane =
             |lane: &LaneId| blocks.first().is_some_and(|block| block.metadata.lane == *lane);
@@ -134,6 +152,8 @@ impl Replica {
             return;
         }
         self.repair.is_writing = true;
+        let heights = blocks[0].height()..=blocks[blocks.len() - 1].height();
+        lane_log.add_spanning_nodes(heights, spanning_nodes);
         context.spawn(TaskKind::Background, move || {
             Completion(TaskResult::RepairWrite(lane_log.repair(blocks))).into()
         });

@@ -4,13 +4,12 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_log_store::{Disk, StoreOptions};
+use veract_log_store::StoreOptions;
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
 
 use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node};
 use crate::rollbacks::{restart_with_observed_certificates, run_certificate_queries};
-use crate::storage_faults::{accept_data_loss, start_with_sealed_blocks};
 
 /// Restarts `indexes` with intact disks, and returns whether all pass their gates.
 fn is_ready_after_restart(mut cluster: Cluster, indexes: &[usize]) -> bool {
@@ -57,22 +56,6 @@ fn later_disk_returns_after_its_snapshot_has_certified_only_an_election() {
         certificate = cluster.get_replica(0).get_certificate().cloned();
     }
     expect_failure!(assert!(cluster.get_replica(0).is_ready()));
-}
-
-#[test]
-fn empty_disk_is_refilled_after_an_accepted_loss_of_a_segment() {
-    let mut cluster = start_with_sealed_blocks();
-    for index in 0..5 {
-        cluster.kill_node(index);
-        let name = format!("lane-{}/segments/0000000000.segment", cluster.lane);
-        cluster.nodes[index].disk.remove_file(&name).unwrap();
-    }
-    (0..5).for_each(|index| cluster.start_node(index));
-    cluster.run_for(10 * SECOND);
-    accept_data_loss(&mut cluster);
-    cluster.restart_with_empty_disk(4);
-    cluster.run_for(20 * SECOND);
-    expect_failure!(assert!(cluster.get_replica(4).is_ready()));
 }
 
 /// Fills the followers' disks, submits `block_count` blocks with records, fills the leader's disk,

@@ -1,5 +1,6 @@
 //! Runs replicas of one lane on simulated links, disks and clocks.
 
+mod accepted_losses;
 mod balancing;
 mod block_time;
 mod cluster;

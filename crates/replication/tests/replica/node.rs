@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_log_store::{LaneLog, MemoryDisk, Store, StoreOptions};
+use veract_log_store::{LaneLog, LaneOutline, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
@@ -11,7 +11,7 @@ use veract_replication::{
 };
 
 /// Asserts that the replica reports each block once, in order.
-pub struct HeightTracker(pub Height);
+pub struct HeightTracker(pub Height, LaneLog);
 
 impl Application for HeightTracker {
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
@@ -23,6 +23,12 @@ impl Application for HeightTracker {
     fn revert_after(&mut self, height: Height) {
         assert!(height < self.0);
         self.0 = height;
+    }
+
+    fn install_outline(&mut self, _: &Registry, _: LaneId, outline: LaneOutline) -> Result<()> {
+        self.1.install_outline(outline).unwrap();
+        self.0 = self.1.get_last_height();
+        Ok(())
     }
 }
 
@@ -50,7 +56,7 @@ impl Process {
         Self {
             replica,
             store,
-            application: HeightTracker(log.get_last_height()),
+            application: HeightTracker(log.get_last_height(), log.clone()),
             log,
             checked_height: 0,
         }

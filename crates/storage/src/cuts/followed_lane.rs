@@ -5,11 +5,11 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use veract_log_store::LaneLog;
+use veract_log_store::{LaneLog, LaneOutline, StoreError};
 use veract_packets::LaneBase;
 use veract_protocol::{
-    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Result,
-    Timestamp,
+    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Registry,
+    Result, Timestamp,
 };
 
 use super::block_appender::{AppendedBlock, BlockAppender};
@@ -49,6 +49,12 @@ pub struct FollowedLane {
     highest_term: u64,
     is_current: bool,
     leader_hint: Option<NodeId>,
+}
+
+/// Whether a hash that was read from a lane's log is `expected`. One in a lost or damaged segment
+/// counts as equal: sealed blocks are committed, and the root of any later block covers them.
+pub fn matches_stored_hash(stored: veract_log_store::Result<Hash>, expected: Hash) -> bool {
+    stored == Ok(expected) || matches!(stored, Err(StoreError::Corrupt { .. }))
 }
 
 impl FollowedLane {
@@ -127,7 +133,7 @@ impl FollowedLane {
         let index = height.checked_sub(self.committed.height + 1);
         match index.and_then(|index| self.tail.get(index as usize)) {
             Some((block, _)) => block.hash() == hash,
-            None => self.log.read_block_hash(height) == Ok(hash),
+            None => matches_stored_hash(self.log.read_block_hash(height), hash),
         }
     }
 
@@ -168,6 +174,14 @@ impl FollowedLane {
             state_machine.truncate_after(base_height)?;
             let block = state_machine.state.build_start_block(generation, time);
             state_machine.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
+        })
+    }
+
+    /// Blocking.
+    pub fn install_outline(&mut self, registry: &Registry, outline: LaneOutline) -> Result<()> {
+        let node = self.shared.node_id;
+        self.edit_state_machine(|state_machine| {
+            state_machine.install_outline(registry, node, outline)
         })
     }
 

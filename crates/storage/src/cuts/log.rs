@@ -5,7 +5,7 @@
 
 use std::{mem, sync::Arc};
 
-use veract_log_store::{LaneLog, Store};
+use veract_log_store::{LaneLog, LaneOutline, Store};
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
@@ -14,7 +14,7 @@ use veract_protocol::{
 use veract_replication::{Admission, Replica};
 use veract_state_machine::Address;
 
-use super::followed_lane::FollowedLane;
+use super::followed_lane::{FollowedLane, matches_stored_hash};
 use crate::{Context, reader::convert_store_error};
 
 /// The replica learns of the lanes' writes in steps of this size. Each step starts an fsync.
@@ -52,7 +52,7 @@ impl BlockGraph for LaneGraph<'_> {
 
 /// Whether the log of `head`'s lane has its blocks.
 pub fn has_head(log: &LaneLog, head: &LaneHead) -> bool {
-    log.get_root(head.height) == Ok(head.root)
+    matches_stored_hash(log.get_root(head.height), head.root)
 }
 
 /// Returns the last cut at or below `height`, with its block. It blocks only after a restart.
@@ -227,6 +227,11 @@ impl CutLog {
     /// Records a cut that this node has built from its own lanes.
     pub fn record_own_cut(&mut self, cut: Cut) {
         self.last = Some(cut);
+    }
+
+    /// [`Self::reload`] comes next. Blocking.
+    pub fn install_outline(&self, outline: LaneOutline) -> Result<()> {
+        self.log.install_outline(outline).map_err(convert_store_error)
     }
 
     /// Reads the last cut again, after the log was opened, truncated or repaired.

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
-    Hash, LaneId, Recovery, Registry, RegistryChange, get_term_epoch, limits::MAX_BATCH_ITEMS,
+    Hash, LaneId, RecordKey, Recovery, Registry, RegistryChange, get_term_epoch,
+    limits::MAX_BATCH_ITEMS,
 };
 
 use crate::state_machine::LaneStateMachine;
@@ -32,7 +33,8 @@ pub fn list_recovery_changes(
     let mut changes = Vec::from_iter(lost.map(|record| record.change.clone()));
     if changes.len() < MAX_BATCH_ITEMS {
         let restored = list_restored_changes(state_machine).chain(&changes);
-        let missing_modules = restored.filter_map(get_added_module).collect();
+        let missing_modules = restored.filter_map(get_added_module);
+        let missing_modules = missing_modules.chain(list_lost_modules(state_machine)).collect();
         let recovery = Recovery { epoch, missing_modules };
         // Only the first recovery after a restore says so, because lanes go on after it.
         let is_restore = state_machine.restored_epoch >= Some(stored.recovery_epoch());
@@ -59,7 +61,8 @@ pub fn list_surviving_uploads(
     let recoveries = changes.iter().filter_map(RegistryChange::as_recovery);
     let mut modules =
         BTreeSet::from_iter(recoveries.flat_map(|recovery| &recovery.missing_modules));
-    for module in list_restored_changes(state_machine).filter_map(get_added_module) {
+    let restored = list_restored_changes(state_machine).filter_map(get_added_module);
+    for module in restored.chain(list_lost_modules(state_machine)) {
         modules.remove(&module);
     }
     let uploads = stored.get_records_after(0).filter_map(|record| {
@@ -67,6 +70,22 @@ pub fn list_surviving_uploads(
         (modules.contains(&module) && stored.has_module(module)).then_some((module, &record.change))
     });
     BTreeMap::from_iter(uploads).into_values().cloned().collect()
+}
+
+/// Returns the registry's modules whose blobs were in accepted losses. Blocking, if there are any.
+fn list_lost_modules(state_machine: &LaneStateMachine) -> BTreeSet<Hash> {
+    let (log, registry) = (&state_machine.log, state_machine.registry_log.registry());
+    if log.list_lost_ranges().is_empty() {
+        return BTreeSet::new();
+    }
+    let is_lost = |module: &Hash| {
+        let key = RecordKey::for_blob(*module);
+        let last_record = log.find_last_record(key..=key);
+        last_record.is_ok_and(|last| last.is_none_or(|(_, height)| log.is_block_lost(height)))
+    };
+    let modules =
+        registry.get_records_after(0).filter_map(|record| get_added_module(&record.change));
+    modules.filter(|module| registry.has_module(*module) && is_lost(module)).collect()
 }
 
 /// Returns, latest first, the changes that earlier blocks of the unfinished recovery have restored.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use veract_log_store::LaneOutline;
 use veract_packets::CutPacket;
 use veract_protocol::{HashedBlock, Height, LaneId, Registry, RegistryVersion, Result};
 use veract_replication::{Admission, Application, Replica};
@@ -30,6 +31,20 @@ impl Application for Lanes {
 
     fn revert_after(&mut self, _: Height) {
         self.cuts.log.reload(&self.lanes);
+    }
+
+    fn install_outline(
+        &mut self,
+        registry: &Registry,
+        lane: LaneId,
+        outline: LaneOutline,
+    ) -> Result<()> {
+        let result = match self.lanes.get_mut(usize::from(lane.0)) {
+            Some(lane) => lane.install_outline(registry, outline),
+            None => self.cuts.log.install_outline(outline),
+        };
+        self.cuts.log.reload(&self.lanes);
+        result
     }
 }
 

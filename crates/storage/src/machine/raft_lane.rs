@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use veract_log_store::LaneOutline;
 use veract_protocol::{
     HashedBlock, Height, LaneId, NodeId, Registry, Result, SECOND, Timestamp, ensure,
 };
@@ -31,6 +32,15 @@ impl Application for Lane {
 
     fn revert_after(&mut self, height: Height) {
         self.shared.state_machine.write().revert_after(height);
+    }
+
+    fn install_outline(
+        &mut self,
+        registry: &Registry,
+        _: LaneId,
+        outline: LaneOutline,
+    ) -> Result<()> {
+        self.shared.state_machine.write().install_outline(registry, self.shared.node_id, outline)
     }
 }
 

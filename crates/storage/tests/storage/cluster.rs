@@ -35,13 +35,18 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn start() -> Self {
+        Self::start_on(|network, _| build_store(network))
+    }
+
+    /// Like [`Self::start`]; `open_store` takes the first blocks and the index of the node.
+    pub fn start_on(open_store: impl Fn(&TestNetwork, usize) -> Arc<Store>) -> Self {
         let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
         let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 5));
         let module = network.upload_module(b"module");
         let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
         network.append_messages(vec![spawn.clone().into()]);
         let (registry, stores) =
-            (&network.registry, Vec::from([(); 5].map(|()| build_store(&network))));
+            (&network.registry, Vec::from_iter((0..5).map(|index| open_store(&network, index))));
         let start_node = |(id, store): (&NodeId, &Arc<Store>)| {
             Node::start(store.clone(), registry, *id, LANE, id.0.into())
         };

@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use veract_log_store::{MemoryDisk, Store, StoreImage, StoreOptions};
+use veract_log_store::{Disk, MemoryDisk, Store, StoreImage, StoreOptions};
 use veract_protocol::testing::{TestNetwork, build_genesis, derive_key};
 use veract_protocol::*;
 use veract_storage::Prefix;
+
+use crate::accepted_losses::build_disk_with_loss;
 
 const HOUR: u64 = 3_600 * SECOND;
 
@@ -51,9 +53,9 @@ fn uncertified_generation_of_a_partitioned_leader_replaces_no_certified_block() 
     }
 }
 
-/// Returns how many blocks a restore excludes if lane 1 has a delivery from `source_slot` of a process
-/// with one slot in lane 0, and one block an hour later. Lane 0 is two hours ahead.
-fn count_excluded_blocks(source_slot: Slot, is_from_earlier_release: bool) -> u64 {
+/// Returns a network in which lane 1 has a delivery from `source_slot` of a process with one slot in
+/// lane 0, and one block an hour later. Lane 0 is two hours ahead.
+fn build_delivery(source_slot: Slot, is_from_earlier_release: bool) -> TestNetwork {
     let parameters = Parameters {
         lane_count: 2,
         shard_count: 2,
@@ -83,30 +85,62 @@ fn count_excluded_blocks(source_slot: Slot, is_from_earlier_release: bool) -> u6
     network.append_proposal(proposal);
     network.time += HOUR;
     network.grant_lane(LaneId(1), NodeId(0));
+    network
+}
 
-    let image = build_image(&network);
-    let copies = Vec::from_iter(network.lanes.keys().map(|lane| (&image, *lane, None)));
+/// Returns the numbers of the blocks that a restore of `image` excludes, and of its ambiguous orphans.
+fn count_orphans(
+    network: &TestNetwork,
+    image: &StoreImage,
+    excludes_ambiguous: bool,
+) -> (u64, usize) {
+    let copies = Vec::from_iter(network.lanes.keys().map(|lane| (image, *lane, None)));
     let mut prefix = Prefix::select(&copies, &network.registry).unwrap();
-    prefix.exclude_orphaned_deliveries().unwrap();
-    prefix.count_excluded_blocks()
+    let ambiguous = prefix.exclude_orphaned_deliveries(excludes_ambiguous).unwrap();
+    (prefix.count_excluded_blocks(), ambiguous.len())
 }
 
 #[test]
 fn delivery_from_a_lost_slot_is_excluded_although_its_source_lane_is_hours_ahead() {
-    assert_eq!(count_excluded_blocks(1, false), 0);
-    assert_eq!(count_excluded_blocks(2, false), 2);
+    for (source_slot, expected) in [(1, (0, 0)), (2, (2, 0))] {
+        let network = build_delivery(source_slot, false);
+        assert_eq!(count_orphans(&network, &build_image(&network), false), expected);
+    }
 }
 
-/// That release continued after a loss without excluding such deliveries.
+/// That release continued after a loss without excluding such deliveries, and an old backup of the
+/// source lane gives the same blocks.
 #[test]
-fn old_orphaned_delivery_of_an_earlier_release_costs_no_later_block() {
-    assert_eq!(count_excluded_blocks(2, true), 0);
+fn operator_decides_on_an_old_orphan_of_an_earlier_release() {
+    for (source_slot, excludes_ambiguous, expected) in
+        [(1, false, (0, 0)), (1, true, (0, 0)), (2, false, (0, 1)), (2, true, (2, 0))]
+    {
+        let network = build_delivery(source_slot, true);
+        assert_eq!(count_orphans(&network, &build_image(&network), excludes_ambiguous), expected);
+    }
 }
 
-/// Here it is the backup that lacks the source slot. Its blocks equal those of the test above, so a fix
-/// needs another input that distinguishes the two cases.
 #[test]
-fn old_delivery_of_an_earlier_release_is_excluded_if_the_backup_lacks_its_source_slot() {
-    assert_eq!(count_excluded_blocks(1, true), 0);
-    expect_failure!(assert_eq!(count_excluded_blocks(2, true), 2));
+fn heads_show_whether_a_source_slot_is_in_an_accepted_loss() {
+    for (source_slot, has_index, has_snapshot, expected) in [
+        (1, true, true, (0, 0)),
+        (1, false, true, (0, 0)),
+        (2, true, true, (2, 0)),
+        (2, false, true, (2, 0)),
+        (2, false, false, (0, 1)),
+    ] {
+        let mut network = build_delivery(source_slot, false);
+        network.time += 2 * HOUR;
+        let (module, key) = (hash_object(b"module"), derive_key("client"));
+        for _ in 0..40 {
+            let spawn = network.sign_spawn(&key, ShardId(0), module, &[0; 1_000]);
+            network.append_messages(vec![spawn.into()]);
+        }
+        let disk = build_disk_with_loss(&network, has_index);
+        if !has_snapshot {
+            disk.remove_file("lane-0/snapshot").unwrap();
+        }
+        let image = StoreImage::open(disk, network.registry.network_id()).unwrap();
+        assert_eq!(count_orphans(&network, &image, false), expected);
+    }
 }

@@ -1,9 +1,6 @@
 //! One storage node, driven packet by packet. The simulator tests storage in a whole network.
 
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
+mod accepted_losses;
 mod admission;
 mod adoption;
 mod backlog;

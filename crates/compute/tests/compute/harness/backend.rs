@@ -183,8 +183,12 @@ impl Backend {
             Request::GetHeads(processes) => Response::Heads(
                 processes.iter().map(|id| get_shard(id.shard()).get_head(*id)).collect(),
             ),
-            Request::FindProcesses { first, .. } => {
-                let processes = self.logs.range(first..).map(|(process, _)| *process);
+            Request::FindProcesses { first, .. } | Request::ListHeads { first } => {
+                let is_listed = |id: &ProcessId| {
+                    matches!(request, Request::ListHeads { .. })
+                        || get_shard(id.shard()).get_head(*id).is_spawned
+                };
+                let processes = self.logs.range(first..).map(|(id, _)| *id).filter(is_listed);
                 let page = processes
                     .filter(|id| id.shard() == first.shard())
                     .take(veract_packets::PROCESS_PAGE_SIZE);

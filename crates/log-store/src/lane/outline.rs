@@ -1,0 +1,140 @@
+//! Moves a log past blocks that no peer can send, because their loss was accepted.
+//!
+//! The log takes a peer's list of segments, and the snapshot at their end. It then resembles one whose
+//! volume is lost, and [`LaneLog::repair`] fills the segments that still exist.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use veract_protocol::{Hash, Height};
+
+use super::LaneLog;
+use super::manifest::{Manifest, SegmentDescriptor};
+use super::proofs::StoredTree;
+use super::repair::SegmentDamage;
+use super::tree::{NodePosition, get_peaks, list_peak_positions};
+use crate::error::{Result, StoreError};
+
+/// A committed prefix of a lane without its blocks.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct LaneOutline {
+    manifest: Manifest,
+    /// For each segment of `manifest`, whether its loss was accepted.
+    are_lost: Vec<bool>,
+    /// Merkle nodes of the lost segments.
+    retained_nodes: BTreeMap<NodePosition, Hash>,
+    /// The state after the last block.
+    snapshot: Option<Bytes>,
+}
+
+impl LaneOutline {
+    pub fn get_height(&self) -> Height {
+        self.manifest.get_last_height()
+    }
+
+    pub fn has_snapshot(&self) -> bool {
+        self.snapshot.is_some()
+    }
+
+    /// Whether its parts agree, which those of a decoded outline need not.
+    pub fn is_valid(&self) -> bool {
+        let Manifest { segments, peaks, term_starts, .. } = &self.manifest;
+        let heights = [0].into_iter().chain(segments.iter().map(|segment| segment.last_height));
+        heights.is_sorted_by(|left, right| left < right)
+            && self.get_height() < Height::MAX / 4
+            && segments.len() == self.are_lost.len()
+            && peaks.len() == self.get_height().count_ones() as usize
+            && term_starts.first().is_some_and(|(height, _)| *height == 1)
+            && term_starts.last().is_some_and(|(height, _)| *height <= self.get_height())
+            && term_starts.is_sorted_by(|left, right| left.0 < right.0 && left.1 < right.1)
+    }
+}
+
+impl LaneLog {
+    /// Returns the outline up to the snapshot, or without one up to the committed height. It is `None`
+    /// unless it covers every accepted loss. Blocking.
+    pub fn read_outline(&self) -> Result<Option<LaneOutline>> {
+        let (height, snapshot) = self.read_snapshot()?.unzip();
+        let height = height.unwrap_or(self.get_committed_height());
+        if height < self.get_loss_horizon().max(1) {
+            return Ok(None);
+        }
+        let mut manifest = Manifest::clone(&self.get_manifest());
+        manifest.segments.retain(|segment| segment.last_height < height);
+        manifest
+            .segments
+            .push(SegmentDescriptor { last_height: height, root: self.get_root(height)? });
+        manifest.peaks = get_peaks(&StoredTree(self), height)?;
+        manifest.term_starts = self.0.state.read().get_term_starts(height).to_vec();
+        let are_lost = (0..manifest.get_segment_count()).map(|number| self.is_segment_lost(number));
+        let retained_nodes = self.0.retained_nodes.lock().clone();
+        Ok(Some(LaneOutline { are_lost: are_lost.collect(), manifest, retained_nodes, snapshot }))
+    }
+
+    /// Returns the number of blocks that this log has in common with `outline`. A height has one
+    /// block in each term, and that block determines all earlier ones.
+    pub fn find_shared_height(&self, outline: &LaneOutline) -> Height {
+        let mut end_height = outline.get_height();
+        for &(first_height, term) in outline.manifest.term_starts.iter().rev() {
+            let height = self.find_height_before_term(term.saturating_add(1)).min(end_height);
+            if height >= first_height && self.get_term(height) == Some(term) {
+                return height;
+            }
+            end_height = first_height - 1;
+        }
+        0
+    }
+
+    /// Durably extends the log to the end of the valid `outline`, unless it has that block. It keeps
+    /// all blocks that the two share, since it may have the only copy. No other thread may append or
+    /// truncate meanwhile. Blocking.
+    pub fn install_outline(&self, outline: LaneOutline) -> Result<()> {
+        let _guards = (self.0.maintenance.lock(), self.0.snapshot_lock.lock());
+        let (lane, files) = (self.0.id, &self.0.shared.files);
+        let (shared_height, height) = (self.find_shared_height(&outline), outline.get_height());
+        if shared_height == height {
+            return Ok(());
+        }
+        if shared_height < self.get_committed_height() {
+            return Err(StoreError::RepairMismatch { lane, heights: shared_height + 1..=height });
+        }
+        self.truncate_after(shared_height);
+        self.set_committed_height(shared_height);
+        while self.get_manifest().get_last_height() < shared_height {
+            self.seal_segment()?;
+        }
+
+        let LaneOutline { mut manifest, are_lost, retained_nodes, snapshot } = outline;
+        let added = manifest.segments.iter().copied().zip(are_lost);
+        let (added, are_lost): (Vec<_>, Vec<_>) =
+            added.filter(|(segment, _)| segment.last_height > shared_height).unzip();
+        let own_manifest = self.get_manifest();
+        manifest.segments = [own_manifest.segments.clone(), added].concat();
+        let (mut damages, mut losses) = (BTreeMap::new(), self.build_loss_record());
+        for (number, is_lost) in (own_manifest.get_segment_count()..).zip(are_lost) {
+            damages.insert(
+                number,
+                SegmentDamage::for_missing_file(manifest.get_heights(number), is_lost),
+            );
+            losses.segments.extend(is_lost.then(|| manifest.get_source_id(number)));
+        }
+        losses.nodes.extend(retained_nodes);
+        losses.nodes.extend(list_peak_positions(height).zip(manifest.peaks.clone()));
+
+        // The manifest is the commit point. Until then, a start ignores the other two files.
+        losses.write(files, lane)?;
+        if let Some(bytes) = snapshot {
+            let root = manifest.segments[manifest.segments.len() - 1].root;
+            self.write_snapshot_file(height, root, bytes)?;
+        }
+        self.0.shared.wal.sync()?;
+        manifest.write(files, lane)?;
+        *self.0.retained_nodes.lock() = losses.nodes.clone();
+        *self.0.saved_losses.lock() = losses;
+        self.0.state.write().extend_manifest(manifest);
+        self.0.damaged_segments.lock().append(&mut damages);
+        tracing::warn!(%lane, shared_height, height, "continuing after an accepted loss of blocks");
+        Ok(())
+    }
+}
