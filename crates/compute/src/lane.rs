@@ -8,7 +8,8 @@ use std::sync::{Arc, atomic::AtomicBool};
 use veract_packets::{Packet, Request};
 use veract_protocol::{HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId};
 use veract_state_machine::{
-    Address, Instant, LatencyHistogram, MachineStatus, Peer, define_histogram,
+    Address, ComputeCondition, Instant, LaneCondition, LatencyHistogram, MachineStatus, Peer,
+    define_histogram,
 };
 
 use crate::{
@@ -235,10 +236,12 @@ impl LaneUnit {
         gauges.extend(self.reads.list_gauges());
         gauges.push(("compute_standby_shards", self.standby.shards().count() as u64));
         gauges.push(("compute_preload_hints", self.preloader.count_hints() as u64));
-        gauges.extend(
-            self.subscription.heights().map(|(_, height)| ("compute_feed_height", height)).min(),
-        );
-        MachineStatus { unready_reason, gauges }
+        let feed_height = self.subscription.heights().map(|(_, height)| height).min();
+        gauges.extend(feed_height.map(|height| ("compute_feed_height", height)));
+        let has_pending_loads = self.executor.has_pending_loads();
+        let compute = Some(ComputeCondition { feed_height, has_pending_loads });
+        let condition = LaneCondition { compute, ..LaneCondition::default() };
+        MachineStatus { unready_reason, gauges, condition }
     }
 
     /// Sends the queued deliveries, and returns whether the flush should end for them: the host sends

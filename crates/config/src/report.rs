@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use veract_protocol::{LaneId, NetworkId, NodeId, NodeRole, RegistryVersion};
+use veract_state_machine::{LaneCondition, ReplicaCondition};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -44,6 +45,10 @@ pub struct ArchiveReport {
 pub struct LaneReport {
     pub lane: LaneId,
     pub unready_reason: Option<String>,
+    /// Earlier releases report none.
+    #[serde(default)]
+    pub condition: LaneCondition,
+    /// For display only. Decisions use `condition`.
     pub gauges: BTreeMap<String, u64>,
     pub counters: BTreeMap<String, u64>,
 }
@@ -53,18 +58,16 @@ impl NodeReport {
         self.fault.clone().or_else(|| self.get_lane_unready_reason())
     }
 
+    /// Returns this storage node's copy of `lane`, unless it has none or cannot report on it now.
+    pub fn find_replica(&self, lane: LaneId) -> Option<ReplicaCondition> {
+        self.lanes.iter().find(|report| report.lane == lane)?.condition.replica
+    }
+
     /// Returns why the first unready lane is not ready.
     pub fn get_lane_unready_reason(&self) -> Option<String> {
         self.lanes.iter().find_map(|lane| {
             Some(format!("lane {}: {}", format_lane(lane.lane), lane.unready_reason.as_ref()?))
         })
-    }
-}
-
-impl LaneReport {
-    /// Returns the gauge `name`, or 0 if the machine does not report it.
-    pub fn get_gauge(&self, name: &str) -> u64 {
-        self.gauges.get(name).copied().unwrap_or(0)
     }
 }
 

@@ -140,7 +140,7 @@ fn describe_slow_host(
 /// Others lead in its place and it still votes, so messages are as fast as before.
 fn describe_demotion(node: &Node, observation: &Observation) -> Option<Problem> {
     let mut lanes = observation.report.lanes.iter();
-    lanes.any(|lane| lane.get_gauge("replication_is_demoted") == 1).then(|| {
+    lanes.any(|lane| lane.condition.replica.is_some_and(|replica| replica.is_demoted)).then(|| {
         let predicate = "was replaced as a leader, because it was slow or cut off from schedulers \
                          or compute units";
         let remedy = "It may lead again later. If this repeats, check its disk, load and links.";

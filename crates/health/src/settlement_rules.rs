@@ -60,7 +60,7 @@ fn find_inability(status_scan: &StatusScan, node: NodeId, lane: LaneId) -> Optio
     let reports = reports.filter(|report| report.lane == lane || is_shared(report.lane));
     reports
         // A replica that is behind still votes, and is not the cause if its lane has no leader.
-        .filter(|report| report.get_gauge("replication_is_behind") == 0)
+        .filter(|report| report.condition.replica.is_none_or(|replica| !replica.is_behind))
         .find_map(|report| Some(Inability::Unready(sanitize_text(report.unready_reason.as_ref()?))))
         .or_else(|| {
             Some(Inability::Lagging(status_scan.get_name(status_scan.find_feed_lag(node, lane)?)))
@@ -121,14 +121,16 @@ fn describe_lost_blocks(status_scan: &StatusScan, lane: LaneId) -> Option<Proble
     };
     let mut replicas =
         status_scan.get_active_replicas(lane).iter().filter_map(|node| find_report(*node));
-    if replicas.any(|report| report.get_gauge("replication_damaged_ranges") == 0) {
+    if replicas
+        .any(|report| report.condition.replica.is_none_or(|replica| !replica.has_damaged_blocks))
+    {
         return None;
     }
     let units = status_scan.list_answers().filter(|(node, _)| {
         node.role == NodeRole::Compute
             && find_report(node.id).is_some_and(|report| {
-                report.get_gauge("compute_pending_loads") > 0
-                    && report.counters.get("compute_load_failures") > Some(&0)
+                report.condition.compute.is_some_and(|compute| compute.has_pending_loads)
+                    && report.counters.get(veract_state_machine::LOAD_FAILURE_COUNTER) > Some(&0)
             })
     });
     let names = Vec::from_iter(units.map(|(node, _)| &node.name));

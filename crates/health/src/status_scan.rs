@@ -139,9 +139,8 @@ impl StatusScan {
         let replicas =
             Vec::from_iter(replicas.map(|(node, answer)| (node.id, &answer.observation)));
         let find_term = |(node, observation): &(NodeId, &Observation)| {
-            let report = observation.report.lanes.iter().find(|report| report.lane == lane)?;
-            (report.get_gauge("replication_is_leader") == 1)
-                .then(|| (report.get_gauge("replication_term"), *node))
+            let replica = observation.report.find_replica(lane)?;
+            replica.is_leader.then_some((replica.term, *node))
         };
         let leader = match lane {
             LaneId::CUTS => replicas.iter().filter_map(find_term).max()?.1,
@@ -160,12 +159,14 @@ impl StatusScan {
     /// Returns the replica set that the ready replicas of `lane` have reached, or else the latest.
     pub(crate) fn get_active_replicas(&self, lane: LaneId) -> &[NodeId] {
         let answers = self.list_answers().filter(|(node, _)| node.role == NodeRole::Storage);
-        let reports = answers.flat_map(|(_, answer)| &answer.observation.report.lanes);
-        let reports = reports
-            .filter(|report| report.lane == lane && report.get_gauge("replication_is_gated") == 0);
-        let gauges = ["replication_membership", "replication_is_changing_membership"];
-        let active = match reports.map(|report| gauges.map(|name| report.get_gauge(name))).max() {
-            Some([membership, 1]) => self.registry.get_replica_sets(lane).get(membership as usize),
+        let replicas =
+            answers.filter_map(|(_, answer)| answer.observation.report.find_replica(lane));
+        let memberships = (replicas.filter(|replica| !replica.is_gated))
+            .map(|replica| (replica.membership, replica.is_changing_membership));
+        let active = match memberships.max() {
+            Some((membership, true)) => {
+                self.registry.get_replica_sets(lane).get(membership as usize)
+            }
             _ => None,
         };
         active.map_or(self.registry.get_replicas(lane), Vec::as_slice)
@@ -186,7 +187,7 @@ impl StatusScan {
         let (_, earlier_height) = heights.iter().find(|(other, _)| *other == lane)?;
         let reports = &self.find_answer(unit)?.observation.report.lanes;
         let report = reports.iter().find(|report| report.lane == lane)?;
-        (report.gauges.get("compute_feed_height")? < earlier_height).then_some(leader)
+        (report.condition.compute?.feed_height? < *earlier_height).then_some(leader)
     }
 
     pub(crate) fn find_answer(&self, node: NodeId) -> Option<&Answer> {

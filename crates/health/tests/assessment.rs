@@ -15,13 +15,14 @@ use veract_protocol::{
     AdministratorCommand, Conviction, Genesis, Hash, LaneId, MembershipChange, Node, NodeId,
     NodeRole, Parameters, ProcessId, Registry, RegistryChange, SECOND, SiteAssignment,
 };
+use veract_state_machine::LOAD_FAILURE_COUNTER;
 
 const TIME: u64 = 1_000_000 * SECOND;
 
 fn build_answer(registry: &Registry, node: &Node) -> Answer {
     let build_lane = |lane| {
-        let (unready_reason, gauges, counters) = Default::default();
-        LaneReport { lane, unready_reason, gauges, counters }
+        let (unready_reason, condition, gauges, counters) = Default::default();
+        LaneReport { lane, unready_reason, condition, gauges, counters }
     };
     let report = serde_json::json!({
         "name": node.name, "role": node.role, "node_id": node.id, "software_version": "",
@@ -356,7 +357,7 @@ fn units_that_lack_certified_blocks_break_their_committee() {
     get_answer(&mut status_scan, "storage-1").observation.earlier_heights = vec![(LaneId(0), 50)];
     let mut set_height = |name, height| {
         let report = &mut get_answer(&mut status_scan, name).observation.report.lanes[0];
-        report.gauges.insert("compute_feed_height".to_owned(), height);
+        report.condition.compute.get_or_insert_default().feed_height = Some(height);
         status_scan.clone()
     };
     assert_problems(&set_height("compute-0", 50), &[]);
@@ -374,8 +375,9 @@ fn build_loaded_status_scan(usual_ms: u64, recent_times: [[u64; 2]; 2]) -> Statu
     let mut status_scan = build_status_scan(3);
     share_lane(&mut status_scan, LaneId(0), "storage-0");
     share_lane(&mut status_scan, LaneId(1), "storage-1");
-    let gauges = [("replication_is_leader".to_owned(), 1)].into();
-    let cuts = LaneReport { lane: LaneId::CUTS, unready_reason: None, gauges, counters: [].into() };
+    let (unready_reason, condition, gauges, counters) = Default::default();
+    let mut cuts = LaneReport { lane: LaneId::CUTS, unready_reason, condition, gauges, counters };
+    cuts.condition.replica.get_or_insert_default().is_leader = true;
     get_answer(&mut status_scan, "storage-2").observation.report.lanes.push(cuts);
     for (name, times) in ["scheduler-0", "scheduler-1"].into_iter().zip(recent_times) {
         let build_latencies = |(index, recent_ms)| LaneLatencies {
@@ -423,7 +425,7 @@ fn successor_of_a_slow_leader_is_not_blamed() {
             get_answer(&mut status_scan, name).observation.moved_lanes = vec![lane];
         }
         let lanes = &mut get_answer(&mut status_scan, "storage-0").observation.report.lanes;
-        lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
+        lanes[0].condition.replica.get_or_insert_default().is_demoted = true;
         let assessment =
             assert_problems(&status_scan, &[(Degraded, SlowCommits), (Notice, Demoted)]);
         assert!(assessment.problems.iter().all(|problem| problem.nodes == ["storage-0"]));
@@ -499,7 +501,7 @@ fn accusation_counts_only_from_the_role_that_can_observe_it() {
 fn storage_node_is_not_blamed_while_all_schedulers_are_down() {
     let mut status_scan = build_status_scan(3);
     let lanes = &mut get_answer(&mut status_scan, "storage-0").observation.report.lanes;
-    lanes[0].gauges.insert("replication_is_demoted".to_owned(), 1);
+    lanes[0].condition.replica.get_or_insert_default().is_demoted = true;
     stop_node(&mut status_scan, "scheduler-0");
     stop_node(&mut status_scan, "scheduler-1");
     assert_problems(
@@ -537,13 +539,12 @@ fn added_storage_nodes_count_for_a_quorum_only_once_a_lane_has_reached_their_set
         stop_node(&mut status_scan, &format!("storage-{index}"));
     }
     for (membership, can_settle) in [(0, true), (3, false)] {
-        let gauges =
-            [("replication_membership", membership), ("replication_is_changing_membership", 1)];
         for index in 0..3 {
             let report =
                 &mut get_answer(&mut status_scan, &format!("storage-{index}")).observation.report;
             for lane in &mut report.lanes {
-                lane.gauges.extend(gauges.map(|(name, value)| (name.to_owned(), value)));
+                let replica = lane.condition.replica.get_or_insert_default();
+                (replica.membership, replica.is_changing_membership) = (membership, true);
             }
         }
         assert_eq!(status_scan.assess().can_settle, can_settle);
@@ -573,25 +574,25 @@ fn earlier_placement_of_a_quorum_in_a_minority_site_is_a_notice() {
 #[test]
 fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
     let mut status_scan = build_status_scan(3);
-    let set_gauge = |status_scan: &mut StatusScan, node: &str, gauge: &str, value| {
-        get_answer(status_scan, node).observation.report.lanes[0]
-            .gauges
-            .insert(gauge.to_owned(), value);
+    let set_loading = |status_scan: &mut StatusScan, has_pending_loads| {
+        let report = &mut get_answer(status_scan, "compute-0").observation.report.lanes[0];
+        report.condition.compute.get_or_insert_default().has_pending_loads = has_pending_loads;
     };
-    set_gauge(&mut status_scan, "compute-0", "compute_pending_loads", 1);
+    set_loading(&mut status_scan, true);
     let counters =
         &mut get_answer(&mut status_scan, "compute-0").observation.report.lanes[0].counters;
-    counters.insert("compute_load_failures".to_owned(), 1);
+    counters.insert(LOAD_FAILURE_COUNTER.to_owned(), 1);
     for name in ["storage-0", "storage-1", "storage-2"] {
         assert_problems(&status_scan, &[]);
-        set_gauge(&mut status_scan, name, "replication_damaged_ranges", 1);
+        let report = &mut get_answer(&mut status_scan, name).observation.report.lanes[0];
+        report.condition.replica.get_or_insert_default().has_damaged_blocks = true;
     }
     let assessment = status_scan.assess();
     assert!(!assessment.healthy);
     assert_eq!(assessment.problems[0].kind.to_string(), "blocks_lost");
     // The other processes of the lane still settle, so load balancers keep the nodes.
     assert!(assessment.can_settle && assessment.find_outage().is_none());
-    set_gauge(&mut status_scan, "compute-0", "compute_pending_loads", 0);
+    set_loading(&mut status_scan, false);
     assert_problems(&status_scan, &[]);
 }
 

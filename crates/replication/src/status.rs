@@ -3,7 +3,7 @@
 use std::fmt;
 
 use veract_protocol::{Height, NodeId};
-use veract_state_machine::MachineStatus;
+use veract_state_machine::{LaneCondition, MachineStatus, ReplicaCondition};
 
 /// A replica's progress through the restart gate.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -151,6 +151,8 @@ pub struct Status {
     pub is_behind: bool,
     /// Whether its disk was restored or has lost records, and it has not passed its gate since.
     pub has_old_disk: bool,
+    /// Whether it has passed its gate on a restored disk.
+    pub was_restored: bool,
     /// On the leader: for each other replica, the blocks that it has not acknowledged.
     pub peer_lags: Vec<(NodeId, u64)>,
     /// Index of the last block's replica set.
@@ -170,6 +172,24 @@ impl From<Status> for MachineStatus {
     fn from(status: Status) -> Self {
         let is_gated = !matches!(status.gate, GateStatus::Ready | GateStatus::NotMember);
         let is_behind = status.gate == GateStatus::Ready && status.is_behind;
+        let max_peer_lag_blocks = status.peer_lags.iter().map(|(_, lag)| *lag).max().unwrap_or(0);
+        let replica = Some(ReplicaCondition {
+            term: status.term,
+            is_leader: status.is_leader,
+            is_demoted: status.is_demoted,
+            is_gated,
+            is_behind,
+            has_old_disk: status.has_old_disk,
+            was_restored: status.was_restored,
+            certified_height: status.certified_height,
+            max_peer_lag_blocks,
+            membership: status.membership,
+            is_changing_membership: status.is_changing_membership,
+            has_damaged_blocks: status.damaged_range_count > 0,
+            // The replica's owner knows these.
+            registry_version: 0,
+            backlog_bytes: 0,
+        });
         let gauges = vec![
             ("replication_term", status.term),
             ("replication_is_leader", status.is_leader.into()),
@@ -180,10 +200,7 @@ impl From<Status> for MachineStatus {
             ("replication_last_height", status.last_height),
             ("replication_certified_height", status.certified_height),
             ("replication_lag_blocks", status.lag),
-            (
-                "replication_max_peer_lag_blocks",
-                status.peer_lags.iter().map(|(_, lag)| *lag).max().unwrap_or(0),
-            ),
+            ("replication_max_peer_lag_blocks", max_peer_lag_blocks),
             ("replication_membership", status.membership.into()),
             ("replication_is_changing_membership", status.is_changing_membership.into()),
             ("replication_sync_microseconds", status.sync_latency.into()),
@@ -198,6 +215,7 @@ impl From<Status> for MachineStatus {
             }
             _ => None,
         };
-        Self { unready_reason: reason.map(|reason| reason + disk_note), gauges }
+        let condition = LaneCondition { replica, ..LaneCondition::default() };
+        Self { unready_reason: reason.map(|reason| reason + disk_note), gauges, condition }
     }
 }

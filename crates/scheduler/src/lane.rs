@@ -10,7 +10,10 @@ use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
     NodeId, Result, SECOND, ShardId, Timestamp, limits::MAX_BATCH_ITEMS,
 };
-use veract_state_machine::{Address, Instant, LeaderTracker, MachineStatus, Peer};
+use veract_state_machine::{
+    Address, Instant, LaneCondition, LeaderTracker, MachineStatus, Peer, SchedulerCondition,
+    Violation, ViolationCount,
+};
 
 use crate::{
     Context, Input,
@@ -190,7 +193,10 @@ impl LaneScheduler {
             .find(|shard| !active().any(|sequencer| sequencer.has_shard(**shard)))
             .filter(|_| !self.is_lane_elsewhere);
         let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
+        let in_flight_count = sum(|sequencer| sequencer.pipeline.pending().len());
+        let scheduler = Some(SchedulerCondition { has_proposals_in_flight: in_flight_count > 0 });
         let mut status = MachineStatus {
+            condition: LaneCondition { scheduler, ..LaneCondition::default() },
             unready_reason: missing.map(|shard| format!("waiting for the grant of shard {shard}")),
             gauges: vec![
                 ("scheduler_held_shards", sum(|sequencer| sequencer.shards().count())),
@@ -200,20 +206,17 @@ impl LaneScheduler {
                 ),
                 ("scheduler_open_cascades", self.window.open_count() as u64),
                 ("scheduler_waiting_deliveries", sum(|sequencer| sequencer.pool.position_count())),
-                (
-                    "scheduler_proposals_in_flight",
-                    sum(|sequencer| sequencer.pipeline.pending().len()),
-                ),
+                ("scheduler_proposals_in_flight", in_flight_count),
                 ("scheduler_watched_cascades", self.relay.cascade_count() as u64),
             ],
         };
         let omissions = active().flat_map(|sequencer| sequencer.pool.list_omitted_premises());
-        if let Some((count, unit)) = omissions.max() {
-            status.gauges.extend([
-                ("scheduler_premise_omitter", unit.0.into()),
-                ("scheduler_omitted_premises", count),
-            ]);
-        }
+        let kind = Violation::OmittedPremise;
+        status.add_violations(omissions.max().map(|(count, node)| ViolationCount {
+            kind,
+            node,
+            count,
+        }));
         status
     }
 

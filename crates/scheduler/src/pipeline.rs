@@ -199,7 +199,10 @@ impl Pipeline {
         self.account.release_charges(&pending.charges);
         let start_times = std::iter::repeat_n(pending.signed_at, pending.proposal.entries.len());
         context.observe_latencies(&RECEIPT_STAGE, start_times);
-        context.count("scheduler_assigned_messages", pending.proposal.entries.len() as u64);
+        context.count(
+            veract_state_machine::ASSIGNED_MESSAGE_COUNTER,
+            pending.proposal.entries.len() as u64,
+        );
         Some(pending)
     }
 

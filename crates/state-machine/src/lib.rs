@@ -12,6 +12,7 @@ mod leader_tracker;
 mod pacer;
 mod registry_follower;
 mod scheduler_probe;
+mod status;
 
 pub use base_latency::BaseLatency;
 pub use context::*;
@@ -21,6 +22,10 @@ pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
 pub use scheduler_probe::ISOLATION_ROUND_COUNT;
+pub use status::{
+    ASSIGNED_MESSAGE_COUNTER, ComputeCondition, LOAD_FAILURE_COUNTER, LaneCondition, MachineStatus,
+    ReplicaCondition, SchedulerCondition, Violation, ViolationCount,
+};
 use veract_packets::Packet;
 use veract_protocol::{LaneId, Registry};
 
@@ -110,13 +115,4 @@ pub trait Machine: Send + 'static {
     fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
         Vec::new()
     }
-}
-
-/// What a machine reports to health checks and metrics.
-#[derive(Clone, Debug, Default)]
-pub struct MachineStatus {
-    /// Why the machine cannot serve yet; `None` when it is ready.
-    pub unready_reason: Option<String>,
-    /// Current values by metric name.
-    pub gauges: Vec<(&'static str, u64)>,
 }

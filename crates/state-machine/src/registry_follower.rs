@@ -86,7 +86,7 @@ impl RegistryFollower {
     pub fn get_status(&self) -> MachineStatus {
         let unready_reason =
             (!self.has_caught_up).then(|| "waiting for the current registry".to_owned());
-        MachineStatus { unready_reason, gauges: Vec::new() }
+        MachineStatus { unready_reason, ..MachineStatus::default() }
     }
 }
 

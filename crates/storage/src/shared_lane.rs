@@ -254,10 +254,15 @@ impl SharedLane {
         }
         let process_count =
             state_machine.state.shards().iter().map(|shard| shard.process_count() as u64);
+        let registry_version = state_machine.get_registry_version();
+        let backlog_bytes = self.view.lock().backlog_bytes.unwrap_or(0) as u64;
+        if let Some(replica) = &mut status.condition.replica {
+            (replica.registry_version, replica.backlog_bytes) = (registry_version, backlog_bytes);
+        }
         status.gauges.extend([
             ("storage_processes", process_count.sum()),
-            ("storage_registry_version", state_machine.get_registry_version()),
-            ("storage_backlog_bytes", self.view.lock().backlog_bytes.unwrap_or(0) as u64),
+            ("storage_registry_version", registry_version),
+            ("storage_backlog_bytes", backlog_bytes),
         ]);
         status
     }

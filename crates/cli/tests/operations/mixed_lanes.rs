@@ -107,7 +107,8 @@ fn old_disks_that_return_after_an_overridden_restore_supply_no_lane() {
             let lanes = report.map(|report| report.lanes).unwrap_or_default();
             [LaneId::CONTROL, LaneId(0)].iter().all(|lane| {
                 lanes.iter().any(|report| {
-                    report.lane == *lane && report.get_gauge("replication_is_gated") == 1
+                    report.lane == *lane
+                        && report.condition.replica.is_some_and(|replica| replica.is_gated)
                 })
             })
         });

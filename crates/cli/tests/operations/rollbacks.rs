@@ -239,9 +239,9 @@ fn shorten_logs(cluster: &Cluster, commands: &[&str]) {
         let saved =
             veract_node::read_log_positions(network_id, &path.join("nodes/storage-0/node.key"))
                 .unwrap();
-        saved
-            .get(&LaneId::CONTROL)
-            .is_some_and(|(_, height)| *height >= control.get_gauge("replication_certified_height"))
+        saved.get(&LaneId::CONTROL).is_some_and(|(_, height)| {
+            *height >= control.condition.replica.unwrap().certified_height
+        })
     });
     cluster.kill_all_nodes().unwrap();
     run_script(path, "rm -r data; tar -xf snapshot.tar");

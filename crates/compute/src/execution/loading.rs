@@ -112,6 +112,10 @@ impl Loader {
 }
 
 impl Executor {
+    pub fn has_pending_loads(&self) -> bool {
+        self.loader.count_loads() > 0
+    }
+
     /// Returns the number of processes that recovery has not started to load. The backlog of an owner
     /// with a runaway is omitted, because it never ends.
     pub fn count_recovery_loads(&self) -> usize {
@@ -206,7 +210,7 @@ impl Executor {
             // A tentative load is repeated only for a certified entry.
             if let Some(error) = loaded.as_ref().err().filter(|_| !is_tentative) {
                 tracing::debug!(%process, %error, "load failed");
-                io.count("compute_load_failures", 1);
+                io.count(veract_state_machine::LOAD_FAILURE_COUNTER, 1);
                 io.sleep(RETRY_DELAY).await;
             }
             io.emit_event(ExecutionEvent::Loaded(ticket, loaded.ok().map(Box::new)));

@@ -120,6 +120,7 @@ impl<R: Role> Lane<R> {
             let reason = if runner.is_some() { "starting" } else { "the machine is unresponsive" };
             for report in reports.iter_mut() {
                 (report.unready_reason, report.gauges) = (Some(reason.to_owned()), BTreeMap::new());
+                report.condition = Default::default();
             }
         }
         drop(runner);
@@ -186,7 +187,13 @@ fn build_report(
     counters: BTreeMap<String, u64>,
 ) -> LaneReport {
     let gauges = status.gauges.into_iter().map(|(name, value)| (name.to_owned(), value)).collect();
-    LaneReport { lane, unready_reason: status.unready_reason, gauges, counters }
+    LaneReport {
+        lane,
+        unready_reason: status.unready_reason,
+        condition: status.condition,
+        gauges,
+        counters,
+    }
 }
 
 impl<M: Machine> Runner<M> {

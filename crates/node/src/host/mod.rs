@@ -244,6 +244,7 @@ fn merge_reports(parts: impl Iterator<Item = LaneReport>) -> Vec<LaneReport> {
     for mut part in parts {
         if let Some(other) = reports.remove(&part.lane) {
             part.unready_reason = part.unready_reason.or(other.unready_reason);
+            part.condition.merge_parts(other.condition);
             part.gauges.extend(other.gauges);
             part.counters.extend(other.counters);
         }

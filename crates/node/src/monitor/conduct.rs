@@ -5,46 +5,37 @@ use std::collections::{BTreeMap, VecDeque};
 use veract_config::LaneReport;
 use veract_health::Misconduct;
 use veract_protocol::{LaneId, NodeId};
+use veract_state_machine::{Violation, ViolationCount};
 
-/// Each kind, with the gauges of its last culprit and its count, the count from which a rise matters,
-/// and the number of rises that one stands for.
-const SOURCES: [(Misconduct, &str, &str, u64, usize); 3] = [
-    (Misconduct::InvalidProposals, "storage_refused_scheduler", "storage_refused_grants", 1, 1),
-    (
-        Misconduct::InvalidProposals,
-        "storage_false_proposer",
-        "storage_false_proposals",
-        1,
-        MIN_RISE_COUNT,
-    ),
-    (Misconduct::OmittedPremises, "scheduler_premise_omitter", "scheduler_omitted_premises", 20, 1),
-];
 /// A peer is accused while `MIN_RISE_COUNT` of this many samples have a rise.
 const SAMPLE_COUNT: usize = 20;
 const MIN_RISE_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct ConductTracker {
-    counts: BTreeMap<(LaneId, &'static str), u64>,
+    counts: BTreeMap<(LaneId, Violation), u64>,
     /// For each sample, the culprits whose count rose. One delay can cause a rise in every lane.
     rises: VecDeque<Vec<(Misconduct, NodeId, LaneId)>>,
 }
 
 impl ConductTracker {
     pub fn record_sample(&mut self, lanes: &[LaneReport]) {
-        let mut rises = Vec::new();
+        let (mut rises, mut counts) = (Vec::new(), BTreeMap::new());
         for report in lanes {
-            for (misconduct, node_gauge, count_gauge, minimum, weight) in SOURCES {
-                let count = report.get_gauge(count_gauge);
-                let previous = self.counts.insert((report.lane, count_gauge), count).unwrap_or(0);
-                if count > previous && count >= minimum {
-                    rises.extend(std::iter::repeat_n(
-                        (misconduct, NodeId(report.get_gauge(node_gauge) as u16), report.lane),
-                        weight,
-                    ));
+            for &ViolationCount { kind, node, count } in &report.condition.violations {
+                // The count from which a rise matters, and the number of rises that one stands for.
+                let (misconduct, minimum, weight) = match kind {
+                    Violation::RefusedGrant => (Misconduct::InvalidProposals, 1, 1),
+                    Violation::FalseProposal => (Misconduct::InvalidProposals, 1, MIN_RISE_COUNT),
+                    Violation::OmittedPremise => (Misconduct::OmittedPremises, 20, 1),
+                };
+                counts.insert((report.lane, kind), count);
+                if Some(&count) > self.counts.get(&(report.lane, kind)) && count >= minimum {
+                    rises.extend(std::iter::repeat_n((misconduct, node, report.lane), weight));
                 }
             }
         }
+        self.counts = counts;
         self.rises.push_front(rises);
         self.rises.truncate(SAMPLE_COUNT);
     }
@@ -61,25 +52,25 @@ impl ConductTracker {
 mod tests {
     use super::*;
 
-    fn record_refusals(tracker: &mut ConductTracker, scheduler: u64, count: u64) -> Vec<NodeId> {
-        let gauges = [("storage_refused_scheduler", scheduler), ("storage_refused_grants", count)];
-        record_gauges(tracker, gauges)
+    fn record_refusals(tracker: &mut ConductTracker, scheduler: u16, count: u64) -> Vec<NodeId> {
+        let (kind, node) = (Violation::RefusedGrant, NodeId(scheduler));
+        record_violation(tracker, ViolationCount { kind, node, count })
     }
 
-    fn record_gauges(tracker: &mut ConductTracker, gauges: [(&str, u64); 2]) -> Vec<NodeId> {
-        tracker.record_sample(&[LaneReport {
-            lane: LaneId(0),
-            unready_reason: None,
-            gauges: gauges.map(|(name, value)| (name.to_owned(), value)).into(),
-            counters: BTreeMap::new(),
-        }]);
+    fn record_violation(tracker: &mut ConductTracker, violation: ViolationCount) -> Vec<NodeId> {
+        let (unready_reason, condition, gauges, counters) = Default::default();
+        let mut report =
+            LaneReport { lane: LaneId(0), unready_reason, condition, gauges, counters };
+        report.condition.violations.push(violation);
+        tracker.record_sample(&[report]);
         tracker.list_accusations().into_iter().map(|(_, node)| node).collect()
     }
 
     #[test]
     fn first_false_proposal_accuses() {
-        let gauges = [("storage_false_proposer", 3), ("storage_false_proposals", 1)];
-        assert_eq!(record_gauges(&mut ConductTracker::default(), gauges), [NodeId(3)]);
+        let violation =
+            ViolationCount { kind: Violation::FalseProposal, node: NodeId(3), count: 1 };
+        assert_eq!(record_violation(&mut ConductTracker::default(), violation), [NodeId(3)]);
     }
 
     #[test]

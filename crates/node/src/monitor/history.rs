@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_protocol::{Height, LaneId, NodeId};
+use veract_state_machine::ASSIGNED_MESSAGE_COUNTER;
 use veract_transport::LinkHistory;
 
 use crate::host::Snapshot;
@@ -37,9 +38,7 @@ impl History {
                 .collect(),
             assigned_counts: list_assigned_counts(snapshot).collect(),
             certified_heights: (snapshot.report.lanes.iter())
-                .filter_map(|lane| {
-                    Some((lane.lane, *lane.gauges.get("replication_certified_height")?))
-                })
+                .filter_map(|lane| Some((lane.lane, lane.condition.replica?.certified_height)))
                 .collect(),
             led_lanes: list_led_lanes(snapshot),
         });
@@ -88,14 +87,16 @@ impl History {
 fn list_led_lanes(snapshot: &Snapshot) -> Vec<LaneId> {
     let lanes = snapshot.report.lanes.iter();
     lanes
-        .filter(|lane| lane.get_gauge("replication_is_leader") == 1)
+        .filter(|lane| lane.condition.replica.is_some_and(|replica| replica.is_leader))
         .map(|lane| lane.lane)
         .collect()
 }
 
 fn list_assigned_counts(snapshot: &Snapshot) -> impl Iterator<Item = (LaneId, u64)> {
     let lanes = snapshot.report.lanes.iter();
-    lanes.filter(|lane| lane.get_gauge("scheduler_proposals_in_flight") > 0).map(|lane| {
-        (lane.lane, lane.counters.get("scheduler_assigned_messages").copied().unwrap_or(0))
-    })
+    lanes
+        .filter(|lane| {
+            lane.condition.scheduler.is_some_and(|scheduler| scheduler.has_proposals_in_flight)
+        })
+        .map(|lane| (lane.lane, lane.counters.get(ASSIGNED_MESSAGE_COUNTER).copied().unwrap_or(0)))
 }

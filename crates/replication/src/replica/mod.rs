@@ -99,6 +99,8 @@ pub struct Replica {
     is_started: bool,
     gate: Gate,
     disk_origin: DiskOrigin,
+    /// Whether the gate has opened on a restored disk.
+    was_restored: bool,
     /// Present while polling, and while a replica below its minimum log position finds no leader.
     poll: Option<Poll>,
     is_data_loss_accepted: bool,
@@ -183,6 +185,7 @@ impl Replica {
             is_started: false,
             gate: Gate::Polling,
             disk_origin,
+            was_restored: false,
             poll: None,
             is_data_loss_accepted: false,
             is_gate_overridden: false,
@@ -431,6 +434,7 @@ impl Replica {
             is_behind: self.is_behind(),
             has_old_disk: self.disk_origin != DiskOrigin::Live
                 || self.rollback.lost_block.is_some(),
+            was_restored: self.was_restored,
             peer_lags: followers.map(|node| (node, self.get_peer_lag(node))).collect(),
             membership: self.get_last_membership(),
             is_changing_membership: self.is_member()

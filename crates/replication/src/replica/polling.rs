@@ -285,6 +285,7 @@ impl Replica {
             context.count("replication_gate_passes", 1);
             if self.disk_origin.is_restored() {
                 context.count("replication_restores", 1);
+                self.was_restored = true;
             }
             self.gate = Gate::Ready;
             self.disk_origin = DiskOrigin::Live;

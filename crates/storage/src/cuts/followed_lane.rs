@@ -11,6 +11,7 @@ use veract_protocol::{
     BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Registry,
     Result, Timestamp,
 };
+use veract_replication::Status;
 
 use super::block_appender::{AppendedBlock, BlockAppender};
 use crate::{
@@ -267,16 +268,17 @@ impl FollowedLane {
         }
     }
 
-    /// Returns the gauges in which the lane differs from the replica of the cuts.
-    pub fn list_gauges(&self) -> [(&'static str, u64); 5] {
+    /// Returns the status of this lane, given that of the replica of the cuts.
+    pub fn build_status(&self, cuts_status: Status) -> Status {
         let is_leader = self.shared.view.lock().backlog_bytes.is_some();
-        [
-            ("replication_term", self.last.term),
-            ("replication_is_leader", is_leader.into()),
-            ("replication_last_height", self.log.get_last_height()),
-            ("replication_certified_height", self.shared.get_certified_height()),
-            ("replication_damaged_ranges", self.log.get_damaged_ranges().len() as u64),
-        ]
+        Status {
+            term: self.last.term,
+            is_leader,
+            last_height: self.log.get_last_height(),
+            certified_height: self.shared.get_certified_height(),
+            damaged_range_count: self.log.get_damaged_ranges().len(),
+            ..cuts_status
+        }
     }
 
     /// Ends the appends of an active leader, for whose current round it waits, and runs `edit`.

@@ -35,7 +35,7 @@ use veract_protocol::{
     Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
     admission::check_premises, ensure, get_encoded_size,
 };
-use veract_state_machine::{Address, Instant, Peer};
+use veract_state_machine::{Address, Instant, Peer, Violation, ViolationCount};
 
 use crate::{
     Context,
@@ -197,15 +197,14 @@ impl Leader {
         (state_machine.state.shards().len() - served.count()) as u32
     }
 
-    pub fn list_gauges(&self) -> Vec<(&'static str, u64)> {
-        let list_gauges = |(scheduler, count): (NodeId, u64)| {
-            [("storage_refused_scheduler", scheduler.0.into()), ("storage_refused_grants", count)]
-        };
-        let false_proposals =
-            self.grants.false_proposals.into_iter().flat_map(|(scheduler, count)| {
-                [("storage_false_proposer", scheduler.0.into()), ("storage_false_proposals", count)]
-            });
-        self.grants.last_refusals.into_iter().flat_map(list_gauges).chain(false_proposals).collect()
+    pub fn list_violations(&self) -> impl Iterator<Item = ViolationCount> {
+        let counts = [
+            (Violation::RefusedGrant, self.grants.last_refusals),
+            (Violation::FalseProposal, self.grants.false_proposals),
+        ];
+        counts.into_iter().filter_map(|(kind, last)| {
+            last.map(|(node, count)| ViolationCount { kind, node, count })
+        })
     }
 
     pub fn queued_bytes(&self) -> usize {

@@ -221,11 +221,12 @@ impl StorageJob for CutMachine {
     }
 
     fn list_lane_statuses(&self) -> Vec<(LaneId, MachineStatus)> {
-        let common = self.get_status();
+        let (common, unready_reason) =
+            (self.replica.get_status(), self.get_status().unready_reason);
         let build_status = |lane: &FollowedLane| {
-            let (mut status, own_gauges) = (common.clone(), lane.list_gauges());
-            status.gauges.retain(|(name, _)| own_gauges.iter().all(|(own, _)| own != name));
-            status.gauges.extend(own_gauges);
+            let unready_reason = unready_reason.clone();
+            let status =
+                MachineStatus { unready_reason, ..lane.build_status(common.clone()).into() };
             (lane.id(), lane.shared.extend_status(status))
         };
         self.committed.lanes.iter().map(build_status).collect()

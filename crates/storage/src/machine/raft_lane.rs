@@ -247,9 +247,9 @@ impl StorageJob for RaftLaneMachine {
 
     fn get_status(&self) -> MachineStatus {
         let mut status = MachineStatus::from(self.replica.get_status());
-        status
-            .gauges
-            .extend(self.lane.leader().into_iter().flat_map(|leader| leader.list_gauges()));
+        status.add_violations(
+            self.lane.leader().into_iter().flat_map(|leader| leader.list_violations()),
+        );
         self.lane.shared.extend_status(status)
     }
 }

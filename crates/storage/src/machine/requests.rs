@@ -172,6 +172,6 @@ impl StorageJob for RequestMachine {
 
     fn get_status(&self) -> MachineStatus {
         let gauges = vec![("storage_queued_request_bytes", self.queue.byte_count() as u64)];
-        MachineStatus { unready_reason: None, gauges }
+        MachineStatus { gauges, ..MachineStatus::default() }
     }
 }

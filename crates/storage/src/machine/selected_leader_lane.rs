@@ -154,9 +154,8 @@ impl StorageJob for SelectedLeaderLaneMachine {
     fn get_status(&self) -> MachineStatus {
         let unready_reason = self.node.get_lane(self.id).err().map(|_| "starting".to_owned());
         let leader = self.state.as_ref().and_then(|state| state.lane.leader());
-        MachineStatus {
-            unready_reason,
-            gauges: leader.map(Leader::list_gauges).unwrap_or_default(),
-        }
+        let mut status = MachineStatus { unready_reason, ..MachineStatus::default() };
+        status.add_violations(leader.into_iter().flat_map(Leader::list_violations));
+        status
     }
 }

@@ -8,7 +8,7 @@ use veract_cluster::fetch_local_report;
 use veract_config::{BackupRecord, LaneReport, NodeConfig, format_lane, read_key_file};
 use veract_protocol::NodeRole;
 
-use super::loss_check::LossCheck;
+use super::loss_check::{LossCheck, wait_for_logs};
 use crate::commands::backup::{list_all_lanes, list_node_lanes, read_node_registry};
 use crate::commands::block_on;
 use crate::commands::restore::{LOSS_DESCRIPTION, accept_restore};
@@ -30,13 +30,17 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
     let registry = read_node_registry(&config)?;
     let backup = BackupRecord::find(&config.data_directory)?;
-    let report = fetch_local_report(&config, registry.network_id());
+    let fetch_report = || fetch_local_report(&config, registry.network_id());
+    let report = wait_for_logs(&registry, fetch_report, |report| {
+        report.as_ref().map_or(&[], std::slice::from_ref)
+    });
     let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref(), &config.key_file)?;
     if let Some(record) = &backup {
         let key = read_key_file(&config.key_file)?.public_key();
         let own_lanes = list_node_lanes(&registry, &key);
         check.check_deliveries(own_lanes.as_deref().unwrap_or_default())?;
         let known_epoch = check.get_known_epoch(&own_lanes.unwrap_or(list_all_lanes(&registry)));
+        check.check_reports()?;
         accept_restore(&config, record, known_epoch, arguments.yes)?;
     }
     if let (Some(record), Err(_)) = (&backup, &report) {
@@ -46,9 +50,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         return Ok(());
     }
     let report = report.as_ref().map_err(|error| anyhow!("{error}")).or_unavailable()?;
+    check.check_reports()?;
     let name = &report.name;
     let is_gated = |lane: &&LaneReport| {
-        lane.unready_reason.is_some() && lane.get_gauge("replication_is_behind") == 0
+        lane.unready_reason.is_some()
+            && lane.condition.replica.is_some_and(|replica| !replica.is_behind)
     };
     let lanes = Vec::from_iter(report.lanes.iter().filter(is_gated).map(|lane| lane.lane));
     let reason = report.get_unready_reason();
@@ -56,6 +62,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let reason = reason.ok_or(anyhow!("{name} is not a gated storage node")).or_invalid_input()?;
     check.check_deliveries(&lanes)?;
     check.check_registry_version(&lanes)?;
+    check.check_reports()?;
     if !arguments.yes {
         return Err(Failure::invalid_input(anyhow!(
             "{name}: {reason}.\nContinuing without those nodes can lose assignments that clients \

@@ -6,20 +6,26 @@
 use std::cell::OnceCell;
 use std::collections::BTreeMap;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use veract_client::get_wall_time;
 use veract_cluster::fetch_reports;
-use veract_config::{BackupRecord, LaneReport, NodeReport};
+use veract_config::{BackupRecord, NodeReport, format_lane};
 use veract_protocol::{
     Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, SECOND, get_term_epoch,
 };
+use veract_state_machine::ReplicaCondition;
 
+use crate::commands::backup::list_all_lanes;
 use crate::commands::restore::format_lanes;
 use crate::failure::{CommandResult, Failure};
 
 /// If this host's clock is further ahead of the others, its data loss override has to be repeated once it runs.
 const MAX_CLOCK_SKEW_SECONDS: u64 = 10;
+/// A node that is starting gets this long to report its logs.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(super) struct LossCheck<'a> {
     registry: &'a Registry,
@@ -48,7 +54,8 @@ impl<'a> LossCheck<'a> {
     pub fn get_known_epoch(&self, own_lanes: &[LaneId]) -> RecoveryEpoch {
         let logged_epochs = self.positions.values().map(|(term, _)| get_term_epoch(*term));
         let parameters = self.registry.parameters();
-        let is_running = |lane| self.list_replicas(lane).any(|(_, report)| has_intact_disk(report));
+        let is_running =
+            |lane| self.list_replicas(lane).any(|(_, replica)| has_intact_disk(replica));
         let past_epoch = (!parameters.has_cuts()
             && !self.is_restore_pending(own_lanes)
             && !parameters.lanes().any(is_running))
@@ -60,13 +67,13 @@ impl<'a> LossCheck<'a> {
     /// among `own_lanes`. A lane that has gone on since may have lost slots again.
     fn is_restore_pending(&self, own_lanes: &[LaneId]) -> bool {
         let control =
-            self.list_replicas(LaneId::CONTROL).filter(|(_, report)| was_restored(report));
+            self.list_replicas(LaneId::CONTROL).filter(|(_, replica)| replica.was_restored);
         let restored_nodes = Vec::from_iter(control.map(|(node, _)| node));
         let is_pending = |lane: &LaneId| {
-            self.list_replicas(*lane).any(|(node, report)| {
+            self.list_replicas(*lane).any(|(node, replica)| {
                 restored_nodes.contains(&node)
                     && self.registry.get_replicas(*lane).contains(&node)
-                    && report.get_gauge("replication_has_old_disk") == 1
+                    && replica.has_old_disk
             })
         };
         let (pending, others): (Vec<_>, Vec<_>) =
@@ -109,11 +116,7 @@ impl<'a> LossCheck<'a> {
     /// Fails if the control lane is among `gated_lanes`, and lacks a record that a data lane needs.
     pub fn check_registry_version(&self, gated_lanes: &[LaneId]) -> CommandResult {
         let get_version = |lane: LaneId| {
-            let reports = self.list_replicas(lane);
-            reports
-                .map(|(_, report)| report.get_gauge("storage_registry_version"))
-                .max()
-                .unwrap_or(0)
+            self.list_replicas(lane).map(|(_, replica)| replica.registry_version).max().unwrap_or(0)
         };
         let stored_version = get_version(LaneId::CONTROL);
         match self.registry.parameters().lanes().find(|lane| get_version(*lane) > stored_version) {
@@ -129,74 +132,110 @@ impl<'a> LossCheck<'a> {
     /// Whether a data lane runs on, unless it does so from a restore that followed the backup of
     /// `record`, and in which this node's copy of `restored_lane` has not grown yet.
     fn has_unrestored_replica(&self, record: &BackupRecord, restored_lane: LaneId) -> bool {
-        let mut own_lanes = self.own_report.iter().flat_map(|report| &report.lanes);
-        let is_refilled = own_lanes.any(|own| own.lane == restored_lane && has_intact_disk(own));
+        let own_replica = self.own_report.and_then(|report| report.find_replica(restored_lane));
+        let is_refilled = own_replica.is_some_and(has_intact_disk);
         let lost_position = self.positions.get(&restored_lane).filter(|_| !is_refilled);
         let min_epoch = lost_position.map_or(0, |(term, _)| get_term_epoch(*term) + 1);
         let min_epoch = min_epoch.max(record.created_at);
         self.registry.parameters().lanes().any(|lane| {
-            let is_member = |node: &NodeId, report: &LaneReport| {
+            let is_member = |node: &NodeId, replica: &ReplicaCondition| {
                 let sets = self.registry.get_replica_sets(lane).iter();
-                let mut sets = sets.skip(report.get_gauge("replication_membership") as usize);
                 self.registry.get_replicas(lane).contains(node)
-                    || sets.any(|set| set.contains(node))
+                    || sets.skip(replica.membership as usize).any(|set| set.contains(node))
             };
-            let replicas = self.list_replicas(lane);
-            let intact = replicas
-                .filter(|(node, report)| is_member(node, report) && has_intact_disk(report));
-            let intact = Vec::from_iter(intact.map(|(_, report)| report));
-            let is_earlier = |report: &&LaneReport| {
-                get_term_epoch(report.get_gauge("replication_term")) < min_epoch
-            };
+            let intact = (self.list_replicas(lane))
+                .filter(|(node, replica)| is_member(node, replica) && has_intact_disk(*replica));
+            let intact = Vec::from_iter(intact.map(|(_, replica)| replica));
             !intact.is_empty()
-                && (intact.iter().any(is_earlier) || !intact.iter().copied().any(was_restored))
+                && (intact.iter().any(|replica| get_term_epoch(replica.term) < min_epoch)
+                    || !intact.iter().any(|replica| replica.was_restored))
         })
     }
 
     /// Whether `lane` is gated on an old disk. A recovery of any other lane may let it continue.
     fn awaits_recovery(&self, lane: LaneId) -> bool {
-        let gauges = ["replication_is_gated", "replication_has_old_disk"];
-        self.list_replicas(lane)
-            .any(|(_, report)| gauges.map(|name| report.get_gauge(name)) == [1, 1])
+        self.list_replicas(lane).any(|(_, replica)| replica.is_gated && replica.has_old_disk)
     }
 
     /// Whether some quorum of `lane` has no running member with an intact disk.
     fn can_lose_blocks(&self, lane: LaneId) -> bool {
-        let memberships =
-            self.list_replicas(lane).map(|(_, report)| report.get_gauge("replication_membership"));
+        let memberships = self.list_replicas(lane).map(|(_, replica)| replica.membership);
         let sets = self.registry.get_replica_sets(lane);
         sets.get(memberships.max().unwrap_or(0) as usize).is_none_or(|members| {
-            let replicas = self.list_replicas(lane);
-            let intact =
-                replicas.filter(|(node, report)| members.contains(node) && has_intact_disk(report));
+            let intact = (self.list_replicas(lane))
+                .filter(|(node, replica)| members.contains(node) && has_intact_disk(*replica));
             2 * intact.count() < members.len()
         })
     }
 
+    /// Fails if the other checks have missed a log, because its running node did not report it.
+    pub fn check_reports(&self) -> CommandResult {
+        let mut reports = self.peer_reports.get().into_iter().flatten().chain(self.own_report);
+        match reports.find_map(|report| Some((report, find_unreported_log(self.registry, report)?)))
+        {
+            None => Ok(()),
+            Some((NodeReport { name, .. }, lane)) => Err(Failure::unavailable(anyhow!(
+                "{name} runs, but does not report its log of lane {}. Repeat this command once it \
+                 has started, or stop it if it is unresponsive or of another release",
+                format_lane(lane)
+            ))),
+        }
+    }
+
     /// Returns what each running storage node reports of `lane`.
-    fn list_replicas(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, &LaneReport)> {
+    fn list_replicas(&self, lane: LaneId) -> impl Iterator<Item = (NodeId, ReplicaCondition)> {
         let peer_reports = self.peer_reports.get_or_init(|| {
             let own_id = self.own_report.map(|report| report.node_id);
             let peers = self.registry.nodes().iter().filter(|node| {
                 node.role == NodeRole::Storage && node.can_connect() && Some(node.id) != own_id
             });
             let urls = Vec::from_iter(peers.map(|node| node.http_url.as_str()));
-            fetch_reports(&urls, self.registry.network_id()).into_iter().flatten().collect()
+            let fetch_all = || {
+                Vec::from_iter(
+                    fetch_reports(&urls, self.registry.network_id()).into_iter().flatten(),
+                )
+            };
+            wait_for_logs(self.registry, fetch_all, Vec::as_slice)
         });
-        peer_reports.iter().chain(self.own_report).filter_map(move |node| {
-            Some((node.node_id, node.lanes.iter().find(|report| report.lane == lane)?))
-        })
+        let reports = peer_reports.iter().chain(self.own_report);
+        reports.filter_map(move |report| Some((report.node_id, report.find_replica(lane)?)))
     }
 }
 
-fn was_restored(report: &LaneReport) -> bool {
-    report.counters.get("replication_restores") > Some(&0)
+/// Repeats `fetch` for up to [`REPORT_TIMEOUT`], until the reports in its result have all Raft logs.
+pub(super) fn wait_for_logs<T>(
+    registry: &Registry,
+    fetch: impl Fn() -> T,
+    list_reports: impl Fn(&T) -> &[NodeReport],
+) -> T {
+    let start_time = Instant::now();
+    loop {
+        let result = fetch();
+        if start_time.elapsed() >= REPORT_TIMEOUT
+            || list_reports(&result)
+                .iter()
+                .all(|node| find_unreported_log(registry, node).is_none())
+        {
+            return result;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
+fn find_unreported_log(registry: &Registry, report: &NodeReport) -> Option<LaneId> {
+    let mut logs = list_all_lanes(registry).into_iter().filter(|lane| {
+        report.role == NodeRole::Storage
+            && registry.parameters().get_committing_lane(*lane) == *lane
+    });
+    let is_unreported = |lane: &LaneId| {
+        report.lanes.iter().any(|own| own.lane == *lane && own.condition.replica.is_none())
+    };
+    logs.find(is_unreported)
 }
 
 /// A refilling disk gets a certificate only when it has caught up.
-fn has_intact_disk(report: &LaneReport) -> bool {
-    report.get_gauge("replication_certified_height") > 0
-        && report.get_gauge("replication_has_old_disk") == 0
+fn has_intact_disk(replica: ReplicaCondition) -> bool {
+    replica.certified_height > 0 && !replica.has_old_disk
 }
 
 fn describe_refusal(cause: String) -> Failure {
@@ -215,34 +254,58 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn data_loss_override_joins_only_a_restore_that_its_own_lanes_have_not_finished() {
+    fn build_registry() -> Registry {
         let parameters = Parameters {
             lane_count: 2,
             shard_count: 2,
             replication_factor: Some(3),
             ..Parameters::default()
         };
-        let registry = Registry::new(build_genesis(parameters, 2, 3, 3)).unwrap();
+        Registry::new(build_genesis(parameters, 2, 3, 3)).unwrap()
+    }
+
+    /// Returns the check of a stopped node whose only running peer reports `replicas`.
+    fn build_check(
+        registry: &Registry,
+        replicas: impl IntoIterator<Item = (LaneId, Option<ReplicaCondition>)>,
+    ) -> LossCheck<'_> {
+        let lanes = Vec::from_iter(replicas.into_iter().map(|(lane, replica)| {
+            let condition = json!({ "replica": replica, "violations": [] });
+            json!({ "lane": lane, "condition": condition, "gauges": {}, "counters": {} })
+        }));
+        let report = json!({
+            "name": "", "role": NodeRole::Storage, "node_id": registry.get_replicas(LaneId(0))[0],
+            "network_id": registry.network_id(), "software_version": "", "uptime_ms": 0,
+            "registry_version": 0, "ready": false, "lanes": lanes,
+        });
+        LossCheck {
+            registry,
+            own_report: None,
+            backup: None,
+            positions: BTreeMap::new(),
+            peer_reports: vec![serde_json::from_value(report).unwrap()].into(),
+        }
+    }
+
+    #[test]
+    fn log_that_a_running_node_does_not_report_is_not_taken_for_an_empty_one() {
+        let registry = build_registry();
+        for replica in [None, Some(ReplicaCondition::default())] {
+            let check =
+                build_check(&registry, [(LaneId(0), replica), (LaneId::NODE_REQUESTS, None)]);
+            assert_eq!(check.check_reports().is_ok(), replica.is_some());
+        }
+    }
+
+    #[test]
+    fn data_loss_override_joins_only_a_restore_that_its_own_lanes_have_not_finished() {
+        let registry = build_registry();
         let get_known_epoch = |pending_lanes: &[LaneId], own_lanes: &[LaneId]| {
-            let mut lanes = Vec::from_iter(pending_lanes.iter().map(|lane| {
-                json!({ "lane": lane, "gauges": { "replication_has_old_disk": 1 }, "counters": {} })
-            }));
-            let counters = json!({ "replication_restores": 1 });
-            lanes.push(json!({ "lane": LaneId::CONTROL, "gauges": {}, "counters": counters }));
-            let report = json!({
-                "name": "", "role": NodeRole::Storage, "node_id": registry.get_replicas(LaneId(0))[0],
-                "network_id": registry.network_id(), "software_version": "", "uptime_ms": 0,
-                "registry_version": 0, "ready": false, "lanes": lanes,
-            });
-            let check = LossCheck {
-                registry: &registry,
-                own_report: None,
-                backup: None,
-                positions: BTreeMap::new(),
-                peer_reports: vec![serde_json::from_value(report).unwrap()].into(),
-            };
-            check.get_known_epoch(own_lanes)
+            let pending = ReplicaCondition { has_old_disk: true, ..Default::default() };
+            let control = ReplicaCondition { was_restored: true, ..Default::default() };
+            let replicas = pending_lanes.iter().map(|lane| (*lane, Some(pending)));
+            let replicas = replicas.chain([(LaneId::CONTROL, Some(control))]);
+            build_check(&registry, replicas).get_known_epoch(own_lanes)
         };
         assert_eq!(get_known_epoch(&[LaneId(0)], &[LaneId(0), LaneId::CONTROL]), 0);
         assert!(get_known_epoch(&[], &[LaneId(0), LaneId::CONTROL]) > 0);

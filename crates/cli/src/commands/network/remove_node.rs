@@ -110,7 +110,7 @@ async fn find_lost_quorum(client: &Client, node: &Node) -> CommandResult<Option<
         // A replica behind its restart gate does not vote, and may need `node` to pass it.
         let find_ready_membership = |id: &NodeId| {
             let report = reports.get(id)?.lanes.iter().find(|report| report.lane == lane)?;
-            let membership = report.get_gauge("replication_membership") as usize;
+            let membership = report.condition.replica?.membership as usize;
             report.unready_reason.is_none().then_some(membership)
         };
         let certified = client.get_certified_membership(lane).await?.unwrap_or(0) as usize;

@@ -14,6 +14,7 @@ use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
 };
 use veract_state_machine::LATENCY_BUCKET_BOUNDS;
+use veract_state_machine::ReplicaCondition;
 
 use crate::commands::block_on;
 use crate::failure::{CommandResult, Failure};
@@ -235,8 +236,10 @@ fn summarize_lane(
             Some((*node, report.lanes.iter().find(|report| report.lane == lane)?))
         })
         .collect();
-    let get_maximum =
-        |name| replicas.iter().map(|(_, report)| report.get_gauge(name)).max().unwrap_or(0);
+    let get_maximum = |get_value: fn(ReplicaCondition) -> u64| {
+        let conditions = replicas.iter().filter_map(|(_, report)| report.condition.replica);
+        conditions.map(get_value).max().unwrap_or(0)
+    };
     let leader =
         status_scan.lanes.get(&lane).and_then(|status| registry.get_node(status.leader?).ok());
     let members = replicas.iter().filter(|(node, _)| replica_ids.contains(&node.id));
@@ -247,12 +250,12 @@ fn summarize_lane(
         lane: format_lane(lane),
         site: super::set_site::get_lane_site_name(registry, lane),
         leader: leader.map(|node| node.name.clone()),
-        term: get_maximum("replication_term"),
-        height: get_maximum("replication_certified_height"),
+        term: get_maximum(|replica| replica.term),
+        height: get_maximum(|replica| replica.certified_height),
         replica_count: replica_ids.len(),
         ready_replica_count: ready.iter().filter(|(node, _)| has_objects(node)).count(),
-        max_lag_blocks: get_maximum("replication_max_peer_lag_blocks"),
-        backlog_bytes: get_maximum("storage_backlog_bytes"),
+        max_lag_blocks: get_maximum(|replica| replica.max_peer_lag_blocks),
+        backlog_bytes: get_maximum(|replica| replica.backlog_bytes),
         gated_members: gated.iter().map(|(node, _)| node.name.clone()).collect(),
     }
 }
