@@ -39,7 +39,8 @@ build_directory=$(cd "$(mktemp -d)" && pwd -P)
 trap 'rm -rf "$build_directory"' EXIT
 unset RUSTFLAGS CARGO_ENCODED_RUSTFLAGS CARGO_INCREMENTAL CARGO_TARGET_DIR CFLAGS TARGET_CFLAGS
 export CC_wasm32_unknown_unknown=$clang AR_wasm32_unknown_unknown=$GUEST_CLANG_BIN/llvm-ar-$major_version
-export CFLAGS_wasm32_unknown_unknown="-I$build_directory/engine/quickjs -fno-ident"
+# Small functions recurse deeper, and keep the engine within the limits of the optimizing compiler.
+export CFLAGS_wasm32_unknown_unknown="-I$build_directory/engine/quickjs -fno-ident -Os -fno-inline-functions"
 
 # Cargo has checked the package against the lock file as it vendored it.
 edit_quickjs() {

@@ -156,6 +156,8 @@ declare module "veract" {
     takeBytes(): Uint8Array;
     /** Gives up the code after each pending `await`. The replies then go to `handleReply`. */
     abandonAwaits(): void;
+    /** Accepts the export of an old module that does not declare it lossless. Check its source first. */
+    acceptUnmarkedExport(): void;
   }
 
   /** Throws unless `bytes` is UTF-8. */

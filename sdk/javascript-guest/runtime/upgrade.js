@@ -170,6 +170,10 @@ class Previous {
     this.#awaits = undefined;
   }
 
+  acceptUnmarkedExport() {
+    host.acceptUnmarkedExport();
+  }
+
   static checkComplete(previous, process) {
     if (previous.#bytes)
       throw new Error(

@@ -1,16 +1,16 @@
 //! Runs the scenarios of `sdk/javascript-guest/tests`.
 
 use veract_harness::Scenario;
-use veract_javascript::{Program, build_module};
 
-use crate::support::get_sdk_directory;
+use crate::support::{build_file, get_sdk_directory};
 
 fn run_scenario(name: &str) {
     let directory = get_sdk_directory().join("tests");
     let scenario = Scenario::parse(&std::fs::read(directory.join(name)).unwrap()).unwrap();
-    let build_file = |path| build_module(&Program::read(&directory.join(path)).unwrap()).unwrap();
-    let modules =
-        scenario.modules.iter().map(|(name, path)| (name.clone(), build_file(path).into()));
+    let modules = scenario
+        .modules
+        .iter()
+        .map(|(name, path)| (name.clone(), build_file(&format!("tests/{path}")).into()));
     let steps = scenario.run_steps(&modules.collect()).unwrap();
     let last = steps.last().unwrap();
     assert_eq!(last.failure, None, "step {}: {}", steps.len(), last.description);

@@ -20,3 +20,8 @@ pub fn spawn_module(module: &[u8]) -> (Harness, ProcessId) {
     assert_eq!(result.outcome.status, Status::Success, "{:?}", result.outcome);
     (harness, result.process)
 }
+
+/// Builds a file of `sdk/javascript-guest`.
+pub fn build_file(path: &str) -> Vec<u8> {
+    build_module(&Program::read(&get_sdk_directory().join(path)).unwrap()).unwrap()
+}

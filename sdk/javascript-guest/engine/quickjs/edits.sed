@@ -12,4 +12,16 @@ s/^#define JS_ARENA_LARGE_BLOCKS_ONLY 0$/#define JS_ARENA_LARGE_BLOCKS_ONLY 1/
   /CASE(OP_call0):/,/CASE(OP_return):/ s/ret_val = \(JS_Call[A-Za-z]*Internal\|js_function_apply\)(/SUSPEND_FOR_CALL(); &/
 }
 
+# The cycle collector sees only young objects, and must not take an old one for its own garbage.
+/^static void js_trigger_gc(/,/^}/ {
+  s/^static void js_trigger_gc(/#include "collector.h"\n&/
+  s/JS_RunGC(rt);/collect_young_cycles(rt, false); return;/
+}
+/^static void gc_scan_incref_child(/,/^}/ s/JS_REF_COUNT(p) == 1/& \&\& JS_GC_MARK(p)/
+/^static void js_free_value_rt(JSRuntime \*rt, JSValue v)$/,/^}/ s/if (rt->gc_phase != JS_GC_PHASE_REMOVE_CYCLES) {/free_with_cycles(rt, p); &/
+
+# The atoms of the image have no reference counts, which would be process state. See pin_atoms.
+s/^static inline bool __JS_AtomIsConst(/static int pinned_atom_count = JS_ATOM_END;\n&/
+s/return (int32_t)v < JS_ATOM_END;/return (int32_t)v < pinned_atom_count;/
+
 $ a #include "internals.h"

@@ -1,6 +1,7 @@
 // What the engine needs beyond the public API of QuickJS. src/internals.rs declares these functions.
 
 #define PRIVATE_PROPERTY_FLAG 64
+#define SYMBOL_PROPERTY_FLAG 128
 #define INTEGER_LIMB_COUNT 5
 
 // The C library defines `abort` and `send` too, and only C can give an import another symbol name.
@@ -16,35 +17,107 @@ void send_message(const uint8_t *target, const uint8_t *pointer, size_t length)
     import_send(target, pointer, length);
 }
 
+// Makes every atom so far permanent, like the predefined ones.
+void pin_atoms(JSRuntime *runtime)
+{
+    for (int index = JS_ATOM_END; index < runtime->atom_size; index++) {
+        JSAtomStruct *atom = runtime->atom_array[index];
+        if (!atom_is_free(atom)) {
+            JS_REF_COUNT(atom)++;
+            pinned_atom_count = index + 1;
+        }
+    }
+    // A new atom must not take a pinned index, so those leave the free list.
+    runtime->atom_free_index = 0;
+    for (int index = runtime->atom_size - 1; index >= pinned_atom_count; index--) {
+        runtime->atom_array[index] = atom_set_free(runtime->atom_free_index);
+        runtime->atom_free_index = index;
+    }
+}
+
 static void append_item(JSContext *context, JSValue list, JSValue item)
 {
     JS_SetPropertyUint32(context, list, JS_VALUE_GET_OBJ(list)->u.array.count, item);
 }
 
-// Returns the key, value and flags of each own property, private ones included, without running a
-// getter. It omits the elements of a dense or typed array.
-JSValue list_properties(JSContext *context, JSValue value)
+typedef void Visitor(void *closure, JSValue value, JSAtom name, uint8_t flags);
+
+static void visit_shape(JSContext *context, JSObject *object, Visitor *visit, void *closure)
 {
-    JSValue list = JS_NewArray(context);
-    JSObject *object = JS_VALUE_GET_OBJ(value);
     for (int index = 0; index < object->shape->prop_count; index++) {
         JSShapeProperty property = get_shape_prop(object->shape)[index];
         if (property.atom == JS_ATOM_NULL)
             continue;
+        JSAtomKindEnum kind = JS_AtomGetKind(context, property.atom);
+        int key_flag = kind == JS_ATOM_KIND_PRIVATE ? PRIVATE_PROPERTY_FLAG
+                       : kind == JS_ATOM_KIND_SYMBOL ? SYMBOL_PROPERTY_FLAG : 0;
         bool is_data = (property.flags & JS_PROP_TMASK) == JS_PROP_NORMAL;
-        bool is_private = JS_AtomGetKind(context, property.atom) == JS_ATOM_KIND_PRIVATE;
-        append_item(context, list, JS_AtomToValue(context, property.atom));
-        append_item(context, list, is_data ? js_dup(object->prop[index].u.value) : JS_UNDEFINED);
-        append_item(context, list, js_int32(property.flags | (is_private ? PRIVATE_PROPERTY_FLAG : 0)));
+        visit(closure, is_data ? object->prop[index].u.value : JS_UNDEFINED, property.atom,
+              property.flags | key_flag);
     }
-    return list;
 }
 
-// Returns the number of array elements that `list_properties` omits.
-uint32_t count_dense_elements(JSValue value)
+// Visits each own property, private ones included, without running a getter. It omits the elements of a
+// dense or typed array, and the properties of a function, which are code.
+void visit_properties(JSContext *context, JSValue value, Visitor *visit, void *closure)
+{
+    if (JS_IsObject(value) && !JS_IsFunction(context, value))
+        visit_shape(context, JS_VALUE_GET_OBJ(value), visit, closure);
+}
+
+// Visits the elements of a dense array or a set, or the keys and values of a map.
+void visit_items(JSContext *context, JSValue value, Visitor *visit, void *closure)
+{
+    JSClassID class_id = JS_GetClassID(value);
+    JSObject *object = JS_VALUE_GET_OBJ(value);
+    if (class_id == JS_CLASS_ARRAY && object->fast_array) {
+        for (uint32_t index = 0; index < object->u.array.count; index++)
+            visit(closure, object->u.array.u.values[index], JS_ATOM_NULL, 0);
+    } else if (class_id == JS_CLASS_MAP || class_id == JS_CLASS_SET) {
+        struct list_head *link;
+        list_for_each(link, &object->u.map_state->records) {
+            JSMapRecord *record = list_entry(link, JSMapRecord, link);
+            if (record->empty)
+                continue;
+            visit(closure, record->key, JS_ATOM_NULL, 0);
+            if (class_id == JS_CLASS_MAP)
+                visit(closure, record->value, JS_ATOM_NULL, 0);
+        }
+    }
+}
+
+typedef struct {
+    JSContext *context;
+    JSValue list;
+} PropertyList;
+
+static void append_property(void *closure, JSValue value, JSAtom name, uint8_t flags)
+{
+    PropertyList *properties = closure;
+    append_item(properties->context, properties->list, JS_AtomToValue(properties->context, name));
+    append_item(properties->context, properties->list, js_dup(value));
+    append_item(properties->context, properties->list, js_int32(flags));
+}
+
+// Returns the key, value and flags of each own property.
+JSValue list_properties(JSContext *context, JSValue object)
+{
+    PropertyList properties = {context, JS_NewArray(context)};
+    visit_shape(context, JS_VALUE_GET_OBJ(object), append_property, &properties);
+    return properties.list;
+}
+
+// A symbol counts as shared.
+int count_references(JSValue value)
+{
+    return JS_IsObject(value) ? JS_REF_COUNT(JS_VALUE_GET_OBJ(value)) : 2;
+}
+
+// Returns a number that is equal for objects of the same built-in class and prototype.
+uint64_t get_type_key(JSValue value)
 {
     JSObject *object = JS_VALUE_GET_OBJ(value);
-    return object->class_id == JS_CLASS_ARRAY && object->fast_array ? object->u.array.count : 0;
+    return JS_IsObject(value) ? (uint64_t)object->class_id << 32 | (uintptr_t)object->shape->proto : 0;
 }
 
 // Returns the module name, name and value of each top-level variable.

@@ -1,6 +1,11 @@
-//! The functions of `quickjs/internals.h`.
+//! The functions of `quickjs/internals.h` and `quickjs/collector.h`.
 
-use rquickjs_sys::{JSContext, JSValue};
+use core::ffi::c_void;
+
+use rquickjs_sys::{JSAtom, JSContext, JSRuntime, JSValue};
+
+/// Receives the closure, a borrowed value, and the name and flags of its property.
+pub type Visitor = unsafe extern "C" fn(*mut c_void, JSValue, JSAtom, u8);
 
 /// A 160-bit integer in two's complement, least significant limb first.
 pub type Limbs = [u32; 5];
@@ -9,7 +14,22 @@ unsafe extern "C" {
     pub fn abort_call(pointer: *const u8, length: usize) -> !;
     pub fn send_message(target: *const [u8; 24], pointer: *const u8, length: usize);
     pub fn list_properties(context: *mut JSContext, object: JSValue) -> JSValue;
-    pub fn count_dense_elements(object: JSValue) -> u32;
+    pub fn visit_items(
+        context: *mut JSContext,
+        value: JSValue,
+        visit: Visitor,
+        closure: *mut c_void,
+    );
+    pub fn visit_properties(
+        context: *mut JSContext,
+        value: JSValue,
+        visit: Visitor,
+        closure: *mut c_void,
+    );
+    pub fn count_references(value: JSValue) -> i32;
+    pub fn get_type_key(value: JSValue) -> u64;
+    pub fn pin_atoms(runtime: *mut JSRuntime);
+    pub fn collect_young_cycles(runtime: *mut JSRuntime, should_promote: bool);
     pub fn list_variables(context: *mut JSContext) -> JSValue;
     pub fn create_object_like(
         context: *mut JSContext,

@@ -10,11 +10,12 @@ extern crate alloc;
 
 mod codec;
 mod errors;
+mod graph;
 mod host;
 mod internals;
 mod loader;
 mod memory;
-mod state;
+mod stream;
 mod value;
 
 use alloc::vec;
@@ -29,15 +30,14 @@ use crate::value::{CONTEXT, Global, Result, Value, get_context, throw_type_error
 
 /// Stack that QuickJS leaves for the frames between two of its checks.
 const STACK_RESERVE_BYTES: usize = 16 << 10;
-/// A process below this heap size never runs the cycle collector, which writes to every object.
-const MIN_COLLECTED_BYTES: usize = 1 << 20;
 
 /// Undefined during the build.
 static DISPATCH: Global<Value> = Global::new(Value::UNDEFINED);
 
-const FUNCTION_GROUPS: [&[NativeFunction]; 4] = [
+const FUNCTION_GROUPS: [&[NativeFunction]; 5] = [
     host::FUNCTIONS,
-    state::FUNCTIONS,
+    stream::FUNCTIONS,
+    graph::FUNCTIONS,
     codec::FUNCTIONS,
     &[(c"register", 1, |arguments| {
         DISPATCH.with(|dispatch| *dispatch = arguments[0].clone());
@@ -99,7 +99,6 @@ fn create_context() -> Result<()> {
     unsafe {
         let runtime = JS_NewRuntime3(&options);
         JS_SetMaxStackSize(runtime, (memory::STACK_BYTES - STACK_RESERVE_BYTES) as size_t);
-        JS_SetGCThreshold(runtime, MIN_COLLECTED_BYTES as size_t);
         JS_SetHostPromiseRejectionTracker(runtime, Some(errors::track_rejection), null_mut());
         let context = JS_NewContextRaw(runtime);
         CONTEXT.with(|current| *current = context);
@@ -148,8 +147,12 @@ extern "C" fn veract_build(payload_length: usize) {
     if DISPATCH.with(|dispatch| dispatch.is_nullish()) {
         abort_with_text("a top-level await never finished");
     }
-    // SAFETY: the runtime is live.
-    unsafe { JS_RunGC(JS_GetRuntime(get_context())) };
+    // SAFETY: the runtime is live. The objects of the image become old, so no collection writes to them.
+    unsafe {
+        let runtime = JS_GetRuntime(get_context());
+        internals::collect_young_cycles(runtime, true);
+        internals::pin_atoms(runtime);
+    }
     memory::fill_free_blocks();
 }
 

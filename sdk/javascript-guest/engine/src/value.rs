@@ -281,14 +281,18 @@ impl Value {
         unsafe { JS_DefinePropertyValueUint32(get_context(), self.0, index, value, flags) };
     }
 
-    /// The atom is never freed.
+    /// Returns a counted reference.
     pub fn to_atom(&self) -> JSAtom {
         unsafe { JS_ValueToAtom(get_context(), self.0) }
     }
 
     pub fn call(&self, arguments: &[Self]) -> Result {
+        self.call_method(&Self::UNDEFINED, arguments)
+    }
+
+    pub fn call_method(&self, receiver: &Self, arguments: &[Self]) -> Result {
         let (count, pointer) = (arguments.len() as i32, arguments.as_ptr().cast_mut().cast());
-        Self::from_raw(unsafe { JS_Call(get_context(), self.0, JS_UNDEFINED, count, pointer) })
+        Self::from_raw(unsafe { JS_Call(get_context(), self.0, receiver.0, count, pointer) })
     }
 
     /// Returns a short description for an error message. It runs no JavaScript.

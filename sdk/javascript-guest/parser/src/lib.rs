@@ -25,7 +25,7 @@ fn parse_text(text: &str, is_typescript: bool) -> Result<Value, (u32, String)> {
     let parsed = Parser::new(&allocator, text, source_type).parse();
     if let Some(diagnostic) = parsed.diagnostics.iter().next() {
         let offset = diagnostic.labels.iter().next().map_or(0, |label| label.offset());
-        return Err((offset as u32, diagnostic.message.to_string()));
+        return Err((offset, diagnostic.message.to_string()));
     }
     let statements = parsed.program.body.iter().filter(|statement| !is_type_statement(statement));
     let specifiers = statements.filter_map(|statement| match statement {
