@@ -48,7 +48,7 @@ pub async fn verify_file(
     let latest = client.registry();
     // A recovery may have lost convictions that only the local file still has.
     let known = if latest.is_compatible_with(&local) { &*latest } else { &local };
-    let vm = Vm::new(known.parameters()).map_err(Error::from)?;
+    let vm = Vm::new(known.parameters()).map_err(Error::from)?.with_tiered_compilation();
     let verification = veract_verifier::verify_file_for_reader(known, &vm, &file, max_fuel);
     let (verdict, registry, update) =
         verification.map_err(|error| describe_failure(path, error))?;

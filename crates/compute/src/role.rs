@@ -63,7 +63,7 @@ impl Role for ComputeRole {
             return Ok(ComputeMachine::Control(RegistryFollower::with_scheduler_probe(seed)));
         }
         let modules = self.modules.get_or_init(|| match Vm::new(registry.parameters()) {
-            Ok(vm) => Ok(Arc::new(ModuleCache::new(Arc::new(vm)))),
+            Ok(vm) => Ok(Arc::new(ModuleCache::new(Arc::new(vm.with_tiered_compilation())))),
             Err(error) => Err(Error::Unavailable(error.to_string())),
         });
         let io = Io::new(

@@ -58,6 +58,12 @@ impl Vm {
         self
     }
 
+    /// Runs a module that is slow to optimize as baseline code, until a background thread has optimized it.
+    pub fn with_tiered_compilation(mut self) -> Self {
+        self.compiler.is_tiered = true;
+        self
+    }
+
     /// Records a [`Trace`] of every transaction. Guests run slower, with the same results. Call it
     /// before the first [`Vm::load_module`].
     pub fn with_tracing(self) -> Result<Self, HostError> {

@@ -57,8 +57,9 @@ impl Requester {
         let task = tokio::task::spawn_blocking(move || {
             let genesis = source.requester.registry().genesis().clone();
             let limits = source.requester.shared.limits;
-            let vm =
-                Vm::new(&genesis.parameters)?.with_memory_limit(limits.max_process_memory_bytes);
+            let vm = Vm::new(&genesis.parameters)?
+                .with_tiered_compilation()
+                .with_memory_limit(limits.max_process_memory_bytes);
             let mut verifier = Verifier::new(genesis, &vm, &source)?;
             verifier.set_export_limits(limits.export);
             operation(&verifier)

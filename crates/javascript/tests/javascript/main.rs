@@ -1,4 +1,5 @@
 mod building;
+mod code_sharing;
 mod large_states;
 mod market;
 mod payloads;

@@ -30,6 +30,8 @@ const MAX_STORE_BYTES: usize = 8;
 pub struct Instance {
     pub module_hash: Hash,
     module: Arc<CompiledModule>,
+    /// [`super::code_cache::SharedCode::is_optimized_later`] when the instance was created.
+    is_optimized_later: bool,
     store: Store<StoreData>,
     enter: TypedFunc<(u32, u32, i64, u32, u32), i64>,
     control_memory: Memory,
@@ -46,7 +48,9 @@ impl Instance {
         module: Arc<CompiledModule>,
         max_memory_bytes: usize,
     ) -> Result<Self, HostError> {
-        let template = &module.instance_template;
+        // In this order, optimized code that arrives in between costs only one more instance.
+        let (is_optimized_later, template) =
+            (module.code.is_optimized_later(), module.code.get_template());
         let mut store = Store::new(template.module().engine(), StoreData::default());
         let instance = template.instantiate(&mut store)?;
         let enter = instance.get_typed_func(&mut store, node_local::ENTER_EXPORT)?;
@@ -84,6 +88,7 @@ impl Instance {
         Ok(Self {
             module_hash,
             module,
+            is_optimized_later,
             store,
             enter,
             control_memory,
@@ -106,6 +111,11 @@ impl Instance {
     /// Returns the number of chunks that the last transaction wrote.
     pub fn count_dirty_chunks(&self) -> usize {
         self.dirty_chunks.len()
+    }
+
+    /// Whether it runs baseline code that optimized code has replaced.
+    pub fn is_outdated(&self) -> bool {
+        self.is_optimized_later != self.module.code.is_optimized_later()
     }
 
     pub fn is_traced(&self) -> bool {

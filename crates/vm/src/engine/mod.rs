@@ -5,6 +5,7 @@
 //! the process (commit) or from it (rollback), so the state also serves as the undo log.
 
 mod cards;
+mod code_cache;
 mod compile_plan;
 mod guest_memory;
 mod imports;

@@ -7,15 +7,16 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use smallvec::SmallVec;
 use veract_protocol::{Hash, Spawn};
-use wasmtime::{Config, Engine, InstancePre, Linker, Module, OptLevel, Strategy};
+use wasmtime::{Config, Engine, Linker, Module, OptLevel, Strategy};
 
+use super::code_cache::{CodeCache, SharedCode, Template};
 use super::compile_plan::{CompileClass, run_compilation};
 use super::imports::{StoreData, define_imports};
 use super::stack::MAX_GUEST_STACK_BYTES;
 use crate::error::{HostError, LoadError};
 use crate::limits::STACK_UNIT_LIMIT;
 use crate::memory::{CHUNK_BYTES, Chunk};
-use crate::rewrite::{Target, analyze_module, encode_module};
+use crate::rewrite::{ModuleInfo, Target, analyze_module, encode_module};
 use crate::trace::{ModuleTracer, TraceBuffer};
 
 /// The bits of a guest's mutable globals, in index order.
@@ -64,7 +65,7 @@ impl MemoryImage {
 
 /// A validated, rewritten and compiled module.
 pub struct CompiledModule {
-    pub instance_template: InstancePre<StoreData>,
+    pub code: Arc<SharedCode>,
     pub image: MemoryImage,
     pub initial_globals: Globals,
     pub initial_page_count: u32,
@@ -81,7 +82,7 @@ pub struct CompiledModule {
 impl CompiledModule {
     /// Returns the size of the machine code, the memory image and the interface description.
     pub fn get_byte_count(&self) -> usize {
-        let code = self.instance_template.module().image_range();
+        let code = self.code.get_template().module().image_range();
         code.end.addr() - code.start.addr()
             + self.image.get_byte_count()
             + self.interface_section.len()
@@ -99,6 +100,10 @@ pub struct Compiler {
     baseline_linker: Linker<StoreData>,
     /// Off, because the code runs slower. On, compilation is faster (journal/module-profile.md).
     pub is_baseline_only: bool,
+    /// Whether a slow module runs as baseline code until its optimized code is ready. It is off for
+    /// callers that need one kind of code, such as tests (journal/javascript-engine.md).
+    pub is_tiered: bool,
+    code_cache: CodeCache,
     /// If present, modules are traced into it.
     pub trace_buffer: Option<Arc<Mutex<TraceBuffer>>>,
 }
@@ -109,6 +114,8 @@ impl Compiler {
             optimizing_linker: build_linker(Strategy::Cranelift, is_tracing)?,
             baseline_linker: build_linker(Strategy::Winch, is_tracing)?,
             is_baseline_only: false,
+            is_tiered: false,
+            code_cache: CodeCache::default(),
             trace_buffer: is_tracing.then(Arc::default),
         })
     }
@@ -117,27 +124,13 @@ impl Compiler {
         let mut info = analyze_module(bytes)?;
         let tracer = (self.trace_buffer.clone())
             .map(|buffer| ModuleTracer::attach(hash, bytes, &mut info, buffer));
-        let class = CompileClass::from_module(&info);
-        // The class does not price the instrumentation of a traced module.
-        let is_expensive =
-            class == CompileClass::Baseline || (class == CompileClass::Slow && tracer.is_some());
-        let linker = if self.is_baseline_only || is_expensive {
-            &self.baseline_linker
-        } else {
-            &self.optimizing_linker
-        };
-        let compile = || {
-            let rewritten = encode_module(&info, Target::NodeLocal)?;
-            linker.instantiate_pre(&compile_binary(linker.engine(), &rewritten)?)
-        };
-        let instance_template = run_compilation(class, compile)?.map_err(|error| {
-            HostError::CompilationFailed { module: hash, reason: format!("{error:#}") }
-        })?;
+        let code =
+            self.code_cache.get_or_compile(&info, |code| self.compile_code(hash, &info, code))?;
         let interface_section = veract_interface::Interface::find_section(bytes).ok().flatten();
         Ok(CompiledModule {
             interface_section: interface_section.unwrap_or_default().into(),
             is_marked: info.is_marked,
-            instance_template,
+            code,
             image: MemoryImage::from_segments(&info.data_segments),
             initial_globals: info
                 .mutable_globals
@@ -150,6 +143,43 @@ impl Compiler {
             tracer,
         })
     }
+
+    fn compile_code(
+        &self,
+        hash: Hash,
+        info: &ModuleInfo,
+        code: &Arc<SharedCode>,
+    ) -> Result<Template, HostError> {
+        let class = CompileClass::from_module(info);
+        // The class does not price the instrumentation of a traced module.
+        let is_expensive = class == CompileClass::Baseline
+            || (class == CompileClass::Slow && self.trace_buffer.is_some());
+        let is_baseline = self.is_baseline_only || is_expensive;
+        let is_tiered = self.is_tiered && class == CompileClass::Slow && !is_baseline;
+        let linker =
+            if is_baseline || is_tiered { &self.baseline_linker } else { &self.optimizing_linker };
+        let compile = || {
+            let rewritten = encode_module(info, Target::NodeLocal)?;
+            Ok((compile_template(linker, &rewritten)?, rewritten))
+        };
+        let describe_failure = move |error: wasmtime::Error| HostError::CompilationFailed {
+            module: hash,
+            reason: format!("{error:#}"),
+        };
+        let (template, rewritten) = run_compilation(class, compile)?.map_err(describe_failure)?;
+        if is_tiered {
+            let linker = self.optimizing_linker.clone();
+            code.optimize_later(move || {
+                run_compilation(class, || compile_template(&linker, &rewritten))?
+                    .map_err(describe_failure)
+            });
+        }
+        Ok(template)
+    }
+}
+
+fn compile_template(linker: &Linker<StoreData>, rewritten: &[u8]) -> wasmtime::Result<Template> {
+    linker.instantiate_pre(&compile_binary(linker.engine(), rewritten)?)
 }
 
 /// Compiles with a temporary copy of `engine`, because an engine keeps the buffers of its largest

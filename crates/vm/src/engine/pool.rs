@@ -117,7 +117,9 @@ impl InstanceCache {
     pub fn release_instance(&self, guest: &GuestState, instance: Box<Instance>) {
         // Rolled-back writes also occupy physical memory, which only dropping the instance frees.
         let max_state_bytes = guest.memory.tree.get_chunk_count() * CHUNKS_PER_LEAF * CHUNK_BYTES;
-        if instance.get_physical_bytes() > max_state_bytes + MAX_POOL_BYTES / 2 {
+        if instance.is_outdated()
+            || instance.get_physical_bytes() > max_state_bytes + MAX_POOL_BYTES / 2
+        {
             return;
         }
         let Some(residence) = &guest.residence else {
