@@ -5,6 +5,7 @@
 
 **Cause.** Every rule judged a node or a shard. A unit is ready once it has *started* its recovered loads, and a load on demand never affects readiness. `slow_settlement`
 averages the cascades that finish, so one that does not finish is invisible. The same held for a module that does not load, and for a message or timer that gets no slot.
+Likewise a shard counted as held from its grant on, while its scheduler was still receiving its state. Schedulers now list those shards, and they count as blocked.
 
 | Option | Verdict |
 | --- | --- |

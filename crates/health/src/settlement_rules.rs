@@ -268,12 +268,46 @@ impl Findings<'_> {
             registry.parameters().get_shards(lane).filter(move |shard| is_unheld(lane, shard))
         };
         let shards = Vec::from_iter(lanes.iter().flat_map(list_unheld));
+        self.check_loading_shards(lanes);
         let Some(shard) = shards.first() else { return };
         let schedulers = self.list_nodes(NodeRole::Scheduler);
         let inabilities = list_inabilities(status_scan, &schedulers, registry.get_lane(*shard));
         let cause = format!("no running scheduler holds {}", self.format_shard_count(&shards));
         let remedy = "Check that the schedulers reach the storage nodes.";
         self.add_problem(NoScheduler, cause, &inabilities, remedy, shards);
+    }
+
+    /// A lane names a holder from its grant on, and a large shard then takes seconds to arrive.
+    fn check_loading_shards(&mut self, lanes: &[LaneId]) {
+        let (status_scan, parameters) = (self.status_scan, self.status_scan.registry.parameters());
+        let find_loading_holder = |lane: LaneId, shard: ShardId| {
+            let holder =
+                (*status_scan.lanes[&lane].holders.get(parameters.get_shard_index(shard))?)?;
+            let mut reports =
+                status_scan.find_answer(holder.scheduler)?.observation.report.lanes.iter();
+            let report = reports.find(|report| report.lane == lane)?;
+            report.condition.loading_shards.contains(&shard).then_some((shard, holder.scheduler))
+        };
+        let list_loading = |&lane: &LaneId| {
+            parameters.get_shards(lane).filter_map(move |shard| find_loading_holder(lane, shard))
+        };
+        let (shards, holders): (Vec<_>, Vec<_>) = lanes.iter().flat_map(list_loading).unzip();
+        if !shards.is_empty() {
+            let build_inability = |holder| (holder, Inability::Unready("loading".to_owned()));
+            let cause = format!(
+                "the schedulers of {} have yet to receive their state",
+                self.format_shard_count(&shards)
+            );
+            let remedy =
+                "If this lasts, check the network between those schedulers and the storage nodes.";
+            self.add_problem(
+                NoScheduler,
+                cause,
+                &holders.into_iter().map(build_inability).collect(),
+                remedy,
+                shards,
+            );
+        }
     }
 
     /// Units of a lane without a leader are unready for that reason, so `lanes` leaves them out.

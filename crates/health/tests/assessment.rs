@@ -169,6 +169,16 @@ fn wait_behind_the_work_of_its_owner_is_a_notice_and_an_ignored_message_an_outag
 }
 
 #[test]
+fn shard_is_blocked_while_its_holder_loads_its_state() {
+    let mut status_scan = build_status_scan(3);
+    for (name, expected) in [("scheduler-1", &[][..]), ("scheduler-0", &[(Outage, NoScheduler)])] {
+        let report = &mut get_answer(&mut status_scan, name).observation.report.lanes[0];
+        report.condition.loading_shards = vec![veract_protocol::ShardId(0)];
+        assert_eq!(assert_problems(&status_scan, expected).blocked_shard_count, expected.len());
+    }
+}
+
+#[test]
 fn failed_volume_costs_a_vote_only_once_sealing_stalls() {
     let mut status_scan = build_status_scan(3);
     stop_node(&mut status_scan, "storage-2");

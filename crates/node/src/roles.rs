@@ -30,6 +30,10 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
         NodeRole::Scheduler => node.serve(SchedulerRole::new(identity)),
         NodeRole::Compute => {
             let memory_budget_bytes = node.resources.compute_memory_bytes;
+            tracing::info!(
+                memory_budget_mib = memory_budget_bytes >> 20,
+                "starting a compute unit"
+            );
             let options = ComputeOptions {
                 memory_budget_bytes,
                 is_speculative,

@@ -195,8 +195,14 @@ impl LaneScheduler {
         let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
         let in_flight_count = sum(|sequencer| sequencer.pipeline.pending().len());
         let scheduler = Some(SchedulerCondition { has_proposals_in_flight: in_flight_count > 0 });
+        let loading = self.sequencers.iter().filter(|sequencer| !sequencer.is_active());
+        let loading_shards = loading
+            .filter_map(Sequencer::grant)
+            .flat_map(|grant| &grant.record.shards)
+            .copied()
+            .collect();
         let mut status = MachineStatus {
-            condition: LaneCondition { scheduler, ..LaneCondition::default() },
+            condition: LaneCondition { scheduler, loading_shards, ..LaneCondition::default() },
             unready_reason: missing.map(|shard| format!("waiting for the grant of shard {shard}")),
             gauges: vec![
                 ("scheduler_held_shards", sum(|sequencer| sequencer.shards().count())),

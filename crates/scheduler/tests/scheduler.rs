@@ -177,7 +177,9 @@ fn snapshot_parts_of_two_leaders_do_not_activate_a_grant() {
         Vec::from_iter(harness.network.registry.get_committee(SHARD).iter().map(attest_delivery));
     let get_proposed_slot = |packets: Vec<Packet>| Some(find_proposal(&packets)?.entries[0].slot);
     assert_eq!(get_proposed_slot(harness.run_round(inputs)), None);
+    assert!(harness.machine.get_status().condition.loading_shards.contains(&SHARD));
     assert_eq!(get_proposed_slot(harness.send_grant(&grant, 1, &[(0, 0)])), Some(2));
+    assert_eq!(harness.machine.get_status().condition.loading_shards, []);
 }
 
 #[test]

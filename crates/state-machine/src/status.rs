@@ -1,7 +1,7 @@
 //! What a machine reports about itself.
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Height, NodeId, RegistryVersion};
+use veract_protocol::{Height, NodeId, RegistryVersion, ShardId};
 
 /// The counters from which health rules decide. One that a report lacks has never risen.
 pub const LOAD_FAILURE_COUNTER: &str = "compute_load_failures";
@@ -25,6 +25,8 @@ pub struct LaneCondition {
     pub scheduler: Option<SchedulerCondition>,
     pub compute: Option<ComputeCondition>,
     pub violations: Vec<ViolationCount>,
+    /// The shards whose grant this scheduler has, but not yet their state. It assigns no slot in them.
+    pub loading_shards: Vec<ShardId>,
 }
 
 /// A storage node's copy of a lane. Under cuts, its gate and replica set are those of the cuts.

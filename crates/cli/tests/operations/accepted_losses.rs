@@ -106,6 +106,11 @@ fn units_become_ready_after_an_accepted_loss_of_a_segment_and_its_index() {
         let status = user.build_command("network status").output().unwrap();
         String::from_utf8_lossy(&status.stdout).contains("blocks_lost")
     });
+    wait_until("the status names the process that cannot settle", || {
+        let status = user.build_command("network status").output().unwrap();
+        let text = String::from_utf8_lossy(&status.stdout);
+        text.contains(r#""can_settle":false"#) && text.contains("process_stalled")
+    });
 }
 
 #[test]
