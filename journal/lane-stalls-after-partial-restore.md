@@ -29,3 +29,4 @@ No data was lost. The host that had missed the restore played no part.
 Exempting the data logs of a process that started from a backup was rejected: such a process can miss a true second restore.
 
 **Test.** `blocks_of_the_first_recovery_do_not_count_as_a_later_backup` widens the interval with slow fsyncs. The test on real nodes is unchanged.
+With the fix, 182 runs of the script passed, which is too few to show anything at that failure rate: the evidence is the deterministic test.
