@@ -1,0 +1,53 @@
+# Fitting QuickJS to the VM's stack, fuel and compiler
+
+A prototype with an unchanged QuickJS recursed 60 frames deep, took 5,300 fuel per loop iteration, and needed 2.6 s for a first spawn. The edits below are applied to the crate's source at build time.
+Times are from a 32-vCPU machine with a load of 60 to 90, so only fuel and depths are exact.
+
+## Recursion
+
+The VM charges a frame one unit per 16 instructions of its function, and the interpreter has thousands. Raising the limit sixteenfold would let an endless recursion of small Rust functions exhaust a browser's
+stack, and so leave it without a verdict. Instead the interpreter returns at each call instruction, and a small function performs the call. Getters, proxies and generators still call from inside it.
+
+| Build | Plain calls | Constructors | Through `map` | Async functions | Getters |
+| --- | --- | --- | --- | --- | --- |
+| Prototype | 60 | | | | |
+| Returning interpreter, `-O2` | 1,000, the engine's own limit | 800 | 440 | 380 | 40 |
+| `-Os` | | 820 | 580 | 440 | 40 |
+| `-Os -fno-inline-functions`, chosen | | 840 | 560 | 500 | 80 |
+
+Depths are in steps of 20. Without its own limit, plain recursion reached 1,452 frames and then failed without a stack trace.
+
+## Fuel per opcode
+
+A loop iteration cost 4,600 fuel, about 400 per opcode, and most of that took no time. A `switch` compiles to one nested `block` per case, and the VM counts every `block` at each dispatch.
+Fourteen groups of about 16 opcodes brought the iteration to 1,770 fuel. The first version missed the comparisons, whose cases come from a macro, and failed with an invalid opcode.
+
+## The cycle collector
+
+Filling a map in steps of 20,000 entries cost 244 million fuel per step, except when the collector ran: it then added 420 million at 440,000 entries and 940 million at a million.
+From about 2.2 million entries it would exceed the default limit. The slot would roll back, and every later message would start the same collection.
+
+It now sees only objects that are younger than the last 4 MiB of growth, and never those of the image. A cycle that becomes garbage later stays until an upgrade. Not collecting large heaps at all was simpler,
+but would leak every short-lived cycle, such as a closure that names itself.
+
+## State per process
+
+QuickJS's arenas write 4 KiB for each size class, so they are off. The build fills the heap's free blocks, so that a process's objects are adjacent, and each call zeroes its stack. These three were not measured apart.
+Giving the image's atoms no reference counts took a busy auction from 24 to 21 KiB and a new one from 14 to 11, in a build that also changed its inlining.
+
+## Compilation
+
+All JavaScript modules have the same code, so the VM shares one compilation between modules that differ only in data. A further script then loads in 43 to 80 ms instead of 1.0 to 1.1 s.
+For the first, compute units and verifiers start on Winch while a background thread runs Cranelift.
+
+The engine was assumed to compile with Cranelift, but at `-O2` it exceeded that compiler's cost limits and silently stayed on Winch. A test now waits for the optimized code.
+
+| Market in the harness: 4,000 processes, 72,000 messages, one run each | Compiler | Thread CPU per message | Fuel |
+| --- | --- | --- | --- |
+| Rust | Cranelift | 6 µs | 5,400 |
+| `-O2`, 1,139 kB | Winch | 52 µs | 100,000 |
+| `-O2 -fno-inline-functions`, 837 kB | Cranelift | 50 µs | 114,000 |
+| `-Os`, 765 kB | Cranelift | 38 and 43 µs | 109,000 |
+| `-Os -fno-inline-functions`, 740 kB | Cranelift | 52 µs | 122,000 |
+
+`-Os` alone is faster, but misses 500 frames of async functions. Marking only their call path as not inlined was not tried.
