@@ -92,6 +92,23 @@ impl<'a> Prefix<'a> {
         self.lanes.values().map(|lane| lane.log.get_last_height() - lane.height).sum()
     }
 
+    /// Returns the lanes that have an accepted loss, and end before the snapshot that bridges it. No
+    /// node could derive their state. Blocking.
+    pub fn list_unreplayable_lanes(&self) -> Result<Vec<LaneId>> {
+        let mut lanes = Vec::new();
+        for (lane, LanePrefix { log, height, .. }) in &self.lanes {
+            if log.list_lost_ranges().first().is_some_and(|lost| lost.start() <= height)
+                && *height < log.get_last_height()
+                && let Some((snapshot_height, _)) =
+                    log.read_snapshot().map_err(convert_store_error)?
+                && snapshot_height > *height
+            {
+                lanes.push(*lane);
+            }
+        }
+        Ok(lanes)
+    }
+
     /// Returns the height up to which a restored tier keeps `lane`. Under cuts, that is the last cut's.
     pub fn get_effective_height(&self, lane: LaneId) -> Result<Height> {
         let height = self.lanes.get(&lane).map_or(0, |selected| selected.height);
@@ -174,10 +191,18 @@ fn select_cut_copy<'a>(
 
 /// Fails unless `log` has the first `height` blocks of `other`.
 fn check_shared_prefix(lane: LaneId, log: &LaneLog, other: &LaneLog, height: Height) -> Result<()> {
+    // A term has one block at each height, so it identifies one whose root is lost.
+    let has_same_block = || match [log, other].map(|log| log.get_root(height)) {
+        [Err(error), _] if log.is_accepted_loss(&error) => {
+            Ok(log.get_term(height) == other.get_term(height))
+        }
+        [_, Err(error)] if other.is_accepted_loss(&error) => {
+            Ok(log.get_term(height) == other.get_term(height))
+        }
+        [root, other_root] => Ok(root? == other_root?),
+    };
     ensure!(
-        height <= log.get_last_height()
-            && log.get_root(height).map_err(convert_store_error)?
-                == other.get_root(height).map_err(convert_store_error)?,
+        height <= log.get_last_height() && has_same_block().map_err(convert_store_error)?,
         Inadmissible,
         "the backups hold different histories of lane {lane} at height {height}"
     );

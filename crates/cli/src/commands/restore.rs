@@ -122,6 +122,15 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     } else {
         check_missing_lanes(&missing_lanes, &own_lanes, &latest.registry)?;
     }
+    let unreplayable_lanes = prefix.list_unreplayable_lanes().or_check_failed()?;
+    if !unreplayable_lanes.is_empty() && !arguments.allow_incomplete {
+        return Err(Failure::check_failed(anyhow!(
+            "lanes {} have lost segments, and would end before the snapshots that they need. Add \
+             later backups of the other lanes, or use earlier ones of these. With \
+             --allow-incomplete, only the other lanes will start",
+            format_lanes(&unreplayable_lanes)
+        )));
+    }
     heights.extend(prefix.lanes.iter().map(|(lane, selected)| (*lane, selected.height)));
     heights.retain(|lane, _| arguments.allow_incomplete || !missing_lanes.contains(lane));
 

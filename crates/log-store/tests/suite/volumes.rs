@@ -177,8 +177,9 @@ fn accepted_loss_of_a_segment_outlasts_a_restart_and_ends_with_its_repair() {
 
 #[test]
 fn loss_of_a_segment_and_its_index_gives_no_wrong_entry_and_spares_later_blocks() {
-    // Earlier releases wrote no boundary nodes.
-    for (number, has_boundaries) in (0..3).flat_map(|number| [(number, false), (number, true)]) {
+    // Earlier releases wrote no boundary nodes. One of the segments has a peak of the first 60 blocks.
+    let mut has_lost_peak = false;
+    for (number, has_boundaries) in (0..5).flat_map(|number| [(number, false), (number, true)]) {
         let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
         extend_lane(&model::open_store(&disk), &mut model, 60);
         disk.remove_file(&format!("lane-0/segments/{number:010}.segment")).unwrap();
@@ -192,6 +193,7 @@ fn loss_of_a_segment_and_its_index_gives_no_wrong_entry_and_spares_later_blocks(
         drop(store);
         let log = model::open_store(&disk).open_lane(LANE);
         let [lost_heights] = log.list_unindexed_losses().unwrap().try_into().unwrap();
+        has_lost_peak |= lost_heights.contains(&32);
         for block in &model.blocks {
             let (height, is_lost) = (block.height(), lost_heights.contains(&block.height()));
             if !is_lost && (has_boundaries || height >= first_height) {
@@ -212,4 +214,5 @@ fn loss_of_a_segment_and_its_index_gives_no_wrong_entry_and_spares_later_blocks(
             }
         }
     }
+    assert!(has_lost_peak);
 }

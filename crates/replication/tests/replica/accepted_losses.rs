@@ -30,7 +30,9 @@ fn accept_segment_loss(cluster: &mut Cluster, number: u32, has_boundary: bool) {
 
 fn wait_until_ready(cluster: &mut Cluster, index: usize) {
     cluster.wait_until(20 * SECOND, |cluster| {
-        cluster.get_replica(index).get_status().gate == GateStatus::Ready
+        let (replica, log) = (cluster.get_replica(index), &cluster.get_process(index).log);
+        assert!(!replica.is_ready() || log.count_lost_segments() == 0, "it votes without segments");
+        replica.get_status().gate == GateStatus::Ready
     });
 }
 

@@ -130,17 +130,38 @@ fn heads_show_whether_a_source_slot_is_in_an_accepted_loss() {
         (2, false, false, (0, 1)),
     ] {
         let mut network = build_delivery(source_slot, false);
-        network.time += 2 * HOUR;
-        let (module, key) = (hash_object(b"module"), derive_key("client"));
-        for _ in 0..40 {
-            let spawn = network.sign_spawn(&key, ShardId(0), module, &[0; 1_000]);
-            network.append_messages(vec![spawn.into()]);
-        }
+        append_spawns(&mut network);
         let disk = build_disk_with_loss(&network, has_index);
         if !has_snapshot {
             disk.remove_file("lane-0/snapshot").unwrap();
         }
         let image = StoreImage::open(disk, network.registry.network_id()).unwrap();
         assert_eq!(count_orphans(&network, &image, false), expected);
+    }
+}
+
+#[test]
+fn lane_with_an_accepted_loss_continues_an_earlier_copy_and_needs_its_snapshot() {
+    let mut network = build_delivery(1, false);
+    let earlier = build_image(&network);
+    earlier.store().open_lane(LaneId(0)).set_committed_height(Height::MAX);
+    append_spawns(&mut network);
+    let disk = build_disk_with_loss(&network, true);
+    let later = StoreImage::open(disk, network.registry.network_id()).unwrap();
+    let copies =
+        [(&earlier, LaneId(0), None), (&later, LaneId(0), None), (&later, LaneId::CONTROL, None)];
+    let mut prefix = Prefix::select(&copies, &network.registry).unwrap();
+    assert_eq!(prefix.list_unreplayable_lanes(), Ok(Vec::new()));
+    prefix.lanes.get_mut(&LaneId(0)).unwrap().height -= 1;
+    assert_eq!(prefix.list_unreplayable_lanes(), Ok(vec![LaneId(0)]));
+}
+
+/// Fills more than one segment of lane 0.
+fn append_spawns(network: &mut TestNetwork) {
+    network.time += 2 * HOUR;
+    let (module, key) = (hash_object(b"module"), derive_key("client"));
+    for _ in 0..40 {
+        let spawn = network.sign_spawn(&key, ShardId(0), module, &[0; 1_000]);
+        network.append_messages(vec![spawn.into()]);
     }
 }
