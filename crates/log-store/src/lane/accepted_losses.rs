@@ -8,9 +8,9 @@ use std::ops::RangeInclusive;
 
 use veract_protocol::{Hash, Height, LaneId};
 
-use super::LaneLog;
 use super::manifest::{Manifest, get_lane_path};
 use super::tree::{NodePosition, list_peak_positions, locate_node};
+use super::{LaneLog, SharedResources};
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 use crate::index::SourceId;
@@ -93,7 +93,8 @@ impl LaneLog {
     }
 
     /// Excludes the segments that are lost now from [`Self::count_lost_segments`]. They are still
-    /// repaired if possible. Does no I/O: the next maintenance call makes it durable.
+    /// repaired if possible. Does no I/O: the next maintenance call makes it durable, after all
+    /// earlier changes.
     pub fn accept_lost_segments(&self) {
         for damage in self.0.damaged_segments.lock().values_mut() {
             damage.is_loss_accepted = damage.is_file_lost;
@@ -124,8 +125,10 @@ impl LaneLog {
 
     pub(super) fn save_accepted_losses(&self) -> Result<()> {
         self.retain_boundary_nodes()?;
-        let record = self.build_loss_record();
-        record.write(&self.0.shared.files, self.0.id)?;
+        let (record, SharedResources { files, wal, .. }) =
+            (self.build_loss_record(), &*self.0.shared);
+        wal.wait_until_durable(files, wal.get_next_position())?;
+        record.write(files, self.0.id)?;
         *self.0.saved_losses.lock() = record;
         Ok(())
     }

@@ -41,6 +41,8 @@ impl Replica {
     }
 
     pub(super) fn accept_lost_segments(&mut self, registry: &Registry) {
+        // The store saves the loss after this term. A restart then records the recovery too.
+        self.write_metadata();
         let logs = self.list_repaired_lanes(registry).map(|lane| self.store.open_lane(lane));
         logs.for_each(|log| log.accept_lost_segments());
         self.update_lost_segment_count(registry);

@@ -1,7 +1,7 @@
 //! Refills and repairs after an operator has accepted the loss of every copy of a segment.
 
 use veract_log_store::{Disk, LaneLog};
-use veract_protocol::{Height, SECOND};
+use veract_protocol::{Height, SECOND, get_term_epoch};
 use veract_replication::GateStatus;
 
 use crate::cluster::Cluster;
@@ -107,4 +107,22 @@ fn segments_after_an_accepted_loss_are_repaired() {
             intact.prove_blocks(heights, last_height)
         );
     }
+}
+
+#[test]
+fn saved_loss_implies_its_recovery_after_a_power_loss() {
+    let mut cluster = Cluster::start(1);
+    cluster.commit_blocks(300);
+    cluster.run_maintenance();
+    cluster.kill_node(0);
+    remove_segment(&cluster, 0, 0);
+    cluster.start_node(0);
+    cluster.run_maintenance();
+    cluster.nodes[0].process.as_mut().unwrap().replica.accept_data_loss();
+    let has_loss = |cluster: &Cluster| !cluster.get_process(0).log.list_lost_ranges().is_empty();
+    cluster.wait_until(5 * SECOND, has_loss);
+    cluster.run_maintenance();
+    cluster.cut_power(0);
+    cluster.start_node(0);
+    assert!(has_loss(&cluster) && get_term_epoch(cluster.get_replica(0).get_term()) > 0);
 }
