@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{NodeId, ProcessId, ShardId};
+use veract_protocol::{LaneId, NodeId, ProcessId, ShardId};
 
 use crate::assessment::format_list;
 use crate::{
@@ -46,11 +46,13 @@ fn list_stalled_processes<'a>(
 }
 
 /// Returns one problem for each cause. `committees` has the working members of each shard that can
-/// settle. If `has_blocked_shards`, those explain the messages that get no slot.
+/// settle. If `has_blocked_shards`, those explain the messages that get no slot. `lost_blocks`
+/// explain the loads in their lanes.
 pub(crate) fn list_problems(
     status_scan: &StatusScan,
     committees: &BTreeMap<ShardId, Vec<NodeId>>,
     has_blocked_shards: bool,
+    lost_blocks: &BTreeMap<LaneId, Problem>,
 ) -> Vec<Problem> {
     let mut causes = BTreeMap::<StallCause, Vec<Reports>>::new();
     for (shard, members) in committees {
@@ -62,7 +64,7 @@ pub(crate) fn list_problems(
     }
     causes.retain(|cause, _| !has_blocked_shards || *cause != StallCause::Delivery);
     let describe =
-        |(cause, processes): (_, Vec<_>)| describe_stalls(status_scan, cause, &processes);
+        |(cause, processes): (_, Vec<_>)| describe_stalls(status_scan, cause, &processes, lost_blocks);
     causes.into_iter().filter_map(describe).collect()
 }
 
@@ -70,6 +72,7 @@ fn describe_stalls(
     status_scan: &StatusScan,
     cause: StallCause,
     processes: &[Reports],
+    lost_blocks: &BTreeMap<LaneId, Problem>,
 ) -> Option<Problem> {
     let stalls = processes.iter().filter_map(|reports| {
         reports.iter().map(|(_, stall)| stall).min_by_key(|stall| stall.duration_ms)
@@ -106,6 +109,11 @@ fn describe_stalls(
         duration_ms / 1_000,
         format_list(&names)
     );
+    let loss = lost_blocks.get(&status_scan.registry.get_lane(process.shard()));
+    let (text, remedy) = match loss.filter(|_| cause == StallCause::Load) {
+        Some(loss) => (format!("{text}; {}", loss.cause), loss.remedy.as_str()),
+        None => (text, remedy),
+    };
     let nodes = if cause == StallCause::Load { names } else { Vec::new() };
     Some(Problem {
         severity,

@@ -94,16 +94,17 @@ pub(crate) fn list_problems(status_scan: &StatusScan) -> (Vec<Problem>, usize) {
     let working_lanes = findings.check_lanes();
     findings.check_schedulers(&working_lanes);
     findings.check_committees(&working_lanes);
-    findings
-        .problems
-        .extend(working_lanes.iter().filter_map(|lane| describe_lost_blocks(status_scan, *lane)));
+    let describe_loss = |lane: &LaneId| Some((*lane, describe_lost_blocks(status_scan, *lane)?));
+    let lost_blocks = BTreeMap::from_iter(working_lanes.iter().filter_map(describe_loss));
     let Findings { mut problems, blocked_shards, mut committees, .. } = findings;
     committees.retain(|shard, _| !blocked_shards.contains(shard));
     problems.extend(crate::process_rules::list_problems(
         status_scan,
         &committees,
         !blocked_shards.is_empty(),
+        &lost_blocks,
     ));
+    problems.extend(lost_blocks.into_values());
     (problems, blocked_shards.len())
 }
 
@@ -145,7 +146,7 @@ fn describe_lost_blocks(status_scan: &StatusScan, lane: LaneId) -> Option<Proble
         ),
         remedy:
             "Mount the volume or start the node that has those segments, or restore a backup with \
-                 them. Without any copy, spawn new processes in place of those."
+                 them. Without any copy, `veract pause` those processes, and spawn new ones."
                 .to_owned(),
     })
 }

@@ -602,6 +602,15 @@ fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
     assert_eq!(assessment.problems[0].kind.to_string(), "blocks_lost");
     // The other processes of the lane still settle, so load balancers keep the nodes.
     assert!(assessment.can_settle && assessment.find_outage().is_none());
+
+    // Clients print only the first outage.
+    let mut stalled_scan = status_scan.clone();
+    for name in ["compute-0", "compute-1"] {
+        set_stalls(&mut stalled_scan, name, StallCause::Load, 1..2);
+    }
+    let outage = stalled_scan.assess().find_outage().unwrap().to_string();
+    assert!(outage.contains("lacks blocks") && !outage.contains("nothing is lost"), "{outage}");
+
     set_loading(&mut status_scan, false);
     assert_problems(&status_scan, &[]);
 }

@@ -13,7 +13,7 @@ fn remove_segment(cluster: &Cluster, index: usize, number: u32) {
 }
 
 /// Unless it `has_boundary`, the segment is like one that an earlier release has sealed.
-fn accept_segment_loss(cluster: &mut Cluster, number: u32, has_boundary: bool) {
+pub fn accept_segment_loss(cluster: &mut Cluster, number: u32, has_boundary: bool) {
     for index in 0..5 {
         cluster.kill_node(index);
         remove_segment(cluster, index, number);
