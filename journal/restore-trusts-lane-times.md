@@ -14,6 +14,10 @@ have run on with such orphans for months, and a restore must not drop those mont
 the lane's snapshot. For an earlier release's entry, or without that snapshot, the two histories give equal blocks, so `restore` names the delivery and the operator chooses `--orphans keep` or `exclude`.
 A restore starts an epoch, so the question does not return.
 
+**Later, for orphans inside a loss.** An independent model tester restored six real nodes from a lane with an accepted loss, and from an older backup of the other lane. The only orphans were in the
+lost blocks, so `restore` exited with 0. The snapshot had counted them, so the source's next message to that shard was dropped as a duplicate, even for a new target. A channel stores no source slot, so no exact
+check exists: a loss is now ambiguous if the lane has a channel from a lane that ends before it. Ending a lane before its loss had also failed, because the copy measured the missing file.
+
 **Tests.** `consistent_prefix` in `veract-storage`.
 
 **Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. The time was not measured.

@@ -63,8 +63,9 @@ pub(crate) fn list_problems(
         }
     }
     causes.retain(|cause, _| !has_blocked_shards || *cause != StallCause::Delivery);
-    let describe =
-        |(cause, processes): (_, Vec<_>)| describe_stalls(status_scan, cause, &processes, lost_blocks);
+    let describe = |(cause, processes): (_, Vec<_>)| {
+        describe_stalls(status_scan, cause, &processes, lost_blocks)
+    };
     causes.into_iter().filter_map(describe).collect()
 }
 

@@ -186,17 +186,24 @@ fn open_backups(
 
 fn describe_orphans(orphans: &[AmbiguousOrphan], prefix: &Prefix) -> Failure {
     let describe_orphan = |AmbiguousOrphan { lane, height, time, source, source_slot }: &_| {
-        format!(
-            "block {height} of {} in lane {lane}, of {}, has a delivery from slot {source_slot} of \
-             process {source}, which is not found in lane {}",
-            prefix.lanes[lane].height,
-            humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(*time)),
-            prefix.registry.get_lane(source.shard())
-        )
+        let (last_height, source_lane) =
+            (prefix.lanes[lane].height, prefix.registry.get_lane(source.shard()));
+        let time = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_micros(*time));
+        match source_slot {
+            Some(slot) => format!(
+                "block {height} of {last_height} in lane {lane}, of {time}, has a delivery from slot \
+                 {slot} of process {source}, which is not found in lane {source_lane}"
+            ),
+            None => format!(
+                "block {height} of {last_height} in lane {lane} begins an accepted loss that lasts \
+                 until {time}, and may hold deliveries of process {source} or others from after the \
+                 end of lane {source_lane}"
+            ),
+        }
     };
     Failure::check_failed(anyhow!(
         "{}. Add later backups of the source lanes if you have any. If the network went on after a \
-         loss at that time, pass `--orphans keep`. Otherwise pass `--orphans exclude`, which leaves \
+         loss at that time, pass `--orphans keep`; each orphan then suppresses one later message of its source. Otherwise pass `--orphans exclude`, which leaves \
          out that block and all that follow from it. Give every node the same option",
         Vec::from_iter(orphans.iter().map(describe_orphan)).join("; ")
     ))

@@ -20,7 +20,9 @@ impl LaneLog {
         let last_height = prefix.get_last_height();
         prefix.peaks = get_peaks(&StoredTree(self), last_height)?;
         prefix.term_starts.retain(|(first_height, _)| *first_height <= last_height);
-        for number in prefix.get_segment_count()..manifest.get_segment_count() {
+        // The sizes of an accepted loss are unknown, so they stay in the statistics.
+        let numbers = prefix.get_segment_count()..manifest.get_segment_count();
+        for number in numbers.filter(|number| !self.is_segment_lost(*number)) {
             let file = self.0.shared.files.disk.open_file(&get_segment_name(self.0.id, number))?;
             prefix.stored_bytes = prefix.stored_bytes.saturating_sub(file.get_length()?);
             for height in manifest.get_heights(number) {

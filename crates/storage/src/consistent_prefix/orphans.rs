@@ -4,28 +4,32 @@
 
 use std::{
     cell::OnceCell,
-    collections::{BTreeMap, btree_map::Entry},
+    collections::{BTreeMap, BTreeSet, btree_map::Entry},
 };
 
 use veract_log_store::{LaneLog, StoreError};
 use veract_protocol::{
     Block, EntryFlags, Height, LaneId, Message, NodeId, ProcessId, RecoveryEpoch, Result, Slot,
-    Timestamp, get_first_term, get_term_epoch,
+    Timestamp,
+    admission::{ShardSnapshot, ShardState},
+    get_first_term, get_term_epoch,
 };
 
 use super::{LanePrefix, MAX_CLOCK_DIFFERENCE, Prefix, read_remaining_block};
 use crate::{LaneStateMachine, reader::convert_store_error};
 
 /// A delivery whose source slot was not found, and with which the network may have run for long.
-/// Releases without recovery epochs kept orphans after a loss.
+/// Releases without recovery epochs kept orphans after a loss. Or an accepted loss that may hold one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AmbiguousOrphan {
-    /// The block with the delivery.
+    /// The block with the delivery, or the first lost one.
     pub lane: LaneId,
     pub height: Height,
+    /// That of the block, or of the first one after the loss.
     pub time: Timestamp,
     pub source: ProcessId,
-    pub source_slot: Slot,
+    /// `None` for a loss.
+    pub source_slot: Option<Slot>,
 }
 
 /// Where a source lane has a slot.
@@ -137,12 +141,22 @@ impl OrphanSearch<'_, '_> {
                 continue;
             };
             let mut limit = *height;
-            for height in log.find_height_before_term(get_first_term(epoch)) + 1..=limit {
-                let Some(block) = read_remaining_block(log, height)? else { continue };
-                // This flag is as old as recovery epochs.
-                let is_absence_final = self.recent.contains_key(&(lane, height))
-                    || block.entries().any(|entry| entry.flags.contains(EntryFlags::ARRIVAL_ORDER));
-                let dependencies = self.list_dependencies(&block, is_absence_final)?;
+            let first_height = log.find_height_before_term(get_first_term(epoch)) + 1;
+            for height in first_height..=limit {
+                let dependencies = match read_remaining_block(log, height)? {
+                    Some(block) => {
+                        // This flag is as old as recovery epochs.
+                        let is_absence_final = self.recent.contains_key(&(lane, height))
+                            || (block.entries())
+                                .any(|entry| entry.flags.contains(EntryFlags::ARRIVAL_ORDER));
+                        self.list_dependencies(&block, is_absence_final)?
+                    }
+                    None if height > first_height && log.is_block_lost(height - 1) => continue,
+                    None => Dependencies {
+                        ambiguous: self.find_lost_orphan(lane, height)?,
+                        ..Dependencies::default()
+                    },
+                };
                 if self.is_excluded(&dependencies) {
                     limit = height - 1;
                     break;
@@ -195,6 +209,7 @@ impl OrphanSearch<'_, '_> {
                 SlotLocation::Absent | SlotLocation::Unknown => {
                     let (lane, height, time) =
                         (block.metadata.lane, block.metadata.height, block.metadata.time);
+                    let source_slot = Some(source_slot);
                     let orphan = AmbiguousOrphan { lane, height, time, source, source_slot };
                     dependencies.ambiguous = Some(orphan);
                     continue;
@@ -216,17 +231,47 @@ impl OrphanSearch<'_, '_> {
             }
             Err(error) => return Err(convert_store_error(error)),
         };
-        let replay_lane = || {
-            // The node id only selects when snapshots are due.
-            let mut state_machine =
-                LaneStateMachine::open(log.clone(), &self.prefix.registry, lane, NodeId(0)).ok()?;
-            state_machine.replay_log().ok().map(|()| state_machine)
-        };
-        let Some(state_machine) = self.states[&lane].get_or_init(replay_lane) else {
-            return Ok(SlotLocation::Unknown);
-        };
+        let Some(state_machine) = self.replay_lane(lane) else { return Ok(SlotLocation::Unknown) };
         let head = state_machine.state.get_shard(process.shard())?.get_head(process);
         Ok(if slot <= head.slot { SlotLocation::Lost(lost_height) } else { SlotLocation::Absent })
+    }
+
+    /// Checks the accepted loss from `height` on. Its deliveries are unknown, but the state keeps their
+    /// channel numbers. So it may hold an orphan if the lane of any source ends before it does.
+    fn find_lost_orphan(&self, lane: LaneId, height: Height) -> Result<Option<AmbiguousOrphan>> {
+        let log = &self.prefix.lanes[&lane].log;
+        let Some(LaneStateMachine { state, .. }) = self.replay_lane(lane) else { return Ok(None) };
+        let next_height = (height..=log.get_last_height()).find(|next| !log.is_block_lost(*next));
+        let time = next_height.map_or(Ok(state.metadata().time), |next| read_time(log, next))?;
+        let mut earlier_lanes = BTreeSet::new();
+        for other in self.prefix.registry.parameters().lanes().filter(|other| *other != lane) {
+            let end = (self.prefix.lanes.get(&other))
+                .map(|copy| read_time(&copy.log, copy.height.min(copy.final_height)));
+            if end.transpose()?.unwrap_or(0) < time.saturating_add(MAX_CLOCK_DIFFERENCE) {
+                earlier_lanes.insert(other);
+            }
+        }
+        let parts = state.shards().iter().flat_map(ShardState::export_snapshot);
+        let channels = parts.flat_map(|part| match part {
+            ShardSnapshot::Channels(channels) => channels,
+            _ => Vec::new(),
+        });
+        let source = channels
+            .map(|(source, _)| source)
+            .filter(|source| earlier_lanes.contains(&self.prefix.registry.get_lane(source.shard())))
+            .min();
+        Ok(source.map(|source| AmbiguousOrphan { lane, height, time, source, source_slot: None }))
+    }
+
+    fn replay_lane(&self, lane: LaneId) -> Option<&LaneStateMachine> {
+        let replay_log = || {
+            let log = self.prefix.lanes[&lane].log.clone();
+            // The node id only selects when snapshots are due.
+            let mut state_machine =
+                LaneStateMachine::open(log, &self.prefix.registry, lane, NodeId(0)).ok()?;
+            state_machine.replay_log().ok().map(|()| state_machine)
+        };
+        self.states[&lane].get_or_init(replay_log).as_ref()
     }
 
     /// Whether block `height` of the lane `source` is known to be in the history of `block`, and is not

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_log_store::{Disk, MemoryDisk, Store, StoreImage, StoreOptions};
+use veract_log_store::{Disk, MemoryDisk, Store, StoreImage, StoreOptions, copy_lanes};
 use veract_protocol::testing::{TestNetwork, build_genesis, derive_key};
 use veract_protocol::*;
 use veract_storage::Prefix;
@@ -154,6 +154,53 @@ fn lane_with_an_accepted_loss_continues_an_earlier_copy_and_needs_its_snapshot()
     assert_eq!(prefix.list_unreplayable_lanes(), Ok(Vec::new()));
     prefix.lanes.get_mut(&LaneId(0)).unwrap().height -= 1;
     assert_eq!(prefix.list_unreplayable_lanes(), Ok(vec![LaneId(0)]));
+}
+
+#[test]
+fn accepted_loss_may_hold_an_orphan_if_the_lane_of_a_source_ends_before_it() {
+    for (has_delivery, is_source_current) in [(true, false), (true, true), (false, false)] {
+        let mut network = build_delivery(1, false);
+        let [target, source] = [0, 1].map(|lane| {
+            let mut entries = network.lanes[&LaneId(lane)].iter().flat_map(|block| block.entries());
+            entries.next().unwrap().process()
+        });
+        network.time += 2 * HOUR;
+        if has_delivery {
+            let entry = network.build_entry(Message::Delivery(Delivery {
+                source,
+                source_slot: 3,
+                outbox_index: 0,
+                target,
+                sequence: 1,
+                cascade: CascadeId([0; _]),
+                body: Body::from_payload(""),
+            }));
+            let proposal = network.build_proposal(vec![entry]);
+            network.append_proposal(proposal);
+        }
+        append_spawns(&mut network);
+        if is_source_current {
+            network.time += HOUR;
+            network.grant_lane(LaneId(1), NodeId(0));
+        }
+        let network_id = network.registry.network_id();
+        let image = StoreImage::open(build_disk_with_loss(&network, true), network_id).unwrap();
+        let is_ambiguous = has_delivery && !is_source_current;
+        assert_eq!(count_orphans(&network, &image, false), (0, is_ambiguous.into()));
+        let excluded_count = count_orphans(&network, &image, true).0;
+        assert_eq!(excluded_count as usize >= network.lanes[&LaneId(0)].len(), is_ambiguous);
+    }
+}
+
+#[test]
+fn lane_can_end_before_its_accepted_loss() {
+    let mut network = build_delivery(1, false);
+    append_spawns(&mut network);
+    let network_id = network.registry.network_id();
+    let image = StoreImage::open(build_disk_with_loss(&network, true), network_id).unwrap();
+    let lanes = [(&image, LaneId(0), 0), (&image, LaneId(1), 1)];
+    let summary = copy_lanes(&lanes, &image, Arc::new(MemoryDisk::new(0))).unwrap();
+    assert_eq!(summary.heights.values().sum::<Height>(), 1);
 }
 
 /// Fills more than one segment of lane 0.
