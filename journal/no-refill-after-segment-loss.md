@@ -37,6 +37,10 @@ A fix needs new messages for those four files, for Raft logs and under cuts, and
 - Blocks that were sealed before the loss need up to two nodes per level from the lost segment, and a segment that ends a power of two leaves half of the lane without proofs. Each seal now copies those nodes to the data directory, which costs one small file and its fsyncs per segment.
 - A refilled node replays old cuts, whose heads and premises it cannot check inside the gap. It accepts those, because the root of the next readable head covers them.
 
-**Cost.** The follower trusts its leader's snapshot. It lacks the whole segments that its leader has lost, even if another replica's loss is a few blocks smaller, and has no index rows for them.
+**Cost.** The follower trusts its leader's snapshot. It lacks the whole segments that its leader has lost, even if another replica's loss is smaller, and has no index rows for them.
+
+**Open.** An independent model tester removed the second segment of three real nodes, which held heights 62 to 111, 57 to 104, and 55 to 97. Only 62 to 97 were lost everywhere. After each disk had been
+replaced in turn, all lacked 55 to 97, and three slots that had been readable were gone. A fix must shrink a lost segment, by rewriting its neighbours with the peers' blocks. That changes a manifest in place and
+invalidates index runs that cannot be rebuilt, on disks with the only copies, so it was not attempted without tests of its crashes.
 
 **Tests.** `accepted_losses` in `veract-replication`, in `veract-storage`, and on real nodes.
