@@ -16,7 +16,8 @@ A loop for a past time makes the same calls as a chain until the chain ends, so 
 | Count every slot that leaves a timer due | 300 pending timers that each fill a slot would count as a loop. |
 | Count only wake times that do not rise | A loop that adds 1 µs to time 1 would block messages for years. |
 | Restart the count whenever no timer is due | A second message with the same timestamp fires nothing, so it would restart a running loop's 255 slots. |
-| **Count the slots in which a timer asks for a past time** | It restarts when timers catch up without asking, or when none is left for the current time. Either case alone reorders a chain: beside a polling loop, or after a cancelled one. |
+| Count every slot in which a timer asks for a past time | A late timer with a fixed rate asks in each slot, and a polling loop beside it prevented the restart. On real nodes, with a period of 200 µs, a message then overtook 6,566 ticks and 77 of a chain's 100 steps, although no slot had left a timer due. |
+| **Count those of them that leave a timer due** | It restarts when timers catch up without a moved wake time, or when none is left for the current time. Either case alone reorders a chain: beside a polling loop, or after a cancelled one. |
 
 ## Measurements
 

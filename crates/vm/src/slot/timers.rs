@@ -29,10 +29,11 @@ impl Executor<'_> {
             self.fire_timer(guest, id, payload, is_loop.then(|| time - 1))?;
         }
         let timers = &mut guest.timers;
-        if self.has_past_wake_time {
-            timers.past_slot_count += u8::from(!is_loop);
-        } else if !timers.has_timer_before(time) {
+        // Timers that have caught up block no message, unless only a moved wake time has ended the slot.
+        if !timers.has_timer_before(time) && !self.has_moved_timer {
             timers.past_slot_count = 0;
+        } else if self.has_past_wake_time {
+            timers.past_slot_count += u8::from(!is_loop);
         }
         Ok(())
     }

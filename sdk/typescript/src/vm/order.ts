@@ -83,8 +83,9 @@ async function fireDueTimers(executor: Executor, state: RunningState): Promise<v
     if (payload) await executor.fireTimer(state, id, payload, isLoop ? maxWakeTime : undefined);
     if (executor.isTimerBatchFull(state)) break;
   }
-  if (executor.hasPastWakeTime) timers.pastSlotCount += isLoop ? 0 : 1;
-  else if (!timers.findDueTimer(maxWakeTime)) timers.pastSlotCount = 0;
+  // Timers that have caught up block no message, unless only a moved wake time has ended the slot.
+  if (!timers.findDueTimer(maxWakeTime) && !executor.hasMovedTimer) timers.pastSlotCount = 0;
+  else if (executor.hasPastWakeTime) timers.pastSlotCount += isLoop ? 0 : 1;
 }
 
 /** `nextCopy` is the deferral of the entry's message if no deferred message precedes it. */

@@ -117,6 +117,22 @@ fn chains_beside_a_polling_loop_do_not_add_up_to_a_loop() {
 }
 
 #[test]
+fn chains_in_consecutive_slots_beside_a_polling_loop_do_not_add_up_to_a_loop() {
+    let mut scheduler = spawn_owned();
+    // Each slot runs a whole chain, as for a late timer with a fixed rate, and leaves a timer for its own time.
+    for time in (2_000..32_000).step_by(100) {
+        scheduler.process.timestamp = time.into();
+        scheduler.send_from_key(
+            build_short_chain(time + 10, time + 10).add_call(StartTimer, &[0, 0, 0, SCRATCH, time]),
+        );
+        assert_eq!(scheduler.events.len() as u32, (time - 2_000) / 100, "at time {time}");
+        if time == 2_300 {
+            scheduler.process.check_golden_log_v2("v6-consecutive-chains", 3);
+        }
+    }
+}
+
+#[test]
 fn backlog_of_more_than_255_slots_is_no_loop() {
     let mut scheduler = spawn_owned();
     let heavy_timer = build_event(0).repeat_call(1_024, 0);
