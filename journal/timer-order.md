@@ -37,3 +37,4 @@ One run each, on a busy 32-core machine with three storage nodes: `aefc3b0d` as 
   `loop_that_sends_messages_for_a_past_time_lets_a_message_through_within_three_slots`.
 - A periodic timer that catches up from its last wake time also counts, so beyond 255 slots messages pass it. Version 5 counted that as progress.
 - The harness's clock is exact, so four tests of the examples at first missed a timer at the end of their duration. It now adds the microsecond after a wake time to the duration, which also keeps a periodic timer at one call per period.
+  Adding it for every timer made a step of 1 ms fire 501 timers that were 1 µs apart instead of one, and each later step 500 more. So only a timer that leads to a new one adds it.

@@ -217,8 +217,8 @@ impl Harness {
         self.advance_time(0)
     }
 
-    /// Lets `duration_us` pass. Messages take no time. A timer is due 1 µs after its wake time, and
-    /// that microsecond is added to the duration.
+    /// Lets `duration_us` pass. Messages take no time. A timer is due 1 µs after its wake time. If it
+    /// leads to a new timer, that microsecond is added to the duration, so that a period keeps its count.
     pub fn advance_time(&mut self, duration_us: u64) -> Result<Vec<Execution>> {
         let start_time = self.time;
         self.run_for(duration_us, |harness| {
@@ -249,19 +249,25 @@ impl Harness {
     ) -> Result<Vec<Execution>> {
         let (mut end_time, initial_bytes) =
             (self.time.saturating_add(duration_us), self.produced_bytes);
-        let (mut executions, mut yield_count) = (Vec::new(), 0);
+        // `late_us` is the last timer's lateness, until a new timer that counts from it extends `end_time`.
+        let (mut executions, mut yield_count, mut late_us) = (Vec::new(), 0, 0);
         while let Some(message) = take_message(self).or_else(|| {
-            end_time = end_time.max(self.time);
             let &(wake_time, _) = self.timers.first()?;
-            yield_count += usize::from(wake_time == self.time);
-            if (self.time..=end_time).contains(&wake_time)
-                && (wake_time > self.time || yield_count <= MAX_YIELD_COUNT)
-            {
-                end_time = end_time.saturating_add(1);
+            if wake_time >= self.time {
+                late_us = u64::from(wake_time > self.time || yield_count < MAX_YIELD_COUNT);
             }
-            self.reach_next_timer(end_time)
+            self.reach_next_timer(self.time.max(end_time.saturating_add(late_us)))
         }) {
+            let id = message.target();
+            let previous = self.processes.get(&id).map(Process::get_latest_timers);
             executions.push(self.execute_message(message)?);
+            let (previous, current) =
+                (previous.unwrap_or_default(), self.processes[&id].get_latest_timers());
+            if current.0 > previous.0 || (current.1.is_some() && current.1 != previous.1) {
+                end_time = self.time.max(end_time.saturating_add(std::mem::take(&mut late_us)));
+                let first_timer = self.timers.first();
+                yield_count += usize::from(first_timer.is_some_and(|timer| timer.0 == self.time));
+            }
             let (execution_count, byte_count) =
                 (executions.len(), self.produced_bytes - initial_bytes);
             if execution_count > MAX_EXECUTION_COUNT || byte_count > MAX_PRODUCED_BYTES {

@@ -89,6 +89,17 @@ fn periodic_timer_fires_once_in_each_period_of_a_step() {
 }
 
 #[test]
+fn timers_one_microsecond_apart_do_not_extend_a_step() {
+    let (mut harness, key) = (Harness::new().unwrap(), derive_public_key("owner"));
+    let module = harness.load_module(veract_examples::STRESS.bytes).unwrap();
+    let process = harness.spawn_process(key, module, "").unwrap().process;
+    harness.send_message(key, process, "start-timers 3000 1000 ignore").unwrap();
+    // Each step ends 1 µs after its last timer, which is the wake time of the next.
+    let counts = [1_000, 999, 0].map(|duration| harness.advance_time(duration).unwrap().len());
+    assert_eq!((counts, harness.time() - Harness::START_TIME), ([1, 1_000, 1], 2_002));
+}
+
+#[test]
 fn chain_of_timers_for_the_current_time_runs_within_its_step() {
     let (mut harness, key) = (Harness::new().unwrap(), derive_public_key("owner"));
     let module = harness.load_module(veract_examples::STRESS.bytes).unwrap();

@@ -264,6 +264,12 @@ impl Process {
         self.guest.as_ref()?.timers.wakeup
     }
 
+    /// Returns the sequence number of the last started timer, and the default timer's wake time.
+    pub fn get_latest_timers(&self) -> (u64, Option<Timestamp>) {
+        let timers = self.guest.as_ref().map(|guest| &guest.timers);
+        timers.map_or((0, None), |timers| (timers.get_last_sequence(), timers.default_wake_time))
+    }
+
     /// The size of the linear memory as the guest observes it.
     pub fn memory_bytes(&self) -> usize {
         self.guest.as_ref().map_or(0, |guest| guest.page_count as usize * PAGE_BYTES)
