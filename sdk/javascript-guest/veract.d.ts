@@ -162,6 +162,7 @@ declare module "veract" {
 
   /** Throws unless `bytes` is UTF-8. */
   export function decodeText(bytes: Uint8Array): string;
+  /** Throws for an integer above `Number.MAX_SAFE_INTEGER`, which `JSON.parse` would round. */
   export function decodeJson(bytes: Uint8Array): unknown;
   export function encodeText(text: string): Uint8Array;
   /** Returns the hash in hexadecimal. */

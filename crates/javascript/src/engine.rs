@@ -19,7 +19,7 @@ macro_rules! embed_runtime {
     };
 }
 
-const RUNTIME_FILES: [(&str, &str); 10] = embed_runtime!(
+const RUNTIME_FILES: [(&str, &str); 11] = embed_runtime!(
     "context.js",
     "globals.js",
     "graph.js",
@@ -29,7 +29,8 @@ const RUNTIME_FILES: [(&str, &str); 10] = embed_runtime!(
     "replies.js",
     "schema.js",
     "text.js",
-    "upgrade.js"
+    "upgrade.js",
+    "variables.js"
 );
 
 /// The specifier by which the runtime imports the program's entry file.
@@ -47,6 +48,13 @@ pub static ENGINE_HASH: LazyLock<Hash> = LazyLock::new(|| {
     let texts = RUNTIME_FILES.iter().map(|(_, text)| text.as_bytes());
     hash_object(&Vec::from_iter([ENGINE, PARSER].into_iter().chain(texts)).concat())
 });
+
+fn explain_failure(mut text: String) -> Error {
+    if text.starts_with("SyntaxError: Could not find export") {
+        text.push_str(": if that is a type, import it with `import type`");
+    }
+    Error::Evaluation(text)
+}
 
 /// The engine after it has evaluated a program.
 pub struct Snapshot {
@@ -68,8 +76,7 @@ impl Snapshot {
             );
         }
         let files_json = serde_json::to_vec(&files).expect("the keys are strings");
-        let (memory, interface_section) =
-            run_build(ENGINE, files_json).map_err(Error::Evaluation)?;
+        let (memory, interface_section) = run_build(ENGINE, files_json).map_err(explain_failure)?;
         Ok(Self { memory, interface_section })
     }
 

@@ -2,13 +2,14 @@
 //! have compiled them.
 
 use wasmi::{
-    Caller, Config, Engine, Extern, Linker, Module, Store, StoreLimits, StoreLimitsBuilder,
-    TrapCode,
+    Caller, Config, Engine, Extern, Linker, Module, OperatorCost, Store, StoreLimits,
+    StoreLimitsBuilder, TrapCode,
 };
 
 const MAX_MEMORY_BYTES: usize = 256 << 20;
-/// A few seconds of the interpreter.
-const MAX_FUEL: u64 = 5_000_000_000;
+/// 10 to 20 s of the interpreter, which is enough for a module of the maximum size.
+/// A call, a loop's iteration and a branch of an `if` each cost 1.
+const MAX_FUEL: u64 = 1_000_000_000;
 const MAX_CALL_DEPTH: usize = 1 << 14;
 
 struct BuildState {
@@ -68,7 +69,9 @@ fn define_imports(linker: &mut Linker<BuildState>, module: &Module) -> Result<()
 /// Returns the memory and the output of `module` after its `veract_build`, or the text of its failure.
 pub fn run_build(module: &[u8], payload: Vec<u8>) -> Result<(Vec<u8>, Vec<u8>), String> {
     call_build(module, payload).map_err(|error| match error.as_trap_code() {
-        Some(TrapCode::OutOfFuel) => "the top-level code does not finish".to_owned(),
+        Some(TrapCode::OutOfFuel) => {
+            "the top-level code does not finish, or the program is too large".to_owned()
+        }
         Some(TrapCode::StackOverflow | TrapCode::MemoryOutOfBounds) => {
             "the code is nested too deeply".to_owned()
         }
@@ -77,9 +80,15 @@ pub fn run_build(module: &[u8], payload: Vec<u8>) -> Result<(Vec<u8>, Vec<u8>), 
 }
 
 fn call_build(module: &[u8], payload: Vec<u8>) -> Result<(Vec<u8>, Vec<u8>), wasmi::Error> {
+    // The interpreter charges a loop's whole body in advance. With a cost for each operator, every
+    // instruction of a script would pay for all cases of the engine's dispatch loop.
+    // SAFETY: each field is a `u8`.
+    #[allow(unsafe_code)]
+    let free_operators = unsafe { std::mem::zeroed::<OperatorCost>() };
     let mut config = Config::default();
     config
         .consume_fuel(true)
+        .operator_cost(free_operators)
         .set_max_recursion_depth(MAX_CALL_DEPTH)
         .set_max_stack_height(MAX_MEMORY_BYTES);
     let engine = Engine::new(&config);

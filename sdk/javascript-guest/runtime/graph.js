@@ -11,7 +11,7 @@ const { getClassId } = host;
 const CONFIGURABLE_FLAG = 1;
 const WRITABLE_FLAG = 2;
 export const ENUMERABLE_FLAG = 4;
-const ACCESSOR_FLAGS = 48;
+export const ACCESSOR_FLAGS = 48;
 export const PRIVATE_FLAG = 64;
 const SYMBOL_FLAG = 128;
 const UNSUPPORTED_KIND = "unsupported";
@@ -83,6 +83,13 @@ export function listFields(object) {
       flags,
     });
   }
+  // A class and its base can each have a private field of one name.
+  const privateFields = fields.filter(({ flags }) => flags & PRIVATE_FLAG);
+  if (privateFields.length < 2) return fields;
+  for (const [name, group] of Map.groupBy(privateFields, (field) => field.name)) {
+    for (const [index, field] of group.length > 1 ? group.entries() : [])
+      field.name = `${name} (${index + 1} of ${group.length})`;
+  }
   return fields;
 }
 
@@ -103,9 +110,9 @@ export function defineField(object, key, value, flags) {
   Object.defineProperty(object, key, { value, configurable, writable, enumerable });
 }
 
-/** Writes `root`. A reference to `process` is read as one to the new instance. */
-export function writeGraph(root, process, classNames) {
-  host.writeGraph(root, process, (value) => {
+/** Writes `root`. A reference to one of `knownObjects` is read as one to the reader's at that index. */
+export function writeGraph(root, knownObjects, classNames) {
+  host.writeGraph(root, knownObjects, (value) => {
     const name = KIND_NAMES.get(getClassId(value));
     if (!name || KINDS[name].isSupported?.(value) === false)
       return [UNSUPPORTED_KIND, null, describeUnsupported(value)];
@@ -117,9 +124,8 @@ export function writeGraph(root, process, classNames) {
   });
 }
 
-/** Returns the `root` of `writeGraph`, and `defects`: what each object that is not exact stands for. */
-export function readGraph(process, prototypes) {
-  const defects = new Map();
+/** Returns the `root` of `writeGraph`. It adds to `defects` what each object that is not exact stands for. */
+export function readGraph(knownObjects, prototypes, defects) {
   const markDefect = (object, description) => (defects.set(object, description), object);
   function getFactory(name, className, ...values) {
     if (name === UNSUPPORTED_KIND) return () => markDefect({}, values[0]);
@@ -134,7 +140,7 @@ export function readGraph(process, prototypes) {
         : `an object of ${className}, which the new code does not declare`;
     return () => markDefect(create(), description);
   }
-  const root = host.readGraph(process, {
+  return host.readGraph(knownObjects, {
     getFactory,
     parseBigInt: BigInt,
     setInMap: Map.prototype.set,
@@ -144,7 +150,6 @@ export function readGraph(process, prototypes) {
         markDefect(object, `an object with ${describeSpecialField(name, flags)}`);
     },
   });
-  return { root, defects };
 }
 
 /** Returns the `path` and `description` of a key of `defects` that `process` refers to, if there is one. */

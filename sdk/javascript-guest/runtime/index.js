@@ -1,7 +1,7 @@
 // The module "veract". ../veract.d.ts documents it.
 
 import { host } from "./host.js";
-import { toBytes } from "./text.js";
+import { decodeId, toBytes } from "./text.js";
 
 export { RequestError, TimeoutError } from "./replies.js";
 export { schema } from "./schema.js";
@@ -9,9 +9,11 @@ export { decodeJson, decodeText, encodeText } from "./text.js";
 
 export const computeSha256 = host.computeSha256;
 
-export const getShard = (process) => parseInt(process.slice(0, 4), 16);
+const normalizeId = (process) => decodeId(process, "process", 24).toHex();
 
-export const isImmutable = (process) => process.slice(4, 8).toLowerCase() !== "c0de";
+export const getShard = (process) => parseInt(normalizeId(process).slice(0, 4), 16);
+
+export const isImmutable = (process) => normalizeId(process).slice(4, 8) !== "c0de";
 
 export function deriveProcessId({
   shard,

@@ -33,7 +33,7 @@ const FAILURES = [
   "retired",
 ];
 
-/** The `resolve`, `reject` and `slot` of each awaited request, by id. */
+/** The `promise`, `resolve`, `reject` and `slot` of each awaited request, by id. */
 export const pendingRequests = new Map();
 let lastRequestId = 0;
 
@@ -100,7 +100,9 @@ export function awaitReply(options, sendMessage) {
   const slot = host.getSlot();
   const id = (lastRequestId = Math.max(lastRequestId + 1, slot * REQUEST_IDS_PER_SLOT));
   requestReply(false, attachmentBytes, deadlineUs, id);
-  return new Promise((resolve, reject) => pendingRequests.set(id, { resolve, reject, slot }));
+  const { promise, resolve, reject } = Promise.withResolvers();
+  pendingRequests.set(id, { promise, resolve, reject, slot });
+  return promise;
 }
 
 /** Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment. */
@@ -110,6 +112,15 @@ function takeRequest(tag, bytes) {
   const request = pendingRequests.get(id);
   pendingRequests.delete(id);
   return { request, attachment: bytes.slice(REQUEST_ID_BYTES) };
+}
+
+/**
+ * A handler may await the promise only after another request. As an unhandled rejection, it would roll
+ * this slot back, and leave that `await` pending for ever.
+ */
+function rejectRequest({ promise, reject }, error) {
+  promise.catch(() => {});
+  reject(error);
 }
 
 export function getHandler(process, name) {
@@ -126,7 +137,9 @@ export function dispatchReply(process, context, payload) {
   const isLate = timerEnd > 6 && !host.cancelTimer(payload.subarray(6, timerEnd).toHex());
   const { request, attachment } = takeRequest(tag, payload.subarray(timerEnd, outputStart));
   if (request)
-    return failure ? request.reject(new RequestError(failure, output)) : request.resolve(output);
+    return failure
+      ? rejectRequest(request, new RequestError(failure, output))
+      : request.resolve(output);
   // The `await` has already thrown its TimeoutError.
   if (isLate && tag & AWAITED_FLAG && !process.handleReply) return undefined;
   return getHandler(process, "handleReply").call(process, context, {
@@ -141,7 +154,10 @@ export function dispatchTimer(process, context, payload) {
   if (payload.length === 0) return getHandler(process, "handleTimer").call(process, context);
   const { request, attachment } = takeRequest(payload[0], payload.subarray(1));
   if (request)
-    return request.reject(new TimeoutError("the request has no reply yet, and may still succeed"));
+    return rejectRequest(
+      request,
+      new TimeoutError("the request has no reply yet, and may still succeed"),
+    );
   if (payload[0] & TIMEOUT_FLAG) return process.handleTimeout?.(context, attachment);
   return getHandler(process, "handleTimerMessage").call(process, context, attachment);
 }

@@ -27,6 +27,20 @@ const defineWrapper = (name) => (type) =>
   new Type({ [name]: checkType(type, "the item").description }, host.defineType(name, type.handle));
 const listMembers = (types, key) =>
   Object.entries(types).map(([name, type]) => [name, checkType(type, name)[key]]);
+
+function listNamedMembers(types, key) {
+  const name = Object.keys(types).find((name) => /^\d+$/.test(name));
+  if (name !== undefined)
+    throw new TypeError(`the name ${name} must not be a number, because an object reorders those`);
+  return listMembers(types, key);
+}
+
+function checkOptional(type) {
+  if (checkType(type, "the item").description === "unit" || type.description.option)
+    throw new TypeError("null would be ambiguous in an option of an option or unit");
+  return type;
+}
+
 const convertType = (description, type, encode, decode) =>
   new Type(description, host.defineType("converted", type.handle, encode, decode));
 
@@ -63,7 +77,7 @@ export const schema = {
   f64: defineLeaf("f64"),
   bytes: defineLeaf("bytes"),
   char: convertType("char", string, checkCharacter, checkCharacter),
-  option: defineWrapper("option"),
+  option: (type) => defineWrapper("option")(checkOptional(type)),
   list: defineWrapper("list"),
   fixedBytes: (length) => new Type({ fixed_bytes: length }, host.defineType("fixed_bytes", length)),
   tuple: (...types) =>
@@ -73,12 +87,12 @@ export const schema = {
     ),
   struct: (fields) =>
     new Type(
-      { struct: listMembers(fields, "description") },
+      { struct: listNamedMembers(fields, "description") },
       host.defineType("struct", listMembers(fields, "handle")),
     ),
   enum: (variants) =>
     new Type(
-      { enum: listMembers(variants, "description") },
+      { enum: listNamedMembers(variants, "description") },
       host.defineType("enum", listMembers(variants, "handle"), VARIANT_MEMBERS),
     ),
   set: (item) => defineCollection({ set: item?.description }, Set, item),

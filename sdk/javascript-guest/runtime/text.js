@@ -6,7 +6,17 @@ export const encodeText = host.encodeText;
 
 export const decodeText = (bytes) => host.decodeText(bytes, true);
 
-export const decodeJson = (bytes) => JSON.parse(host.decodeText(bytes, true));
+function checkInteger(key, value, { source }) {
+  if (typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(source))
+    throw new RangeError(`${source} is not a safe integer: send it as a string, for BigInt()`);
+  return value;
+}
+
+export function decodeJson(bytes) {
+  const text = host.decodeText(bytes, true);
+  // A reviver is slow, and an integer that `JSON.parse` rounds has at least 16 digits.
+  return JSON.parse(text, /\d{16}/.test(text) ? checkInteger : undefined);
+}
 
 /** Returns `data`, which is optional, as bytes. */
 export function toBytes(data, name, maxLength = Infinity) {

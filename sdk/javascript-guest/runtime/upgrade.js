@@ -2,9 +2,9 @@
 
 import { Context, Sender } from "./context.js";
 import {
+  ACCESSOR_FLAGS,
   defineField,
   describeSpecialField,
-  ENUMERABLE_FLAG,
   findDefect,
   listFields,
   PRIVATE_FLAG,
@@ -13,7 +13,13 @@ import {
 } from "./graph.js";
 import { host } from "./host.js";
 import { pendingRequests, RequestError, TimeoutError } from "./replies.js";
-import { Type } from "./schema.js";
+import {
+  compareVariables,
+  listConstants,
+  listDeclarations,
+  recordVariables,
+  resolveConstants,
+} from "./variables.js";
 
 /** The first bytes of an export. The last one is its version. */
 const FORMAT_MARK = "veract-javascript\x01";
@@ -22,9 +28,10 @@ const MAX_LISTED_SLOT_COUNT = 5;
 /** The prototype of each class by the name that an export gives it, and the reverse. */
 const prototypes = new Map([["null", null]]);
 const classNames = new Map([[null, "null"]]);
-/** What the build left: the instance's fields by name, and a digest of each top-level variable. */
+/** What the build left: the instance's fields by name, its prototype, and whether it is extensible. */
 let initialFields;
-let initialDigests;
+let initialPrototype;
+let wasExtensible;
 
 function registerClass(name, Class) {
   if (typeof Class !== "function" || typeof Class.prototype !== "object") return;
@@ -36,45 +43,25 @@ for (const name of Object.getOwnPropertyNames(globalThis)) registerClass(name, g
 for (const [name, Class] of Object.entries({ Context, RequestError, Sender, TimeoutError }))
   registerClass(name, Class);
 
-/** Returns the program's top-level variables by name. The path precedes a name that two files have. */
-function listDeclarations() {
-  const [items, counts, declarations] = [host.listVariables(), new Map(), new Map()];
-  const indexes = [...items.keys()].filter(
-    (index) => index % 3 === 0 && !items[index].startsWith("veract:"),
-  );
-  for (const index of indexes) counts.set(items[index + 1], counts.has(items[index + 1]));
-  for (const index of indexes) {
-    const [path, name, value] = items.slice(index, index + 3);
-    declarations.set(counts.get(name) ? `${path}:${name}` : name, value);
-  }
-  return declarations;
-}
-
-/** Returns the state outside the instance: top-level variables, static fields and globals. */
-function listVariables() {
-  const variables = listDeclarations();
-  for (const [owner, object] of [...variables, ["globalThis", globalThis]]) {
-    if (typeof object !== "function" && object !== globalThis) continue;
-    for (const { name, value, flags } of listFields(object)) {
-      if (flags & (ENUMERABLE_FLAG | PRIVATE_FLAG)) variables.set(`${owner}.${name}`, value);
-    }
-  }
-  return variables;
-}
-
-/** A schema type never changes, and its description is large. */
-const computeDigest = (process, value) =>
-  value instanceof Type
-    ? value
-    : host.computeStreamDigest(() => writeGraph(value, process, classNames));
+/** Functions, accessors and private methods that the constructor defined are code, not state. */
+const isCode = ({ name, value, flags }) =>
+  initialFields.has(name) &&
+  initialFields.get(name).value === value &&
+  (typeof value === "function" || (describeSpecialField(name, flags) && !name.startsWith("#")));
 
 /** Records what the program's top-level code and the constructor have created. */
 export function recordInitialState(process) {
   for (const [name, value] of listDeclarations()) registerClass(`class ${name}`, value);
   initialFields = new Map(listFields(process).map((field) => [field.name, field]));
-  initialDigests = new Map(
-    [...listVariables()].map(([name, value]) => [name, computeDigest(process, value)]),
-  );
+  [initialPrototype, wasExtensible] = [
+    Object.getPrototypeOf(process),
+    Object.isExtensible(process),
+  ];
+  const getCode = ({ key, name, value, flags }) => [
+    `this.${name}`,
+    flags & ACCESSOR_FLAGS ? Object.getOwnPropertyDescriptor(process, key) : value,
+  ];
+  recordVariables(process, [...initialFields.values().filter(isCode).map(getCode)]);
 }
 
 function describeAwaits(awaitingHandlerCount) {
@@ -94,23 +81,27 @@ export function exportState(process, context, awaitingHandlerCount) {
     if (awaits) throw new Error(`${awaits}, and exportState cannot keep that`);
     return host.writeRawState(process.exportState(context));
   }
-  // Functions, accessors and private methods that the constructor defined are code, not state.
-  const isCode = ({ name, value, flags }) =>
-    initialFields.has(name) &&
-    initialFields.get(name).value === value &&
-    (typeof value === "function" || (describeSpecialField(name, flags) && !name.startsWith("#")));
   const current = listFields(process);
   const fields = current
     .filter((field) => !isCode(field))
     .map(({ name, flags, value }) => [name, flags, initialFields.has(name), value]);
   const names = new Set(current.map((field) => field.name));
   const deletedNames = [...initialFields.keys()].filter((name) => !names.has(name));
-  const variables = [...listVariables()].filter(
-    ([name, value]) => computeDigest(process, value) !== initialDigests.get(name),
-  );
+  const { changed: variables, intact } = compareVariables();
+  if (Object.getPrototypeOf(process) !== initialPrototype)
+    variables.push(["this.__proto__", classNames.get(Object.getPrototypeOf(process))]);
+  const isSealed = wasExtensible && !Object.isExtensible(process);
+  const root = { fields, deletedNames, variables, awaits, isSealed };
+  const constants = listConstants(root, process, intact, classNames);
   host.writeRawState(FORMAT_MARK);
-  writeGraph({ fields, deletedNames, variables, awaits }, process, classNames);
+  writeGraph(constants, [process], classNames);
+  writeGraph(root, [process, ...constants.map(({ object }) => object)], classNames);
 }
+
+const describeChange = (name) =>
+  name.startsWith("this.")
+    ? `${name}, or a variable in its closure, has changed`
+    : `the top-level variable ${name} has changed`;
 
 /** What the new instance did not receive. The migration fails unless `migrate` takes all of it. */
 class Previous {
@@ -129,11 +120,13 @@ class Previous {
       this.#bytes = host.readRawState(0, size);
       return;
     }
-    const { root, defects } = readGraph(process, prototypes);
-    [this.#awaits, this.#defects] = [root.awaits, defects];
+    const constants = readGraph([process], prototypes, this.#defects);
+    const objects = resolveConstants(constants, process, classNames, this.#defects);
+    const root = readGraph([process, ...objects], prototypes, this.#defects);
+    this.#awaits = root.awaits;
     for (const name of root.deletedNames) delete process[name];
     for (const [name, value] of root.variables)
-      this.#values.set(name, { value, cause: `the top-level variable ${name} has changed` });
+      this.#values.set(name, { value, cause: describeChange(name) });
     for (const [name, flags, wasDeclared, value] of root.fields) {
       const [declaration, specialField] = [
         initialFields.get(name),
@@ -146,6 +139,7 @@ class Previous {
         this.#values.set(name, { value, cause: `an upgrade cannot keep ${specialField}` });
       else defineField(process, name, value, flags);
     }
+    if (root.isSealed) Object.preventExtensions(process);
   }
 
   has(name) {

@@ -74,12 +74,22 @@ fn source_that_is_not_the_code_is_refused() {
 }
 
 #[test]
+fn program_with_many_functions_and_a_long_loop_builds() {
+    let functions =
+        String::from_iter((0..2_000).map(|index| format!("function f{index}() {{}}\n")));
+    let main = "let sum = 0; for (let index = 0; index < 200_000; index++) sum += index;
+        export default class { handleQuery(context) { context.writeOutput(`${sum}`) } }";
+    assert_eq!(query_module(&build_text("a.js", &(functions + main)).unwrap()), "19999900000");
+}
+
+#[test]
 fn failed_build_names_its_cause_and_position() {
     for (path, text, expected) in [
         ("a.js", "\nlet é = ;", "a.js:2:9: Unexpected token"),
         ("a.js", "import x from 'lodash'", "a.js:1:15: cannot import \"lodash\""),
         ("a.js", "import x from './b'", "must end with .js"),
         ("a.js", "import { x } from 'veract'", "Could not find export 'x'"),
+        ("a.ts", "import { Context } from 'veract'", "import it with `import type`"),
         ("a.ts", "enum Side { Buy }", "a.ts:1:1: an enum is not supported"),
         ("a.ts", "class A { constructor(private x: number) {} }", "a parameter property"),
         ("a.js", "", "must have a class as its default export"),

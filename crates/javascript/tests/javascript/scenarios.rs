@@ -35,3 +35,13 @@ fn upgrade_keeps_every_value_exactly() {
 fn upgrade_that_would_lose_a_value_or_an_await_fails() {
     run_scenario("refused-upgrades.toml");
 }
+
+#[test]
+fn failure_that_arrives_before_its_await_is_kept() {
+    run_scenario("unordered-replies.toml");
+}
+
+#[test]
+fn value_that_would_be_altered_is_refused() {
+    run_scenario("invalid-values.toml");
+}

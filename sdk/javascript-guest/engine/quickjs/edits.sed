@@ -24,4 +24,11 @@ s/^#define JS_ARENA_LARGE_BLOCKS_ONLY 0$/#define JS_ARENA_LARGE_BLOCKS_ONLY 1/
 s/^static inline bool __JS_AtomIsConst(/static int pinned_atom_count = JS_ATOM_END;\n&/
 s/return (int32_t)v < JS_ATOM_END;/return (int32_t)v < pinned_atom_count;/
 
+# hidden-state.h tells the variables of a module from those of a closure.
+/^static JSVarRef \*js_create_module_var(/,/^}/ {
+  s/^static JSVarRef/#define TOP_LEVEL_VARIABLE_MARK 2\n&/
+  s/is_detached = true;/is_detached = TOP_LEVEL_VARIABLE_MARK;/
+}
+
 $ a #include "internals.h"
+$ a #include "hidden-state.h"

@@ -65,6 +65,19 @@ void visit_properties(JSContext *context, JSValue value, Visitor *visit, void *c
         visit_shape(context, JS_VALUE_GET_OBJ(value), visit, closure);
 }
 
+static void visit_records(JSObject *collection, bool has_values, Visitor *visit, void *closure)
+{
+    struct list_head *link;
+    list_for_each(link, &collection->u.map_state->records) {
+        JSMapRecord *record = list_entry(link, JSMapRecord, link);
+        if (record->empty)
+            continue;
+        visit(closure, record->key, JS_ATOM_NULL, 0);
+        if (has_values)
+            visit(closure, record->value, JS_ATOM_NULL, 0);
+    }
+}
+
 // Visits the elements of a dense array or a set, or the keys and values of a map.
 void visit_items(JSContext *context, JSValue value, Visitor *visit, void *closure)
 {
@@ -74,15 +87,7 @@ void visit_items(JSContext *context, JSValue value, Visitor *visit, void *closur
         for (uint32_t index = 0; index < object->u.array.count; index++)
             visit(closure, object->u.array.u.values[index], JS_ATOM_NULL, 0);
     } else if (class_id == JS_CLASS_MAP || class_id == JS_CLASS_SET) {
-        struct list_head *link;
-        list_for_each(link, &object->u.map_state->records) {
-            JSMapRecord *record = list_entry(link, JSMapRecord, link);
-            if (record->empty)
-                continue;
-            visit(closure, record->key, JS_ATOM_NULL, 0);
-            if (class_id == JS_CLASS_MAP)
-                visit(closure, record->value, JS_ATOM_NULL, 0);
-        }
+        visit_records(object, class_id == JS_CLASS_MAP, visit, closure);
     }
 }
 

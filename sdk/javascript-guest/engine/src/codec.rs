@@ -199,9 +199,12 @@ impl Type {
                     (_, false) => write_varint(magnitude, output),
                 }
             }
-            Self::F32 => output.extend(
-                (value.as_number().ok_or_else(|| mismatch("a number"))? as f32).to_le_bytes(),
-            ),
+            Self::F32 => {
+                let is_in_range = |number: &f64| (*number as f32).is_finite() == number.is_finite();
+                let number = value.as_number().filter(is_in_range);
+                let number = number.ok_or_else(|| mismatch("a number of type f32"))?;
+                output.extend((number as f32).to_le_bytes());
+            }
             Self::F64 => {
                 output.extend(value.as_number().ok_or_else(|| mismatch("a number"))?.to_le_bytes())
             }

@@ -14,7 +14,9 @@ use core::mem::ManuallyDrop;
 use rquickjs_sys::*;
 
 use crate::host::NativeFunction;
-use crate::internals::{count_references, get_type_key, visit_items, visit_properties};
+use crate::internals::{
+    VisitFunction, count_references, get_type_key, visit_items, visit_properties,
+};
 use crate::stream::{read_array, read_sized, write_bytes, write_sized, write_tagged};
 use crate::value::{Result, Thrown, Value, get_context, throw_type_error};
 
@@ -29,7 +31,7 @@ const STRING_TAG: u8 = 6;
 const BYTES_TAG: u8 = 7;
 const SMALL_BIGINT_TAG: u8 = 8;
 const DECIMAL_BIGINT_TAG: u8 = 9;
-/// The index of an earlier object. The process has the index 0.
+/// The index of an earlier object. Those that both sides know have the first indexes.
 const REFERENCE_TAG: u8 = 10;
 /// A count, and that many values of a header.
 const HEADER_TAG: u8 = 11;
@@ -53,8 +55,8 @@ fn borrow_value(raw: JSValue) -> Borrowed {
 }
 
 /// Calls `visit` with each item of `object`, or with each property's value, name and flags.
-fn visit_contents(
-    list: unsafe extern "C" fn(*mut JSContext, JSValue, crate::internals::Visitor, *mut c_void),
+pub fn visit_contents(
+    list: VisitFunction,
     object: JSValue,
     mut visit: impl FnMut(&Value, JSAtom, u8) -> Result<()>,
 ) -> Result<()> {
@@ -76,21 +78,25 @@ fn visit_contents(
     result
 }
 
+pub fn read_elements(array: &Value) -> Result<Vec<Value>> {
+    (0..array.get_length()?).map(|index| array.get_element(index)).collect()
+}
+
 /// The values that a traversal has reached, in order.
 #[derive(Default)]
-struct Queue {
-    values: Vec<Value>,
+pub struct Queue {
+    pub values: Vec<Value>,
     /// A value with one reference is reached only once, so it needs no entry.
     shared_indexes: BTreeMap<JSValue, u32>,
 }
 
 impl Queue {
-    fn find_index(&self, value: &Value) -> Option<u32> {
+    pub fn find_index(&self, value: &Value) -> Option<u32> {
         let is_shared = unsafe { count_references(value.as_raw()) } > 1;
         is_shared.then(|| self.shared_indexes.get(&value.as_raw()).copied()).flatten()
     }
 
-    fn push(&mut self, value: &Value) {
+    pub fn push(&mut self, value: &Value) {
         if unsafe { count_references(value.as_raw()) } > 1 {
             self.shared_indexes.insert(value.as_raw(), self.values.len() as u32);
         }
@@ -171,14 +177,15 @@ impl Writer<'_> {
     }
 }
 
-/// The arguments are the root, the process, and the function that returns a value's header.
+/// The arguments are the root, the objects that the reader has too, and the function that returns a
+/// value's header.
 fn write_graph(arguments: &[Value]) -> Result {
     let (header_indexes, name_indexes, queue) = Default::default();
     let mut writer =
         Writer { get_header: &arguments[2], queue, header_indexes, header_count: 0, name_indexes };
-    writer.queue.push(&arguments[1]);
+    read_elements(&arguments[1])?.iter().for_each(|object| writer.queue.push(object));
+    let mut index = writer.queue.values.len();
     writer.write_value(&arguments[0])?;
-    let mut index = 1;
     while let Some(object) = writer.queue.values.get(index).map(Value::as_raw) {
         visit_contents(visit_items, object, |item, _, _| writer.write_value(item))?;
         write_bytes(&[END_TAG]);
@@ -318,12 +325,13 @@ fn check_status(status: i32) -> Result<()> {
     if status < 0 { Err(Thrown) } else { Ok(()) }
 }
 
-/// The arguments are the process and the hooks. It returns the root.
+/// The arguments are the objects that the writer had too, and the hooks. It returns the root.
 fn read_graph(arguments: &[Value]) -> Result {
-    let objects = vec![arguments[0].clone()];
+    let objects = read_elements(&arguments[0])?;
     let mut reader =
         Reader { hooks: &arguments[1], objects, factories: Vec::new(), names: Vec::new() };
-    let (root, mut index) = (reader.read_value()?, 1);
+    let mut index = reader.objects.len();
+    let root = reader.read_value()?;
     while let Some(object) = reader.objects.get(index).cloned() {
         reader.read_items(&object)?;
         reader.read_properties(&object)?;

@@ -1,4 +1,4 @@
-//! The functions of `quickjs/internals.h` and `quickjs/collector.h`.
+//! The functions of the headers in `quickjs`.
 
 use core::ffi::c_void;
 
@@ -6,6 +6,9 @@ use rquickjs_sys::{JSAtom, JSContext, JSRuntime, JSValue};
 
 /// Receives the closure, a borrowed value, and the name and flags of its property.
 pub type Visitor = unsafe extern "C" fn(*mut c_void, JSValue, JSAtom, u8);
+
+/// Calls the visitor with the closure and each value of some kind in an object.
+pub type VisitFunction = unsafe extern "C" fn(*mut JSContext, JSValue, Visitor, *mut c_void);
 
 /// A 160-bit integer in two's complement, least significant limb first.
 pub type Limbs = [u32; 5];
@@ -26,6 +29,17 @@ unsafe extern "C" {
         visit: Visitor,
         closure: *mut c_void,
     );
+    pub fn visit_hidden_state(
+        context: *mut JSContext,
+        value: JSValue,
+        visit: Visitor,
+        closure: *mut c_void,
+    );
+    pub fn get_hidden_bytes(
+        context: *mut JSContext,
+        value: JSValue,
+        length: *mut usize,
+    ) -> *const u8;
     pub fn count_references(value: JSValue) -> i32;
     pub fn get_type_key(value: JSValue) -> u64;
     pub fn pin_atoms(runtime: *mut JSRuntime);

@@ -17,6 +17,7 @@ mod loader;
 mod memory;
 mod stream;
 mod value;
+mod variables;
 
 use alloc::vec;
 use core::ffi::c_void;
@@ -34,10 +35,11 @@ const STACK_RESERVE_BYTES: usize = 16 << 10;
 /// Undefined during the build.
 static DISPATCH: Global<Value> = Global::new(Value::UNDEFINED);
 
-const FUNCTION_GROUPS: [&[NativeFunction]; 5] = [
+const FUNCTION_GROUPS: [&[NativeFunction]; 6] = [
     host::FUNCTIONS,
     stream::FUNCTIONS,
     graph::FUNCTIONS,
+    variables::FUNCTIONS,
     codec::FUNCTIONS,
     &[(c"register", 1, |arguments| {
         DISPATCH.with(|dispatch| *dispatch = arguments[0].clone());
