@@ -1,14 +1,22 @@
 //! What a node's archive machine shares with its tasks and with the node's other machines.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use parking_lot::RwLock;
-use veract_log_store::{ArchiveDisk, Store};
-use veract_protocol::Identity;
+use parking_lot::{Mutex, RwLock};
+use veract_log_store::{ArchiveDisk, ArchiveReader, ArchivedBytes, Store, StoreError};
+use veract_protocol::{Height, Identity, LaneId};
 
 use crate::{
-    catalog::Catalog, fragments::FragmentStore, options::ArchiveOptions, status::ArchiveStatus,
+    catalog::Catalog,
+    error::ArchiveError,
+    fragments::FragmentStore,
+    options::ArchiveOptions,
+    read_cache::{CachedFile, ReadCache},
+    status::ArchiveStatus,
+    version::Version,
 };
+
+const MAX_CACHED_VERSION_COUNT: usize = 4_096;
 
 pub struct Archive {
     pub options: ArchiveOptions,
@@ -18,22 +26,31 @@ pub struct Archive {
     pub(crate) store: Arc<Store>,
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
+    pub(crate) read_cache: Arc<ReadCache>,
+    /// The versions that reads have looked up, by lane and last height.
+    versions: Mutex<BTreeMap<(LaneId, Height), Arc<Version>>>,
 }
 
 impl Archive {
-    /// Does no I/O.
+    /// Also makes it the source of the blocks that `store` has deleted. Does no I/O.
     pub fn new(identity: Identity, store: Arc<Store>, options: ArchiveOptions) -> Arc<Self> {
         let (disk, catalog) = (store.get_archive_disk(), RwLock::default());
         let fragments = FragmentStore::new(disk.clone());
-        Arc::new(Self {
+        let (read_cache, (status, versions)) =
+            (ReadCache::new(options.read_cache_bytes).into(), Default::default());
+        let archive = Arc::new(Self {
             options,
             fragments,
             disk,
             identity,
             store,
             catalog,
-            status: RwLock::default(),
-        })
+            status,
+            read_cache,
+            versions,
+        });
+        archive.store.set_archive_reader(Arc::<Self>::downgrade(&archive));
+        archive
     }
 
     /// It is empty until the machine has loaded it.
@@ -50,7 +67,42 @@ impl Archive {
         *self.status.write() = status;
     }
 
+    /// Makes reads look up the versions that are `is_outdated` again.
+    pub(crate) fn forget_versions(&self, is_outdated: impl Fn(&Version) -> bool) {
+        self.versions.lock().retain(|_, version| !is_outdated(version));
+    }
+
     pub(crate) fn set_catalog(&self, catalog: Arc<Catalog>) {
         *self.catalog.write() = catalog;
+    }
+}
+
+impl ArchiveReader for Archive {
+    fn find_file(
+        &self,
+        lane: LaneId,
+        height: Height,
+    ) -> Result<Option<Arc<dyn ArchivedBytes>>, StoreError> {
+        let cached =
+            self.versions.lock().range((lane, height)..).next().map(|(_, version)| version.clone());
+        let version = match cached
+            .filter(|version| version.file.lane == lane && version.file.first_height <= height)
+        {
+            Some(version) => version,
+            None => match self.get_catalog().find_version(&self.disk, lane, height) {
+                Ok(Some(version)) => {
+                    let (version, mut versions) = (Arc::new(version), self.versions.lock());
+                    if versions.len() >= MAX_CACHED_VERSION_COUNT {
+                        versions.clear();
+                    }
+                    versions.insert((lane, version.file.last_height), version.clone());
+                    version
+                }
+                Err(ArchiveError::Store(error)) => return Err(error),
+                // The scrub finds a damaged page.
+                Ok(None) | Err(_) => return Ok(None),
+            },
+        };
+        Ok(Some(Arc::new(CachedFile { version, cache: self.read_cache.clone() })))
     }
 }

@@ -120,6 +120,38 @@ impl Catalog {
         Ok(rows)
     }
 
+    /// Returns the complete version of the file of `lane` with the block at `height`. Blocking.
+    pub fn find_version(
+        &self,
+        disk: &ArchiveDisk,
+        lane: LaneId,
+        height: Height,
+    ) -> Result<Option<Version>> {
+        let (mut low, mut high) = (0, self.get_lane(lane).complete_count.div_ceil(FILES_PER_PAGE));
+        while low < high {
+            let number = low.midpoint(high);
+            let mut versions =
+                self.read_page(disk, PageId { lane, number })?.into_iter().map(|row| row.version);
+            match versions.find(|version| version.file.last_height >= height) {
+                Some(version) if version.file.first_height <= height => return Ok(Some(version)),
+                Some(_) => high = number,
+                None => low = number + 1,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether `version` holds the same blocks as the `complete` one, and is neither that nor the open one.
+    /// A version of an abandoned log with other blocks is never replaced.
+    pub fn is_replaced_by(&self, version: &Version, complete: &Version) -> bool {
+        let open = self.open_versions.get(&version.id()).map(|open| &open.version);
+        (version.number, version.file) == (complete.number, complete.file)
+            && open
+                .into_iter()
+                .chain([complete])
+                .all(|other| other.fragments_root != version.fragments_root)
+    }
+
     /// Applies further committed blocks of the log of cuts, and saves the result. Blocking.
     pub fn update(&self, store: &Store, registry: &Registry) -> Result<CatalogUpdate> {
         let (disk, cuts) = (store.get_archive_disk(), store.open_lane(LaneId::CUTS));

@@ -96,6 +96,11 @@ impl CatalogFollower {
         round.count("archive_ignored_records", update.ignored_count);
         round.catalog = update.catalog.into();
         round.archive.set_catalog(round.catalog.clone());
+        if !update.pages.is_empty() {
+            round
+                .archive
+                .forget_versions(|version| update.pages.contains_key(&version.id().page()));
+        }
         match std::mem::replace(&mut self.origin, Origin::Memory) {
             Origin::Memory => update.pages.into_keys().collect(),
             Origin::Disk | Origin::Empty => round.catalog.list_pages().collect(),

@@ -6,11 +6,11 @@ use std::{
     ops::Range,
 };
 
-use veract_protocol::{Hash, NodeId};
+use veract_protocol::{Bytes, Hash, NodeId};
 use veract_state_machine::Instant;
 
 use crate::{
-    coding::{EncodedFile, Fragment, ProvenChunks},
+    coding::{EncodedFile, Fragment, ProvenChunks, decode_data},
     error::Result,
     fragments::FragmentId,
     message::Body,
@@ -28,6 +28,8 @@ pub const MAX_ANSWER_BYTES: u32 = 512 << 10;
 pub enum Purpose {
     Storage(FragmentId),
     Verification,
+    /// With the number of its run.
+    Read(u64),
 }
 
 /// The bytes of one fragment that have arrived from one node.
@@ -86,6 +88,21 @@ impl Download {
             target: None,
             has_silent_source: false,
         }
+    }
+
+    pub fn with_hedge_delay(self, hedge_delay: u64) -> Self {
+        Self { hedge_delay, ..self }
+    }
+
+    /// Returns the chunks of the target, which is a data fragment, after a successful download.
+    pub fn into_data(self) -> Bytes {
+        let decode_target = || {
+            let data = decode_data(&self.version.layout, &self.parts);
+            let mut parts = data.chunks(data.len() / usize::from(self.version.layout.data_count));
+            let part = self.target_index.and_then(|index| parts.nth(index.into()));
+            Bytes::copy_from_slice(part.expect("the target is a data fragment"))
+        };
+        self.target.as_ref().map_or_else(decode_target, |fragment| fragment.bytes.clone())
     }
 
     pub fn sources_mut(&mut self) -> &mut VecDeque<(NodeId, u16)> {

@@ -21,6 +21,8 @@ use crate::{
 };
 
 const DIRECTORY_FORMAT: Format = Format { magic: *b"VRCT-FRG", version: 1 };
+/// A deletion that leaves at most this share of a page's packs in use copies the rest to a new pack.
+const MAX_SPARSE_PERCENT: u64 = 75;
 const DIRECTORY_SUFFIX: &str = ".fragments";
 
 /// Names one fragment on any node.
@@ -135,6 +137,35 @@ impl FragmentStore {
         Ok(is_intact)
     }
 
+    /// Deletes the fragments of `page` that `select_ids` returns, and returns their number. No fragment
+    /// is stored or confirmed between that call and the deletion. Blocking.
+    pub fn delete_fragments(
+        &self,
+        page: PageId,
+        select_ids: impl FnOnce() -> Result<Vec<FragmentId>>,
+    ) -> Result<u32> {
+        let _write_guard = self.write_lock.lock();
+        let (ids, mut rows) = (select_ids()?, self.read_directory(page)?);
+        let mut pack_ends = BTreeMap::new();
+        for row in &rows {
+            let end = pack_ends.entry(row.pack_number).or_default();
+            *end = row.end_offset().max(*end);
+        }
+        let deleted_count = rows.extract_if(.., |row| ids.contains(&row.id())).count() as u32;
+        let kept_bytes: u64 = rows.iter().map(StoredFragment::stored_bytes).sum();
+        let is_sparse = 100 * kept_bytes <= MAX_SPARSE_PERCENT * pack_ends.values().sum::<u64>();
+        let last_number = pack_ends.keys().next_back().filter(|_| is_sparse && deleted_count > 0);
+        if let Some(last_number) = last_number {
+            self.disk.check_space(kept_bytes)?;
+            self.copy_rows(page, &mut rows, last_number + 1)?;
+        }
+        self.write_directory(page, &rows)?;
+        for number in last_number.into_iter().flat_map(|last| 0..=*last) {
+            self.disk.disk().remove_file(&get_pack_name(page, number))?;
+        }
+        Ok(deleted_count)
+    }
+
     /// Returns `None` if `chunks` of the fragment `id` are absent or damaged. Blocking.
     pub fn read_chunks(&self, id: FragmentId, chunks: Range<u32>) -> Result<Option<ProvenChunks>> {
         let rows = self.read_directory(id.file.page())?;
@@ -174,12 +205,33 @@ impl FragmentStore {
         let pack = if is_scrub { disk.open_uncached_file(&name) } else { disk.open_file(&name) };
         let result = pack.and_then(|pack| row.read_chunks(&*pack, chunks));
         let record_damage = |error| {
-            if self.damaged.lock().insert(row.id()) {
+            let is_same = |other: &StoredFragment| {
+                (other.id(), other.pack_number, other.offset)
+                    == (row.id(), row.pack_number, row.offset)
+            };
+            // A deletion may have moved it since its row was read.
+            let is_current = self
+                .read_directory(row.version.id().page())
+                .is_ok_and(|rows| rows.iter().any(is_same));
+            if is_current && self.damaged.lock().insert(row.id()) {
                 tracing::warn!(file = name, offset = row.offset, %error, "a fragment is damaged");
                 self.disk.record_damage();
             }
         };
         result.map_err(record_damage).ok()
+    }
+
+    /// Durably copies the bytes of `rows` to the new pack `pack_number`, and updates them.
+    fn copy_rows(&self, page: PageId, rows: &mut [StoredFragment], pack_number: u32) -> Result<()> {
+        let mut offset = 0;
+        for row in rows {
+            let pack = self.disk.disk().open_file(&get_pack_name(page, row.pack_number))?;
+            let bytes = pack.read_range(row.offset, row.stored_bytes() as usize)?;
+            self.disk.write_at_end(&get_pack_name(page, pack_number), offset, &bytes)?;
+            (row.pack_number, row.offset) = (pack_number, offset);
+            offset = row.end_offset();
+        }
+        Ok(())
     }
 
     /// A damaged directory reads as empty, so that its fragments are fetched again.

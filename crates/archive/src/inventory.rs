@@ -32,6 +32,8 @@ pub struct Inventory {
     unchecked: BTreeSet<PageId>,
     /// The pages with missing fragments.
     incomplete: BTreeSet<PageId>,
+    /// The pages with fragments that a complete version replaces.
+    surplus: BTreeSet<PageId>,
     /// The sums over `pages`.
     pub totals: BTreeMap<Layout, FileCounts>,
     pub stored_bytes: u64,
@@ -59,6 +61,8 @@ fn check_page(
         let index = holders.get_index(archive.identity.node_id, version.number);
         let counts = check.counts.entry(layout).or_default();
         counts.file_count += 1;
+        check.has_surplus |=
+            stored.iter().any(|row| catalog.is_replaced_by(&row.version, &version));
         if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
             counts.missing_count += 1;
             check.missing.push(version);
@@ -103,6 +107,10 @@ impl Inventory {
         self.pages.iter().filter(move |(_, summary)| has_layout(summary)).map(|(page, _)| *page)
     }
 
+    pub fn list_pages_with_surplus(&self) -> impl Iterator<Item = PageId> {
+        self.surplus.iter().copied()
+    }
+
     pub fn start_check(&mut self, round: &mut Round) {
         if self.is_checking || self.unchecked.is_empty() || round.now < self.retry_at {
             return;
@@ -125,14 +133,16 @@ impl Inventory {
     ) -> Vec<(PageId, Result<Vec<Version>>)> {
         self.is_checking = false;
         let mut record_check = |page, check: Result<PageCheck>| {
-            let PageCheck { counts, stored_bytes, missing } = check.inspect_err(|_| {
-                self.unchecked.insert(page);
-                self.retry_at = round.now + RETRY_INTERVAL;
-            })?;
+            let PageCheck { counts, stored_bytes, has_surplus, missing } =
+                check.inspect_err(|_| {
+                    self.unchecked.insert(page);
+                    self.retry_at = round.now + RETRY_INTERVAL;
+                })?;
             self.replace_summary(
                 page,
                 PageSummary { counts: counts.into_iter().collect(), stored_bytes },
             );
+            _ = if has_surplus { self.surplus.insert(page) } else { self.surplus.remove(&page) };
             Ok(missing)
         };
         checks.into_iter().map(|(page, check)| (page, record_check(page, check))).collect()

@@ -1,6 +1,6 @@
 //! One storage node's part in the archive. Each field is one duty, and this file routes their events.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use veract_protocol::{Bytes, LaneId, NodeId};
 use veract_state_machine::{Context, Instant};
@@ -9,7 +9,9 @@ use crate::{
     archive::Archive,
     catalog_follower::CatalogFollower,
     coordinator::Coordinator,
+    deletion::Deletion,
     download::{Downloads, Purpose},
+    fetcher::Fetcher,
     holder::Holder,
     inventory::Inventory,
     message::{Body, Message, Report},
@@ -17,11 +19,13 @@ use crate::{
     round::{ReplicaView, Round, TICK_INTERVAL},
     scrub::Scrub,
     sealer::Sealer,
-    server::{ChunkRequest, ChunkServer},
+    segment_repair::SegmentRepair,
+    server::{PeerRequest, Server},
     status::ArchiveStatus,
-    task::{Completion, TaskResult},
+    task::{Completion, ResumableTask, TaskResult},
     verifier::Verifier,
     version::FileId,
+    waiters::{Ticket, Waiters},
 };
 
 #[allow(clippy::large_enum_variant, reason = "events are few, and short-lived")]
@@ -29,6 +33,14 @@ enum Event {
     Message(NodeId, Body),
     Completion(TaskResult),
     Disconnect(NodeId),
+}
+
+/// What one round has for the node's other machines.
+pub struct Output {
+    /// To be added to the log of cuts, if this node still leads it. They may be lost.
+    pub records: Vec<Bytes>,
+    /// For each waiting machine, the last ticket whose chunks have arrived or failed.
+    pub fetched: BTreeMap<LaneId, Ticket>,
 }
 
 /// The owner passes events to the `handle_*` methods, and then calls [`Self::flush`]. It also calls
@@ -40,7 +52,11 @@ pub struct ArchiveMachine {
     inventory: Inventory,
     peers: Peers,
     downloads: Downloads,
-    server: ChunkServer,
+    server: Server,
+    fetcher: Fetcher,
+    suspended_tasks: Waiters<ResumableTask>,
+    segment_repair: SegmentRepair,
+    deletion: Deletion,
     holder: Holder,
     scrub: Scrub,
     sealer: Sealer,
@@ -58,7 +74,8 @@ impl ArchiveMachine {
     /// `seed` must differ on every start.
     pub fn new(archive: Arc<Archive>, seed: u64) -> Self {
         let (events, follower, inventory, peers, holder) = Default::default();
-        let (scrub, sealer, verifier) = Default::default();
+        let (scrub, sealer, verifier, fetcher, suspended_tasks, segment_repair) =
+            Default::default();
         Self {
             archive,
             events,
@@ -66,7 +83,11 @@ impl ArchiveMachine {
             inventory,
             peers,
             downloads: Downloads::new(seed),
-            server: ChunkServer::new(),
+            server: Server::new(),
+            fetcher,
+            suspended_tasks,
+            segment_repair,
+            deletion: Deletion::new(seed),
             holder,
             scrub,
             sealer,
@@ -91,22 +112,27 @@ impl ArchiveMachine {
         self.events.push(Event::Disconnect(node));
     }
 
+    /// Has `ticket` returned to `machine` once the chunks that reads have requested so far are fetched.
+    pub fn await_fetches(&mut self, machine: LaneId, ticket: Ticket) {
+        self.fetcher.add_waiter(machine, ticket);
+    }
+
     pub fn get_deadline(&self) -> Instant {
         self.next_tick
     }
 
-    /// Returns the records that this node, as the leader, should add to the log of cuts. They may be lost.
     pub fn flush<C: From<Completion>>(
         &mut self,
         context: &mut Context<C>,
         replica: ReplicaView,
-    ) -> Vec<Bytes> {
+    ) -> Output {
         let round = &mut Round::new(context, self.archive.clone(), replica);
         let mut is_coordination_due = round.now >= self.next_tick;
         for event in std::mem::take(&mut self.events) {
             is_coordination_due |= !matches!(
                 event,
                 Event::Message(_, Body::Report(_) | Body::ReadChunks { .. } | Body::Chunks { .. })
+                    | Event::Completion(TaskResult::Answered(..) | TaskResult::ChunksDecoded(..))
             );
             match event {
                 Event::Message(from, body) => self.route_message(round, from, body),
@@ -125,20 +151,36 @@ impl ArchiveMachine {
             self.run_tick(round);
         }
         self.server.start_reads(round);
+        self.advance_downloads(round);
+        while self.fetcher.can_start_download() {
+            self.advance_downloads(round);
+        }
+        let mut fetched = self.fetcher.take_due_waiters();
+        if let Some(ticket) = fetched.remove(&LaneId::ARCHIVE) {
+            self.suspended_tasks
+                .take_items(ticket)
+                .into_iter()
+                .for_each(|task| round.resume_task(task));
+        }
+        Output { records: round.finish(context), fetched }
+    }
+
+    fn advance_downloads(&mut self, round: &mut Round) {
+        self.fetcher.start_downloads(round, &self.peers, &mut self.downloads);
         for download in self.downloads.advance(round) {
             match download.purpose {
                 Purpose::Storage(id) => {
                     self.holder.finish_download(round, &self.peers, id, download)
                 }
                 Purpose::Verification => self.verifier.finish_download(round, download),
+                Purpose::Read(number) => self.fetcher.finish_download(round, number, download),
             }
         }
-        round.finish(context)
     }
 
     fn route_message(&mut self, round: &mut Round, from: NodeId, body: Body) {
         match (body, &mut self.coordinator) {
-            (Body::Report(report), _) => self.peers.add_report(round, from, report),
+            (Body::Report(report), _) => self.peers.handle_report(round, from, report),
             (Body::Seal(request), _) => self.sealer.handle_request(round, from, request),
             (Body::Verify { id, holders }, _) => self.verifier.handle_request(
                 round,
@@ -155,16 +197,20 @@ impl ArchiveMachine {
                     Some(chunks) => {
                         round.send(from, &Body::Chunks { request_id, chunks: Some(chunks) })
                     }
-                    None => self.server.queue_request(ChunkRequest {
-                        requester: from,
-                        request_id,
-                        fragment,
-                        chunks,
-                    }),
+                    None => self.server.queue_request(
+                        from,
+                        PeerRequest::ReadChunks { request_id, fragment, chunks },
+                    ),
                 }
             }
             (Body::Chunks { request_id, chunks }, _) => {
                 self.downloads.handle_answer(round, from, request_id, chunks)
+            }
+            (Body::ListFragments { query_id, versions }, _) => {
+                self.server.queue_request(from, PeerRequest::ListFragments { query_id, versions })
+            }
+            (Body::Fragments { query_id, fragments }, _) => {
+                self.deletion.handle_answer(from, query_id, fragments)
             }
             (Body::Sealed(version), Some(coordinator)) => {
                 coordinator.handle_sealed(round, from, version)
@@ -204,12 +250,26 @@ impl ArchiveMachine {
             (TaskResult::Scrubbed { byte_count, ends_page, is_damaged }, _) => self
                 .scrub
                 .finish_task(round, &mut self.inventory, byte_count, (ends_page, is_damaged)),
-            (TaskResult::ChunksRead(requester, answer, absent_file), _) => {
+            (TaskResult::Answered(requester, answer, absent_file), _) => {
                 let is_known =
                     |file: &FileId| file.number < round.catalog.get_lane(file.lane).complete_count;
                 // The read may have found damage.
                 self.inventory.mark_changed(absent_file.filter(is_known).map(|file| file.page()));
                 self.server.finish_read(round, requester, &answer);
+            }
+            (TaskResult::ChunksDecoded(number, bytes), _) => {
+                self.fetcher.finish_run(round, number, Some(bytes))
+            }
+            (TaskResult::SegmentRepaired(result), _) => {
+                self.segment_repair.finish_task(round, result)
+            }
+            (TaskResult::DeletionPlanned(plan), _) => self.deletion.start_query(round, plan),
+            (TaskResult::Deleted(page, result), _) => {
+                self.inventory.mark_changed(page);
+                self.deletion.finish_task(round, result);
+            }
+            (TaskResult::Suspended(task), _) => {
+                self.fetcher.add_waiter(LaneId::ARCHIVE, self.suspended_tasks.add_item(task))
             }
             (TaskResult::Sealed(result), _) => self.sealer.finish_task(round, result),
             (TaskResult::Verified(result), _) => self.verifier.finish_task(round, result),
@@ -237,6 +297,10 @@ impl ArchiveMachine {
                 self.holder.start_repair(round, &mut self.inventory);
             }
         }
+        if self.has_inventory {
+            self.deletion.advance(round, &self.inventory);
+        }
+        self.segment_repair.start_task(round);
         self.inventory.start_check(round);
         if is_current && round.replica.leader == Some(round.node_id()) {
             self.coordinator.get_or_insert_default().advance(round, &self.peers, &self.inventory);
@@ -250,8 +314,11 @@ impl ArchiveMachine {
         self.scrub.start_task(round);
         let incomplete =
             self.inventory.totals.iter().filter(|(_, counts)| counts.missing_count > 0);
+        let has_deleted = |lane| self.archive.store.open_lane(lane).get_deleted_height() > 0;
         let report = Report {
+            has_deleted_segments: round.registry.parameters().lanes().any(has_deleted),
             is_available: self.follower.is_current(round) && !self.archive.store.is_full(),
+            catalog_height: round.catalog.applied_height,
             incomplete_layouts: self
                 .has_inventory
                 .then(|| incomplete.map(|(layout, _)| *layout).collect()),
@@ -285,6 +352,14 @@ impl ArchiveMachine {
             pending_file_count: lanes.map(count_pending_files).sum(),
             missing_fragment_count: inventory.count_missing_fragments(),
             fragment_bytes: inventory.stored_bytes,
+            has_deleted_segments: peers.reports().any(|(_, report)| report.has_deleted_segments),
+            ready_holders: self.has_inventory.then(|| {
+                inventory
+                    .totals
+                    .keys()
+                    .map(|layout| (*layout, peers.list_ready_holders(*layout).collect()))
+                    .collect()
+            }),
             spare_fragment_count: inventory.totals.keys().map(count_spare).min(),
         }
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_log_store::ArchiveFile;
-use veract_protocol::{Hash, NodeId, Signature, decode};
+use veract_protocol::{Hash, Height, NodeId, Signature, decode};
 
 use crate::{
     coding::ProvenChunks,
@@ -48,6 +48,15 @@ pub enum Body {
         chunks: Range<u32>,
         accepts_unstored: bool,
     },
+    /// Before a deletion. The reply is `Fragments`, with those of these versions that are on the receiver's disk.
+    ListFragments {
+        query_id: u64,
+        versions: Vec<(FileId, Hash)>,
+    },
+    Fragments {
+        query_id: u64,
+        fragments: Vec<FragmentId>,
+    },
     /// `None` if the sender lacks them.
     Chunks {
         request_id: u64,
@@ -76,6 +85,10 @@ impl SealRequest {
 pub struct Report {
     /// Whether the sender follows the log of cuts, and has space for fragments.
     pub is_available: bool,
+    /// Whether it depends on the archive for some blocks.
+    pub has_deleted_segments: bool,
+    /// The height of the log of cuts that its catalog reflects.
+    pub catalog_height: Height,
     /// The layouts in which it lacks a fragment of a complete version. `None` until it has checked all.
     pub incomplete_layouts: Option<Vec<Layout>>,
     /// Some complete versions, by their roots, of which the nodes that answer have too few fragments.

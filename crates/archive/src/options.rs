@@ -15,6 +15,15 @@ pub struct ArchiveOptions {
     pub min_tier_size: usize,
     /// The bytes of its fragments that a node checks per second.
     pub scrub_bytes: u64,
+    /// The size of the chunks that reads have fetched. Half of it must hold the largest block.
+    pub read_cache_bytes: usize,
+    /// The age, in microseconds, from which a complete version replaces this node's segments and its
+    /// fragments of earlier versions. Deleting them takes a tier of 11 from 13 stored bytes per byte to
+    /// under 3. It is off by default until independent fault tests have lost no slot with it; turn it
+    /// on where disk space is scarce and backups are current. See journal/archive-deletion.md.
+    pub delay: Option<u64>,
+    /// Replaces the interval between a lane's snapshots. Only blocks before the last one are deleted.
+    pub snapshot_bytes: Option<usize>,
 }
 
 impl Default for ArchiveOptions {
@@ -24,6 +33,9 @@ impl Default for ArchiveOptions {
             chunk_bytes: 16 << 10,
             min_tier_size: MIN_TIER_SIZE,
             scrub_bytes: 8 << 20,
+            read_cache_bytes: 64 << 20,
+            delay: None,
+            snapshot_bytes: None,
         }
     }
 }
@@ -31,7 +43,15 @@ impl Default for ArchiveOptions {
 impl ArchiveOptions {
     /// Sizes so small that a few hundred messages fill several files, on a tier of any size.
     pub fn for_simulation() -> Self {
-        Self { file_bytes: 24 << 10, chunk_bytes: 1 << 10, min_tier_size: 3, scrub_bytes: 64 << 10 }
+        Self {
+            file_bytes: 24 << 10,
+            chunk_bytes: 1 << 10,
+            min_tier_size: 3,
+            scrub_bytes: 64 << 10,
+            read_cache_bytes: 1 << 20,
+            delay: None,
+            snapshot_bytes: Some(48 << 10),
+        }
     }
 
     /// Whether the network may have archived blocks. That stays true after its tier has shrunk.

@@ -1,8 +1,8 @@
 //! The latest reports of the storage nodes, this one included.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{LaneId, NodeId, NodeRole, Registry, SECOND};
+use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, SECOND};
 use veract_state_machine::Instant;
 
 use crate::{
@@ -21,6 +21,8 @@ const REPORT_LIFETIME: u64 = 3;
 pub struct Peers {
     /// Each has the time at which it expires.
     reports: BTreeMap<NodeId, (Instant, Report)>,
+    /// The catalog heights of this node's reports that have not expired, each with its expiry.
+    own_heights: VecDeque<(Instant, Height)>,
     next_report_at: Instant,
 }
 
@@ -29,9 +31,26 @@ fn get_report_interval(registry: &Registry) -> u64 {
 }
 
 impl Peers {
-    pub fn add_report(&mut self, round: &Round, node: NodeId, report: Report) {
-        let expires_at = round.now + REPORT_LIFETIME * get_report_interval(&round.registry);
-        self.reports.insert(node, (expires_at, report));
+    fn add_report(&mut self, round: &Round, node: NodeId, mut report: Report) {
+        let lifetime = REPORT_LIFETIME * get_report_interval(&round.registry);
+        // A node whose log lags lacks the fragments of versions that it does not know.
+        let min_height = self
+            .own_heights
+            .front()
+            .filter(|_| self.own_heights.len() > 1)
+            .map_or(0, |(_, height)| *height);
+        report.incomplete_layouts.take_if(|_| report.catalog_height < min_height);
+        self.reports.insert(node, (round.now + lifetime, report));
+    }
+
+    /// Answers the first report of `node` at once, because it can read from no peer that it has not heard.
+    pub fn handle_report(&mut self, round: &mut Round, node: NodeId, report: Report) {
+        if let Some((_, own)) =
+            self.reports.get(&round.node_id()).filter(|_| !self.is_responsive(node))
+        {
+            round.send(node, &Body::Report(own.clone()));
+        }
+        self.add_report(round, node, report);
     }
 
     pub fn remove_peer(&mut self, node: NodeId) {
@@ -45,8 +64,14 @@ impl Peers {
             *expires_at > round.now
                 && round.registry.get_node(*node).is_ok_and(|node| node.can_connect())
         });
+        self.own_heights.retain(|(expires_at, height)| {
+            *expires_at > round.now && *height <= report.catalog_height
+        });
         if round.now >= self.next_report_at || self.is_available(own_id) != report.is_available {
-            self.next_report_at = round.now + get_report_interval(&round.registry);
+            let interval = get_report_interval(&round.registry);
+            self.next_report_at = round.now + interval;
+            self.own_heights
+                .push_back((round.now + REPORT_LIFETIME * interval, report.catalog_height));
             let peers = round.registry.nodes().iter().filter(|node| {
                 node.role == NodeRole::Storage && node.can_connect() && node.id != own_id
             });

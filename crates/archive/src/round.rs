@@ -2,16 +2,18 @@
 
 use std::sync::Arc;
 
+use veract_log_store::StoreError;
 use veract_packets::Packet;
-use veract_protocol::{Bytes, LaneId, MILLISECOND, NodeId, Registry, SECOND, encode};
+use veract_protocol::{Bytes, LaneId, MILLISECOND, NodeId, Registry, SECOND, Timestamp, encode};
 use veract_state_machine::{Context, Instant, TaskKind};
 
 use crate::{
     archive::Archive,
     catalog::Catalog,
+    error::{ArchiveError, Result},
     message::Body,
     record::ArchiveRecord,
-    task::{Completion, TaskResult},
+    task::{Completion, ResumableTask, TaskResult},
 };
 
 /// The machine polls the log of cuts and its own timers at this interval.
@@ -29,6 +31,8 @@ pub struct ReplicaView {
     pub leader: Option<NodeId>,
     /// The replica set of its last certificate.
     pub membership: u32,
+    /// No minority's clocks move it.
+    pub block_time: Timestamp,
 }
 
 type Task = Box<dyn FnOnce(&Archive) -> TaskResult + Send>;
@@ -82,6 +86,23 @@ impl Round {
         task: impl FnOnce(&Archive) -> TaskResult + Send + 'static,
     ) {
         self.tasks.push((kind, Box::new(task)));
+    }
+
+    /// Runs `task` until it no longer lacks bytes of the archive, and passes its result to `finish`.
+    pub fn spawn_resumable<T: 'static>(
+        &mut self,
+        mut task: impl FnMut(&Archive) -> Result<T> + Send + 'static,
+        finish: fn(Result<T>) -> TaskResult,
+    ) {
+        let archive = self.archive.clone();
+        self.resume_task(Box::new(move || match task(&archive) {
+            Err(ArchiveError::Store(StoreError::Fetching)) => None,
+            result => Some(finish(result)),
+        }));
+    }
+
+    pub fn resume_task(&mut self, mut task: ResumableTask) {
+        self.spawn(TaskKind::Coding, move |_| task().unwrap_or(TaskResult::Suspended(task)));
     }
 
     pub fn count(&mut self, name: &'static str, amount: u64) {

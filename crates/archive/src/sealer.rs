@@ -4,7 +4,7 @@
 use std::{ops::Range, sync::Arc};
 
 use veract_protocol::NodeId;
-use veract_state_machine::{Instant, TaskKind};
+use veract_state_machine::Instant;
 
 use crate::{
     archive::Archive,
@@ -56,9 +56,7 @@ impl Sealer {
             round.send(from, &Body::Sealed(sealed.version.clone()));
         } else if self.requester.is_none() {
             (self.requester, self.sealed) = (Some(from), None);
-            round.spawn(TaskKind::Coding, move |archive| {
-                TaskResult::Sealed(seal_file(archive, request))
-            });
+            round.spawn_resumable(move |archive| seal_file(archive, request), TaskResult::Sealed);
         }
     }
 

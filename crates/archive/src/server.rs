@@ -1,46 +1,75 @@
-//! Answers requests for chunks of this node's fragments. Peers take turns.
+//! Answers requests for this node's fragments. Peers take turns.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
-use veract_protocol::NodeId;
+use veract_protocol::{Hash, NodeId};
 use veract_state_machine::{FairQueue, Peer, TaskKind};
 
-use crate::{fragments::FragmentId, message::Body, round::Round, task::TaskResult};
+use crate::{
+    archive::Archive,
+    fragments::FragmentId,
+    message::Body,
+    round::Round,
+    task::TaskResult,
+    version::{FILES_PER_PAGE, FileId},
+};
 
 const MAX_CONCURRENT_READS: usize = 4;
 /// Further requests of a peer get no answer.
 const MAX_QUEUED_REQUESTS_PER_PEER: usize = 256;
 
-pub struct ChunkRequest {
-    pub requester: NodeId,
-    pub request_id: u64,
-    pub fragment: FragmentId,
-    pub chunks: Range<u32>,
+pub enum PeerRequest {
+    ReadChunks { request_id: u64, fragment: FragmentId, chunks: Range<u32> },
+    ListFragments { query_id: u64, versions: Vec<(FileId, Hash)> },
 }
 
-pub struct ChunkServer {
-    queue: FairQueue<ChunkRequest>,
+impl PeerRequest {
+    /// Also returns the file whose fragment could not be read. Blocking.
+    fn build_answer(self, archive: &Archive) -> (Body, Option<FileId>) {
+        match self {
+            Self::ReadChunks { request_id, fragment, chunks } => {
+                let chunks = archive.fragments.read_chunks(fragment, chunks).ok().flatten();
+                let absent_file = chunks.is_none().then_some(fragment.file);
+                (Body::Chunks { request_id, chunks }, absent_file)
+            }
+            Self::ListFragments { query_id, versions } => {
+                let versions =
+                    BTreeSet::from_iter(versions.into_iter().take(2 * FILES_PER_PAGE as usize));
+                let pages = BTreeSet::from_iter(versions.iter().map(|(id, _)| id.page()));
+                let stored = pages
+                    .into_iter()
+                    .flat_map(|page| archive.fragments.list_fragments(page).unwrap_or_default());
+                let ids = stored
+                    .map(|row| row.id())
+                    .filter(|id| versions.contains(&(id.file, id.fragments_root)));
+                (Body::Fragments { query_id, fragments: ids.collect() }, None)
+            }
+        }
+    }
+}
+
+pub struct Server {
+    queue: FairQueue<(NodeId, PeerRequest)>,
     read_count: usize,
 }
 
-impl ChunkServer {
+impl Server {
     pub fn new() -> Self {
         Self { queue: FairQueue::new(MAX_QUEUED_REQUESTS_PER_PEER), read_count: 0 }
     }
 
-    pub fn queue_request(&mut self, request: ChunkRequest) {
-        _ = self.queue.push(Peer::Node(request.requester), 1, request);
+    pub fn queue_request(&mut self, from: NodeId, request: PeerRequest) {
+        _ = self.queue.push(Peer::Node(from), 1, (from, request));
     }
 
     pub fn start_reads(&mut self, round: &mut Round) {
         while self.read_count < MAX_CONCURRENT_READS
-            && let Some(ChunkRequest { requester, request_id, fragment, chunks }) = self.queue.pop()
+            && let Some((requester, request)) = self.queue.pop()
         {
             self.read_count += 1;
             round.spawn(TaskKind::Read, move |archive| {
-                let chunks = archive.fragments.read_chunks(fragment, chunks).ok().flatten();
-                let absent_file = chunks.is_none().then_some(fragment.file);
-                TaskResult::ChunksRead(requester, Body::Chunks { request_id, chunks }, absent_file)
+                let (answer, absent_file) = request.build_answer(archive);
+                TaskResult::Answered(requester, answer, absent_file)
             });
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use veract_log_store::ArchiveFile;
-use veract_protocol::{Height, LaneId, NodeId};
+use veract_protocol::{Bytes, Height, LaneId, NodeId};
 
 use crate::{
     catalog::CatalogUpdate,
@@ -29,12 +29,31 @@ pub enum TaskResult {
         ends_page: bool,
         is_damaged: bool,
     },
-    ChunksRead(NodeId, Body, Option<FileId>),
+    /// With the file whose fragment could not be read.
+    Answered(NodeId, Body, Option<FileId>),
     Sealed(Result<(Version, Arc<EncodedFile>)>),
     Verified(Result<()>),
     /// With the last archived and the last sealed height when the search began.
     NextFileFound(LaneId, Result<Option<ArchiveFile>>, (Height, Height)),
     OldVersionsFound(Result<Vec<Version>>),
+    /// With the number of their run.
+    ChunksDecoded(u64, Bytes),
+    SegmentRepaired(Result<()>),
+    DeletionPlanned(Result<Option<DeletionPlan>>),
+    /// The numbers of deleted segments and fragments, and the page of those fragments.
+    Deleted(Option<PageId>, Result<(u32, u32)>),
+    /// The task lacks bytes of the archive, and runs again once they are fetched.
+    Suspended(ResumableTask),
+}
+
+/// Returns `None` if it lacks bytes of the archive.
+pub type ResumableTask = Box<dyn FnMut() -> Option<TaskResult> + Send>;
+
+/// What a node may delete if `versions` are redundant: `fragments`, or without any its segments.
+#[derive(Default)]
+pub struct DeletionPlan {
+    pub versions: Vec<Version>,
+    pub fragments: Vec<FragmentId>,
 }
 
 /// What one page of the catalog requires of this node.
@@ -42,6 +61,8 @@ pub enum TaskResult {
 pub struct PageCheck {
     pub counts: BTreeMap<Layout, FileCounts>,
     pub stored_bytes: u64,
+    /// Whether it has a fragment that a complete version replaces.
+    pub has_surplus: bool,
     /// The complete versions whose fragment it lacks.
     pub missing: Vec<Version>,
 }

@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 
 use veract_protocol::NodeId;
-use veract_state_machine::TaskKind;
 
 use crate::{
+    archive::Archive,
     download::{Download, Downloads, Purpose},
     error::Result,
     message::Body,
@@ -60,14 +60,15 @@ impl Verifier {
             self.active = None;
             return;
         }
-        round.spawn(TaskKind::Coding, move |archive| {
-            let file = download.version.file;
-            let verify_file = || {
-                let bytes = download.reconstruct_file()?.get_file(&download.version);
-                Ok(archive.store.open_lane(file.lane).verify_archive_file(&file, bytes)?)
-            };
-            TaskResult::Verified(verify_file())
-        });
+        let mut reconstructed = None;
+        let verify_file = move |archive: &Archive| {
+            let reconstruct =
+                || download.reconstruct_file().map(|encoded| encoded.get_file(&download.version));
+            let (bytes, file) =
+                (reconstructed.get_or_insert_with(reconstruct).clone()?, download.version.file);
+            Ok(archive.store.open_lane(file.lane).verify_archive_file(&file, bytes)?)
+        };
+        round.spawn_resumable(verify_file, TaskResult::Verified);
     }
 
     pub fn finish_task(&mut self, round: &mut Round, result: Result<()>) {

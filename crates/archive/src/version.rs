@@ -33,7 +33,7 @@ pub struct PageId {
 }
 
 impl FileId {
-    pub(crate) fn page(self) -> PageId {
+    pub fn page(self) -> PageId {
         PageId { lane: self.lane, number: self.number / FILES_PER_PAGE }
     }
 

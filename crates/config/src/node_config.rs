@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
-use crate::file::{check_version, read_toml};
+use crate::file::{WriteMode, check_version, read_toml, write_toml};
 use crate::{ConfigError, Result, check_local_path};
 
 pub(crate) const NODE_CONFIG_VERSION: u32 = 1;
@@ -30,8 +30,8 @@ pub struct NodeConfig {
     pub settings: Settings,
 }
 
-/// Optional resource and logging settings. None of them affects safety.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+/// Optional resource and logging settings. Only `archive_delay_seconds` affects what survives a failure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
     /// Nodes that share this machine, this one included. It scales the next two defaults.
@@ -48,6 +48,9 @@ pub struct Settings {
     /// How often a storage node considers freeing checkpoint objects. An upload that takes more than
     /// three periods may lose objects, which then have to be recomputed.
     pub collection_period_ms: Option<NonZeroU32>,
+    /// A storage node deletes its own copy of the blocks that have been in the archive for this long.
+    /// By default it deletes nothing (docs/archive.md).
+    pub archive_delay_seconds: Option<u32>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and
@@ -80,6 +83,18 @@ impl NodeConfig {
             *entry = directory.join(&*entry);
         }
         Ok(config)
+    }
+
+    /// Applies `edit` to the settings in the file at `path`. It keeps no comment of a file that changes.
+    pub fn edit_settings(path: &Path, edit: impl FnOnce(&mut Settings)) -> Result<()> {
+        let mut config: Self = read_toml(path)?;
+        check_version(path, config.version, NODE_CONFIG_VERSION)?;
+        let previous = config.settings.clone();
+        edit(&mut config.settings);
+        match config.settings == previous {
+            true => Ok(()),
+            false => write_toml(path, "Veract node.", &config, WriteMode::Replace),
+        }
     }
 
     /// Returns the address at which the node's own machine reaches its TLS listener.

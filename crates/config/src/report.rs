@@ -39,6 +39,8 @@ pub struct ArchiveReport {
     pub fragment_bytes: u64,
     /// The fragments of the weakest file beyond those that reconstruct it; `None` without a file.
     pub spare_fragment_count: Option<i64>,
+    /// Whether this node, or one that it hears, has deleted its copy of some blocks.
+    pub has_deleted_segments: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

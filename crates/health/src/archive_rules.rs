@@ -23,6 +23,7 @@ impl StatusScan {
                 .missing_fragment_count
                 .saturating_add(right.missing_fragment_count),
             fragment_bytes: left.fragment_bytes.saturating_add(right.fragment_bytes),
+            has_deleted_segments: left.has_deleted_segments || right.has_deleted_segments,
             spare_fragment_count: left.spare_fragment_count.max(right.spare_fragment_count),
         })
     }
@@ -32,8 +33,9 @@ pub(crate) fn list_problems(scan: &StatusScan) -> Vec<Problem> {
     let Some(archive) = scan.summarize_archive() else { return Vec::new() };
     let mut problems = Vec::new();
     let mut add_problem = |kind, nodes, cause, remedy: &str| {
+        let is_at_risk = kind == ProblemKind::ArchiveWeak && archive.has_deleted_segments;
         problems.push(Problem {
-            severity: Severity::Notice,
+            severity: if is_at_risk { Severity::Degraded } else { Severity::Notice },
             kind,
             nodes,
             cause,

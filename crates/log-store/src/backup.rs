@@ -2,15 +2,17 @@
 //! copy holds a prefix of the changes of all lanes together. See journal/backup.md.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use veract_protocol::{Height, LaneId, NetworkId};
+use veract_protocol::{HashedBlock, Height, LaneId, NetworkId};
 
+use crate::archived_backup::{FetchBlocks, write_fetched_segment};
 use crate::disk::{Disk, MemoryDisk, Placement};
 use crate::error::{Result, StoreError, ignore_damage, is_damage};
 use crate::files::Files;
 use crate::image::{StoreImage, capture_state};
-use crate::lane::{Manifest, get_segment_name, list_derived_files};
+use crate::lane::{ArchivedPrefix, Manifest, get_segment_name, list_derived_files};
 use crate::objects::list_object_files;
 use crate::wal::CapturedFiles;
 use crate::{RESTORE_MARKER_NAME, Store, StoreOptions};
@@ -34,17 +36,19 @@ pub fn copy_store(
     destination: Arc<dyn Disk>,
     network_id: NetworkId,
 ) -> Result<CopySummary> {
-    copy_store_with_optional_lanes(source, destination, network_id, &[])
+    copy_store_with_optional_lanes(source, destination, network_id, &[], &mut refuse_fetch)
 }
 
-/// Like [`copy_store`], and leaves out the missing or damaged segments of `optional_lanes`.
+/// Like [`copy_store`], and leaves out the missing or damaged segments of `optional_lanes`. The blocks
+/// of the segments that `source` has deleted come from `fetch_blocks`, so the copy has all segments.
 pub fn copy_store_with_optional_lanes(
     source: Arc<dyn Disk>,
     destination: Arc<dyn Disk>,
     network_id: NetworkId,
     optional_lanes: &[LaneId],
+    fetch_blocks: &mut FetchBlocks,
 ) -> Result<CopySummary> {
-    let mut copier = Copier::new(Files::new(source, network_id.0), destination);
+    let mut copier = Copier::new(Files::new(source, network_id.0), destination, fetch_blocks);
     copier.optional_lanes = optional_lanes.to_vec();
     // Refuses a store of another network before anything is written.
     let (manifests, _) = capture_state(&copier.source)?;
@@ -66,7 +70,8 @@ pub fn copy_lanes(
     object_source: &StoreImage,
     destination: Arc<dyn Disk>,
 ) -> Result<CopySummary> {
-    let mut copier = Copier::new(object_source.source.clone(), destination);
+    let fetch_blocks = &mut refuse_fetch;
+    let mut copier = Copier::new(object_source.source.clone(), destination, fetch_blocks);
     copier.write_file(RESTORE_MARKER_NAME, Placement::Primary, &[])?;
     copier.copy_objects()?;
 
@@ -101,7 +106,12 @@ pub fn copy_lanes(
     copier.write_state(manifests, log_files)
 }
 
-struct Copier {
+fn refuse_fetch(_: LaneId, _: RangeInclusive<Height>) -> Result<Vec<HashedBlock>, String> {
+    Err("this copy uses no network".to_owned())
+}
+
+struct Copier<'a, 'b> {
+    fetch_blocks: &'a mut FetchBlocks<'b>,
     source: Files,
     destination: Files,
     /// How many segments of each lane `destination` is known to have.
@@ -110,10 +120,15 @@ struct Copier {
     written_bytes: u64,
 }
 
-impl Copier {
-    fn new(source: Files, destination: Arc<dyn Disk>) -> Self {
+impl<'a, 'b> Copier<'a, 'b> {
+    fn new(
+        source: Files,
+        destination: Arc<dyn Disk>,
+        fetch_blocks: &'a mut FetchBlocks<'b>,
+    ) -> Self {
         let destination = Files::new(destination, source.network_id);
         Self {
+            fetch_blocks,
             source,
             destination,
             segment_counts: BTreeMap::new(),
@@ -175,6 +190,15 @@ impl Copier {
                     .copy_file(&file_name, Placement::AnyVolume)
                     .and_then(|()| verify(&self.destination))
                 {
+                    // The node may have deleted it since this copy began.
+                    Err(_) if number < ArchivedPrefix::read_count(&self.source, lane)? => {
+                        self.written_bytes += write_fetched_segment(
+                            &self.destination,
+                            (lane, manifest),
+                            number,
+                            self.fetch_blocks,
+                        )?;
+                    }
                     Err(error) if is_damage(&error) => {
                         let is_optional = self.optional_lanes.contains(&lane)
                             || manifest.copy_accepted_loss(

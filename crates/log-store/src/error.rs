@@ -18,6 +18,17 @@ pub enum StoreError {
     /// Retry after maintenance has run.
     #[error("the index of lane {lane} is damaged and is being rebuilt")]
     IndexRebuilding { lane: LaneId },
+    /// Retry once the archive has fetched the bytes that this call has requested.
+    #[error("the blocks are being fetched from the archive")]
+    Fetching,
+    /// The node has deleted the block, and does not know its file yet.
+    #[error("block {height} of lane {lane} is in the archive, whose catalog is not loaded")]
+    Archived { lane: LaneId, height: Height },
+    /// A copy needs blocks that its source has deleted.
+    #[error(
+        "blocks {heights:?} of lane {lane} are only in the archive, and cannot be read from the network: {cause}"
+    )]
+    UnfetchedSegment { lane: LaneId, heights: RangeInclusive<Height>, cause: String },
     /// The request names a block that the log does not hold.
     #[error("height {height} is outside 1..={last_height} in lane {lane}")]
     HeightOutOfRange { lane: LaneId, height: Height, last_height: Height },
@@ -56,6 +67,7 @@ impl From<io::Error> for StoreError {
     fn from(error: io::Error) -> Self {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
+            ErrorKind::WouldBlock if error.raw_os_error().is_none() => Self::Fetching,
             _ => Self::Io { cause: error.to_string() },
         }
     }

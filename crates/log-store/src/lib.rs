@@ -5,6 +5,8 @@
 //! its blocking calls on their own workers.
 
 mod archive_disk;
+mod archive_reader;
+mod archived_backup;
 mod backup;
 mod cache;
 mod checksum;
@@ -26,6 +28,8 @@ mod store;
 mod wal;
 
 pub use archive_disk::ArchiveDisk;
+pub use archive_reader::{ArchiveFile, ArchiveReader, ArchivedBytes};
+pub use archived_backup::FetchBlocks;
 pub use backup::{CopySummary, copy_lanes, copy_store, copy_store_with_optional_lanes};
 pub use compression::Compression;
 pub use disk::{
@@ -36,7 +40,7 @@ pub use error::{Result, StoreError};
 pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
-pub use lane::{ArchiveFile, LaneLog, LaneOutline, NodePosition};
+pub use lane::{LaneLog, LaneOutline, NodePosition};
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;

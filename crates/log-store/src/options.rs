@@ -38,6 +38,8 @@ pub struct StoreOptions {
     pub read_cache_bytes: usize,
     /// Each lane keeps the Merkle nodes of at least this many recent blocks in memory.
     pub resident_tree_blocks: u64,
+    /// A lane keeps the hashes of this many of its last deleted blocks, for the checks of premises.
+    pub archived_hash_count: u64,
     /// The store reports itself full when the data directory has less free space than this.
     pub reserve_bytes: u64,
     /// How much a maintenance call with no other work reads to look for damage.
@@ -57,6 +59,7 @@ impl Default for StoreOptions {
             block_cache_bytes: 8 * MIB,
             read_cache_bytes: 32 * MIB,
             resident_tree_blocks: 32_768,
+            archived_hash_count: 65_536,
             reserve_bytes: 128 * MIB as u64,
             scrub_bytes: 8 * MIB,
         }
@@ -105,6 +108,7 @@ impl StoreOptions {
             block_cache_bytes: 16 * KIB,
             read_cache_bytes: 64 * KIB,
             resident_tree_blocks: 16,
+            archived_hash_count: 64,
             reserve_bytes: 64 * KIB as u64,
             scrub_bytes: 64 * KIB,
         }

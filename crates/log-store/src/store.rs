@@ -1,14 +1,15 @@
 //! The store of one storage node: its lanes, its objects, and their shared maintenance.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Hash, Height, LaneId, NetworkId};
 
 use crate::archive_disk::ArchiveDisk;
+use crate::archive_reader::ArchiveReader;
 use crate::disk::{Disk, Placement, VolumeStatus};
 use crate::error::{Result, StoreError, ignore_damage};
 use crate::files::Files;
@@ -101,6 +102,7 @@ impl Store {
         let lanes: BTreeMap<_, _> = (states.into_iter())
             .map(|(lane, state)| (lane, LaneLog::new(shared.clone(), state)))
             .collect();
+        lanes.values().try_for_each(LaneLog::load_archived_prefix)?;
         lanes.values().try_for_each(LaneLog::load_index)?;
         lanes.values().try_for_each(LaneLog::find_lost_segments)?;
         let pack_bytes = shared.options.segment_bytes;
@@ -275,6 +277,11 @@ impl Store {
             lanes[index % lanes.len()].scrub(scrub_bytes / lane_count).map(|()| false)
         }));
         results.into_iter().try_for_each(|result| result.map(drop))
+    }
+
+    /// Makes `reader` the source of the blocks of deleted segments. Only the first call has an effect.
+    pub fn set_archive_reader(&self, reader: Weak<dyn ArchiveReader>) {
+        _ = self.shared.archive.reader.set(reader);
     }
 
     /// Returns the disk, for the files of the archive. Does no I/O.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use veract_compute::{ComputeOptions, ComputeRole};
 use veract_config::NodeConfig;
 use veract_log_store::{DirectoryDisk, Store, StoreOptions};
-use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry};
+use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry, SECOND};
 use veract_scheduler::SchedulerRole;
 use veract_storage::{ArchiveOptions, DiskOrigin, StorageRole, read_stored_registry};
 
@@ -48,6 +48,8 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 |lane: &LaneId| node.registry.get_replicas(*lane).contains(&identity.node_id);
             let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
             let replica_count = node.registry.get_replicas(LaneId(0)).len();
+            let archive_delay =
+                config.settings.archive_delay_seconds.map(|seconds| u64::from(seconds) * SECOND);
             node.disk_origin = read_disk_origin(&config.data_directory)?;
             let disk = node.sources.disk.insert(Arc::new(disk));
             let store = Store::open(
@@ -87,7 +89,7 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 node.certificate_querier.insert(certificate_querier).observed_certificates.clone();
             let role = StorageRole::new(identity, store)
                 .with_disk_origin(disk_origin)
-                .with_archive(ArchiveOptions::default())
+                .with_archive(ArchiveOptions { delay: archive_delay, ..ArchiveOptions::default() })
                 .with_observed_certificates(observed_certificates);
             node.sources.archive = role.archive().cloned();
             node.serve(role.with_speculation(is_speculative))

@@ -182,6 +182,13 @@ impl Layout {
         Self { archive: Some(ArchiveOptions::for_simulation()), ..self }
     }
 
+    /// Like [`Self::with_archive`], and nodes delete what has been archived for `delay`.
+    pub fn with_deletion(self, delay: u64) -> Self {
+        let archive =
+            Some(ArchiveOptions { delay: Some(delay), ..ArchiveOptions::for_simulation() });
+        Self { archive, ..self.with_archive() }
+    }
+
     /// Puts a third of the nodes into each of three registered sites, with round trips of 60, 80
     /// and 140 ms.
     pub fn with_three_regions(self) -> Self {

@@ -19,6 +19,7 @@ use std::{
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
+use veract_protocol::SECOND;
 use veract_sim::{Layout, Report, run_recovery_scenario, run_scenario};
 
 use crate::summary::Summary;
@@ -50,6 +51,9 @@ struct Arguments {
     /// Runs the archive, with small files and on a tier of any size.
     #[arg(long)]
     archive: bool,
+    /// With `--archive`, nodes delete what has been archived for this long.
+    #[arg(long, value_name = "SECONDS", requires = "archive")]
+    archive_delay: Option<u32>,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive"])]
     recovery: bool,
@@ -78,7 +82,11 @@ impl Arguments {
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
         let layout = if self.three_regions { layout.with_three_regions() } else { layout };
-        let layout = if self.archive { layout.with_archive() } else { layout };
+        let layout = match self.archive_delay {
+            Some(seconds) => layout.with_deletion(u64::from(seconds) * SECOND),
+            None if self.archive => layout.with_archive(),
+            None => layout,
+        };
         let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
         if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1
             && !self.full_size

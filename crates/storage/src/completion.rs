@@ -2,12 +2,13 @@
 
 use std::sync::Arc;
 
+use veract_archive::Ticket;
 use veract_packets::{CutPacket, LaneBase};
 use veract_protocol::{Bytes, Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result};
 use veract_state_machine::{Address, Effect, TaskKind};
 
 use crate::{
-    cut_packets::CheckedBlocks,
+    cut_packets::{BlockRequest, CheckedBlocks},
     step::{Append, Caller, DeferredStep, Step},
 };
 
@@ -24,6 +25,8 @@ pub enum Completion {
         step: Result<Step>,
     },
     BlocksRead(NodeId, CutPacket),
+    /// The read lacks bytes of the archive.
+    BlocksMissed(Box<BlockRequest>),
     BlocksChecked(CheckedBlocks),
     /// With the effects of the commits.
     LanesCommitted(Vec<Effect<Completion>>),
@@ -38,6 +41,9 @@ pub enum Completion {
     BlocksPushed(LaneId, Vec<Arc<HashedBlock>>),
     /// From the archive's machine to that of the cuts, which adds them to a cut if it leads.
     ArchiveRecords(Vec<Bytes>),
+    /// To the archive's machine: return the ticket to this machine once the requested bytes are fetched.
+    AwaitArchive(LaneId, Ticket),
+    ArchiveFetched(Ticket),
     /// From a request machine to a lane's.
     Append(Caller, Box<Append>),
     /// To a request machine: the response to an append, which waits for the block's certificate.

@@ -251,8 +251,7 @@ fn replay_registry(
     state_machine.replay_log()?;
     state_machine.commit_blocks(log.get_last_height())?;
     let update = log.get_certificate().map(|certificate| {
-        let reader =
-            Reader { log: log.clone(), certificate: Arc::new(Arc::new(certificate).into()) };
+        let reader = Reader::new(log.clone(), Arc::new(Arc::new(certificate).into()));
         reader.read_registry_update(&state_machine.registry_log, 0)
     });
     Ok((Registry::clone(state_machine.registry_log.registry()), update.transpose()?.flatten()))
@@ -261,7 +260,8 @@ fn replay_registry(
 /// Returns the height before the first block of `log` that names a record which `registry` lacks.
 fn find_registry_limit(log: &LaneLog, lane: LaneId, registry: &Registry) -> Result<Height> {
     let (mut limit, mut start_time) = (log.get_last_height(), 0);
-    for height in (1..=limit).rev() {
+    // Only a node's own image lacks deleted blocks. Its backup has them, and is checked again.
+    for height in (log.get_deleted_height() + 1..=limit).rev() {
         let Some(block) = read_remaining_block(log, height)? else { continue };
         // A lane's own version follows that of its proposals within seconds of activity.
         if height == limit {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use veract_log_store::LaneLog;
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId, Registry, Result, ensure,
@@ -9,6 +10,16 @@ use veract_protocol::{
     merkle::compute_prefix_root,
 };
 use veract_state_machine::{Address, Context, Instant};
+
+/// A peer's request for the blocks under `head` from `first_height` on.
+pub struct BlockRequest {
+    pub requester: NodeId,
+    pub log: LaneLog,
+    pub head: LaneHead,
+    pub first_height: Height,
+    /// How often it has waited for the archive.
+    pub retry_count: u8,
+}
 
 /// The decoded blocks of one packet.
 pub enum ReceivedBlocks {

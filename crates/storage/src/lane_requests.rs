@@ -8,6 +8,7 @@ use veract_state_machine::{Instant, Peer, TaskKind};
 
 use crate::{
     Completion, Context,
+    archive_reads::make_repeatable,
     deferred_steps::DeferredSteps,
     jobs::{JobQueues, MAX_READ_QUEUE_DELAY},
     process_ranking::ProcessRanking,
@@ -73,10 +74,17 @@ impl LaneRequests {
     ) -> usize {
         let shared = self.shared.clone();
         let copy = accepts_committed_state(&request).then(|| Box::new(request.clone()));
+        let archive_copy = (shared.log.get_deleted_height() > 0).then(|| Box::new(request.clone()));
         let mut changes =
             self.tail_changes.take().filter(|held| held.is_current(&shared.state_machine.read()));
         let mut state = StateReader::new(&shared, changes.as_mut().filter(|_| copy.is_some()));
         let step = self.plan_first_step(context, &mut state, caller, request);
+        let step = match archive_copy {
+            Some(request) => {
+                step.map(|step| step.map(|step| make_repeatable(step, request, caller.retry_count)))
+            }
+            None => step,
+        };
         let item_count = state.item_count;
         self.tail_changes = changes;
         let result = step.and_then(|step| match (step, copy) {
@@ -92,6 +100,10 @@ impl LaneRequests {
         });
         caller.report_error(context, result);
         item_count
+    }
+
+    pub fn release_worker(&mut self, kind: TaskKind) {
+        self.jobs.release_worker(kind);
     }
 
     pub fn finish_job(
@@ -233,6 +245,7 @@ impl LaneRequests {
                 self.jobs.push_read(caller, request_size, context.now, job)?
             }
             Step::Validate(job) => self.jobs.push_validation(caller, request_size, job)?,
+            Step::AwaitArchive(_) => unreachable!("the machine takes this step from its job"),
             Step::Append(append) => {
                 context.send_local(self.shared.id, Completion::Append(caller, append))
             }

@@ -2,6 +2,7 @@
 //!
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-log-store` keeps them on disk.
 
+mod archive_reads;
 mod backoff;
 mod clock;
 mod commits;

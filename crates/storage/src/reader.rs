@@ -16,6 +16,8 @@ use crate::registry_log::{RegistryLog, select_update_prefix};
 
 /// One request decodes about this many block bytes at most.
 const MAX_SCANNED_BYTES: usize = 16 << 20;
+/// A scan that lacks a block of the archive also requests this many later ones.
+const PREFETCHED_BLOCK_COUNT: usize = 64;
 pub const MAX_LISTED_CHECKPOINTS: usize = 256;
 
 /// Every store failure is retryable at another replica.
@@ -35,9 +37,15 @@ fn describe_unknown(item: &str, heights: &RangeInclusive<Height>) -> Error {
 pub struct Reader {
     pub log: LaneLog,
     pub certificate: Arc<LaneCertificate>,
+    /// The limits of a page are divided by 2 to this power.
+    pub page_shift: u8,
 }
 
 impl Reader {
+    pub fn new(log: LaneLog, certificate: Arc<LaneCertificate>) -> Self {
+        Self { log, certificate, page_shift: 0 }
+    }
+
     pub fn height(&self) -> Height {
         self.certificate.head().height
     }
@@ -65,7 +73,7 @@ impl Reader {
         }
         let find_heights = |first, last| {
             self.log
-                .find_heights(process, first, last, MAX_BATCH_ITEMS)
+                .find_heights(process, first, last, self.reduce_limit(MAX_BATCH_ITEMS))
                 .map_err(convert_store_error)
         };
         if with_provenance {
@@ -76,8 +84,8 @@ impl Reader {
             })
             .map_err(convert_store_error)?;
         } else {
-            let entries =
-                self.log.read_entries(process, *slots.start(), *slots.end(), TARGET_BATCH_BYTES);
+            let max_bytes = self.reduce_limit(TARGET_BATCH_BYTES);
+            let entries = self.log.read_entries(process, *slots.start(), *slots.end(), max_bytes);
             page.entries = entries.map_err(convert_store_error)?;
         }
         let slot = page.entries.last().map_or(*slots.start(), |entry| entry.slot);
@@ -93,6 +101,7 @@ impl Reader {
     /// end at its log hash. Also returns whether one of them ends in an uncertified block.
     pub fn read_ranges(&self, ranges: &[EntryRange]) -> Result<(Vec<Vec<Entry>>, bool)> {
         let (mut answers, mut byte_count, mut has_uncertified) = (Vec::new(), 0, false);
+        let ranges = ranges.iter().take(self.reduce_limit(ranges.len()));
         for &EntryRange { process, first_slot, last_slot, log_hash } in ranges {
             let heights = self.log.find_heights(process, last_slot, last_slot, 1);
             let last_height = self.ignore_accepted_loss(heights)?.pop();
@@ -101,7 +110,12 @@ impl Reader {
                 answers.push(Vec::new());
                 continue;
             }
-            let entries = self.log.read_entries(process, first_slot, last_slot, TARGET_BATCH_BYTES);
+            let entries = self.log.read_entries(
+                process,
+                first_slot,
+                last_slot,
+                self.reduce_limit(TARGET_BATCH_BYTES),
+            );
             let entries = self.ignore_accepted_loss(entries)?;
             let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
             byte_count += entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>();
@@ -135,13 +149,16 @@ impl Reader {
 
     pub fn read_blocks(&self, heights: RangeInclusive<Height>) -> Result<Option<BlockRange>> {
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
-        for height in self.limit_heights(&heights) {
-            byte_count += blocks
-                .push_mut(self.log.read_block_bytes(height).map_err(convert_store_error)?)
-                .len();
-            if byte_count >= TARGET_BATCH_BYTES {
-                break;
-            }
+        let last_height = self.limit_heights(&heights).last().unwrap_or(0);
+        while let height = (*heights.start()).max(1) + blocks.len() as Height
+            && height <= last_height
+            && byte_count < TARGET_BATCH_BYTES
+        {
+            let run =
+                self.log.read_block_run(height..=last_height, TARGET_BATCH_BYTES - byte_count);
+            let run = run.map_err(convert_store_error)?;
+            byte_count += run.iter().map(Bytes::len).sum::<usize>();
+            blocks.extend(run);
         }
         let proof = self.prove_prefix(&heights, blocks.len()).map_err(convert_store_error)?;
         Ok(proof.map(|proof| BlockRange { blocks, proof }))
@@ -394,8 +411,18 @@ impl Reader {
         mut visit: impl FnMut(&HashedBlock) -> usize,
     ) -> Result<(), StoreError> {
         let (mut scanned_bytes, mut response_bytes) = (0, 0);
-        for height in heights {
-            let block = self.log.read_block(height)?;
+        let mut heights = heights.into_iter().take(self.reduce_limit(MAX_BATCH_ITEMS));
+        while let Some(height) = heights.next() {
+            let block = match self.log.read_block(height) {
+                Err(StoreError::Fetching) if scanned_bytes >= TARGET_BATCH_BYTES => break,
+                Err(StoreError::Fetching) => {
+                    heights
+                        .take(PREFETCHED_BLOCK_COUNT)
+                        .for_each(|height| _ = self.log.read_block_bytes(height));
+                    return Err(StoreError::Fetching);
+                }
+                block => block?,
+            };
             scanned_bytes += block.bytes().len();
             response_bytes += visit(&block);
             if scanned_bytes >= MAX_SCANNED_BYTES || response_bytes >= TARGET_BATCH_BYTES {
@@ -409,7 +436,12 @@ impl Reader {
         &self,
         heights: &RangeInclusive<Height>,
     ) -> impl Iterator<Item = Height> + use<> {
-        ((*heights.start()).max(1)..=self.height().min(*heights.end())).take(MAX_BATCH_ITEMS)
+        let max_count = self.reduce_limit(MAX_BATCH_ITEMS);
+        ((*heights.start()).max(1)..=self.height().min(*heights.end())).take(max_count)
+    }
+
+    fn reduce_limit(&self, limit: usize) -> usize {
+        (limit >> self.page_shift).max(1)
     }
 
     /// Proves the first `count` blocks of `heights`; `None` if `count` is 0.

@@ -7,11 +7,12 @@ use std::sync::Arc;
 use veract_log_store::Store;
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, Parent, Registry, RegistryChange, Result, Signed,
-    Timestamp, ensure, hash_object,
+    Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
+    RegistryChange, Result, Signed, Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
 };
+use veract_replication::get_rollback_tolerance;
 use veract_state_machine::Instant;
 
 use crate::{
@@ -149,17 +150,17 @@ pub fn plan_request(
                 plan_checkpoint(&reader, &registry, signed)
             })))?
         }
-        request => return plan_control_request(request, registry, node.store.clone(), state),
+        request => return plan_control_request(request, registry, node, state),
     })
 }
 
 fn plan_control_request(
     request: Request,
     registry: Arc<Registry>,
-    store: Arc<Store>,
+    node: &SharedNode,
     state: &mut StateReader,
 ) -> Result<Step> {
-    let lane = state.lane.id;
+    let (lane, store) = (state.lane.id, node.store.clone());
     ensure!(
         lane == LaneId::CONTROL,
         Malformed,
@@ -211,9 +212,17 @@ fn plan_control_request(
             })))
         }
         Request::ChangeMembership(command) => {
+            let archive = node.get_archive(&registry).cloned();
             Step::Validate(Validation::Change(Box::new(move || {
-                let change = RegistryChange::Membership(command);
+                let change = RegistryChange::Membership(command.clone());
                 registry.apply_record(&registry.build_record(change.clone()))?;
+                if let (MembershipChange::Remove(id), Some(archive)) = (&command.change, archive)
+                    && registry.get_key(*id, NodeRole::Storage).is_ok()
+                {
+                    let tolerance =
+                        get_rollback_tolerance(registry.get_replicas(LaneId::CUTS).len());
+                    archive.get_status().check_removal(&registry, *id, tolerance)?;
+                }
                 Ok(Append::Registry(change, None).into())
             })))
         }

@@ -70,6 +70,11 @@ impl SharedNode {
     ) -> Result<Arc<SharedLane>> {
         let (log, node_id) = (self.store.open_lane(id), self.identity.node_id);
         let mut state_machine = LaneStateMachine::open(log.clone(), registry, id, node_id)?;
+        if let Some(byte_count) =
+            self.archive.as_ref().and_then(|archive| archive.options.snapshot_bytes)
+        {
+            state_machine.set_snapshot_interval(byte_count);
+        }
         if let Err(error) = state_machine.replay_log() {
             tracing::warn!(lane = %id, %error, "the log cannot be replayed until it is repaired");
         }
@@ -269,7 +274,7 @@ impl SharedLane {
 
     fn get_ungated_reader(&self) -> Option<Reader> {
         let certificate = self.view.lock().certificate.clone()?;
-        Some(Reader { log: self.log.clone(), certificate })
+        Some(Reader::new(self.log.clone(), certificate))
     }
 }
 

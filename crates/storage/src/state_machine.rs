@@ -181,6 +181,11 @@ impl LaneStateMachine {
         result.and(self.replay_log())
     }
 
+    /// Makes a snapshot due after every `byte_count` bytes of blocks, however large the state is.
+    pub fn set_snapshot_interval(&mut self, byte_count: usize) {
+        (self.snapshot_interval_bytes, self.snapshot_bytes_per_item) = (byte_count, 0);
+    }
+
     pub fn is_current(&self) -> bool {
         self.is_current
     }

@@ -1,6 +1,6 @@
 //! The caller of a request, and the steps that remain until its response.
 
-use veract_packets::Response;
+use veract_packets::{Request, Response};
 use veract_protocol::{
     BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneId, RegistryChange, RegistryVersion,
     Result, Signed,
@@ -14,6 +14,8 @@ use crate::reader::Reader;
 pub struct Caller {
     pub address: Address,
     pub request_id: u64,
+    /// How often the request has waited for the archive.
+    pub retry_count: u8,
 }
 
 /// Returns the machine that serves the requests of `peer`.
@@ -58,6 +60,8 @@ pub enum Step {
     /// Run a check whose cost an anonymous caller controls.
     Validate(Validation),
     Append(Box<Append>),
+    /// Start this request again once the archive has fetched what its read has lacked.
+    AwaitArchive(Box<Request>),
 }
 
 impl From<Response> for Step {

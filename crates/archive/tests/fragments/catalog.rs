@@ -125,6 +125,20 @@ fn catalog_of_an_abandoned_log_is_rebuilt_and_its_fragments_stay() {
 }
 
 #[test]
+fn only_an_earlier_version_of_the_same_blocks_is_replaced() {
+    let (store, registry, complete) = create_network();
+    let [earlier, open] = [2, 3].map(|seed| build_version(0, seed, LAYOUT, 500).0);
+    let abandoned =
+        Version { file: ArchiveFile { root: Hash([1; 32]), ..earlier.file }, ..earlier.clone() };
+    complete_version(&store, &registry, &complete);
+    start_version(&store, &open);
+    let catalog = load_catalog(&store, &registry).unwrap();
+    let are_replaced = [&earlier, &open, &abandoned, &complete]
+        .map(|version| catalog.is_replaced_by(version, &complete));
+    assert_eq!(are_replaced, [true, false, false, false]);
+}
+
+#[test]
 fn pages_hold_many_files_and_their_later_versions() {
     let (store, registry, _) = create_network();
     let mut versions = Vec::from_iter((0..300).map(|number| build_version(number, 1, LAYOUT, 1).0));
@@ -133,6 +147,11 @@ fn pages_hold_many_files_and_their_later_versions() {
     versions[130] = build_version(130, 2, LAYOUT, 100).0;
     complete_version(&store, &registry, &versions[130]);
     let catalog = load_catalog(&store, &registry).unwrap();
+    let (disk, lane) = (store.get_archive_disk(), versions[0].file.lane);
+    for height in [1, 10, 11, 1280, 1281, 1305, 2561, 3000, 3001] {
+        let version = catalog.find_version(&disk, lane, height).unwrap();
+        assert_eq!(version.as_ref(), versions.get((height as usize - 1) / 10));
+    }
     assert_eq!(
         (catalog.list_pages().count(), list_complete_versions(&store, &catalog)),
         (3, versions)

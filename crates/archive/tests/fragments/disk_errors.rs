@@ -77,6 +77,37 @@ fn fail_each_call(failure: Failure) {
 }
 
 #[test]
+fn any_call_of_a_compaction_can_fail() {
+    let files = [1, 2, 3].map(|seed| build_version(0, seed, LAYOUT, 3_000));
+    let ids = files.each_ref().map(|(version, _)| FragmentId::new(version, 4));
+    for (failure, failed_index) in [Failure::BeforeEffect, Failure::AfterEffect]
+        .into_iter()
+        .flat_map(|failure| (1..40).map(move |index| (failure, index)))
+    {
+        let disk = FaultyDisk::new(MemoryDisk::new(failed_index));
+        let fragments = FragmentStore::new(disk.open_store().unwrap().get_archive_disk());
+        for (version, encoded) in &files {
+            fragments.put_fragment(version, &encoded.get_fragment(4).unwrap()).unwrap();
+        }
+        let (mut call_count, used_bytes) = (0, disk.inner.get_used_bytes());
+        disk.set_rule(move |_, _| {
+            call_count += 1;
+            (call_count == failed_index).then_some(failure)
+        });
+        let result = fragments.delete_fragments(ids[0].file.page(), || Ok(vec![ids[0]]));
+        if failed_index == 39 {
+            assert!(result == Ok(1) && disk.inner.get_used_bytes() < used_bytes - 1_000);
+        }
+        disk.inner.simulate_power_loss();
+        let fragments = FragmentStore::new(open_store(&disk.inner).get_archive_disk());
+        assert!(
+            ids[1..].iter().all(|id| fragments.confirm_fragment(*id).unwrap()),
+            "call {failed_index}"
+        );
+    }
+}
+
+#[test]
 fn any_call_of_the_archive_can_fail_without_effect() {
     fail_each_call(Failure::BeforeEffect);
 }

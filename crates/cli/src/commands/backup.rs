@@ -1,5 +1,6 @@
 //! `veract backup`.
 
+mod archived_blocks;
 mod base;
 mod checkpoints;
 mod completeness;
@@ -25,6 +26,7 @@ use veract_log_store::{
 use veract_node::REFILL_MARKER_NAME;
 use veract_protocol::{LaneId, NetworkId, PublicKey, Registry};
 
+use self::archived_blocks::BlockFetcher;
 use self::base::read_base_ends;
 use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};
 use self::completeness::Requirements;
@@ -93,11 +95,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     }
 
     let destination: Arc<dyn Disk> = Arc::new(destination);
+    let mut fetcher = BlockFetcher::new(&registry);
     let CopySummary { mut heights, written_bytes } = copy_store_with_optional_lanes(
         source,
         destination.clone(),
         network_id,
         &unreplicated_lanes,
+        &mut |lane, heights| fetcher.fetch_blocks(lane, heights),
     )
     .map_err(|error| describe_copy_error(error, data_directory, &output_directory))?;
     let image = open_image(destination.clone(), &output_directory, network_id)?;

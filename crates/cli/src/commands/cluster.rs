@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use veract_cluster::{Cluster, Layout, NodeState};
+use veract_config::NodeConfig;
 use veract_protocol::{NetworkId, NodeRole};
 
 use crate::failure::{Classify, CommandResult};
@@ -58,6 +59,10 @@ struct LayoutArguments {
     /// Most slots between a process's checkpoints in a new cluster [default: 20000]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     checkpoint_slots: Option<u64>,
+    /// On ten or more storage nodes, delete the full copies of blocks that have been in the archive for
+    /// this long. The cluster keeps the value, and a running node applies it when it restarts [default: never]
+    #[arg(long, value_name = "SECONDS")]
+    archive_delay: Option<u32>,
 }
 
 impl LayoutArguments {
@@ -97,6 +102,11 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     match command {
         Command::Up(layout) => {
             warn_about_ignored_layout(&cluster, &layout, output);
+            for node in cluster.nodes().iter().filter(|_| layout.archive_delay.is_some()) {
+                NodeConfig::edit_settings(&node.config, |settings| {
+                    settings.archive_delay_seconds = layout.archive_delay
+                })?;
+            }
             cluster.start_all_nodes()?;
             cluster.wait_until_ready(timeout)?;
             print_status(&cluster, output);

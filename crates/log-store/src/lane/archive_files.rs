@@ -3,14 +3,14 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use veract_protocol::{Hash, HashedBlock, Height, LaneId};
+use veract_protocol::{Hash, HashedBlock, Height};
 
 use super::LaneLog;
 use super::proofs::StoredTree;
 use super::sealing::compute_nodes;
 use super::tree::get_peaks;
+use crate::archive_reader::ArchiveFile;
 use crate::disk::{MemoryDisk, Placement};
 use crate::error::{Result, StoreError, create_damage_error};
 use crate::files::Files;
@@ -18,16 +18,6 @@ use crate::segment::{IndexedBlock, Segment, SegmentBuilder};
 
 /// The name of a file on a disk in memory.
 const SCRATCH_NAME: &str = "file";
-
-/// The blocks of one file of the archive.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ArchiveFile {
-    pub lane: LaneId,
-    pub first_height: Height,
-    pub last_height: Height,
-    /// The lane's root at `last_height`.
-    pub root: Hash,
-}
 
 fn decode_block(bytes: Bytes) -> io::Result<Arc<IndexedBlock>> {
     Ok(Arc::new(IndexedBlock::new(&HashedBlock::decode(bytes).map_err(create_damage_error)?)))
@@ -72,15 +62,10 @@ impl LaneLog {
 
     /// Returns the bytes of a file with the committed blocks of `file`. They differ between nodes. Blocking.
     pub fn build_archive_file(&self, file: &ArchiveFile) -> Result<Vec<u8>> {
-        let (mut blocks, mut height) = (Vec::new(), file.first_height);
-        while height <= file.last_height {
-            for bytes in self.read_block_run(height..=file.last_height, usize::MAX)? {
-                blocks.push(decode_block(bytes)?);
-                height += 1;
-            }
-        }
+        let roots = self.read_file_roots(file)?;
+        let blocks = self.read_indexed_blocks(file.first_height..=file.last_height)?;
         let (nodes, scratch) =
-            (self.compute_file_nodes(file, &blocks)?, self.create_scratch_files());
+            (compute_file_nodes(file, roots, &blocks)?, self.create_scratch_files());
         let writer = scratch.create_writer(SCRATCH_NAME, Placement::Primary)?;
         SegmentBuilder::new(0, &blocks).write_archive_file(
             writer,
@@ -94,6 +79,7 @@ impl LaneLog {
     /// Checks that `bytes` hold the blocks of `file`, which this log has, and all that is derived
     /// from them. Blocking.
     pub fn verify_archive_file(&self, file: &ArchiveFile, bytes: Bytes) -> Result<()> {
+        let roots = self.read_file_roots(file)?;
         let scratch = self.create_scratch_files();
         let content = scratch.disk.create_file(SCRATCH_NAME, Placement::Primary)?;
         content.write_at(0, &bytes)?;
@@ -107,28 +93,34 @@ impl LaneLog {
         let read_block = |height| decode_block(cursor.read_block(height)?);
         let blocks: Vec<_> =
             (file.first_height..=file.last_height).map(read_block).collect::<io::Result<_>>()?;
-        let nodes = self.compute_file_nodes(file, &blocks)?;
+        let nodes = compute_file_nodes(file, roots, &blocks)?;
         Ok(SegmentBuilder::new(0, &blocks).check_archive_file(&segment, &nodes)?)
     }
 
-    /// Fails unless `blocks` lead from this log's earlier blocks to the root of `file`, and to its own.
-    fn compute_file_nodes(
-        &self,
-        file: &ArchiveFile,
-        blocks: &[Arc<IndexedBlock>],
-    ) -> Result<Vec<Hash>> {
-        let heights = file.first_height..=file.last_height;
-        let mismatch = StoreError::RepairMismatch { lane: file.lane, heights: heights.clone() };
-        if heights.is_empty() || !blocks.iter().map(|block| block.height).eq(heights) {
-            return Err(mismatch);
-        }
-        let (root, nodes) =
-            compute_nodes(get_peaks(&StoredTree(self), file.first_height - 1)?, blocks);
-        let is_match = root == file.root && root == self.get_root(file.last_height)?;
-        is_match.then_some(nodes).ok_or(mismatch)
+    /// Returns the peaks before `file` and the root at its end. They precede the costly steps, which
+    /// a miss in the archive would repeat.
+    fn read_file_roots(&self, file: &ArchiveFile) -> Result<(Vec<Hash>, Hash)> {
+        let peaks = get_peaks(&StoredTree(self), file.first_height.saturating_sub(1))?;
+        Ok((peaks, self.get_root(file.last_height)?))
     }
 
     fn create_scratch_files(&self) -> Files {
         Files::new(Arc::new(MemoryDisk::new(0)), self.0.shared.files.network_id)
     }
+}
+
+/// Fails unless `blocks` lead from the log's `peaks` to the root of `file`, and to the log's own.
+fn compute_file_nodes(
+    file: &ArchiveFile,
+    (peaks, own_root): (Vec<Hash>, Hash),
+    blocks: &[Arc<IndexedBlock>],
+) -> Result<Vec<Hash>> {
+    let heights = file.first_height.max(1)..=file.last_height;
+    let mismatch = StoreError::RepairMismatch { lane: file.lane, heights: heights.clone() };
+    if heights.is_empty() || !blocks.iter().map(|block| block.height).eq(heights) {
+        return Err(mismatch);
+    }
+    let (root, nodes) = compute_nodes(peaks, blocks);
+    let is_match = root == file.root && root == own_root;
+    is_match.then_some(nodes).ok_or(mismatch)
 }

@@ -45,6 +45,10 @@ impl LaneLog {
         let segment_number = state.manifest.find_segment(first_height);
         let mut heights = first_height..=*state.manifest.get_heights(segment_number).end();
         drop(state);
+        if segment_number < self.count_deleted_segments() {
+            return self
+                .read_archived_blocks(first_height..=last_height.min(*heights.end()), max_bytes);
+        }
         let result = self.read_segment(segment_number, |segment| {
             let mut cursor = segment.create_cursor();
             while let Some(height) = heights.next()

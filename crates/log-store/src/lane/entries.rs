@@ -12,6 +12,9 @@ use crate::index::{Run, join_fields};
 use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
 use crate::segment::{IndexedBlock, Segment, SegmentCursor};
 
+/// A read of the archive prefetches at most one frame for this many bytes of its limit.
+const MIN_BYTES_PER_FRAME: usize = 4 << 10;
+
 /// Where an entry's encoding starts.
 enum EntryLocation<'a, 'b> {
     Sealed { segment: &'a Segment, cursor: &'b mut SegmentCursor<'a>, stream_offset: u32 },
@@ -36,7 +39,7 @@ impl EntryLocation<'_, '_> {
 
 impl LaneLog {
     /// Returns the stored entries of `process` in `first_slot..=last_slot`, in slot order. Stops
-    /// after the entry with which their encoded size reaches `max_bytes`. With
+    /// after the entry with which their encoded size reaches `max_bytes`, or earlier in the archive. With
     /// [`Self::list_unindexed_losses`], a first slot that is not found is an error. Blocking.
     pub fn read_entries(
         &self,
@@ -46,7 +49,8 @@ impl LaneLog {
         max_bytes: usize,
     ) -> Result<Vec<Entry>> {
         let (mut entries, mut total_bytes) = (Vec::new(), 0);
-        self.visit_entries(process, first_slot..=last_slot, |slot, location| {
+        let prefetch_count = max_bytes / MIN_BYTES_PER_FRAME;
+        self.visit_entries(process, first_slot..=last_slot, prefetch_count, |slot, location| {
             let entry = location.read_entry()?;
             if entry.slot != slot || entry.process() != process {
                 let cause = format!("index maps slot {slot} of process {process} to another entry");
@@ -69,7 +73,7 @@ impl LaneLog {
         max_count: usize,
     ) -> Result<Vec<Height>> {
         let mut heights = Vec::new();
-        self.visit_entries(process, first_slot..=last_slot, |_, location| {
+        self.visit_entries(process, first_slot..=last_slot, max_count, |_, location| {
             let height = location.get_height();
             if heights.last() != Some(&height) && max_count > 0 {
                 heights.push(height);
@@ -103,11 +107,13 @@ impl LaneLog {
     }
 
     /// Calls `visit` for each entry in slot order, while it returns `true`. It ends before a slot that
-    /// may be in a loss without index rows, and fails if that is the first.
+    /// may be in a loss without index rows, and fails if that is the first. In the archive it requests
+    /// about `prefetch_count` frames before it needs them.
     fn visit_entries(
         &self,
         process: ProcessId,
         slots: RangeInclusive<Slot>,
+        prefetch_count: usize,
         mut visit: impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
     ) -> Result<()> {
         let state = self.0.state.read();
@@ -128,7 +134,7 @@ impl LaneLog {
             visit(slot, location)
         };
         let runs = index.as_ref().map_or(&[][..], |index| &index.runs);
-        if self.visit_sealed(runs, segment_count, process, &slots, &mut visit)? {
+        if self.visit_sealed(runs, segment_count, (process, &slots), prefetch_count, &mut visit)? {
             visit_unsealed(&tail_blocks, process, &slots, &mut visit)?;
         }
         let lost_range = lost_ranges.iter().rfind(|heights| *heights.end() < later_height);
@@ -143,19 +149,39 @@ impl LaneLog {
         &self,
         runs: &[Arc<Run>],
         segment_count: u32,
-        process: ProcessId,
-        slots: &RangeInclusive<Slot>,
+        (process, slots): (ProcessId, &RangeInclusive<Slot>),
+        prefetch_count: usize,
         visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
     ) -> Result<bool> {
+        let deleted_count = self.count_deleted_segments().min(segment_count);
+        let mut is_stopped = false;
+        let mut visit_archived =
+            |segment: &Segment, row: &SlotRangeRow, slots: &RangeInclusive<Slot>| {
+                let mut visit = |slot, location: EntryLocation| {
+                    visit(slot, location).inspect(|continues| is_stopped = !continues)
+                };
+                visit_slot_range(segment, row, slots, &mut visit).map(|_| !is_stopped)
+            };
+        if !self.visit_archived_rows(
+            runs,
+            deleted_count,
+            (process, slots),
+            prefetch_count,
+            &mut visit_archived,
+        )? {
+            return Ok(false);
+        }
         let key: [u8; 32] = join_fields(&[&process.0, &slots.start().to_be_bytes()]);
-        for run in runs {
+        for run in runs.iter().filter(|run| run.sources.end > deleted_count) {
             for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
                 let row = SlotRangeRow::decode(&self.check_index(row)?);
                 if row.segment_number >= segment_count {
                     return Ok(true);
                 }
                 let visit_row = |segment: &Segment| visit_slot_range(segment, &row, slots, visit);
-                if !self.read_segment(row.segment_number, visit_row)? {
+                if row.segment_number >= deleted_count
+                    && !self.read_segment(row.segment_number, visit_row)?
+                {
                     return Ok(false);
                 }
             }

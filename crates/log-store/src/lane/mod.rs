@@ -2,6 +2,7 @@
 
 mod accepted_losses;
 mod archive_files;
+mod archived;
 mod blocks;
 mod boundary_nodes;
 mod entries;
@@ -32,7 +33,8 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId};
 
 use self::accepted_losses::LossRecord;
-pub use self::archive_files::ArchiveFile;
+pub(crate) use self::archived::ArchivedPrefix;
+use self::archived::ArchivedState;
 pub(crate) use self::blocks::scan_recent_segments;
 use self::manifest::get_lane_path;
 pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};
@@ -40,8 +42,11 @@ pub(crate) use self::operation::Operation;
 pub use self::outline::LaneOutline;
 use self::repair::SegmentDamage;
 use self::scrub::ScrubCursor;
+pub(crate) use self::sealing::compute_nodes;
 pub(crate) use self::state::LaneState;
 pub use self::tree::NodePosition;
+pub(crate) use self::tree::{count_nodes, get_peaks, locate_node};
+use crate::archive_reader::ArchiveAccess;
 use crate::cache::Cache;
 use crate::disk::Placement;
 use crate::error::Result;
@@ -61,6 +66,7 @@ pub(crate) struct SharedResources {
     pub options: StoreOptions,
     pub wal: Wal,
     pub page_cache: Arc<PageCache>,
+    pub archive: ArchiveAccess,
     /// The committed, unsealed blocks of all lanes, as of the last sync or maintenance task.
     pub backlog_bytes: AtomicU64,
     /// The lanes that have been opened.
@@ -75,6 +81,7 @@ impl SharedResources {
     pub fn new(files: Files, options: StoreOptions, wal: Wal) -> Self {
         Self {
             page_cache: Arc::new(PageCache::new(options.read_cache_bytes)),
+            archive: ArchiveAccess::new(),
             backlog_bytes: AtomicU64::new(0),
             lane_count: AtomicU64::new(0),
             open_segments: Cache::new(MAX_OPEN_SEGMENT_COUNT, 1),
@@ -99,6 +106,7 @@ struct Lane {
     /// Never held during I/O.
     state: RwLock<LaneState>,
     index: Index,
+    archived: ArchivedState,
     damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
     /// Merkle nodes of the segments whose loss is accepted.
     retained_nodes: Mutex<BTreeMap<NodePosition, Hash>>,
@@ -124,6 +132,7 @@ impl LaneLog {
             index: Index::new(&shared.files, &shared.page_cache, index_directory),
             shared,
             state: RwLock::new(state),
+            archived: ArchivedState::default(),
             damaged_segments: Mutex::default(),
             retained_nodes: Mutex::default(),
             saved_losses: Mutex::default(),
@@ -232,10 +241,11 @@ impl LaneLog {
     pub(crate) fn add_statistics(&self, statistics: &mut StoreStatistics) {
         statistics.index_bytes += self.0.index.get_stored_bytes();
         statistics.damaged_segment_count += self.0.damaged_segments.lock().len() as u64;
+        let deleted_bytes = self.get_archived_prefix().deleted_bytes;
         let LaneState { manifest, tail, .. } = &*self.0.state.read();
         statistics.segment_count += u64::from(manifest.get_segment_count());
         statistics.sealed_entry_count += manifest.entry_count;
-        statistics.segment_bytes += manifest.stored_bytes;
+        statistics.segment_bytes += manifest.stored_bytes.saturating_sub(deleted_bytes);
         statistics.unsealed_bytes += tail.count_bytes(tail.get_block_count());
         statistics.entry_count +=
             manifest.entry_count + tail.count_entries(tail.get_block_count()) as u64;

@@ -29,6 +29,9 @@ impl NodeSource for StoredTree<'_> {
         if let Some(node) = log.0.retained_nodes.lock().get(&(level, index)) {
             return Ok(*node);
         }
+        if segment_number < log.count_deleted_segments() {
+            return log.read_archived_node(level, index);
+        }
         let node_index = node_number - count_nodes(first_height - 1);
         log.read_segment(segment_number, |segment| segment.create_cursor().read_node(node_index))
     }

@@ -71,7 +71,8 @@ impl LaneLog {
 
     /// Opens each segment, and records those that are lost.
     pub(crate) fn find_lost_segments(&self) -> Result<()> {
-        for segment_number in 0..self.get_manifest().get_segment_count() {
+        for segment_number in self.count_deleted_segments()..self.get_manifest().get_segment_count()
+        {
             let error = match self.open_segment(segment_number) {
                 Ok(_) => continue,
                 Err(error) if is_unreadable(&error) => self.report_damage(segment_number, &error),
@@ -120,6 +121,10 @@ impl LaneLog {
             Err(error) => return error.into(),
         };
         let mut segments = self.0.damaged_segments.lock();
+        if segment_number < self.count_deleted_segments() {
+            // The read has raced with the deletion.
+            return self.report_archive_miss();
+        }
         let is_current = generation == self.0.segment_generation.load(Ordering::Acquire);
         let Some(unreadable_heights) = damage.filter(|_| is_current) else {
             // The failed read used a file that has been replaced since.
@@ -198,6 +203,9 @@ impl LaneLog {
         &self,
         segment_number: u32,
     ) -> Result<Vec<Arc<IndexedBlock>>> {
+        if segment_number < self.count_deleted_segments() {
+            return self.read_indexed_blocks(self.get_manifest().get_heights(segment_number));
+        }
         let mut blocks = (self.0.damaged_segments.lock().get(&segment_number))
             .map_or_else(BTreeMap::new, |damage| damage.replacements.clone());
         let heights = self.get_manifest().get_heights(segment_number);

@@ -22,6 +22,12 @@ impl LaneLog {
         let Some(mut cursor) = self.0.maintenance.try_lock() else { return Ok(()) };
         let (manifest, mut remaining_bytes) = (self.get_manifest(), max_bytes);
         self.0.index.scrub(max_bytes / 8)?;
+        if cursor.segment_number < self.count_deleted_segments() {
+            *cursor = ScrubCursor {
+                segment_number: self.count_deleted_segments(),
+                ..ScrubCursor::default()
+            };
+        }
         while cursor.segment_number < manifest.get_segment_count() {
             let number = cursor.segment_number;
             let is_file_lost =
@@ -43,6 +49,7 @@ impl LaneLog {
             *cursor = ScrubCursor { segment_number: number + 1, ..ScrubCursor::default() };
         }
         *cursor = ScrubCursor::default();
+        self.scrub_archived_prefix()?;
         let pending_manifest = self.0.pending_manifest.lock().clone();
         pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id)
     }

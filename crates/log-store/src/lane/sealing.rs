@@ -50,6 +50,7 @@ impl LaneLog {
             Ok(()) | Err(StoreError::Corrupt { .. } | StoreError::RepairMismatch { .. }) => {
                 Ok(true)
             }
+            Err(StoreError::Fetching | StoreError::Archived { .. }) => Ok(false),
             Err(error) => Err(error),
         }
     }
@@ -204,7 +205,7 @@ impl LaneLog {
 }
 
 /// Returns the root after `blocks` and the nodes that they complete, given the peaks before them.
-pub(super) fn compute_nodes(peaks: Vec<Hash>, blocks: &[Arc<IndexedBlock>]) -> (Hash, Vec<Hash>) {
+pub(crate) fn compute_nodes(peaks: Vec<Hash>, blocks: &[Arc<IndexedBlock>]) -> (Hash, Vec<Hash>) {
     let mut tree = ResidentTree::new(blocks[0].height - 1, peaks);
     blocks.iter().for_each(|block| tree.append(block.hash));
     tree.into_root_and_nodes()

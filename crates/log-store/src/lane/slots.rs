@@ -71,6 +71,11 @@ impl LaneLog {
         let segment_count = state.manifest.get_segment_count();
         let segment_number = state.manifest.find_segment(height);
         drop(state);
+        if segment_number < self.count_deleted_segments() {
+            return self.read_archived_entries(process, height, |segment, row| {
+                read_row_entries(segment, row, height)
+            });
+        }
         let mut entries = Vec::new();
         for run in self.get_index_view(segment_count)?.runs.iter().rev() {
             let mut is_segment_reached = false;

@@ -1,5 +1,7 @@
 //! One opaque snapshot per lane of state that was derived from its blocks.
 
+use std::sync::atomic::Ordering;
+
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use veract_protocol::{Hash, Height, get_encoded_size};
@@ -48,6 +50,7 @@ impl LaneLog {
         let name = get_lane_path(self.0.id, SNAPSHOT_NAME);
         let previous_file = files.disk.open_file(&name);
         files.write_value(&name, SNAPSHOT_FORMAT, body)?;
+        self.0.archived.snapshot_height.store(height, Ordering::Relaxed);
         previous_file.into_iter().for_each(|file| files.removed.add_file(file));
         Ok(())
     }
@@ -69,6 +72,10 @@ impl LaneLog {
             return Ok(None);
         };
         let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
+        self.0
+            .archived
+            .snapshot_height
+            .store(if is_current { height } else { 0 }, Ordering::Relaxed);
         Ok(is_current.then(|| (height, bytes.into())))
     }
 }

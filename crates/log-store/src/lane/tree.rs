@@ -13,12 +13,12 @@ use veract_protocol::{Hash, Height};
 pub type NodePosition = (u32, u64);
 
 /// Returns the number of complete subtrees over the first `height` blocks.
-pub(super) fn count_nodes(height: Height) -> u64 {
+pub(crate) fn count_nodes(height: Height) -> u64 {
     2 * height - u64::from(height.count_ones())
 }
 
 /// Returns the height of the block that completes a node, and the node's number.
-pub(super) fn locate_node(level: u32, index: u64) -> (Height, u64) {
+pub(crate) fn locate_node(level: u32, index: u64) -> (Height, u64) {
     let height = (index + 1) << level;
     (height, count_nodes(height - 1) + u64::from(level))
 }
@@ -30,7 +30,7 @@ pub(super) fn list_peak_positions(height: Height) -> impl Iterator<Item = NodePo
 }
 
 /// Returns the roots of the subtrees of [`list_peak_positions`].
-pub(super) fn get_peaks<T: NodeSource>(tree: &T, height: Height) -> Result<Vec<Hash>, T::Error> {
+pub(crate) fn get_peaks<T: NodeSource>(tree: &T, height: Height) -> Result<Vec<Hash>, T::Error> {
     list_peak_positions(height).map(|(level, index)| tree.get_node(level, index)).collect()
 }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use veract_protocol::{CompactEntry, Entry, Hash, Height};
+use veract_protocol::{CompactEntry, Entry, Hash, Height, ProcessId};
 
 use super::process_directory::ProcessDirectory;
 use super::tables::SlotRangeRow;
@@ -78,10 +78,59 @@ impl Segment {
         Ok(Self { file, footer, extension: Some(extension), directory: Some(directory) })
     }
 
+    /// Returns the file offsets of the frames with `stream_range`.
+    pub fn locate_frames(&self, stream_range: Range<u32>) -> Range<u64> {
+        let SegmentFooter { frame_bytes, frame_offsets, .. } = &self.footer;
+        let get_offset = |index: u32| {
+            u64::from(*frame_offsets.get(index as usize).or(frame_offsets.last()).unwrap_or(&0))
+        };
+        get_offset(stream_range.start / frame_bytes)
+            ..get_offset(stream_range.end.div_ceil(*frame_bytes))
+    }
+
+    /// Returns the stream offsets of blocks of this segment.
+    pub fn locate_blocks(&self, heights: RangeInclusive<Height>) -> Range<u32> {
+        let get_offset = |height: Height| {
+            self.footer.block_offsets[(height - self.footer.first_height) as usize]
+        };
+        get_offset(*heights.start())..get_offset(heights.end() + 1)
+    }
+
+    /// Returns the stream offsets of the postings at `indexes` in `row`.
+    pub fn locate_postings(&self, row: &SlotRangeRow, indexes: Range<u32>) -> Range<u32> {
+        let blocks_end = self.footer.block_offsets[self.footer.block_offsets.len() - 1];
+        let canonical_size =
+            self.extension.as_ref().map_or(blocks_end, |extension| extension.canonical_size);
+        let offset = row.postings_offset.wrapping_sub(canonical_size).wrapping_add(blocks_end);
+        offset.wrapping_add(indexes.start * POSTING_BYTES)
+            ..offset.wrapping_add(indexes.end * POSTING_BYTES)
+    }
+
+    /// Returns the stream offsets of the Merkle nodes within 64 KiB of the one at `node_index`.
+    pub fn locate_nearby_nodes(&self, node_index: u64) -> Range<u32> {
+        const DISTANCE_BYTES: u32 = 64 << 10;
+        let offset = node_index as u32 * NODE_BYTES;
+        let start = self.footer.nodes_offset;
+        start + offset.saturating_sub(DISTANCE_BYTES)..start + offset + DISTANCE_BYTES
+    }
+
+    /// Returns the rows of `process` in a file of the archive, in slot order.
+    pub fn find_process_rows(&self, process: ProcessId) -> io::Result<Vec<SlotRangeRow>> {
+        let Some(directory) = &self.directory else { return Ok(Vec::new()) };
+        let (mut cursor, mut rows) = (self.create_cursor(), Vec::new());
+        for stream_offset in directory.list_candidate_offsets(process) {
+            let row = SlotRangeRow::decode(&cursor.read_value(stream_offset)?);
+            if row.process > process {
+                break;
+            }
+            rows.extend((row.process == process).then_some(row));
+        }
+        Ok(rows)
+    }
+
     /// Returns the length of a block of this segment.
     pub fn get_block_length(&self, height: Height) -> usize {
-        let offsets = &self.footer.block_offsets[(height - self.footer.first_height) as usize..];
-        (offsets[1] - offsets[0]) as usize
+        self.locate_blocks(height..=height).len()
     }
 
     pub fn create_cursor(&self) -> SegmentCursor<'_> {
@@ -148,12 +197,7 @@ impl SegmentCursor<'_> {
 
     /// Returns the stream offset of the entry at `index` in `row`.
     pub fn read_posting(&mut self, row: &SlotRangeRow, index: u32) -> io::Result<u32> {
-        let Segment { footer, extension, .. } = self.segment;
-        let blocks_end = footer.block_offsets[footer.block_offsets.len() - 1];
-        let canonical_size =
-            extension.as_ref().map_or(blocks_end, |extension| extension.canonical_size);
-        let offset = row.postings_offset.wrapping_sub(canonical_size);
-        self.read_value(offset.wrapping_add(blocks_end + index * POSTING_BYTES))
+        self.read_value(self.segment.locate_postings(row, index..index + 1).start)
     }
 
     pub fn read_entry(&mut self, stream_offset: u32) -> io::Result<Entry> {

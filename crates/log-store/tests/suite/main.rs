@@ -1,5 +1,6 @@
 //! Tests of the store through its public API, against an in-memory model.
 
+mod archived;
 mod backlog;
 mod backup;
 mod collection;

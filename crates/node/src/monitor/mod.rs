@@ -137,6 +137,7 @@ fn build_archive_report(archive: &Archive) -> ArchiveReport {
         missing_fragment_count: status.missing_fragment_count,
         fragment_bytes: status.fragment_bytes,
         spare_fragment_count: status.spare_fragment_count,
+        has_deleted_segments: status.has_deleted_segments,
     }
 }
 

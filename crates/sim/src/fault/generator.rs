@@ -123,7 +123,9 @@ impl FaultGenerator {
         let mut suspects = self.corrupted.clone();
         for (id, node) in world.nodes.iter_mut().filter(|(_, node)| node.is_rolled_back) {
             let version = node.process.as_ref().map(|process| process.registry.version());
+            let deletes = node.archive.as_ref().filter(|archive| archive.options.delay.is_some());
             node.is_rolled_back = node.find_unready_reason().is_some()
+                || deletes.is_some_and(|archive| !archive.get_status().is_ready)
                 || version != Some(world.oracle.registry().version());
             suspects.extend(node.is_rolled_back.then_some(*id));
         }

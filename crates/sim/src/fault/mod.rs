@@ -279,8 +279,8 @@ impl World {
     fn damage_disk(&mut self, id: NodeId, damage: DiskDamage) {
         self.crash_node(id, true);
         let bit_count = self.random.random_range(1..=8);
-        let node = self.get_node_mut(id);
-        (node.is_rolled_back, node.has_had_damage) = (true, true);
+        let (now, node) = (self.now, self.get_node_mut(id));
+        (node.is_rolled_back, node.damaged_at) = (true, Some(now));
         node.voted_heights.clear();
         match damage {
             DiskDamage::Empty => node.disk.restore_snapshot(&DiskSnapshot::default()),

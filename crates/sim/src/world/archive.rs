@@ -7,22 +7,26 @@ use veract_archive::{
     Archive, ArchiveRecord, ArchiveStatus, EncodedFile, FileId, FragmentId, Holders,
     StartedVersion, Version, get_failure_tolerance,
 };
-use veract_log_store::Disk;
-use veract_protocol::{HashedBlock, LaneId, NodeId, Record, decode};
+use veract_log_store::{Disk, MemoryDisk, StoreError};
+use veract_protocol::{HashedBlock, Height, LaneId, MILLISECOND, NodeId, Record, decode};
 
-use super::World;
+use super::{World, archive_deletion::READ_TIMEOUT};
 
 /// The archive according to the certified records.
 #[derive(Default)]
 pub struct ArchiveHistory {
     pub open_versions: BTreeMap<FileId, StartedVersion>,
     pub complete_versions: BTreeMap<FileId, Version>,
+    /// The versions that were complete earlier.
+    pub replaced_versions: Vec<Version>,
+    /// Each node's deleted height of each lane, as of its last deletion.
+    pub(super) deleted_heights: BTreeMap<(NodeId, LaneId), Height>,
     block_count: usize,
 }
 
 impl World {
     pub fn get_archive(&self, node: NodeId) -> Option<&Arc<Archive>> {
-        self.nodes[&node].process.as_ref()?.archive.as_ref()
+        self.nodes[&node].process.as_ref().and(self.nodes[&node].archive.as_ref())
     }
 
     pub fn get_archive_status(&self, node: NodeId) -> ArchiveStatus {
@@ -31,29 +35,37 @@ impl World {
 
     /// Damages a file of `node` whose name contains `name_filter`, and returns its name.
     pub fn flip_random_bit(&mut self, node: NodeId, name_filter: &str) -> String {
-        let node = self.get_node_mut(node);
-        node.has_had_damage = true;
-        node.disk.flip_random_bit(name_filter).expect("a file matches")
+        self.get_damaged_disk(node).flip_random_bit(name_filter).expect("a file matches")
+    }
+
+    pub fn remove_file(&mut self, node: NodeId, name: &str) {
+        self.get_damaged_disk(node).remove_file(name).expect("the disk works");
+    }
+
+    fn get_damaged_disk(&mut self, node: NodeId) -> &MemoryDisk {
+        let (now, node) = (self.now, self.get_node_mut(node));
+        node.damaged_at = Some(now);
+        &node.disk
     }
 
     /// Removes the archive's files from the disk of `node`, as a restore does.
     pub fn erase_archive(&mut self, node: NodeId) {
-        let lanes = self.layout.parameters.lanes().map(|lane| format!("archive/lane-{lane}"));
-        let node = self.get_node_mut(node);
-        node.has_had_damage = true;
+        let parameters = self.layout.parameters;
+        let lanes = parameters.lanes().map(|lane| format!("archive/lane-{lane}"));
         for directory in lanes.chain(["archive".to_owned()]) {
-            for name in node.disk.list_files(&directory).expect("a list never fails") {
-                node.disk.remove_file(&format!("{directory}/{name}")).expect("the disk works");
+            for name in self.nodes[&node].disk.list_files(&directory).expect("a list never fails") {
+                self.remove_file(node, &format!("{directory}/{name}"));
             }
         }
     }
 
-    /// Returns the fragment that the running `node` should have of `version`, if it is intact.
+    /// Returns the fragment that `node` should have of `version`, if it is intact.
     pub fn read_fragment(&self, node: NodeId, version: &Version) -> Option<(u16, Vec<u8>)> {
         let index = Holders::from_registry(self.oracle.registry(), version.layout)
             .get_index(node, version.number)?;
         let (id, chunks) = (FragmentId::new(version, index), 0..version.chunk_count());
-        let chunks = self.get_archive(node)?.fragments.read_chunks(id, chunks).ok()??;
+        let chunks =
+            self.nodes[&node].archive.as_ref()?.fragments.read_chunks(id, chunks).ok()??;
         Some((index, chunks.bytes.into()))
     }
 
@@ -102,10 +114,10 @@ impl World {
             started.version.clone(),
             &registry.get_replica_sets(LaneId::CUTS)[membership as usize],
         );
-        // A node that is down, or whose disk has been damaged, is one of the tolerated failures.
+        // A signer whose disk has been damaged is one of the tolerated failures.
         let is_holder = |node: &&NodeId| {
             let has_signed = proof.signatures.iter().any(|(signer, _)| signer == *node);
-            let is_exempt = self.nodes[node].has_had_damage || self.nodes[node].process.is_none();
+            let is_exempt = self.nodes[node].damaged_at.is_some();
             has_signed && is_exempt || self.read_fragment(**node, &version).is_some()
         };
         assert!(
@@ -114,7 +126,9 @@ impl World {
             "P1: {version:?} is complete, and a majority may lack the fragments to reconstruct it"
         );
         self.archive.open_versions.remove(&proof.id);
-        self.archive.complete_versions.insert(proof.id, version);
+        self.archive
+            .replaced_versions
+            .extend(self.archive.complete_versions.insert(proof.id, version));
         self.add_count("sim_complete_versions", 1);
     }
 
@@ -161,7 +175,8 @@ impl World {
     pub(super) fn reconstruct_archive(&mut self) {
         let mut members = self.oracle.registry().get_replicas(LaneId::CUTS).to_vec();
         let mut last_heights = BTreeMap::new();
-        for version in Vec::from_iter(self.archive.complete_versions.values().cloned()) {
+        for id in Vec::from_iter(self.archive.complete_versions.keys().copied()) {
+            let version = self.archive.complete_versions[&id].clone();
             let file = version.file;
             let previous_height = last_heights.insert(file.lane, file.last_height).unwrap_or(0);
             assert_eq!(
@@ -179,10 +194,16 @@ impl World {
             // The oracle has compared this node's log with the history.
             let store =
                 self.nodes[&members[0]].process.as_ref().and_then(|process| process.store.as_ref());
-            let result = store
-                .expect("every member runs")
-                .open_lane(file.lane)
-                .verify_archive_file(&file, bytes);
+            let log = store.expect("every member runs").open_lane(file.lane);
+            let mut result = log.verify_archive_file(&file, bytes.clone());
+            // A fetch that began during a fault may still fail.
+            let deadline = self.now + READ_TIMEOUT;
+            while matches!(result, Err(StoreError::Fetching | StoreError::Io { .. }))
+                && self.now < deadline
+            {
+                self.run_for(50 * MILLISECOND);
+                result = log.verify_archive_file(&file, bytes.clone());
+            }
             assert_eq!(result, Ok(()), "P1: {version:?} does not hold the lane's blocks");
             self.add_count("sim_reconstructed_files", 1);
         }

@@ -1,6 +1,7 @@
 //! The event loop.
 
 mod archive;
+mod archive_deletion;
 mod connections;
 mod jobs;
 mod node;

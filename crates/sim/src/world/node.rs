@@ -38,8 +38,10 @@ pub(crate) struct Node {
     pub(super) next_cpu_event: Option<Instant>,
     /// Whether the disk has lost durable data, and the node has not caught up since.
     pub is_rolled_back: bool,
-    /// Whether the disk has ever lost durable data.
-    pub has_had_damage: bool,
+    /// When the disk last lost durable data.
+    pub damaged_at: Option<Instant>,
+    /// That of the last process, which also reads the disk while the node is down.
+    pub archive: Option<Arc<Archive>>,
     /// The highest certificate with this node's vote, since its disk last lost durable data.
     pub voted_heights: BTreeMap<LaneId, Height>,
     /// Every start begins with this one, as if the node had lost its cached registry.
@@ -51,7 +53,6 @@ pub(crate) struct Process {
     pub lanes: BTreeMap<LaneId, Lane>,
     pub role: Box<dyn AnyRole>,
     pub store: Option<Arc<Store>>,
-    pub archive: Option<Arc<Archive>>,
     started_at: Instant,
 }
 
@@ -131,7 +132,8 @@ impl World {
                 cpu: Cpu::new(self.layout.costs.map_or(1, |costs| costs.core_count)),
                 next_cpu_event: None,
                 is_rolled_back: false,
-                has_had_damage: false,
+                damaged_at: None,
+                archive: None,
                 voted_heights: BTreeMap::new(),
                 initial_registry: registry.clone(),
             };
@@ -181,15 +183,10 @@ impl World {
         for (store, (lane, height)) in store.iter().cycle().zip(&node.voted_heights) {
             self.oracle.check_durability(id, *lane, *height, &store.open_lane(*lane));
         }
-        let process = Process {
-            registry,
-            lanes: BTreeMap::new(),
-            role,
-            store,
-            archive,
-            started_at: self.now,
-        };
+        let process =
+            Process { registry, lanes: BTreeMap::new(), role, store, started_at: self.now };
         let node = self.get_node_mut(id);
+        node.archive = archive;
         (node.process, node.generation) = (Some(process), node.generation + 1);
         self.wake_lanes(id);
     }
@@ -446,7 +443,12 @@ impl World {
                     }
                     self.wake_lanes(id);
                 }
-                Effect::Count(name, amount) => self.add_count(name, amount),
+                Effect::Count(name, amount) => {
+                    self.add_count(name, amount);
+                    if name == "archive_deleted_segments" && amount > 0 {
+                        self.check_deletion(id);
+                    }
+                }
                 Effect::Halt(reason) => return self.halt_node(id, &reason),
             }
         }

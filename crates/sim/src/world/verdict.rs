@@ -1,6 +1,6 @@
 //! What must hold once the faults have ended: progress, convergence and a clean audit.
 
-use veract_protocol::{MILLISECOND, NodeId, NodeStatus, SECOND};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeStatus, SECOND};
 use veract_verifier::AuditOptions;
 
 use super::World;
@@ -29,6 +29,10 @@ impl World {
                 .or_else(|| world.find_incomplete_archive())
         });
         self.reconstruct_archive();
+        let registry = self.oracle.registry().clone();
+        self.read_deleted_blocks(&Vec::from_iter(
+            registry.get_replicas(LaneId::CUTS).iter().copied().take(7),
+        ));
         self.run_audit();
     }
 
@@ -81,11 +85,14 @@ impl World {
         Some(format!("the registry of node {} lacks the recovery", node.id))
     }
 
-    /// Every replica must hold an undamaged copy of every block.
+    /// Every replica must hold an undamaged copy of every block that it has not deleted.
     fn find_incomplete_replica(&self) -> Option<String> {
         for block in self.oracle.list_blocks().rev() {
             let (lane, height) = (block.metadata.lane, block.height());
             for id in self.oracle.registry().get_replicas(lane) {
+                if height <= self.get_deleted_height(*id, lane) {
+                    continue;
+                }
                 let process = self.nodes[id].process.as_ref();
                 let log = process.and_then(|process| Some(process.store.as_ref()?.open_lane(lane)));
                 let log = log.filter(|log| log.get_committed_height() >= height);

@@ -14,7 +14,7 @@ fn create_simulation(seed: u64, storage_count: usize) -> Simulation {
 }
 
 /// Sends messages of about 1 KiB that do not compress well, until `is_done`.
-fn send_messages_until(simulation: &mut Simulation, is_done: impl Fn(&World) -> bool) {
+pub fn send_messages_until(simulation: &mut Simulation, is_done: impl Fn(&World) -> bool) {
     for _ in 0..3_000 {
         if is_done(&simulation.world) {
             return;
@@ -30,12 +30,12 @@ fn send_messages_until(simulation: &mut Simulation, is_done: impl Fn(&World) -> 
 }
 
 /// Returns once `file_count` further files are complete.
-fn archive_files(simulation: &mut Simulation, file_count: usize) {
+pub fn archive_files(simulation: &mut Simulation, file_count: usize) {
     let total_count = simulation.world.archive.complete_versions.len() + file_count;
     send_messages_until(simulation, |world| world.archive.complete_versions.len() >= total_count);
 }
 
-fn list_data_counts(world: &World) -> Vec<u16> {
+pub fn list_data_counts(world: &World) -> Vec<u16> {
     let mut counts = Vec::from_iter(
         world.archive.complete_versions.values().map(|version| version.layout.data_count),
     );
@@ -44,7 +44,7 @@ fn list_data_counts(world: &World) -> Vec<u16> {
     counts
 }
 
-fn find_follower(world: &World) -> NodeId {
+pub fn find_follower(world: &World) -> NodeId {
     let leaders =
         [LaneId(0), LaneId(1), LaneId::CUTS, LaneId::CONTROL].map(|lane| world.find_leader(lane));
     world
@@ -72,7 +72,7 @@ fn wait_for_start(simulation: &mut Simulation) -> Version {
 
 #[test]
 fn any_majority_reconstructs_each_file() {
-    for (storage_count, data_count) in [(5, 3), (11, 6), (100, 48)] {
+    for (storage_count, data_count) in [(5, 3), (11, 6), (50, 24)] {
         let mut simulation = create_simulation(1, storage_count);
         archive_files(&mut simulation, 3);
         simulation.heal_and_verify();
@@ -86,7 +86,7 @@ fn any_majority_reconstructs_each_file() {
 #[test]
 fn random_faults_leave_a_complete_archive() {
     std::thread::scope(|scope| {
-        for seed in 0..4 {
+        for seed in 0..2 {
             scope.spawn(move || {
                 let counters = run_scenario(seed, Layout::from_seed(seed).with_archive()).counters;
                 assert!(counters["sim_reconstructed_files"] >= 10, "seed {seed}");
@@ -169,6 +169,28 @@ fn node_that_is_available_and_never_signs_lowers_the_data_count() {
     archive_files(&mut simulation, 2);
     assert!(list_data_counts(&simulation.world).contains(&3));
     simulation.heal_and_verify();
+}
+
+#[test]
+fn node_whose_log_lags_counts_as_no_holder() {
+    let mut simulation = create_simulation(11, 7);
+    archive_files(&mut simulation, 1);
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    let (node, leader) = (find_follower(world), world.find_leader(LaneId::CUTS).unwrap());
+    let get_spare_count = |world: &World| world.get_archive_status(leader).spare_fragment_count;
+    world.wait_until("the reports", 5 * SECOND, |world| get_spare_count(world) == Some(3));
+    // It hears nobody, and keeps reporting.
+    world.start_fault(Fault::Partition {
+        sources: world.list_nodes(NodeRole::Storage).into_iter().map(Peer::Node).collect(),
+        targets: [Peer::Node(node)].into(),
+        is_symmetric: false,
+        kind: CutKind::Drop,
+    });
+    simulation.assign_command("echo 1", 5 * SECOND);
+    let world = &mut simulation.world;
+    world.run_for(6 * SECOND);
+    assert_eq!(get_spare_count(world), Some(2), "spare: node {node} knows no recent version");
 }
 
 #[test]

@@ -5,27 +5,24 @@
 
 use std::collections::VecDeque;
 
-use veract_log_store::LaneLog;
+use veract_archive::{Ticket, Waiters};
 use veract_packets::CutPacket;
-use veract_protocol::{Bytes, Hash, Height, LaneHead, MILLISECOND, NodeId};
+use veract_protocol::{Bytes, Hash, Height, LaneId, MILLISECOND, NodeId};
 use veract_replication::{Replica, read_batch};
 use veract_state_machine::{Instant, TaskKind};
 
 use super::log::has_head;
-use crate::{Completion, Context, cut_packets::send_packet};
+use crate::{
+    Completion, Context,
+    archive_reads::MAX_RETRY_COUNT,
+    cut_packets::{BlockRequest, send_packet},
+};
 
 const MAX_CONCURRENT_READS: usize = 16;
 /// The rest after a paced read, as a multiple of this node's sync latency, which includes its queues.
 const REST_FACTOR: u64 = 4;
 /// A request that would wait longer is refused, so that its sender asks another replica in time.
 const MAX_WAIT: u64 = 100 * MILLISECOND;
-
-pub struct BlockRequest {
-    pub requester: NodeId,
-    pub log: LaneLog,
-    pub head: LaneHead,
-    pub first_height: Height,
-}
 
 impl BlockRequest {
     fn refuse(self, context: &mut Context) {
@@ -53,6 +50,8 @@ pub struct BlockServer {
     queue: VecDeque<(Instant, BlockRequest)>,
     /// The end of the rest after the last of them.
     rested_at: Instant,
+    /// They count as reads.
+    archive_waiters: Waiters<BlockRequest>,
 }
 
 impl BlockServer {
@@ -67,7 +66,14 @@ impl BlockServer {
         }
         self.read_count += 1;
         context.spawn(TaskKind::Read, move || {
-            Completion::BlocksRead(request.requester, request.build_answer(request.read_blocks()))
+            let (miss_count, blocks) = (request.log.count_archive_misses(), request.read_blocks());
+            if blocks.as_ref().is_none_or(|(blocks, _)| blocks.is_empty())
+                && request.log.count_archive_misses() > miss_count
+                && request.retry_count < MAX_RETRY_COUNT
+            {
+                return Completion::BlocksMissed(request.into());
+            }
+            Completion::BlocksRead(request.requester, request.build_answer(blocks))
         });
     }
 
@@ -88,6 +94,20 @@ impl BlockServer {
 
     pub fn start_due_reads(&mut self, context: &mut Context) {
         while let Some((_, request)) = self.queue.pop_front_if(|(time, _)| *time <= context.now) {
+            self.serve_urgently(context, request);
+        }
+    }
+
+    pub fn await_archive(&mut self, context: &mut Context, request: BlockRequest) {
+        let ticket = self
+            .archive_waiters
+            .add_item(BlockRequest { retry_count: request.retry_count + 1, ..request });
+        context.send_local(LaneId::ARCHIVE, Completion::AwaitArchive(LaneId::CUTS, ticket));
+    }
+
+    pub fn repeat_reads(&mut self, context: &mut Context, ticket: Ticket) {
+        for request in self.archive_waiters.take_items(ticket) {
+            self.read_count -= 1;
             self.serve_urgently(context, request);
         }
     }

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
 use block_checker::{BlockChecker, MAX_INLINE_BYTES};
-use block_server::{BlockRequest, BlockServer};
+use block_server::BlockServer;
 use fetcher::Fetcher;
 pub use followed_lane::FollowedLane;
 pub use log::{CutLog, has_head, read_last_cut};
@@ -30,7 +30,7 @@ use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
     Completion, Context,
-    cut_packets::{CheckedBlocks, FetchedBlocks, send_packet},
+    cut_packets::{BlockRequest, CheckedBlocks, FetchedBlocks, send_packet},
 };
 
 /// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
@@ -88,7 +88,8 @@ impl Cuts {
             CutPacket::Fetched { .. } => self.block_checker.add_packet(context.now, packet),
             CutPacket::Fetch { head, first_height, is_urgent } => {
                 let log = lanes[usize::from(head.lane.0)].log.clone();
-                let request = BlockRequest { requester: from, log, head, first_height };
+                let request =
+                    BlockRequest { requester: from, log, head, first_height, retry_count: 0 };
                 match is_urgent {
                     true => self.block_server.serve_urgently(context, request),
                     false => self.block_server.queue_request(context, replica, request),

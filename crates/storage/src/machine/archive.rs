@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_archive::{Archive, ArchiveMachine, ReplicaView};
+use veract_archive::{Archive, ArchiveMachine, Output, ReplicaView};
 use veract_protocol::LaneId;
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
@@ -27,6 +27,7 @@ impl ArchiveJob {
         ReplicaView {
             is_current: state.is_ready && !state.is_far_behind,
             leader: state.leader,
+            block_time: state.block_time.0,
             membership: state.certified_membership,
         }
     }
@@ -40,8 +41,12 @@ impl StorageJob for ArchiveJob {
     }
 
     fn handle_completion(&mut self, _: &mut Context, completion: Completion) {
-        if let Completion::Archive(completion) = completion {
-            self.machine.handle_completion(*completion);
+        match completion {
+            Completion::Archive(completion) => self.machine.handle_completion(*completion),
+            Completion::AwaitArchive(machine, ticket) => {
+                self.machine.await_fetches(machine, ticket)
+            }
+            _ => {}
         }
     }
 
@@ -52,7 +57,10 @@ impl StorageJob for ArchiveJob {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        let records = self.machine.flush(context, self.get_replica_view());
+        let Output { records, fetched } = self.machine.flush(context, self.get_replica_view());
+        for (machine, ticket) in fetched {
+            context.send_local(machine, Completion::ArchiveFetched(ticket));
+        }
         if !records.is_empty() {
             context.send_local(LaneId::CUTS, Completion::ArchiveRecords(records));
         }

@@ -173,6 +173,8 @@ impl StorageJob for CutMachine {
             Completion::BlocksRead(requester, answer) => {
                 cuts.block_server.finish_read(context, requester, answer)
             }
+            Completion::BlocksMissed(request) => cuts.block_server.await_archive(context, *request),
+            Completion::ArchiveFetched(ticket) => cuts.block_server.repeat_reads(context, ticket),
             Completion::BlocksChecked(checked) => cuts.add_checked_blocks(context, lanes, checked),
             Completion::BlocksPushed(lane, blocks) => {
                 cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)

@@ -16,10 +16,11 @@ use veract_state_machine::{Address, FairQueue, Instant, MachineStatus, Peer};
 use super::job::StorageJob;
 use crate::{
     Completion, Context, Input,
+    archive_reads::ArchiveReads,
     jobs::{JOB_OVERHEAD_BYTES, MAX_QUEUED_BYTES_PER_PEER, MAX_READ_QUEUE_DELAY},
     lane_requests::LaneRequests,
     shared_lane::SharedNode,
-    step::Caller,
+    step::{Caller, Step},
 };
 
 /// A round starts no further request once it has visited this many items of the lanes' states.
@@ -42,12 +43,20 @@ pub struct RequestMachine {
     lanes: BTreeMap<LaneId, LaneRequests>,
     /// The lanes that have had an event in this round, or whose requests wait for a commit.
     active_lanes: BTreeSet<LaneId>,
+    archive_reads: ArchiveReads,
 }
 
 impl RequestMachine {
     pub fn new(id: LaneId, node: Arc<SharedNode>) -> Self {
         let queue = FairQueue::new(MAX_QUEUED_BYTES_PER_PEER);
-        Self { id, node, queue, lanes: BTreeMap::new(), active_lanes: BTreeSet::new() }
+        Self {
+            id,
+            node,
+            queue,
+            lanes: BTreeMap::new(),
+            active_lanes: BTreeSet::new(),
+            archive_reads: ArchiveReads::default(),
+        }
     }
 
     /// Returns the requests of lane `id`, and makes it the source of the next packets.
@@ -110,12 +119,30 @@ impl RequestMachine {
 impl StorageJob for RequestMachine {
     fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
         if let Input::Request { lane, id, request } = input {
-            self.queue_request(context, lane, Caller { address: from, request_id: id }, request);
+            self.queue_request(
+                context,
+                lane,
+                Caller { address: from, request_id: id, retry_count: 0 },
+                request,
+            );
         }
     }
 
     fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
         match completion {
+            Completion::Job { lane, kind, caller, step: Ok(Step::AwaitArchive(request)) } => {
+                self.select_lane(context, lane)
+                    .expect("this lane started the job")
+                    .release_worker(kind);
+                let result =
+                    self.archive_reads.add_request(context, self.id, (lane, caller, request));
+                caller.report_error(context, result);
+            }
+            Completion::ArchiveFetched(ticket) => {
+                for (lane, caller, request) in self.archive_reads.0.take_items(ticket) {
+                    self.queue_request(context, lane, caller, Ok(request));
+                }
+            }
             Completion::Job { lane, kind, caller, step } => {
                 let lane = self.select_lane(context, lane).expect("this lane started the job");
                 lane.finish_job(context, kind, caller, step);

@@ -1,0 +1,240 @@
+//! The only rule that deletes anything. This node deletes segments, or fragments of earlier versions,
+//! once a complete version of their blocks is older than the delay and **redundant**: in the certified
+//! replica set and in every later one, `k + f` members have just answered that they hold distinct fragments.
+//!
+//! A record's signatures do not show that. The signers may have lost their disks, or left, since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veract_protocol::{Height, LaneId, NodeId, Registry, SECOND, Timestamp};
+use veract_state_machine::{Instant, TaskKind};
+
+use crate::{
+    archive::Archive,
+    catalog::Catalog,
+    error::Result,
+    fragments::FragmentId,
+    inventory::Inventory,
+    message::Body,
+    placement::Holders,
+    round::{RETRY_INTERVAL, Round},
+    task::{DeletionPlan, TaskResult},
+    version::{FileId, PageId, Version},
+};
+
+/// A pass over all lanes that deletes nothing is followed by a pause of this fraction of the delay.
+const PAUSE_DIVISOR: u64 = 16;
+const MAX_PAUSE: u64 = 60 * SECOND;
+/// Answers count only within this time of their query.
+const QUERY_TIMEOUT: u64 = 2 * SECOND;
+
+/// What the next step would delete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Segments(LaneId),
+    Fragments(PageId),
+}
+
+struct Query {
+    id: u64,
+    sent_at: Instant,
+    plan: DeletionPlan,
+    /// The members that have not answered.
+    pending: BTreeSet<NodeId>,
+    answers: BTreeMap<NodeId, BTreeSet<FragmentId>>,
+}
+
+pub struct Deletion {
+    /// The rest of the current pass.
+    targets: BTreeSet<Target>,
+    has_deleted: bool,
+    query: Option<Query>,
+    last_query_id: u64,
+    /// `Instant::MAX` while a task or query runs.
+    due_at: Instant,
+}
+
+/// Returns what could be deleted of `target`, if the versions completed by `max_time` are redundant. Blocking.
+fn plan_deletion(
+    archive: &Archive,
+    catalog: &Catalog,
+    target: Target,
+    max_time: Timestamp,
+) -> Result<Option<DeletionPlan>> {
+    let (page, first_height) = match target {
+        Target::Fragments(page) => (page, 0),
+        Target::Segments(lane) => {
+            let first_height = archive.store.open_lane(lane).get_deleted_height() + 1;
+            let Some(first) = catalog.find_version(&archive.disk, lane, first_height)? else {
+                return Ok(None);
+            };
+            (first.id().page(), first_height)
+        }
+    };
+    let mut plan = DeletionPlan::default();
+    if let Target::Fragments(_) = target {
+        let stored = archive.fragments.list_fragments(page)?;
+        for row in
+            catalog.read_page(&archive.disk, page)?.into_iter().filter(|row| row.time <= max_time)
+        {
+            let replaced = stored
+                .iter()
+                .filter(|stored| catalog.is_replaced_by(&stored.version, &row.version));
+            let count = plan.fragments.len();
+            plan.fragments.extend(replaced.map(|stored| stored.id()));
+            plan.versions.extend((plan.fragments.len() > count).then_some(row.version));
+        }
+        return Ok((!plan.fragments.is_empty()).then_some(plan));
+    }
+    // A segment may continue in the next page.
+    let pages = [page, PageId { number: page.number + 1, ..page }];
+    let rows =
+        [catalog.read_page(&archive.disk, pages[0])?, catalog.read_page(&archive.disk, pages[1])?];
+    let rows =
+        rows.into_iter().flatten().skip_while(|row| row.version.file.last_height < first_height);
+    plan.versions = rows.take_while(|row| row.time <= max_time).map(|row| row.version).collect();
+    let log = archive.store.open_lane(page.lane);
+    let height =
+        log.find_deletable_height(plan.versions.last().map_or(0, |last| last.file.last_height));
+    plan.versions.retain(|version| version.file.first_height <= height);
+    Ok((height >= first_height).then_some(plan))
+}
+
+impl Deletion {
+    /// `seed` differs on every start, so that no answer to an earlier process counts.
+    pub fn new(seed: u64) -> Self {
+        Self {
+            targets: BTreeSet::new(),
+            has_deleted: false,
+            query: None,
+            last_query_id: seed,
+            due_at: 0,
+        }
+    }
+
+    /// The catalog must be current, so that it names every version of which this node has a fragment.
+    pub fn advance(&mut self, round: &mut Round, inventory: &Inventory) {
+        let Some(delay) = round.archive.options.delay else { return };
+        if let Some(query) = self.query.take_if(|query| {
+            query.pending.is_empty() || round.now >= query.sent_at + QUERY_TIMEOUT / 2
+        }) {
+            self.finish_query(round, query);
+        }
+        if round.now < self.due_at {
+            return;
+        }
+        let Some(target) = self.targets.pop_first() else {
+            let lanes = round.registry.parameters().lanes().map(Target::Segments);
+            self.targets =
+                lanes.chain(inventory.list_pages_with_surplus().map(Target::Fragments)).collect();
+            let pause = (delay / PAUSE_DIVISOR).clamp(RETRY_INTERVAL, MAX_PAUSE);
+            self.due_at = round.now
+                + if std::mem::take(&mut self.has_deleted) { RETRY_INTERVAL } else { pause };
+            return;
+        };
+        self.due_at = Instant::MAX;
+        let (catalog, max_time) =
+            (round.catalog.clone(), round.replica.block_time.saturating_sub(delay));
+        round.spawn(TaskKind::Background, move |archive| {
+            TaskResult::DeletionPlanned(plan_deletion(archive, &catalog, target, max_time))
+        });
+    }
+
+    /// Asks the members which fragments of the planned versions they hold.
+    pub fn start_query(&mut self, round: &mut Round, plan: Result<Option<DeletionPlan>>) {
+        let Ok(Some(plan)) = plan else {
+            self.due_at = 0;
+            return;
+        };
+        self.last_query_id = self.last_query_id.wrapping_add(1);
+        let (id, pending) = (
+            self.last_query_id,
+            BTreeSet::from_iter(round.active_sets().iter().flatten().copied()),
+        );
+        let versions =
+            plan.versions.iter().map(|version| (version.id(), version.fragments_root)).collect();
+        round.broadcast(
+            pending.iter().copied().collect(),
+            &Body::ListFragments { query_id: id, versions },
+        );
+        self.query =
+            Some(Query { id, sent_at: round.now, plan, pending, answers: BTreeMap::new() });
+    }
+
+    pub fn handle_answer(&mut self, from: NodeId, query_id: u64, fragments: Vec<FragmentId>) {
+        if let Some(query) = self.query.as_mut().filter(|query| query.id == query_id) {
+            query.pending.remove(&from);
+            query.answers.insert(from, fragments.into_iter().collect());
+        }
+    }
+
+    pub fn finish_task(&mut self, round: &mut Round, result: Result<(u32, u32)>) {
+        self.due_at = 0;
+        match result {
+            Ok((segment_count, fragment_count)) => {
+                round.count("archive_deleted_segments", segment_count.into());
+                round.count("archive_deleted_fragments", fragment_count.into());
+                self.has_deleted |= segment_count + fragment_count > 0;
+            }
+            Err(error) => tracing::warn!(%error, "what the archive replaces cannot be deleted"),
+        }
+    }
+
+    fn finish_query(&mut self, round: &mut Round, query: Query) {
+        let is_redundant =
+            |version: &&Version| query.is_redundant(&round.registry, round.active_sets(), version);
+        let DeletionPlan { versions, fragments } = &query.plan;
+        // This process may have been paused since its query.
+        if round.now > query.sent_at + QUERY_TIMEOUT {
+            self.due_at = 0;
+        } else if !fragments.is_empty() {
+            let files = BTreeSet::from_iter(versions.iter().filter(is_redundant).map(Version::id));
+            let fragments =
+                Vec::from_iter(fragments.iter().copied().filter(|id| files.contains(&id.file)));
+            round.spawn(TaskKind::Background, move |archive| {
+                TaskResult::Deleted(
+                    fragments.first().map(|id| id.file.page()),
+                    delete_fragments(archive, &fragments).map(|count| (0, count)),
+                )
+            });
+        } else {
+            let last = versions.iter().take_while(is_redundant).last();
+            let (lane, height): (LaneId, Height) =
+                (versions[0].file.lane, last.map_or(0, |last| last.file.last_height));
+            round.spawn(TaskKind::Coding, move |archive| {
+                let count = archive.store.open_lane(lane).delete_segments(height);
+                TaskResult::Deleted(None, count.map(|count| (count, 0)).map_err(Into::into))
+            });
+        }
+    }
+}
+
+impl Query {
+    fn is_redundant(&self, registry: &Registry, sets: &[Vec<NodeId>], version: &Version) -> bool {
+        let holders = Holders::from_registry(registry, version.layout);
+        let has_fragment = |node| {
+            let id = holders
+                .get_index(node, version.number)
+                .map(|index| FragmentId::new(version, index));
+            self.answers.get(&node).zip(id).is_some_and(|(held, id)| held.contains(&id))
+        };
+        !sets.is_empty() && sets.iter().all(|set| holders.is_redundant_in(set, has_fragment))
+    }
+}
+
+/// Deletes `fragments`, which share a page, except those of a version that has been started again. Blocking.
+fn delete_fragments(archive: &Archive, fragments: &[FragmentId]) -> Result<u32> {
+    let Some(page) = fragments.first().map(|id| id.file.page()) else { return Ok(0) };
+    archive.fragments.delete_fragments(page, || {
+        let catalog = archive.get_catalog();
+        let complete = catalog.read_page(&archive.disk, page)?.into_iter().map(|row| row.version);
+        let open = catalog.open_versions.values().map(|open| open.version.clone());
+        let needed: BTreeSet<(FileId, _)> =
+            complete.chain(open).map(|version| (version.id(), version.fragments_root)).collect();
+        Ok(fragments
+            .iter()
+            .copied()
+            .filter(|id| !needed.contains(&(id.file, id.fragments_root)))
+            .collect())
+    })
+}

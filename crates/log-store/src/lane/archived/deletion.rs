@@ -1,0 +1,120 @@
+//! Deletes the first segments of a lane. The caller has checked that the archive replaces them.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use veract_protocol::Height;
+
+use super::prefix::{ArchivedPrefix, SEGMENTS_PER_PAGE, UpperNodes};
+use crate::error::{Result, ignore_unreadable};
+use crate::lane::LaneLog;
+use crate::lane::manifest::get_segment_name;
+use crate::lane::proofs::StoredTree;
+use crate::lane::tree::{count_nodes, get_peaks, locate_node};
+
+impl LaneLog {
+    /// Returns the end of the last segment that [`Self::delete_segments`] would delete for `height`,
+    /// or the deleted height. A start replays the blocks after its snapshot, so those stay. Does no I/O.
+    pub fn find_deletable_height(&self, height: Height) -> Height {
+        let (manifest, first_number) = (self.get_manifest(), self.count_deleted_segments());
+        let height = height.min(self.0.archived.snapshot_height.load(Ordering::Relaxed));
+        let page_end = (first_number + 1).next_multiple_of(SEGMENTS_PER_PAGE);
+        let damaged = self.0.damaged_segments.lock().keys().next().copied();
+        let end_number =
+            manifest.find_segment(height + 1).min(page_end).min(damaged.unwrap_or(u32::MAX));
+        end_number
+            .max(first_number)
+            .checked_sub(1)
+            .map_or(0, |last| *manifest.get_heights(last).end())
+    }
+
+    /// Durably deletes further segments that end at or below `height`, and returns their number.
+    /// Complete versions of the archive must hold all blocks up to `height`. Blocking.
+    pub fn delete_segments(&self, height: Height) -> Result<u32> {
+        let mut removed_count = self.0.archived.removed_count.lock();
+        let (files, previous) = (&self.0.shared.files, self.get_archived_prefix());
+        let last_height = self.find_deletable_height(height);
+        if last_height > previous.last_height {
+            let prefix = self.extend_prefix(&previous, last_height, *removed_count)?;
+            // The record is durable, and readers know it, before any file is gone.
+            prefix.write(files, self.0.id)?;
+            let _maintenance_guard = self.0.maintenance.lock();
+            let mut damaged_segments = self.0.damaged_segments.lock();
+            damaged_segments.retain(|number, _| *number >= prefix.segment_count);
+            *self.0.archived.prefix.write() = Arc::new(prefix);
+        }
+        while *removed_count < self.count_deleted_segments() {
+            let name = get_segment_name(self.0.id, *removed_count);
+            let file = files.disk.open_file(&name);
+            files.disk.remove_file(&name)?;
+            *removed_count += 1;
+            file.into_iter().for_each(|file| files.removed.add_file(file));
+            files.removed.free_space(files)?;
+        }
+        Ok(self.count_deleted_segments() - previous.segment_count)
+    }
+
+    /// Reads the record of the deleted segments. It precedes every other read of the lane.
+    pub(crate) fn load_archived_prefix(&self) -> Result<()> {
+        let prefix = ArchivedPrefix::read(&self.0.shared.files, self.0.id, &self.get_manifest())?;
+        *self.0.archived.removed_count.lock() = prefix.removed_count;
+        *self.0.archived.prefix.write() = Arc::new(prefix);
+        Ok(())
+    }
+
+    pub(in crate::lane) fn scrub_archived_prefix(&self) -> Result<()> {
+        let Some(_deletion_guard) = self.0.archived.removed_count.try_lock() else { return Ok(()) };
+        self.get_archived_prefix().scrub(&self.0.shared.files, self.0.id)
+    }
+
+    /// Saves the upper nodes of the segments up to `last_height`, and returns the record that deletes them.
+    fn extend_prefix(
+        &self,
+        previous: &ArchivedPrefix,
+        last_height: Height,
+        removed_count: u32,
+    ) -> Result<ArchivedPrefix> {
+        let (files, lane, manifest) = (&self.0.shared.files, self.0.id, self.get_manifest());
+        let segment_count = manifest.find_segment(last_height) + 1;
+        let max_hash_count = self.0.shared.options.archived_hash_count;
+        let mut upper_nodes = UpperNodes::read(files, lane, previous.segment_count)?;
+        let mut prefix = ArchivedPrefix {
+            segment_count,
+            last_height,
+            source_id: manifest.get_source_id(segment_count - 1),
+            removed_count,
+            peaks: get_peaks(&StoredTree(self), last_height)?,
+            ..previous.clone()
+        };
+        for number in previous.segment_count..segment_count {
+            let (first_height, end_height) = manifest.get_heights(number).into_inner();
+            let nodes = upper_nodes.segments.entry(manifest.get_source_id(number)).or_default();
+            self.read_segment(number, |segment| {
+                let (mut cursor, first_node) =
+                    (segment.create_cursor(), count_nodes(first_height - 1));
+                for level in UpperNodes::get_min_level(end_height - first_height + 1)..u64::BITS {
+                    for index in (first_height - 1) >> level..end_height >> level {
+                        let node_number = locate_node(level, index).1;
+                        nodes.insert(node_number, cursor.read_node(node_number - first_node)?);
+                    }
+                }
+                for height in
+                    first_height.max((last_height + 1).saturating_sub(max_hash_count))..=end_height
+                {
+                    prefix
+                        .block_hashes
+                        .push(cursor.read_node(count_nodes(height - 1) - first_node)?);
+                }
+                Ok(())
+            })?;
+            let file = files.disk.open_file(&get_segment_name(lane, number));
+            prefix.deleted_bytes +=
+                ignore_unreadable(file.and_then(|file| file.get_length()))?.unwrap_or(0);
+        }
+        prefix
+            .block_hashes
+            .drain(..prefix.block_hashes.len().saturating_sub(max_hash_count as usize));
+        upper_nodes.write(files, lane, previous.segment_count)?;
+        Ok(prefix)
+    }
+}

@@ -1,0 +1,181 @@
+//! Reads one process's entries from the archive. The node's index selects the heights, and each file's
+//! own directory the entries.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use veract_protocol::{Entry, Height, ProcessId, Slot};
+
+use crate::archive_reader::OpenArchiveFile;
+use crate::error::{Result, StoreError};
+use crate::index::{Run, join_fields};
+use crate::lane::LaneLog;
+use crate::segment::Segment;
+use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
+
+/// One call reads entries from about this many frames, so that all that it needs fits the archive's cache.
+const MAX_FRAME_COUNT: usize = 512;
+/// What the footer, directory and postings of a file count for.
+const FRAMES_PER_FILE: usize = 16;
+/// The postings of one row that a call considers.
+const MAX_SLOT_COUNT: u64 = 16_384;
+const TYPICAL_ENTRY_BYTES: u32 = 1 << 10;
+
+/// Gets the slots of a row that are in a range, and returns whether to continue.
+pub(in crate::lane) type VisitRow<'a> =
+    dyn FnMut(&Segment, &SlotRangeRow, &RangeInclusive<Slot>) -> io::Result<bool> + 'a;
+
+struct ArchiveScan<'a, 'b> {
+    process: ProcessId,
+    visit: &'a mut VisitRow<'b>,
+    remaining_frame_count: usize,
+    /// Once `remaining_frame_count` has fallen to this, the scan requests no frame before it reads it.
+    min_prefetch_count: usize,
+    /// From the first absent byte on, the scan only requests what it will need.
+    has_missed: bool,
+}
+
+impl LaneLog {
+    /// Visits the rows of `process` in the first `segment_count` segments, which are deleted. Returns
+    /// whether later slots may follow; it may stop early after at least one. Blocking.
+    pub(in crate::lane) fn visit_archived_rows(
+        &self,
+        runs: &[Arc<Run>],
+        segment_count: u32,
+        (process, slots): (ProcessId, &RangeInclusive<Slot>),
+        prefetch_count: usize,
+        visit: &mut VisitRow,
+    ) -> Result<bool> {
+        let key: [u8; 32] = join_fields(&[&process.0, &slots.start().to_be_bytes()]);
+        let mut scan = ArchiveScan {
+            process,
+            visit,
+            remaining_frame_count: MAX_FRAME_COUNT,
+            min_prefetch_count: MAX_FRAME_COUNT.saturating_sub(prefetch_count),
+            has_missed: false,
+        };
+        let mut continues = true;
+        'runs: for run in runs.iter().take_while(|run| run.sources.start < segment_count) {
+            for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
+                let row = SlotRangeRow::decode(&self.check_index(row)?);
+                if row.segment_number >= segment_count {
+                    break 'runs;
+                }
+                let row_slots =
+                    row.get_first_slot().max(*slots.start())..=row.last_slot.min(*slots.end());
+                continues = self.scan_segment(&mut scan, row.segment_number, row_slots)?
+                    && row.last_slot < *slots.end()
+                    && scan.remaining_frame_count > 0
+                    && (!scan.has_missed || scan.may_prefetch());
+                if !continues {
+                    break 'runs;
+                }
+            }
+        }
+        if scan.has_missed { Err(StoreError::Fetching) } else { Ok(continues) }
+    }
+
+    /// Returns the entries of `process` in the archived block at `height`, by `read_row`. Blocking.
+    pub(in crate::lane) fn read_archived_entries(
+        &self,
+        process: ProcessId,
+        height: Height,
+        read_row: impl Fn(&Segment, &SlotRangeRow) -> io::Result<Vec<Entry>>,
+    ) -> Result<Vec<Entry>> {
+        self.read_archive_file(height, |file| {
+            let rows = file.segment.find_process_rows(process)?;
+            Ok(rows
+                .iter()
+                .map(|row| read_row(&file.segment, row))
+                .collect::<io::Result<Vec<_>>>()?
+                .concat())
+        })
+    }
+
+    /// Scans the files with blocks of the segment `number` for `slots`. Returns whether to continue.
+    fn scan_segment(
+        &self,
+        scan: &mut ArchiveScan,
+        number: u32,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<bool> {
+        let (mut height, last_height) = self.get_manifest().get_heights(number).into_inner();
+        while height <= last_height && !slots.is_empty() {
+            scan.remaining_frame_count = scan.remaining_frame_count.saturating_sub(FRAMES_PER_FILE);
+            let result = self.read_archive_file(height, |file| {
+                height = file.bytes.file().last_height + 1;
+                scan.scan_file(file, &slots)
+            });
+            match result {
+                Ok(true) => {}
+                Err(StoreError::Fetching) => {
+                    scan.has_missed = true;
+                    break;
+                }
+                result => return result,
+            }
+        }
+        Ok(true)
+    }
+}
+
+impl ArchiveScan<'_, '_> {
+    fn may_prefetch(&self) -> bool {
+        self.remaining_frame_count > self.min_prefetch_count
+    }
+
+    /// Returns whether to continue.
+    fn scan_file(
+        &mut self,
+        file: &OpenArchiveFile,
+        slots: &RangeInclusive<Slot>,
+    ) -> io::Result<bool> {
+        for row in file.segment.find_process_rows(self.process)? {
+            let (first_slot, last_slot) =
+                (row.get_first_slot().max(*slots.start()), row.last_slot.min(*slots.end()));
+            if first_slot > last_slot {
+                continue;
+            }
+            let slots = first_slot..=self.request_entries(file, &row, first_slot..=last_slot)?;
+            if !self.has_missed && !(self.visit)(&file.segment, &row, &slots)?
+                || *slots.end() < last_slot
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Has the first entries of `slots` fetched, as far as the scan's limit allows. Returns the last.
+    fn request_entries(
+        &mut self,
+        file: &OpenArchiveFile,
+        row: &SlotRangeRow,
+        slots: RangeInclusive<Slot>,
+    ) -> io::Result<Slot> {
+        let (first_slot, mut postings) = (*slots.start(), file.segment.create_cursor());
+        let max_slot = (first_slot + (MAX_SLOT_COUNT - 1)).min(*slots.end());
+        let get_index = |slot| (slot - row.get_first_slot()) as u32;
+        file.request_stream(
+            file.segment.locate_postings(row, get_index(first_slot)..get_index(max_slot) + 1),
+        );
+        let mut last_frames = 0..0;
+        for slot in first_slot..=max_slot {
+            let offset = postings.read_posting(row, get_index(slot))?;
+            let frames = file.segment.locate_frames(offset..offset + 1);
+            if frames != last_frames {
+                if self.remaining_frame_count == 0 && slot > first_slot {
+                    return Ok(slot - 1);
+                }
+                if self.may_prefetch() {
+                    // The entry may continue in the next frame.
+                    file.request_stream(offset..offset + TYPICAL_ENTRY_BYTES);
+                }
+                self.remaining_frame_count = self.remaining_frame_count.saturating_sub(1);
+                last_frames = frames;
+            }
+        }
+        Ok(max_slot)
+    }
+}

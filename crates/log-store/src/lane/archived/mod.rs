@@ -1,0 +1,74 @@
+//! The first segments of a lane, once the archive has replaced them. The manifest and the index keep
+//! naming them, and a read of one goes by height to the archive's files.
+
+mod blocks;
+mod deletion;
+mod entries;
+mod prefix;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::{Mutex, RwLock};
+use veract_protocol::Height;
+
+pub(crate) use self::prefix::ArchivedPrefix;
+use super::LaneLog;
+use crate::archive_reader::OpenArchiveFile;
+use crate::error::{Result, StoreError};
+use crate::segment::IndexedBlock;
+
+#[derive(Default)]
+pub(super) struct ArchivedState {
+    prefix: RwLock<Arc<ArchivedPrefix>>,
+    /// The segments below this number have no file. Its lock is held by whoever deletes segments.
+    removed_count: Mutex<u32>,
+    /// The height of the snapshot that a start would load, or 0 if that is unknown.
+    pub snapshot_height: AtomicU64,
+    miss_count: AtomicU64,
+    /// The blocks that long reads have had so far, by their first height. The archive's cache may
+    /// not hold all blocks of such a read at once.
+    partial_reads: Mutex<BTreeMap<Height, Vec<Arc<IndexedBlock>>>>,
+}
+
+impl LaneLog {
+    /// Returns the height up to which the segments are deleted. Does no I/O.
+    pub fn get_deleted_height(&self) -> Height {
+        self.get_archived_prefix().last_height
+    }
+
+    /// Returns how many reads have failed with [`StoreError::Fetching`]. A caller that sees only its own
+    /// error type can tell from this whether a retry is worthwhile.
+    pub fn count_archive_misses(&self) -> u64 {
+        self.0.archived.miss_count.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn get_archived_prefix(&self) -> Arc<ArchivedPrefix> {
+        self.0.archived.prefix.read().clone()
+    }
+
+    pub(super) fn count_deleted_segments(&self) -> u32 {
+        self.0.archived.prefix.read().segment_count
+    }
+
+    /// Returns the error of a read that succeeds once the archive has fetched its bytes.
+    pub(super) fn report_archive_miss(&self) -> StoreError {
+        self.0.archived.miss_count.fetch_add(1, Ordering::Relaxed);
+        StoreError::Fetching
+    }
+
+    /// Runs `read` on the file with the block at `height`.
+    fn read_archive_file<T>(
+        &self,
+        height: Height,
+        read: impl FnOnce(&OpenArchiveFile) -> std::io::Result<T>,
+    ) -> Result<T> {
+        let shared = &self.0.shared;
+        let file = shared.archive.open_file(&shared.files, self.0.id, height);
+        match file.and_then(|file| Ok(read(&file)?)) {
+            Err(StoreError::Fetching) => Err(self.report_archive_miss()),
+            result => result,
+        }
+    }
+}

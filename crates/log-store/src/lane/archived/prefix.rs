@@ -1,0 +1,113 @@
+//! The record of a lane's deleted segments, and the few Merkle nodes that a node keeps of them.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::merkle::NodeSource;
+use veract_protocol::{Hash, Height, LaneId};
+
+use crate::error::Result;
+use crate::files::{Files, Format};
+use crate::index::SourceId;
+use crate::lane::manifest::{Manifest, get_lane_path};
+use crate::lane::tree::ResidentTree;
+
+const PREFIX_FORMAT: Format = Format { magic: *b"VRCT-DEL", version: 1 };
+const UPPER_NODES_FORMAT: Format = Format { magic: *b"VRCT-UPN", version: 1 };
+/// Without this record every deleted segment would be fetched again, so it is stored twice.
+const COPY_NAMES: [&str; 2] = ["deleted-segments", "deleted-segments-copy"];
+/// The segments whose upper nodes share a file.
+pub(super) const SEGMENTS_PER_PAGE: u32 = 128;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ArchivedPrefix {
+    pub segment_count: u32,
+    pub last_height: Height,
+    /// That of the last deleted segment. A lane that has lost its manifest seals other segments.
+    pub(super) source_id: SourceId,
+    /// The files of the segments from this number on may still exist.
+    pub(super) removed_count: u32,
+    pub(in crate::lane) deleted_bytes: u64,
+    /// At `last_height`, so that no root or proof of a later block needs the archive.
+    pub(super) peaks: Vec<Hash>,
+    /// Those of the last blocks up to `last_height`, so that the check of a premise does not either.
+    pub(super) block_hashes: Vec<Hash>,
+}
+
+impl ArchivedPrefix {
+    /// Returns the latest intact copy that belongs to `manifest`, or an empty prefix.
+    pub fn read(files: &Files, lane: LaneId, manifest: &Manifest) -> Result<Self> {
+        let is_current = |copy: &Self| {
+            (1..=manifest.get_segment_count()).contains(&copy.segment_count)
+                && manifest.get_source_id(copy.segment_count - 1) == copy.source_id
+        };
+        let mut copies = Vec::new();
+        for name in COPY_NAMES {
+            copies.extend(
+                files.read_value(&get_lane_path(lane, name), PREFIX_FORMAT)?.filter(is_current),
+            );
+        }
+        Ok(copies.into_iter().max_by_key(|copy| copy.segment_count).unwrap_or_default())
+    }
+
+    /// Returns the number of deleted segments of a store that may be running.
+    pub fn read_count(files: &Files, lane: LaneId) -> Result<u32> {
+        Ok(Self::read(files, lane, &Manifest::read(files, lane)?)?.segment_count)
+    }
+
+    pub(super) fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
+        COPY_NAMES
+            .iter()
+            .try_for_each(|name| files.write_value(&get_lane_path(lane, name), PREFIX_FORMAT, self))
+    }
+
+    /// Rewrites the copies if one is unreadable or earlier.
+    pub(super) fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
+        let is_intact = |name: &&str| {
+            let copy =
+                files.bypass_cache().read_value::<Self>(&get_lane_path(lane, name), PREFIX_FORMAT);
+            matches!(copy, Ok(Some(copy)) if copy.segment_count >= self.segment_count)
+        };
+        if self.segment_count == 0 || COPY_NAMES.iter().all(is_intact) {
+            Ok(())
+        } else {
+            self.write(files, lane)
+        }
+    }
+
+    pub(super) fn get_node(&self, level: u32, index: u64) -> Option<Hash> {
+        let first_index = self.last_height - self.block_hashes.len() as u64;
+        let leaf = index.checked_sub(first_index).filter(|_| level == 0);
+        let leaf = leaf.and_then(|index| self.block_hashes.get(index as usize).copied());
+        leaf.or_else(|| {
+            ResidentTree::new(self.last_height, self.peaks.clone()).get_node(level, index).ok()
+        })
+    }
+}
+
+/// The nodes that cover at least an eighth of a segment. With them, the proof of an archived block
+/// needs only its own file and the adjacent ones. They are a cache of what the archive has.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct UpperNodes {
+    /// By node number, for each segment by its id.
+    pub segments: BTreeMap<SourceId, BTreeMap<u64, Hash>>,
+}
+
+impl UpperNodes {
+    pub fn get_min_level(block_count: u64) -> u32 {
+        block_count.ilog2().saturating_sub(2)
+    }
+
+    /// Returns the page with the segment `number`. It is empty if its file is missing or damaged.
+    pub fn read(files: &Files, lane: LaneId, number: u32) -> Result<Self> {
+        Ok(files.read_value(&get_page_name(lane, number), UPPER_NODES_FORMAT)?.unwrap_or_default())
+    }
+
+    pub fn write(&self, files: &Files, lane: LaneId, number: u32) -> Result<()> {
+        files.write_value(&get_page_name(lane, number), UPPER_NODES_FORMAT, self)
+    }
+}
+
+fn get_page_name(lane: LaneId, segment_number: u32) -> String {
+    get_lane_path(lane, &format!("upper-nodes/{:08}.nodes", segment_number / SEGMENTS_PER_PAGE))
+}

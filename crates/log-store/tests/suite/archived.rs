@@ -1,0 +1,233 @@
+//! Reads of deleted segments, from an archive whose files have other boundaries.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+
+use parking_lot::Mutex;
+use veract_log_store::*;
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, hash_object};
+
+use crate::faulty_disk::{Failure, FaultyDisk};
+use crate::imitation::copy_disk;
+use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
+use crate::workload::NETWORK_ID;
+
+struct MemoryFile {
+    file: ArchiveFile,
+    bytes: Vec<u8>,
+    request_count: AtomicUsize,
+    is_resident: Arc<AtomicBool>,
+}
+
+impl ArchivedBytes for MemoryFile {
+    fn file(&self) -> ArchiveFile {
+        self.file
+    }
+
+    fn id(&self) -> Hash {
+        hash_object(&self.file.root.0)
+    }
+
+    fn length(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    fn request_range(&self, _: Range<u64>) -> bool {
+        self.request_count.fetch_add(1, Ordering::Relaxed);
+        self.is_resident.load(Ordering::Relaxed)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        self.is_resident.load(Ordering::Relaxed).then_some(()).ok_or(ErrorKind::WouldBlock)?;
+        io::Read::read_exact(&mut &self.bytes[offset as usize..], buffer)
+    }
+}
+
+struct MemoryArchive(Vec<Arc<MemoryFile>>);
+
+impl ArchiveReader for MemoryArchive {
+    fn find_file(&self, _: LaneId, height: Height) -> Result<Option<Arc<dyn ArchivedBytes>>> {
+        Ok(self.0.iter().find(|file| file.file.last_height >= height).map(|file| file.clone() as _))
+    }
+}
+
+/// A lane with a snapshot at its end, and an archive of most of it.
+struct Scenario {
+    disk: MemoryDisk,
+    model: LaneModel,
+    archive: Arc<MemoryArchive>,
+    archived_height: Height,
+    is_resident: Arc<AtomicBool>,
+}
+
+impl Scenario {
+    fn new(file_bytes: usize) -> Self {
+        let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+        let store = open_store(&disk);
+        extend_lane(&store, &mut model, 120);
+        let (log, is_resident) = (store.open_lane(LANE), Arc::new(AtomicBool::new(true)));
+        log.write_snapshot(model.get_height(), b"state").unwrap();
+        let (mut files, mut archived_height) = (Vec::new(), 0);
+        while let Some(file) = log.find_archive_file(archived_height + 1, file_bytes).unwrap() {
+            let bytes = log.build_archive_file(&file).unwrap();
+            files.push(Arc::new(MemoryFile {
+                file,
+                bytes,
+                request_count: 0.into(),
+                is_resident: is_resident.clone(),
+            }));
+            archived_height = file.last_height;
+        }
+        Self { disk, model, archive: MemoryArchive(files).into(), archived_height, is_resident }
+    }
+
+    fn attach_archive(&self, store: &Store) -> LaneLog {
+        store.set_archive_reader(Arc::<MemoryArchive>::downgrade(&self.archive));
+        let log = store.open_lane(LANE);
+        _ = log.read_snapshot();
+        log
+    }
+
+    fn delete_segments(&self) -> (Arc<Store>, LaneLog) {
+        let store = open_store(&self.disk);
+        let log = self.attach_archive(&store);
+        for height in [self.archived_height / 2, self.archived_height] {
+            assert!(log.delete_segments(height).unwrap() > 2);
+        }
+        (store, log)
+    }
+}
+
+fn count_segment_files(disk: &MemoryDisk) -> usize {
+    disk.list_files("lane-0/segments").unwrap().len()
+}
+
+#[test]
+fn every_read_of_deleted_segments_equals_the_model() {
+    for file_bytes in [9 << 10, 50 << 10] {
+        let scenario = Scenario::new(file_bytes);
+        let file_count = count_segment_files(&scenario.disk);
+        let (_store, log) = scenario.delete_segments();
+        assert!(count_segment_files(&scenario.disk) < file_count / 3);
+        scenario.model.assert_equal(&log);
+
+        // A start opens no deleted segment, and the archive supplies a lost index.
+        for directory in ["lane-0/index", "lane-0/upper-nodes"] {
+            for name in scenario.disk.list_files(directory).unwrap() {
+                scenario.disk.remove_file(&format!("{directory}/{name}")).unwrap();
+            }
+        }
+        let store = open_store(&scenario.disk);
+        let log = scenario.attach_archive(&store);
+        finish_maintenance(&store);
+        scenario.model.assert_equal(&log);
+        assert_eq!((log.count_lost_segments(), store.get_damage_count()), (0, 0));
+    }
+}
+
+#[test]
+fn absent_bytes_fail_a_read_and_never_answer_that_a_slot_is_absent() {
+    let scenario = Scenario::new(30 << 10);
+    drop(scenario.delete_segments());
+    scenario.is_resident.store(false, Ordering::Relaxed);
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    let errors = scenario.model.compare_reads(&log);
+    assert!(
+        !errors.is_empty() && errors.iter().all(|error| *error == StoreError::Fetching),
+        "{errors:?}"
+    );
+    assert!(log.count_archive_misses() > 0 && log.get_damaged_ranges().is_empty());
+
+    // What a start, a vote and the check of a premise need is on the disk.
+    let (deleted_height, height) = (log.get_deleted_height(), log.get_last_height());
+    log.prove_blocks(deleted_height + 1..=deleted_height + 1, height).unwrap();
+    for block in &scenario.model.blocks[deleted_height as usize - 64..] {
+        assert_eq!(log.read_block_hash(block.height()), Ok(block.hash()));
+    }
+}
+
+/// Concurrent reads would otherwise evict each other's chunks, however small their pages become.
+#[test]
+fn smallest_read_prefetches_no_entry() {
+    let scenario = Scenario::new(50 << 10);
+    let (_store, log) = scenario.delete_segments();
+    let process =
+        scenario.model.blocks.iter().find_map(|block| Some(block.entries().next()?.process()));
+    let count_requests = |max_bytes| {
+        log.read_entries(process.unwrap(), 1, u64::MAX, max_bytes).unwrap();
+        scenario.archive.0[0].request_count.swap(0, Ordering::Relaxed)
+    };
+    assert!(count_requests(usize::MAX) > 1);
+    assert_eq!(count_requests(1), 1, "only the postings");
+}
+
+#[test]
+fn blocks_after_the_snapshot_are_not_deleted() {
+    let scenario = Scenario::new(30 << 10);
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    log.write_snapshot(40, b"state").unwrap();
+    log.delete_segments(scenario.archived_height).unwrap();
+    assert!((20..=40).contains(&log.get_deleted_height()));
+}
+
+#[test]
+fn any_call_of_a_deletion_can_fail() {
+    let scenario = Scenario::new(30 << 10);
+    for failure in [Failure::BeforeEffect, Failure::AfterEffect] {
+        for failed_index in 1_u64.. {
+            let disk = FaultyDisk::new(copy_disk(&scenario.disk, failed_index));
+            let store = disk.open_store().unwrap();
+            let (log, call_count) = (scenario.attach_archive(&store), Arc::new(Mutex::new(0)));
+            let shared_count = call_count.clone();
+            disk.set_rule(move |_, _| {
+                *shared_count.lock() += 1;
+                (*shared_count.lock() == failed_index).then_some(failure)
+            });
+            _ = log.delete_segments(25);
+            if *call_count.lock() < failed_index {
+                assert!(failed_index > 20);
+                break;
+            }
+            disk.inner.simulate_power_loss();
+            let store = open_store(&disk.inner);
+            let log = scenario.attach_archive(&store);
+            assert_eq!(log.count_lost_segments(), 0, "call {failed_index}");
+            for block in &scenario.model.blocks[..30] {
+                assert_eq!(log.read_block_bytes(block.height()).as_ref(), Ok(block.bytes()));
+            }
+            log.delete_segments(25).unwrap();
+            assert!(
+                disk.open_file("lane-0/segments/0000000000.segment").is_err(),
+                "call {failed_index}"
+            );
+        }
+    }
+}
+
+#[test]
+fn backup_has_the_deleted_segments_or_fails() {
+    let (scenario, backup) = (Scenario::new(30 << 10), MemoryDisk::new(2));
+    let file_count = count_segment_files(&scenario.disk);
+    drop(scenario.delete_segments());
+    let copy_from = |model: &LaneModel| {
+        let mut fetch_blocks = |_, heights: std::ops::RangeInclusive<Height>| {
+            let bytes =
+                heights.take(3).map(|height| model.blocks[height as usize - 1].bytes().clone());
+            Ok(HashedBlock::decode_all(bytes.collect()).unwrap())
+        };
+        let (source, destination) = (Arc::new(scenario.disk.clone()), Arc::new(backup.clone()));
+        copy_store_with_optional_lanes(source, destination, NETWORK_ID, &[], &mut fetch_blocks)
+    };
+    let mut fork = LaneModel::new(LANE);
+    fork.term = 2;
+    (0..120).for_each(|_| drop(fork.build_block(1)));
+    assert!(matches!(copy_from(&fork), Err(StoreError::UnfetchedSegment { .. })));
+    copy_from(&scenario.model).unwrap();
+    assert_eq!(count_segment_files(&backup), file_count);
+    backup.remove_file(RESTORE_MARKER_NAME).unwrap();
+    scenario.model.assert_equal(&open_store(&backup).open_lane(LANE));
+}

@@ -1,0 +1,113 @@
+//! What must hold when a node deletes blocks, and for its later reads of them.
+
+use std::sync::Arc;
+
+use veract_log_store::{StoreError, StoreImage};
+use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, SECOND};
+
+use super::World;
+
+/// A disk that was damaged this recently may have answered the query of a deletion before.
+const QUERY_LIFETIME: u64 = 4 * SECOND;
+pub(super) const READ_TIMEOUT: u64 = 120 * SECOND;
+
+impl World {
+    /// Returns 0 while the node is down.
+    pub fn get_deleted_height(&self, node: NodeId, lane: LaneId) -> Height {
+        let store = self.nodes[&node].process.as_ref().and_then(|process| process.store.as_ref());
+        store.map_or(0, |store| store.open_lane(lane).get_deleted_height())
+    }
+
+    pub fn open_image(&self, node: NodeId) -> StoreImage {
+        let (disk, network_id) =
+            (self.nodes[&node].disk.clone(), self.oracle.registry().network_id());
+        StoreImage::open(Arc::new(disk), network_id).expect("the disk is intact")
+    }
+
+    /// Requires that the erasure of any minority would lose no block that `node` has just deleted.
+    pub(super) fn check_deletion(&mut self, node: NodeId) {
+        let registry = self.oracle.registry().clone();
+        let last_cut =
+            self.oracle.get_lane_blocks(LaneId::CUTS).last().expect("a cut has the records");
+        let membership = last_cut.metadata.membership as usize;
+        // The node may not have learned of the last change yet.
+        let sets =
+            &registry.get_replica_sets(LaneId::CUTS)[membership.saturating_sub(1)..=membership];
+        for lane in registry.parameters().lanes() {
+            let last_height = self.get_deleted_height(node, lane);
+            let mut height =
+                self.archive.deleted_heights.insert((node, lane), last_height).unwrap_or(0) + 1;
+            while height <= last_height {
+                let versions =
+                    self.archive.complete_versions.values().chain(&self.archive.replaced_versions);
+                let mut versions = versions.filter(|version| {
+                    version.file.lane == lane
+                        && (version.file.first_height..=version.file.last_height).contains(&height)
+                });
+                let redundant = versions.find(|version| {
+                    let is_holder = |id: &&NodeId| {
+                        self.nodes[id]
+                            .damaged_at
+                            .is_some_and(|time| self.now < time + QUERY_LIFETIME)
+                            || self.read_fragment(**id, version).is_some()
+                    };
+                    let data_count = usize::from(version.layout.data_count);
+                    sets.iter().any(|set| {
+                        set.iter().filter(is_holder).count() >= data_count + set.len() / 2
+                    })
+                });
+                let Some(version) = redundant else {
+                    panic!(
+                        "P1: node {node} has deleted block {height} of lane {lane}, which some majority cannot reconstruct"
+                    )
+                };
+                height = version.file.last_height + 1;
+            }
+        }
+    }
+
+    /// Requires that each of `nodes` reads every block that it has deleted, through the archive.
+    pub fn read_deleted_blocks(&mut self, nodes: &[NodeId]) {
+        let lanes = self.layout.parameters.lanes();
+        let mut cursors =
+            Vec::from_iter(lanes.flat_map(|lane| nodes.iter().map(move |node| (*node, lane, 1))));
+        let deadline = self.now + READ_TIMEOUT;
+        loop {
+            cursors.retain_mut(|(node, lane, height)| {
+                self.read_resident_blocks(*node, *lane, height).is_err()
+            });
+            let Some((node, lane, height)) = cursors.first_mut() else { return };
+            assert!(
+                self.now < deadline,
+                "P1: node {node} cannot read its deleted block {height} of lane {lane}, of {} bytes: {:?}",
+                self.oracle.get_lane_blocks(*lane)[*height as usize - 1].bytes().len(),
+                self.read_resident_blocks(*node, *lane, &mut height.clone())
+            );
+            self.run_for(20 * MILLISECOND);
+        }
+    }
+
+    /// Compares the deleted blocks from `height` on with the history, and advances `height`.
+    fn read_resident_blocks(
+        &mut self,
+        node: NodeId,
+        lane: LaneId,
+        height: &mut Height,
+    ) -> Result<(), StoreError> {
+        while *height <= self.get_deleted_height(node, lane) {
+            let store =
+                self.nodes[&node].process.as_ref().and_then(|process| process.store.as_ref());
+            let log = store.expect("a node with deleted blocks runs").open_lane(lane);
+            for bytes in log.read_block_run(*height..=Height::MAX, 16 << 10)? {
+                let block = &self.oracle.get_lane_blocks(lane)[*height as usize - 1];
+                assert!(
+                    bytes == block.bytes(),
+                    "P1: node {node} reads another block {height} of lane {lane}"
+                );
+                *height += 1;
+                self.add_count("sim_archived_block_reads", 1);
+            }
+        }
+        Ok(())
+    }
+}

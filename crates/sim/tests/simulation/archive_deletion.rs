@@ -1,0 +1,192 @@
+//! Deletion of what the archive replaces, and reads that then depend on it.
+
+use veract_protocol::{
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND,
+};
+use veract_sim::{DiskDamage, Fault, Layout, World, run_scenario};
+use veract_storage::Prefix;
+
+use crate::{
+    archive::{archive_files, find_follower, list_data_counts, send_messages_until},
+    support::Simulation,
+};
+
+fn create_simulation(seed: u64, storage_count: usize, delay: u64) -> Simulation {
+    Simulation::with_layout(
+        seed,
+        Layout { storage_count, ..Layout::default() }.with_deletion(delay),
+    )
+}
+
+/// Returns a network in which every storage node has deleted its first files.
+fn create_simulation_after_deletion(seed: u64, storage_count: usize) -> (Simulation, Vec<NodeId>) {
+    let mut simulation = create_simulation(seed, storage_count, SECOND);
+    let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
+    archive_files(&mut simulation, 4);
+    let mut versions = simulation.world.archive.complete_versions.values();
+    let height = versions.rfind(|version| version.file.lane == lane).unwrap().file.first_height;
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) >= height)
+    });
+    simulation.heal_and_verify();
+    (simulation, nodes)
+}
+
+fn count_deleted_segments(world: &World) -> u64 {
+    world.get_count("archive_deleted_segments")
+}
+
+#[test]
+fn random_faults_lose_no_deleted_block() {
+    std::thread::scope(|scope| {
+        for seed in 4..7 {
+            scope.spawn(move || {
+                let counters =
+                    run_scenario(seed, Layout::from_seed(seed).with_deletion(SECOND)).counters;
+                assert!(counters["sim_archived_block_reads"] > 0, "seed {seed}");
+            });
+        }
+    });
+}
+
+#[test]
+fn any_majority_reads_all_deleted_blocks() {
+    for storage_count in [5, 100] {
+        let (mut simulation, nodes) = create_simulation_after_deletion(1, storage_count);
+        let (erased, survivors) = nodes.split_at(storage_count / 2);
+        let world = &mut simulation.world;
+        world.inject_fault(Fault::Kill(survivors[..1].to_vec()), MILLISECOND);
+        erased
+            .iter()
+            .for_each(|node| _ = world.start_fault(Fault::DiskDamage(*node, DiskDamage::Empty)));
+        world.run_for(SECOND);
+        world.read_deleted_blocks(&survivors[..1]);
+        assert!(world.get_count("archive_decoded_reads") > 0);
+    }
+}
+
+#[test]
+fn read_decodes_around_a_silent_holder() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(2, 5);
+    let world = &mut simulation.world;
+    world.inject_fault(Fault::Kill(nodes[..1].to_vec()), MILLISECOND);
+    world.run_for(2 * SECOND);
+    world.start_fault(Fault::Pause(nodes[1]));
+    let decoded_count = world.get_count("archive_decoded_reads");
+    let start_time = world.now();
+    world.read_deleted_blocks(&nodes[..1]);
+    assert!(
+        world.get_count("archive_decoded_reads") > decoded_count
+            && world.now() < start_time + 8 * SECOND
+    );
+}
+
+#[test]
+fn empty_node_and_cold_units_read_the_history_through_the_archive() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(3, 5);
+    let world = &mut simulation.world;
+    world.inject_fault(Fault::Kill(nodes), MILLISECOND);
+    world.run_for(2 * SECOND);
+    let (node, read_count) = (find_follower(world), world.get_count("archive_reads"));
+    world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+    world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Compute)), MILLISECOND);
+    world.wait_until("the refill", 10 * SECOND, |world| world.is_node_ready(node));
+    assert!(world.get_count("archive_reads") > read_count);
+    simulation.assign_command("relay 1", 5 * SECOND);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn page_that_exceeds_the_cache_is_read_in_smaller_parts() {
+    let mut layout = Layout::default().with_deletion(SECOND);
+    layout.archive.as_mut().unwrap().read_cache_bytes = 40 << 10;
+    let mut simulation = Simulation::with_layout(8, layout);
+    let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
+    archive_files(&mut simulation, 12);
+    let height = simulation.world.oracle.get_lane_blocks(lane).len() as u64;
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) >= height)
+    });
+    let world = &mut simulation.world;
+    world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Compute)), MILLISECOND);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn nothing_is_deleted_before_the_delay_or_without_a_holder() {
+    let mut simulation = create_simulation(4, 5, 20 * SECOND);
+    archive_files(&mut simulation, 4);
+    simulation.world.run_for(10 * SECOND);
+    assert_eq!(count_deleted_segments(&simulation.world), 0, "delay");
+    // Its signatures are in the records, and it can answer no query.
+    let node = find_follower(&simulation.world);
+    simulation.world.start_fault(Fault::DiskDamage(node, DiskDamage::Empty));
+    simulation.world.run_for(30 * SECOND);
+    assert_eq!(count_deleted_segments(&simulation.world), 0);
+    simulation.world.end_all_faults();
+    simulation
+        .world
+        .wait_until("a deletion", 30 * SECOND, |world| count_deleted_segments(world) > 0);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn smaller_tier_encodes_deleted_blocks_again_and_frees_the_old_fragments() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(5, 7);
+    let world = &mut simulation.world;
+    world.change_membership(MembershipChange::Drain(nodes[6]));
+    world.wait_until("new versions", 60 * SECOND, |world| list_data_counts(world) == [3]);
+    let file_count = world.archive.replaced_versions.len() as u64;
+    world.wait_until("the deletion", 60 * SECOND, |world| {
+        world.get_count("archive_deleted_fragments") >= 6 * file_count
+    });
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn removal_waits_until_each_file_has_spare_fragments() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(6, 7);
+    let world = &mut simulation.world;
+    let is_removed = |world: &World| {
+        world.oracle.registry().nodes()[usize::from(nodes[6].0)].status == NodeStatus::Removed
+    };
+    world.change_membership(MembershipChange::Drain(nodes[6]));
+    let outage = world.start_fault(Fault::Kill(nodes[4..6].to_vec()));
+    world.wait_until("the drain", 5 * SECOND, |world| world.client.is_idle());
+    world.change_membership(MembershipChange::Remove(nodes[6]));
+    world.run_for(8 * SECOND);
+    assert!(
+        !is_removed(world),
+        "removal: four of the remaining nodes would hold the four fragments of a file"
+    );
+    world.end_fault(outage);
+    world.wait_until("the removal", 60 * SECOND, is_removed);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn segment_that_every_node_has_lost_is_repaired_from_the_archive() {
+    let mut simulation = Simulation::with_layout(7, Layout::default().with_archive());
+    archive_files(&mut simulation, 3);
+    simulation.heal_and_verify();
+    let (world, LaneId(lane)) = (&mut simulation.world, simulation.lane);
+    let nodes = world.list_nodes(NodeRole::Storage);
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    nodes.iter().for_each(|node| {
+        world.remove_file(*node, &format!("lane-{lane}/segments/0000000000.segment"))
+    });
+    simulation.heal_and_verify();
+    assert!(simulation.world.get_count("archive_segment_repairs") > 0);
+}
+
+/// `veract backup` selects this prefix from the node's own disk, which has no archive to read from.
+#[test]
+fn image_with_deleted_segments_has_a_consistent_prefix() {
+    let (simulation, nodes) = create_simulation_after_deletion(9, 5);
+    let (world, lane) = (&simulation.world, simulation.lane);
+    let (image, registry) = (world.open_image(nodes[0]), world.oracle.registry());
+    let lanes = registry.parameters().lanes().chain([LaneId::CUTS, LaneId::CONTROL]);
+    let copies = Vec::from_iter(lanes.map(|lane| (&image, lane, None)));
+    let prefix = Prefix::select(&copies, registry).unwrap();
+    assert!(prefix.get_effective_height(lane).unwrap() >= world.get_deleted_height(nodes[0], lane));
+}

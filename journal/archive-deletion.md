@@ -1,0 +1,60 @@
+# Deletion and reads through the archive
+
+## Problem
+
+[Fragments](archive.md) save nothing while every node also keeps its segments. Deleting those must lose no slot after any tolerated
+history of faults, and every read of the store must keep its answer without blocking a thread on the network.
+
+## Rules that changed
+
+| Planned | Built | Why |
+| --- | --- | --- |
+| A node deletes when the record's signers, or the assigned members, make the file redundant. | It asks the members, and counts only answers of the last 2 s. | In the [model](archive-model.md), the last full copy went an hour after the fragments. Periodic reports would do only with the reporter's log position; a query names the roots instead. |
+| The node's own fragment is durable first. | Not required | The answers already show `k + f`, and the rule kept a full disk full. |
+| The cut leader refuses premises older than the retained blocks. | A node keeps the hashes of the last 65,536 deleted blocks, and treats an older premise as false. | The delay differs between nodes, so no leader knows what is retained. Honest premises are milliseconds old. |
+| A drain waits for the new versions. | The key's removal does, and only once some node has deleted. | The drain is what starts them. |
+| A backup holds whole files, or fragments. | It holds the node's segments, rebuilt from verified blocks. | `restore`, `--base` and the accepted losses then need no second path. The price is that it needs the running network once. |
+
+A periodic report still gives the spare fragments of `network status` and of the removal's guard. It names its sender's catalog height, since a node
+that hears nobody otherwise counted for versions that it did not know.
+
+## Options for reads
+
+| Option | Verdict |
+| --- | --- |
+| A blocking `Disk` over the network | A read would hold one of a few workers for several round trips, and the simulator could not run it. |
+| An asynchronous copy of the store's read paths | Two implementations of entries, proofs, feeds and index rebuilds. |
+| Fetch whole files into local segments | 32 MiB for one slot |
+| A read fails on a missing chunk, requests it, and is repeated | Chosen. The store's code reads a file through one trait, and stays synchronous. |
+
+Repeats can starve: a page needs all its chunks resident at once. With a cache of 256 KiB, 5 of 60 simulated seeds never finished a compute unit's reads.
+Pinning chunks would let one client hold the cache, so the page shrinks with the number of retries instead. Two of the next 100 seeds starved too, because a read of entries requested 512 frames
+whatever its limit, and so evicted its own first chunks; that number now follows the limit.
+
+A first `backup` of a real node failed, because its check of completeness walks back over the last minute's blocks, and those of an idle network are deleted.
+That walk now ends at the deleted height, and is repeated on the finished copy.
+
+## Measurements
+
+A tier of 11 with two schedulers and three compute units, on one machine at a load average near 90, in the test profile, with a delay of 5 s. One process
+received 40,000 messages of 8 KiB, which is 313 MiB.
+
+| Measure | Result |
+| --- | --- |
+| Stored in the whole tier | 533 MiB of fragments for 9 files, and 473 MiB in the lanes' directories, of which 447 MiB are segments that were not yet deletable |
+| The same per payload byte, without the write-ahead logs | 3.2. The segments' share is constant, and the fragments take 1.83 per byte of a file. |
+| One random old slot over HTTP, 300 reads | 8.3 ms at p50, 28 ms at p99. A local slot: 1.7 and 3.1 ms. A run with 50,000 messages: 13 and 50 ms. |
+| `verify --level full` | 1.0 s |
+| Five disks erased while the tier was down | Ready in 11 s; `audit` found no violation, and all fragments were repaired within 15 s more |
+| `backup` of one node; restore of all 11 from it | 5.4 s; all files had fragments again within 10 s, and `audit` found no violation |
+
+A tier of 11 that `aefc3b0d` had written, with 1.2 million slots of the market, went from 978 to 231 MiB of segments beside 149 MiB of fragments, and passed `audit`.
+
+With `--archive --archive-delay 1`, 89 of the simulator's seeds 100 to 189 pass. In seed 155 the p99 stays at seconds under load; it passes without
+deletion, and with delays of 3 and 10 s, which also change its faults. The likely cause is units that evict states and replay them from deleted blocks.
+
+## Not done
+
+- A manifest still lists deleted segments, at 40 bytes each in memory, and is rewritten whole. Every node keeps all indexes.
+- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes.
+- No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.
