@@ -20,4 +20,6 @@ check exists: a loss is now ambiguous if the lane has a channel from a lane that
 
 **Tests.** `consistent_prefix` in `veract-storage`.
 
-**Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. The time was not measured.
+**Cost.** With a `replication_factor`, `restore` decodes each of those blocks and looks up its source slots, and repeats that after each such find. A lookup scanned its process's unsealed entries, so `restore` now first seals the backup's committed blocks in memory.
+On a loaded machine, with three backups of 40 s at 4,000 messages/s and three alternating runs, the release build of `aefc3b0d` took 8.7 to 10.6 s, and a development build with this change 4.3 s.
+Without the sealing, that build took 23 to 40 s beside the release's 11 to 14 s.

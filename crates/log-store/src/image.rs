@@ -72,6 +72,8 @@ impl StoreImage {
         slot: Slot,
     ) -> Result<Option<Height>> {
         let log = self.store.open_lane(lane);
+        // A lookup scans the process's unsealed entries, so one for each delivery would be quadratic.
+        log.seal_committed_blocks()?;
         loop {
             match log.find_heights(process, slot, slot, 1) {
                 Err(StoreError::IndexRebuilding { .. }) if log.run_maintenance()? => {}

@@ -9,6 +9,15 @@ use super::tree::get_peaks;
 use crate::error::Result;
 
 impl LaneLog {
+    /// Seals every committed block, also into a small segment. Blocking.
+    pub(crate) fn seal_committed_blocks(&self) -> Result<()> {
+        let _maintenance_guard = self.0.maintenance.lock();
+        while self.count_sealable_bytes() > 0 {
+            self.seal_segment()?;
+        }
+        Ok(())
+    }
+
     /// Returns `manifest`, which this log has had, without the segments that end above `height`. Blocking.
     pub(crate) fn truncate_manifest(
         &self,
