@@ -5,7 +5,7 @@
 //! or auction, decimal amounts, and commas, semicolons or tabs between fields. A first line such as
 //! `sep=;` names the delimiter. With a delimiter other than the comma, numbers may have a decimal comma.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
@@ -184,11 +184,16 @@ impl RowParser {
 
 /// How a file writes fractions. A file has one decimal separator, so that a thousands separator is
 /// not taken for one.
+#[derive(Default)]
 struct Notation {
     delimiter: u8,
     decimal_separator: Option<char>,
-    /// Whether the delimiter or a number shows that `decimal_separator` separates no thousands.
+    /// Whether a number shows that `decimal_separator` separates no thousands.
     is_confirmed: bool,
+    /// The columns with a number like `950`, and those with one like `1.200`. No format of
+    /// decimals writes both.
+    integer_columns: BTreeSet<&'static str>,
+    padded_columns: BTreeSet<&'static str>,
     /// The first number that has `decimal_separator`.
     example: String,
 }
@@ -196,13 +201,16 @@ struct Notation {
 impl Notation {
     fn new(delimiter: u8) -> Self {
         let decimal_separator = (delimiter == b',').then_some('.');
-        let is_confirmed = decimal_separator.is_some();
-        Self { delimiter, decimal_separator, is_confirmed, example: String::new() }
+        Self { delimiter, decimal_separator, ..Self::default() }
     }
 
     /// Refuses a file in which every fraction could also be a number with a thousands separator.
     fn check_unambiguous(&self) -> Result<(), String> {
-        match self.decimal_separator.filter(|_| !self.is_confirmed) {
+        // Commas go with decimal points, and semicolons with decimal commas.
+        let is_implied =
+            matches!((self.delimiter, self.decimal_separator), (b',', _) | (b';', Some(',')))
+                && self.integer_columns.is_disjoint(&self.padded_columns);
+        match self.decimal_separator.filter(|_| !self.is_confirmed && !is_implied) {
             Some(separator) => Err(format!(
                 "{}, and no number shows whether '{separator}' is a thousands separator; export \
                  the numbers without one, or with other than three decimals",
@@ -212,7 +220,7 @@ impl Notation {
         }
     }
 
-    fn parse_number(&mut self, column_name: &str, field: &[u8]) -> Result<Decimal, String> {
+    fn parse_number(&mut self, column_name: &'static str, field: &[u8]) -> Result<Decimal, String> {
         let text = String::from_utf8_lossy(field);
         let refuse = |expected: &str| format!("{column_name} is '{text:.40}', expected {expected}");
         if let Some((whole, fraction)) = text.split_once(['.', ',']) {
@@ -229,11 +237,13 @@ impl Notation {
                 && !whole.starts_with('0')
                 && fraction.len() == 3
                 && fraction.bytes().all(|byte| byte.is_ascii_digit());
-            // Semicolons go with decimal commas.
-            self.is_confirmed |= !may_be_thousands || (self.delimiter, separator) == (b';', ',');
+            self.is_confirmed |= !may_be_thousands;
+            self.padded_columns.extend(fraction.ends_with('0').then_some(column_name));
             if self.example.is_empty() {
                 self.example = format!("{column_name} is '{text:.40}'");
             }
+        } else {
+            self.integer_columns.insert(column_name);
         }
         let plain_text = text.replace(',', ".");
         let number = plain_text.parse().or_else(|_| Decimal::from_scientific(&plain_text)).ok();
@@ -336,6 +346,22 @@ mod tests {
     }
 
     #[test]
+    fn delimiter_decides_for_three_decimals_that_are_written_consistently() {
+        for (delimiter, separator) in [(",", "."), (";", ",")] {
+            for (amounts, expected) in
+                [(["2.000", "1.200"], [20, 12]), (["2", "1.201"], [2_000, 1_201])]
+            {
+                let rows = format!("{HEADER}0,a,x,{}\n1,a,x,{}\n", amounts[0], amounts[1]);
+                let text = rows.replace(',', delimiter).replace('.', separator);
+                assert_eq!(
+                    parse_bids(&text, 1.0, None),
+                    [(0, 0, 0, expected[0]), (1, 0, 0, expected[1])]
+                );
+            }
+        }
+    }
+
+    #[test]
     fn speed_applies_before_the_duration() {
         let text = format!("{HEADER}0,a,x,1\n1000,a,x,2\n9000,a,x,3\n");
         assert_eq!(parse_bids(&text, 10.0, Some(500)), [(0, 0, 0, 1), (100, 0, 0, 2)]);
@@ -364,6 +390,11 @@ mod tests {
             (
                 HEADER.replace(',', ";") + "0;a;x;950\n1;a;x;1.200",
                 "amount is '1.200', and no number",
+            ),
+            (format!("{HEADER}0,a,x,950\n1,a,x,1.200"), "amount is '1.200', and no number"),
+            (
+                HEADER.replace(',', ";") + "0;a;x;1,200\n1;a;x;950",
+                "amount is '1,200', and no number",
             ),
             (HEADER.replace(',', ";") + "300.000;a;x;950", "time_us is '300.000', and no number"),
             (HEADER.replace(',', ";") + "0;a;x;1.200.000", "no thousands separator"),
