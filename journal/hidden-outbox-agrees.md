@@ -19,3 +19,7 @@ A watcher keeps a position for each unit, which starts at slot 0 and advances on
 
 **Cost.** The units replay old slots, and the verifier replays them once more on one thread. In a dev build on 32 cores at a load average of 60, `dispute check` of 200,081 slots took 4.0, 6.6 and 7.0 s,
 where `verify` took 1.1, 2.0 and 2.1 s. With `--from 190000` it took 0.9 to 1.0 s. A watcher executes each new slot twice.
+
+**One colluder went free,** in an independent model tester's log of 76,002 slots. The watcher built both proofs, and the second started at a checkpoint that the first culprit had signed. After the first conviction
+the network refused it. Proofs that trust a checkpoint now come first. Building the second proof later was rejected, because it would have to start before every checkpoint of the convicted unit.
+Test: `no_proof_of_a_watcher_trusts_the_culprit_of_an_earlier_one`.

@@ -32,6 +32,7 @@ pub struct WatcherUpdate {
     pub process: ProcessId,
     pub slot: Slot,
     pub state_root: Hash,
+    /// In the order of submission. The conviction of a checkpoint's signer voids a proof that trusts it.
     pub fraud_proofs: Vec<Refutation>,
     /// Statements that differ from replay but yield no proof, such as a false checkpoint's descendants.
     pub warnings: Vec<String>,
@@ -109,6 +110,7 @@ impl Watcher {
                 )),
             }
         }
+        update.fraud_proofs.sort_by_key(|proof| proof.verdict.trusted_checkpoint.is_none());
         self.compared_states.extend(comparison.states);
         self.false_digests
             .extend(false_checkpoints.iter().map(|counted| counted.checkpoint.compute_digest()));

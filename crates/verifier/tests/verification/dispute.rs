@@ -212,6 +212,27 @@ fn watcher_refutes_a_hidden_outbox_before_its_start_and_between_its_polls() {
 }
 
 #[test]
+fn no_proof_of_a_watcher_trusts_the_culprit_of_an_earlier_one() {
+    let (mut network, process) = Network::with_log(34);
+    let slot = network.send_message(process, &process.0).slot;
+    let [signer, _, other] = network.get_committee(process);
+    let mut source = build_hidden_outbox(&network, process);
+    let mut result = network.results[&(process, slot)].clone();
+    result.outbox.clear();
+    // Only the first of them has signed the checkpoints.
+    for unit in [signer, other] {
+        let attested = Attested::sign(&network.chain.get_identity(unit), vec![result.clone()]);
+        source.results.insert((unit, process, slot), attested);
+    }
+    let verifier = network.open_verifier(&source);
+    let proofs = Watcher::start(&verifier, process).unwrap().poll(&verifier).unwrap().fraud_proofs;
+    drop(verifier);
+    let convictions = proofs.iter().map(|proof| network.publish_proof(&proof.file).unwrap());
+    let culprits = Vec::from_iter(convictions.flat_map(|conviction| conviction.culprits));
+    assert_eq!(culprits, [other, signer]);
+}
+
+#[test]
 fn audit_reports_a_false_result_beside_a_true_state() {
     let (network, process) = build_transfer_log(HIDDEN_SLOT);
     let report = network.audit_source(&build_hidden_outbox(&network, process));
