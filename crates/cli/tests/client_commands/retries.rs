@@ -29,8 +29,10 @@ fn run_with_own_options(fixture: &Fixture, command: &[&str]) -> Vec<String> {
     let mut command = [command, &["--nonce", &nonce, "--expires-at", &expires_at]].concat();
     let output = fixture.build_command(&command).output().unwrap();
     let stderr = String::from_utf8(output.stderr).unwrap();
+    let needs_option = command.contains(&"--data-json") || command.contains(&"--scheduler");
+    assert_eq!(output.status.code(), Some(if needs_option { 2 } else { 0 }), "{stderr}");
     // The refusal names the option that the network would otherwise decide.
-    if !output.status.success() {
+    if needs_option {
         let (_, option) = stderr.split_once("For a new message, add ").expect(&stderr);
         command.extend(option.split(' ').take(2));
         fixture.run_text(&command);
