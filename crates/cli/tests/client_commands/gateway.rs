@@ -10,23 +10,23 @@ use veract_protocol::*;
 
 use crate::Fixture;
 
-struct Gateway {
+pub struct Gateway {
     agent: ureq::Agent,
     url: String,
 }
 
 impl Gateway {
-    fn new(node: &Node) -> Self {
+    pub fn new(node: &Node) -> Self {
         let agent =
             ureq::Agent::config_builder().http_status_as_error(false).proxy(None).build().into();
         Self { agent, url: format!("{}/v1", node.http_url) }
     }
 
-    fn get(&self, path: &str) -> Response<ureq::Body> {
+    pub fn get(&self, path: &str) -> Response<ureq::Body> {
         self.agent.get(format!("{}/{path}", self.url)).header("origin", "null").call().unwrap()
     }
 
-    fn post(&self, path: &str, body: &[u8]) -> Response<ureq::Body> {
+    pub fn post(&self, path: &str, body: &[u8]) -> Response<ureq::Body> {
         self.agent
             .post(format!("{}/{path}", self.url))
             .content_type("application/json")
@@ -44,7 +44,7 @@ fn encode_message(message: &ClientMessage) -> Base64 {
 }
 
 #[track_caller]
-fn read_json(mut response: Response<ureq::Body>, expected_status: u16) -> Value {
+pub fn read_json(mut response: Response<ureq::Body>, expected_status: u16) -> Value {
     let text = response.body_mut().read_to_string().unwrap();
     assert_eq!(response.status(), expected_status, "{text}");
     assert_eq!(response.headers()["access-control-allow-origin"], "*");
@@ -230,6 +230,18 @@ async fn errors_are_json_and_the_document_is_complete() {
             document["components"]["schemas"][name].is_object(),
             "schema {name} is not defined"
         );
+    }
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        let path = (path.trim_start_matches("/v1/").replace("{process}", &process.to_string()))
+            .replace("{hash}", &Hash::ZERO.to_string())
+            .replace("{message_id}", &Hash::ZERO.to_string())
+            + "?solt=1";
+        for method in operations.as_object().unwrap().keys() {
+            let response =
+                if method == "get" { gateway.get(&path) } else { gateway.post(&path, b"{}") };
+            let error = read_json(response, 400)["error"].to_string();
+            assert!(error.contains("unknown field `solt`"), "{method} {path}: {error}");
+        }
     }
 }
 

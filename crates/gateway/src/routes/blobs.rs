@@ -10,6 +10,7 @@ use veract_protocol::{
     Bytes, Conviction, Error, Hash, NodeId, ProcessId, PublicKey, RegistryVersion, Signature,
 };
 
+use super::NoParameters;
 use crate::encoding::Binary;
 use crate::error::{ApiError, ApiResult};
 
@@ -64,6 +65,7 @@ pub(super) async fn upload_module(
     responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
 pub(super) async fn get_module(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     Path(path): Path<BlobPath>,
 ) -> ApiResult<Binary> {
     Ok(Binary(client.get_blob(path.hash).await?))
@@ -89,7 +91,10 @@ pub(super) struct FraudProofView {
 
 /// List the published fraud proofs, which the registry proves
 #[utoipa::path(get, path = "/v1/fraud-proofs", tag = "fraud proofs", responses((status = OK, body = Vec<FraudProofView>)))]
-pub(super) async fn list_fraud_proofs(State(client): State<Client>) -> Json<Vec<FraudProofView>> {
+pub(super) async fn list_fraud_proofs(
+    State(client): State<Client>,
+    _: Query<NoParameters>,
+) -> Json<Vec<FraudProofView>> {
     let convert_conviction =
         |(version, conviction): &(RegistryVersion, Conviction)| FraudProofView {
             hash: conviction.proof,
@@ -107,6 +112,7 @@ pub(super) async fn list_fraud_proofs(State(client): State<Client>) -> Json<Vec<
     responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
 pub(super) async fn get_fraud_proof(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     Path(path): Path<BlobPath>,
 ) -> ApiResult<Binary> {
     Ok(Binary(client.get_blob(path.hash).await?))
@@ -129,6 +135,7 @@ pub(super) struct ProofResponse {
     responses((status = OK, body = ProofResponse), ApiError))]
 pub(super) async fn submit_fraud_proof(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     file: Bytes,
 ) -> ApiResult<Json<ProofResponse>> {
     let ProofReceipt { proof, registry_version } = client.submit_fraud_proof(file).await?;

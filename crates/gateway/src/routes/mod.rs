@@ -34,6 +34,11 @@ const MODULES: RouteClass =
     RouteClass { max_body_bytes: MAX_MODULE_BYTES, overhead_bytes: 8 << 20 };
 const FRAUD_PROOFS: RouteClass = RouteClass { max_body_bytes: MAX_BLOB_BYTES, ..MODULES };
 
+/// The query of a route without parameters, which would otherwise ignore any.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct NoParameters {}
+
 /// Builds the router of one class from its handlers.
 macro_rules! define_class {
     ($class:expr, $($module:ident::$handler:ident),+) => {

@@ -12,6 +12,7 @@ use veract_health::{Assessment, Assessor, Problem, TimedAssessment};
 use veract_packets::LaneStatus;
 use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
 
+use super::NoParameters;
 use crate::encoding::Base64;
 use crate::error::{ApiError, ApiResult};
 
@@ -30,7 +31,10 @@ pub(super) struct GenesisResponse {
 
 /// Get the genesis
 #[utoipa::path(get, path = "/v1/genesis", tag = "network", responses((status = OK, body = GenesisResponse)))]
-pub(super) async fn get_genesis(State(client): State<Client>) -> Json<GenesisResponse> {
+pub(super) async fn get_genesis(
+    State(client): State<Client>,
+    _: Query<NoParameters>,
+) -> Json<GenesisResponse> {
     let registry = client.registry();
     let genesis = registry.genesis().clone();
     Json(GenesisResponse {
@@ -149,7 +153,10 @@ impl From<TimedAssessment> for HealthResponse {
 
 /// Get whether a message can settle, with the cause and remedy of each problem, without proof
 #[utoipa::path(get, path = "/v1/health", tag = "network", responses((status = OK, body = HealthResponse)))]
-pub(super) async fn get_health(Extension(assessor): Extension<Assessor>) -> Json<HealthResponse> {
+pub(super) async fn get_health(
+    Extension(assessor): Extension<Assessor>,
+    _: Query<NoParameters>,
+) -> Json<HealthResponse> {
     Json(assessor.get_timed_assessment().await.into())
 }
 
@@ -170,6 +177,7 @@ pub(super) struct NetworkResponse {
 #[utoipa::path(get, path = "/v1/network", tag = "network", responses((status = OK, body = NetworkResponse)))]
 pub(super) async fn get_network(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     Extension(assessor): Extension<Assessor>,
 ) -> Json<NetworkResponse> {
     let client = client.with_timeout(STATUS_TIMEOUT);

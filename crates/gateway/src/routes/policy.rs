@@ -8,6 +8,7 @@ use veract_client::Client;
 use veract_protocol::policy::PolicyView;
 use veract_protocol::{PublicKey, decode};
 
+use super::NoParameters;
 use crate::encoding::Base64;
 use crate::error::{ApiError, ApiResult};
 
@@ -60,6 +61,7 @@ pub(super) struct CommandResponse {
     responses((status = OK, body = CommandResponse), ApiError))]
 pub(super) async fn submit_command(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     Json(request): Json<CommandRequest>,
 ) -> ApiResult<Json<CommandResponse>> {
     let command = decode(&request.command.0).map_err(ApiError::from_invalid_input)?;

@@ -14,6 +14,7 @@ use veract_protocol::{
     get_encoded_size,
 };
 
+use super::NoParameters;
 use crate::encoding::{Base64, Binary};
 use crate::error::{ApiError, ApiResult};
 use crate::limits::serialize_response;
@@ -117,6 +118,7 @@ pub(super) async fn search_processes(
     responses((status = OK, body = ProcessView), ApiError))]
 pub(super) async fn get_process(
     State(client): State<Client>,
+    _: Query<NoParameters>,
     Path(path): Path<ProcessPath>,
 ) -> ApiResult<Json<ProcessView>> {
     Ok(Json((path.process, client.get_head(path.process).await?).into()))
