@@ -19,3 +19,7 @@ the file's last log hashes, which gives `kept` or `lost`. The file page repeats 
 
 **Cost.** In a dev build on a loaded machine, three runs each on an assignment: 0.05 to 0.10 s with `--offline`, 0.13 to 0.15 s beside the network, 0.08 to 0.12 s when all connections
 are refused, and 5.1 s when all nodes are frozen.
+
+**A second instance,** found by an independent model tester: return every host to a file system snapshot. No node notices, so the epoch stays, and the command line, the Rust client and the explorer
+called an erased bid's file "current". Only TypeScript looked up its slots. Now all do, whatever the epoch. That reveals the file's processes and slots to the nodes, which `--offline` avoids.
+Tests: `file_whose_slot_an_undetected_rollback_has_erased_is_not_valid`, and its counterpart in the explorer.

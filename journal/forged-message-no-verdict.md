@@ -18,3 +18,7 @@ A chain that returns to one of its own messages fails at once; it was followed f
 **Tests.** `forged_message_that_displaced_a_true_one_is_invalid_and_so_are_its_descendants`, and `collusion.test.ts`.
 
 **Cost.** None for a settled cascade. For an unsettled one, a second replay of the senders, as in a gateway's export that names a delivery.
+
+**Timers.** An independent model tester had two units attest a timer with half its wake time. `verify --message` called it valid and "a timer that slot 2 set", while `dispute refute` convicted its signers.
+The check now replays the timer's source slot, in Rust, the gateway and TypeScript. Failing its descendants too was rejected: a timer entry runs only what is due, so they are true, and colluders could
+otherwise make a rightful payout unprovable. Reports say that a timer *claims* its slot. Test: `forged_delivery_or_timer_is_neither_valid_nor_exported`.

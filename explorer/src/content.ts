@@ -79,7 +79,7 @@ export function renderContent(message: Message, code: Code): Content {
 }
 
 export function renderSender(message: Message): Content {
-  if (message.kind === "timer") return `timer set at slot ${formatCount(message.sourceSlot)}`;
+  if (message.kind === "timer") return `timer, claiming slot ${formatCount(message.sourceSlot)}`;
   const { deferral } = message.body;
   if (deferral) return createElement("span", {}, renderShortId(deferral.sender), ", deferred");
   if (message.kind === "delivery") return renderProcessLink(message.source);

@@ -1,7 +1,10 @@
 /** Asks the serving node whether a recovery has ended the history of a proof file. */
 
 import { Client, type Conviction, type FileHistory, type Genesis, type Verdict } from "@veract/sdk";
-import { findEndedHistory } from "../../sdk/typescript/src/client/file-history.js";
+import {
+  findEndedHistory,
+  findOngoingHistory,
+} from "../../sdk/typescript/src/client/file-history.js";
 import { isRecordLost } from "./history.js";
 import { getGatewayUrl, isServedNetwork, listKnownConvictions } from "./network.js";
 
@@ -57,6 +60,6 @@ export async function findFileHistory(
   // Epochs order histories. Versions do not, because a restore can lose records.
   if (verdict.recoveryEpoch < state.recoveryEpoch) return findEndedHistory(state.client, verdict);
   return state.isConfirmed && verdict.recoveryEpoch === state.recoveryEpoch
-    ? "current"
+    ? findOngoingHistory(state.client, verdict)
     : "unchecked";
 }

@@ -251,6 +251,24 @@ test("no file that a restore has erased is valid, however its page was opened", 
   }
 });
 
+test("a file that an undetected rollback of all hosts has erased is not valid", async (context) => {
+  const [key, writer] = [SecretKey.generate(), await cluster.connectClient()];
+  const { process } = await writer.spawnProcess(key, await readModule("counter"));
+  const rollBack = await cluster.createSnapshot();
+  await writer.settleMessage(key, process, "lost");
+  const files = {
+    "kept.bundle": await writer.downloadBundle(process, 1n),
+    "lost.bundle": await writer.downloadBundle(process, 2n),
+  };
+  await rollBack();
+  const page = await openPage(context, browser, `${url}#/file`);
+  await page.getByLabel("Network id").fill(client.registry.networkId);
+  await dropFiles(page, files);
+  await page.getByText("Not valid or not checked: 1 of 2 files").waitFor();
+  assert.equal(await page.getByText("Not in the current history").count(), 1);
+  assert.equal(await page.getByText("It is of the network's current history").count(), 1);
+});
+
 test("a page says that another network has taken its node's address", async (context) => {
   const page = await openPage(context, browser, url);
   await page.route("**/v1/registry*", async (route) => {

@@ -8,7 +8,7 @@ use std::{
 use serde::Serialize;
 use veract_protocol::{
     self as protocol, Controller, ExecutionResult, HashedEntry, Message, MessageId, ProcessId,
-    SentMessages, Slot, Status, Timestamp, ensure, limits::check_limit,
+    SentMessages, Slot, Status, Timer, Timestamp, ensure, limits::check_limit,
 };
 use veract_vm::Process;
 
@@ -143,7 +143,7 @@ impl Verifier<'_> {
         message_id: MessageId,
         level: Level,
     ) -> Result<(CascadeReport, Vec<TrustedState>)> {
-        let chain = self.list_claimed_chain(message_id)?;
+        let chain = self.list_claimed_chain(message_id, level)?;
         let replay = self.replay_descendants(chain[0], level);
         let is_sent = |(report, _): &(CascadeReport, _)| {
             report.messages.iter().any(|message| message.message_id == message_id)
@@ -164,7 +164,7 @@ impl Verifier<'_> {
     /// Checks by replay that `message_id` and each of its ancestors was sent. Unlike
     /// [`Self::verify_cascade`], it depends on no other message of the cascade.
     pub fn verify_senders(&self, message_id: MessageId, level: Level) -> Result<()> {
-        self.check_chain(&self.list_claimed_chain(message_id)?, level)
+        self.check_chain(&self.list_claimed_chain(message_id, level)?, level)
     }
 
     fn replay_descendants(
@@ -205,9 +205,30 @@ impl Verifier<'_> {
         Ok(())
     }
 
+    /// Checks that the replay of the source slot of `timer` sets it.
+    fn check_timer(&self, timer: Timer, message_id: MessageId, level: Level) -> Result<()> {
+        let Timer { process, source_slot, .. } = timer;
+        ensure!(
+            self.load_state(process, source_slot, level)?.0.timer() == Some(timer),
+            InvalidProof,
+            "timer {message_id} is in the log, but the replay of slot {source_slot} of process \
+             {process} does not set it; `veract dispute refute {message_id}` writes the fraud proof"
+        );
+        Ok(())
+    }
+
     /// Returns the messages that claim to lead from a client message or timer to `message_id`.
-    fn list_claimed_chain(&self, message_id: MessageId) -> Result<Vec<(ProcessId, Hop)>> {
+    /// Fails if that is itself a forged timer.
+    fn list_claimed_chain(
+        &self,
+        message_id: MessageId,
+        level: Level,
+    ) -> Result<Vec<(ProcessId, Hop)>> {
         let (_, mut entry) = self.require_message(message_id, None)?.slice.entries.items.remove(0);
+        // Its descendants stay valid: any entry would run the same timers, those that are due.
+        if let Message::Timer(timer) = entry.message {
+            self.check_timer(timer, message_id, level)?;
+        }
         let (mut chain, mut visited) = (Vec::new(), BTreeSet::new());
         loop {
             let message_id = entry.message_id();

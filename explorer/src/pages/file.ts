@@ -227,7 +227,7 @@ export function renderFilePage(): HTMLElement {
     renderNote(
       isSavedCopy()
         ? "This copy makes no request, so its verdicts do not cover later restores or fraud proofs. "
-        : "The file stays in this browser. The page asks its node only for later restores and fraud proofs. ",
+        : "The file stays in this browser. The page asks its node only for later restores and fraud proofs, and for the slots that the file shows. ",
       isSavedCopy() ? "" : saveLink,
     ),
     renderSection(

@@ -92,7 +92,9 @@ impl MessageAccount {
                     None => format!("process {source}, in its slot {source_slot}"),
                 }
             }
-            Message::Timer(timer) => format!("a timer that slot {} set", timer.source_slot),
+            Message::Timer(timer) => {
+                format!("a timer, which claims that slot {} set it", timer.source_slot)
+            }
         };
         Self {
             message_id: entry.message_id(),

@@ -13,6 +13,7 @@ use veract_transport::Connector;
 use veract_vm::{Process, Vm};
 
 use crate::Fixture;
+use crate::gateway::{Gateway, read_json};
 
 const TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -239,6 +240,12 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
         .map(|file| fixture.run_json(&["dispute", "submit", file]));
     assert_eq!((&first["recorded"], &repeated), (&json!(true), &first));
     assert_eq!((&second["recorded"], &second["proof"]), (&json!(false), &Value::Null));
+    let gateway = Gateway::new(&fixture.cluster.registry().nodes()[0]);
+    for (name, expected) in [("fraud.proof", &first), ("second.proof", &second)] {
+        let file = std::fs::read(fixture.home_directory.path().join(name)).unwrap();
+        let body = read_json(gateway.post("fraud-proofs", &file), 200);
+        assert_eq!((&body["recorded"], &body["hash"]), (&expected["recorded"], &expected["proof"]));
+    }
     assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
     fixture.run_text(&["dispute", "export", process_text, "--out", "rebuilt.bundle"]);
     fixture.assert_failure(&["verify", "--file", "revoked.bundle"], 1, "is revoked");
@@ -408,5 +415,56 @@ async fn unsettled_cascade_and_exhausted_fuel_budget_get_no_verdict() {
         let output = fixture.build_command(arguments).arg("--json").output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout);
         assert!(output.status.code() == Some(3) && !text.contains("\"valid\""), "{output:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_delivery_or_timer_is_neither_valid_nor_exported() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    let sent = fixture.client.send(&fixture.key, process, "echo bid").await.unwrap();
+    for node in fixture.cluster.nodes().iter().filter(|node| node.role == NodeRole::Compute) {
+        fixture.cluster.kill_node(&node.name).unwrap();
+    }
+    let messages = vec![
+        Message::Timer(Timer { process, source_slot: sent.slot(), wake_time: 1 }),
+        Message::Delivery(Delivery {
+            source: process,
+            source_slot: sent.slot(),
+            outbox_index: 0,
+            sequence: 1,
+            target: process,
+            cascade: sent.entry().message.get_cascade(sent.entry().message_id()),
+            body: Body::from_payload("echo forged"),
+        }),
+    ];
+    let registry = fixture.client.registry();
+    let lane = registry.get_lane(process.shard());
+    let scheduler = registry.get_node(registry.get_home(process.shard()).unwrap()).unwrap();
+    let mut connections = Vec::new();
+    for member in &registry.get_committee(process.shard())[..2] {
+        let unit = read_identity(&fixture, *member);
+        let packet = Packet::Deliver(Attested::sign(&unit, messages.clone()));
+        let connector = Connector::authenticated(unit.network_id, &unit.secret_key);
+        let connection = connector.connect(&scheduler.address, scheduler.public_key).await.unwrap();
+        let envelope = Envelope { source_lane: lane, target_lane: lane, packet };
+        connection.0.send(Bytes::from(encode(&envelope))).unwrap();
+        connections.push(connection);
+    }
+
+    let gateway = Gateway::new(scheduler);
+    for id in messages.iter().map(Message::compute_id) {
+        let find_message = async || fixture.client.find_message(id, Some(process)).await.ok();
+        wait_until("the forged message has a slot", find_message).await;
+        let expected = format!("{id} is in the log, but");
+        let error = read_json(gateway.get(&format!("messages/{id}/bundle")), 400);
+        assert!(error["error"].as_str().unwrap().contains(&expected), "{error}");
+        let id = &id.to_string();
+        fixture.assert_failure(&["verify", "--message", id], 1, &expected);
+        fixture.assert_failure(
+            &["dispute", "export", "--message", id, "--out", "file"],
+            1,
+            &expected,
+        );
     }
 }

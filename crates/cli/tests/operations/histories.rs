@@ -344,6 +344,33 @@ fn file_whose_slot_a_restore_has_erased_is_not_valid() {
 }
 
 #[test]
+fn file_whose_slot_an_undetected_rollback_has_erased_is_not_valid() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let process = spawn_process(path);
+    let restart_with_disks = |from: &str, to: &str| {
+        run_json(path, "cluster down --dir .");
+        copy_data_directories(&cluster, from, to);
+        for name in ALL_STORAGE {
+            _ = fs::remove_file(path.join(format!("nodes/{name}/node.key.positions")));
+        }
+        for node in cluster.nodes().iter().filter(|node| node.role != NodeRole::Storage) {
+            fs::remove_dir_all(&node.data_directory).unwrap();
+        }
+        run_json(path, "cluster up --dir .");
+    };
+    run_json(path, &format!("send {process} --key user.key --wait --out kept"));
+    restart_with_disks("data", "snapshots");
+    run_json(path, &format!("send {process} --key user.key --out lost"));
+    restart_with_disks("snapshots", "data");
+
+    assert_failure(path, "verify --file lost", 1, "has lost its records");
+    assert_eq!(run_json(path, &format!("send {process} --key user.key"))["slot"], 3);
+    assert_failure(path, "verify --file lost", 1, "has lost its records");
+    assert_eq!(run_json(path, "verify --file kept")["history"], "current");
+}
+
+#[test]
 fn results_of_lost_slots_are_not_printed_after_a_rollback_of_all_disks() {
     let (directory, cluster) = start_network("");
     let path = directory.path();

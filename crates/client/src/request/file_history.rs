@@ -1,4 +1,5 @@
-//! Compares a proof file with the network's current history, which a recovery may have replaced.
+//! Compares a proof file with the network's current history, which a recovery or a rollback of all
+//! disks may have replaced.
 
 use std::sync::Arc;
 
@@ -42,9 +43,17 @@ impl Requester {
         let registry = self.registry();
         let is_prefix =
             !file_registry.is_later_than(&registry) && file_registry.is_compatible_with(&registry);
+        let has_same_epoch = file_registry.recovery_epoch() == registry.recovery_epoch();
         match FileHistory::from_registries(file_registry, &registry) {
             FileHistory::Ended if is_confirmed => self.find_ended_history(&registry, verdict).await,
-            FileHistory::Unchecked if is_confirmed && is_prefix => FileHistory::Current,
+            // A rollback of every host leaves no record of a recovery.
+            FileHistory::Unchecked if is_confirmed && has_same_epoch => {
+                match self.with_lookup_timeout(3).compare_slots(verdict).await {
+                    FileHistory::Lost => FileHistory::Lost,
+                    FileHistory::Kept if is_prefix => FileHistory::Current,
+                    _ => FileHistory::Unchecked,
+                }
+            }
             history => history,
         }
     }
@@ -57,6 +66,11 @@ impl Requester {
             let is_kept = !fraud.culprits.is_empty() && fraud.culprits.iter().all(is_convicted);
             return if is_kept { FileHistory::Kept } else { FileHistory::Ended };
         }
+        self.compare_slots(verdict).await
+    }
+
+    /// Returns `Kept` or `Lost` for the slots of `verdict`, and `Ended` if a look-up fails.
+    async fn compare_slots(&self, verdict: &Verdict) -> FileHistory {
         let mut checks = stream::iter(verdict.list_positions())
             .map(|(process, cursor)| self.check_cursor(process, cursor))
             .buffer_unordered(CONCURRENT_CHECK_COUNT);

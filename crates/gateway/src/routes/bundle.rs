@@ -88,7 +88,7 @@ pub(super) async fn get_cascade_bundle(
 ) -> ApiResult<Binary> {
     let assigned = client.find_message(path.message_id, process).await?;
     let first = find_first_message(&client, &assigned).await?;
-    if first.is_some() {
+    if first.is_some() || matches!(assigned.entry().message, Message::Timer(_)) {
         // The cascade of a forged message may never settle, so this precedes the wait.
         check_senders(&client, path.message_id).await?;
     }

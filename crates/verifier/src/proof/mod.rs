@@ -98,7 +98,7 @@ pub enum FileHistory {
     Current,
     /// A recovery has followed the file, and kept its slots or the conviction of its culprits.
     Kept,
-    /// A recovery has lost a slot of the file.
+    /// A recovery or a rollback has lost a slot of the file.
     Lost,
     /// A recovery has followed the file, and nothing more is known.
     Ended,

@@ -1,6 +1,6 @@
 //! Verification of whole cascades.
 
-use veract_protocol::{Body, Delivery, Message, MessageId, ProcessId};
+use veract_protocol::{Body, Delivery, Message, MessageId, ProcessId, SECOND, Timer};
 use veract_verifier::Level;
 
 use crate::{assert_error, network::Network};
@@ -73,4 +73,35 @@ fn message_that_names_its_own_slot_as_its_sender_is_invalid() {
     let message_id = network.schedule_message(Message::Delivery(forged)).message_id();
     let result = network.with_verifier(|verifier| verifier.verify_cascade(message_id, Level::Full));
     assert_error(result, "claims to have caused itself");
+}
+
+#[test]
+fn forged_timer_is_invalid_and_a_replaced_one_is_valid() {
+    let (mut network, process) = Network::with_log(25);
+    let wake_time = network.chain.time + SECOND;
+    let [replaced, pending] = [wake_time, wake_time - 1].map(|wake_time| Timer {
+        process,
+        source_slot: network.send_message(process, &wake_time.to_le_bytes()).slot,
+        wake_time,
+    });
+    network.extend_log(process, 45);
+    let never_set = Timer { source_slot: pending.source_slot + 1, ..pending };
+    let [true_id, forged_ids @ ..] = [replaced, Timer { wake_time: 1, ..pending }, never_set]
+        .map(|timer| network.schedule_message(Message::Timer(timer)).message_id());
+
+    network.with_verifier(|verifier| {
+        for level in [Level::Full, Level::Segment] {
+            assert!(verifier.verify_cascade(true_id, level).unwrap().is_settled());
+            for id in forged_ids {
+                let cascade = verifier.verify_cascade(id, level).map(drop);
+                for result in [cascade, verifier.verify_senders(id, level)] {
+                    assert!(
+                        matches!(result, Err(veract_verifier::Error::Invalid(_))),
+                        "{result:?}"
+                    );
+                    assert_error(result, "does not set it");
+                }
+            }
+        }
+    });
 }

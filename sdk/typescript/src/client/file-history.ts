@@ -28,6 +28,14 @@ export async function findEndedHistory(client: Client, verdict: Verdict): Promis
   return errors.length > 0 ? "ended" : "kept";
 }
 
+/** Returns the history of a file with the client's own recovery epoch. A rollback of every host keeps that epoch. */
+export async function findOngoingHistory(client: Client, verdict: Verdict): Promise<FileHistory> {
+  if (verdict.kind === "fraud_proof") return "current";
+  const history = await findEndedHistory(client, verdict);
+  if (history === "lost") return history;
+  return history === "kept" ? "current" : "unchecked";
+}
+
 /**
  * Like `verifyProofFile`, under the convictions and the history that a storage majority confirms.
  *
@@ -50,13 +58,12 @@ export async function verifyProofFileOnline(
     });
   const knownConvictions = [...convictions, ...(options.knownConvictions ?? [])];
   const verdict = await verifyProofFile(genesis, file, { ...options, knownConvictions });
-  const isCurrent = verdict.recoveryEpoch === recoveryEpoch;
-  if (isCurrent && verdict.kind === "fraud_proof") return { ...verdict, history: "current" };
+  const findHistory =
+    verdict.recoveryEpoch === recoveryEpoch ? findOngoingHistory : findEndedHistory;
   const epochs = `the file has recovery epoch ${verdict.recoveryEpoch}, and the network has epoch ${recoveryEpoch}`;
   // A replaced administrator key can forge a file of any epoch, but not the network's logs.
-  const history =
-    verdict.recoveryEpoch <= recoveryEpoch && (await findEndedHistory(client, verdict));
-  if (history === "kept") return { ...verdict, history: isCurrent ? "current" : history };
+  const history = verdict.recoveryEpoch <= recoveryEpoch && (await findHistory(client, verdict));
+  if (history === "current" || history === "kept") return { ...verdict, history };
   if (history === "lost")
     throw new HistoryChangedError(`${epochs}, which lacks a slot of the file`);
   throw new UnavailableError(`${epochs}, which does not confirm the file`);

@@ -3,7 +3,7 @@
 import { ensure, ensureEqual, UnavailableError, VerificationError } from "../errors.js";
 import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
-import type { HashedEntry } from "../protocol/message.js";
+import { type HashedEntry, hashTimer, type Timer } from "../protocol/message.js";
 import { RESTORE_REMEDY } from "../protocol/registry.js";
 import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
@@ -215,6 +215,26 @@ async function checkSenders(
   }
 }
 
+/** Checks that the replay of the source slot of `timer` sets it. */
+async function checkTimer(
+  client: Client,
+  timer: Timer,
+  { level = "segment", maxFuel, knownConvictions }: VerifyOptions,
+): Promise<void> {
+  const [{ target, sourceSlot }, timerId] = [timer, hashTimer(timer)];
+  let isSet = false;
+  // The accepted bundle comes last, so it replaces the value of a refused one.
+  const onSlot = (slot: ReplayedSlot) => {
+    if (slot.entry.slot === sourceSlot)
+      isSet = slot.timer !== null && hashTimer(slot.timer) === timerId;
+  };
+  await REPLAY_FUNCTIONS[level](client, target, sourceSlot, { maxFuel, knownConvictions, onSlot });
+  ensure(
+    isSet,
+    `timer ${timerId} is in the log, but the replay of slot ${sourceSlot} of ${target} does not set it`,
+  );
+}
+
 /** Fails at once if a pause holds a message of `cascade`, which then cannot settle. */
 async function checkNotHeld(client: Client, { messages }: Cascade): Promise<void> {
   const parentIds = new Set(messages.flatMap(({ result, parent }) => (result ? [] : [parent])));
@@ -235,6 +255,8 @@ async function waitForCascade(
   options: VerifyOptions & { process?: Hex },
 ): Promise<Cascade> {
   const entry = await client.findMessage(messageId, { process: options.process });
+  // Its descendants stay valid: any entry would run the same timers, those that are due.
+  if (entry.message.kind === "timer") await checkTimer(client, entry.message, options);
   const ancestors = await listAncestors(client, entry);
   const { messageId: firstId, process } = ancestors.at(-1) ?? entry;
   let cascade = await client.readCascade(firstId, { process }).catch(async (error: unknown) => {

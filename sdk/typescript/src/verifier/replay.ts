@@ -4,7 +4,7 @@ import { ensure, ensureEqual, ResourceError } from "../errors.js";
 import type { OptionSchema } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
-import type { HashedEntry } from "../protocol/message.js";
+import type { HashedEntry, Timer } from "../protocol/message.js";
 import type { Conviction, Registry } from "../protocol/registry.js";
 import type { ExecutionResult } from "../protocol/statements.js";
 import { type CompiledModule, compileModule } from "../vm/instance.js";
@@ -23,6 +23,8 @@ export interface ReplayedSlot {
   result: ExecutionResult;
   /** The process's module after the slot; null if it is not spawned. */
   module: Hex | null;
+  /** The message that would wake the process after the slot. */
+  timer: Timer | null;
 }
 
 export interface ReplayOptions {
@@ -86,7 +88,7 @@ export async function replayEntries(
     }
     result = await process.applyEntry(entry);
     onResult?.(result);
-    onSlot?.({ entry, result, module: process.module });
+    onSlot?.({ entry, result, module: process.module, timer: process.timer });
     onProgress?.({ phase: "replay", completed: index + 1, total: entries.length });
   }
   return result;

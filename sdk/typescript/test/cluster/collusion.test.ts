@@ -52,3 +52,17 @@ test("a process fails if its committee signs the true state and hides the outbox
   const expected = { name: "VerificationError", message: /replay contradicts the result/ };
   await assert.rejects(verifyProcess(client, process, { slot }), expected);
 });
+
+test("a timer fails unless the replay of its source slot sets it", async (context) => {
+  const { slot } = (await client.settleMessage(key, process, "timer 1 echo late")).entry;
+  const { value: timer } = await client.subscribeLog(process, { from: slot + 1n }).next();
+  assert.equal(timer?.message.kind, "timer");
+  for (const level of ["segment", "full"] as const)
+    assert.equal((await verifyCascade(client, timer.messageId, { level })).messageCount, 1);
+  for (const change of [{ wakeTime: 1n }, { sourceSlot: slot - 1n }]) {
+    const forged = { ...timer, message: { ...timer.message, ...change } };
+    context.mock.method(client, "findMessage", () => forged);
+    const expected = { name: "VerificationError", message: /does not set it/ };
+    await assert.rejects(verifyCascade(client, timer.messageId), expected);
+  }
+});

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { Client, type Genesis, parseGenesis, SecretKey } from "@veract/sdk";
@@ -133,6 +133,21 @@ export class TestCluster {
       }
       await runClusterCommand(this.directory, "up");
     };
+  }
+
+  /** Copies the files of all nodes, and returns the function that puts them back. No node notices that. */
+  async createSnapshot(): Promise<() => Promise<void>> {
+    const snapshot = join(this.directory, `snapshot-${crypto.randomUUID()}`);
+    const copyFiles = async (from: string, to: string) => {
+      await runClusterCommand(this.directory, "down");
+      for (const name of ["data", "nodes"]) {
+        await rm(join(to, name), { recursive: true, force: true });
+        await cp(join(from, name), join(to, name), { recursive: true });
+      }
+      await runClusterCommand(this.directory, "up");
+    };
+    await copyFiles(this.directory, snapshot);
+    return () => copyFiles(snapshot, this.directory);
   }
 
   async stop(): Promise<void> {
