@@ -50,11 +50,21 @@ received 40,000 messages of 8 KiB, which is 313 MiB.
 
 A tier of 11 that `aefc3b0d` had written, with 1.2 million slots of the market, went from 978 to 231 MiB of segments beside 149 MiB of fragments, and passed `audit`.
 
+With a delay of 1 s, these faults left `audit` without a violation:
+
+- Four times under load, two storage nodes and a compute unit were killed, and one of each lost its disk. All were ready again after 6 to 12 s.
+- Six of 11 nodes were removed in turn, and each disk was erased at once. The guard held two removals, for 25 and 11 s. Two of the last five disks were then erased.
+
+Erasing three of those five lost the files, as it must. After `accept-data-loss` the lanes still waited, since the empty nodes could not refill.
+
 With `--archive --archive-delay 1`, 89 of the simulator's seeds 100 to 189 pass. In seed 155 the p99 stays at seconds under load; it passes without
 deletion, and with delays of 3 and 10 s, which also change its faults. The likely cause is units that evict states and replay them from deleted blocks.
 
 ## Not done
 
-- A manifest still lists deleted segments, at 40 bytes each in memory, and is rewritten whole. Every node keeps all indexes.
-- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes.
+- A manifest still lists deleted segments, at 40 bytes each in memory, and is rewritten whole. Their rows never change, and reads need only their
+  heights and roots, so they can move into the pages of `upper-nodes`, which a deletion already writes before its record. Outlines and backups then have to read those pages.
+- Every node keeps all indexes.
+- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes. That would also
+  let `accept-data-loss` go on without lost files.
 - No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.

@@ -52,7 +52,14 @@ pub(crate) fn list_problems(scan: &StatusScan) -> Vec<Problem> {
                 count.unsigned_abs()
             ),
         };
-        let remedy = "Start the storage nodes that are down, and replace no further disk until they have their fragments.";
+        let remedy = match count < 0 && archive.has_deleted_segments {
+            true => {
+                "Start the storage nodes that are down. If their disks are lost, restore the whole network from a backup."
+            }
+            false => {
+                "Start the storage nodes that are down, and replace no further disk until they have their fragments."
+            }
+        };
         add_problem(ProblemKind::ArchiveWeak, Vec::new(), cause, remedy);
     }
     if archive.pending_file_count

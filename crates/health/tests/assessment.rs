@@ -616,6 +616,18 @@ fn loads_that_fail_while_all_replicas_lack_blocks_make_the_network_unhealthy() {
 }
 
 #[test]
+fn unreadable_archive_is_degraded_once_a_node_has_deleted_blocks() {
+    let mut status_scan = build_status_scan(3);
+    get_answer(&mut status_scan, "storage-0").observation.report.archive = Some(ArchiveReport {
+        spare_fragment_count: Some(-1),
+        has_deleted_segments: true,
+        ..ArchiveReport::default()
+    });
+    let assessment = assert_problems(&status_scan, &[(Degraded, ArchiveWeak)]);
+    assert!(assessment.problems[0].remedy.contains("backup"));
+}
+
+#[test]
 fn archive_is_judged_by_its_best_informed_node() {
     let mut status_scan = build_status_scan(3);
     let weak = ArchiveReport {
