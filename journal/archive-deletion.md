@@ -57,7 +57,8 @@ With a delay of 1 s, these faults left `audit` without a violation:
 
 Erasing three of those five lost the files, as it must. After `accept-data-loss` the lanes still waited, since the empty nodes could not refill.
 
-With `--archive --archive-delay 1`, 89 of the simulator's seeds 100 to 189 pass. In seed 155 the p99 stays at seconds under load; it passes without
+With `--archive --archive-delay 2`, the simulator's seeds 300 to 399 pass. With a delay of 1 s, 89 of the seeds 100 to 189 do.
+In seed 155 the p99 stays at seconds under load; it passes without
 deletion, and with delays of 3 and 10 s, which also change its faults. The likely cause is units that evict states and replay them from deleted blocks.
 
 ## Not done
