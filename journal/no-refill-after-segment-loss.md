@@ -37,10 +37,21 @@ A fix needs new messages for those four files, for Raft logs and under cuts, and
 - Blocks that were sealed before the loss need up to two nodes per level from the lost segment, and a segment that ends a power of two leaves half of the lane without proofs. Each seal now copies those nodes to the data directory, which costs one small file and its fsyncs per segment.
 - A refilled node replays old cuts, whose heads and premises it cannot check inside the gap. It accepts those, because the root of the next readable head covers them.
 
-**Cost.** The follower trusts its leader's snapshot. It lacks the whole segments that its leader has lost, even if another replica's loss is smaller, and has no index rows for them.
+**Cost.** The follower trusts its leader's snapshot, and has no index rows for the segments that its leader has lost.
 
-**Open.** An independent model tester removed the second segment of three real nodes, which held heights 62 to 111, 57 to 104, and 55 to 97. Only 62 to 97 were lost everywhere. After each disk had been
-replaced in turn, all lacked 55 to 97, and three slots that had been readable were gone. A fix must shrink a lost segment, by rewriting its neighbours with the peers' blocks. That changes a manifest in place and
-invalidates index runs that cannot be rebuilt, on disks with the only copies, so it was not attempted without tests of its crashes.
+**Refills then lost surviving slots.** An independent model tester removed the second segment of three real nodes, which held heights 62 to 111, 57 to 104, and 55 to 97. Only 62 to 97 were lost everywhere.
+A repair kept only whole segments, so the other blocks stayed on one or two disks. After each disk had been replaced in turn, all lacked 55 to 97, and three slots that had been readable were gone. The tests
+had missed it: their nodes sealed at equal heights, or only a block in the middle of the lane was checked.
+
+| Option | Verdict |
+| --- | --- |
+| Seal at equal heights | It does not help stored lanes, and all replicas would seal at once. |
+| Refill with the intersection of the peers' losses | The disk that is replaced may have had the only copy. |
+| Shrink the lost segment by rewriting its neighbours | It changes a manifest in place, and invalidates index runs that cannot be rebuilt, on the disks with the only copies. |
+| **Keep the blocks that the repair has fetched, save them, and serve them** | Chosen. It only adds a file. A peer skips what it has lost itself, and adds the Merkle nodes at the edges of its answer. |
+
+The first version passed its tests, and still left the slots without proofs on real nodes. There a repair fetches the blocks before the operator accepts the loss, when the peer had not yet loaded its boundary nodes.
+
+Salvaged blocks cost their size in memory, and a scan in each lookup of a sealed slot in that lane. Neither was measured.
 
 **Tests.** `accepted_losses` in `veract-replication`, in `veract-storage`, and on real nodes.

@@ -97,7 +97,7 @@ impl<'a> Prefix<'a> {
     pub fn list_unreplayable_lanes(&self) -> Result<Vec<LaneId>> {
         let mut lanes = Vec::new();
         for (lane, LanePrefix { log, height, .. }) in &self.lanes {
-            if log.list_lost_ranges().first().is_some_and(|lost| lost.start() <= height)
+            if log.get_damaged_ranges().first().is_some_and(|lost| lost.start() <= height)
                 && *height < log.get_last_height()
                 && let Some((snapshot_height, _)) =
                     log.read_snapshot().map_err(convert_store_error)?

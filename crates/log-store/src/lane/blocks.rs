@@ -49,6 +49,9 @@ impl LaneLog {
             return self
                 .read_archived_blocks(first_height..=last_height.min(*heights.end()), max_bytes);
         }
+        if let Some(block) = self.find_salvaged_block(first_height) {
+            return Ok(vec![block.bytes.clone()]);
+        }
         let result = self.read_segment(segment_number, |segment| {
             let mut cursor = segment.create_cursor();
             while let Some(height) = heights.next()

@@ -55,6 +55,18 @@ impl LaneLog {
         self.0.shared.files.write_value(&name, BOUNDARY_NODES_FORMAT, body)
     }
 
+    /// Returns the node at `position` from the copy of its segment, whose loss need not be accepted.
+    pub(super) fn find_boundary_node(
+        &self,
+        position: NodePosition,
+    ) -> Option<(NodePosition, Hash)> {
+        let manifest = self.get_manifest();
+        let number = manifest.find_segment(locate_node(position.0, position.1).0);
+        let nodes =
+            (number < manifest.get_segment_count()).then(|| self.read_boundary_nodes(number));
+        nodes?.ok()?.into_iter().find(|node| node.0 == position)
+    }
+
     /// Returns none if the file is damaged, or an earlier release has sealed the segment.
     pub(super) fn read_boundary_nodes(
         &self,

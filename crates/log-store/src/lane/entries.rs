@@ -107,8 +107,8 @@ impl LaneLog {
     }
 
     /// Calls `visit` for each entry in slot order, while it returns `true`. It ends before a slot that
-    /// may be in a loss without index rows, and fails if that is the first. In the archive it requests
-    /// about `prefetch_count` frames before it needs them.
+    /// may be in an accepted loss, or that follows salvaged ones, and fails if that is the first.
+    /// In the archive it requests about `prefetch_count` frames before it needs them.
     fn visit_entries(
         &self,
         process: ProcessId,
@@ -123,19 +123,30 @@ impl LaneLog {
         let index = (!starts_in_tail).then(|| self.get_index_view(segment_count)).transpose()?;
         let lost_ranges = index.as_ref().map_or(&[][..], |index| &index.lost_ranges);
         let first_slot = (*slots.start()).max(1);
+        let salvaged =
+            if starts_in_tail { Vec::new() } else { self.find_salvaged_slot(process, first_slot) };
+        let has_gaps = !(lost_ranges.is_empty() && salvaged.is_empty());
         // The height of the first entry that follows a gap in the slots.
         let (mut next_slot, mut later_height) = (first_slot, Height::MAX);
         let mut visit = |slot, location: EntryLocation| {
-            if slot != next_slot && !lost_ranges.is_empty() {
+            if slot != next_slot && has_gaps {
                 later_height = location.get_height();
                 return Ok(false);
             }
             next_slot += 1;
             visit(slot, location)
         };
+        if !salvaged.is_empty() {
+            return Ok(visit_unsealed(&salvaged, process, &slots, &mut visit)?);
+        }
         let runs = index.as_ref().map_or(&[][..], |index| &index.runs);
-        if self.visit_sealed(runs, segment_count, (process, &slots), prefetch_count, &mut visit)? {
-            visit_unsealed(&tail_blocks, process, &slots, &mut visit)?;
+        match self.visit_sealed(runs, segment_count, (process, &slots), prefetch_count, &mut visit)
+        {
+            Ok(true) => visit_unsealed(&tail_blocks, process, &slots, &mut visit)?,
+            Err(error) if next_slot == first_slot || !self.is_accepted_loss(&error) => {
+                return Err(error);
+            }
+            Ok(false) | Err(_) => {}
         }
         let lost_range = lost_ranges.iter().rfind(|heights| *heights.end() < later_height);
         match lost_range.filter(|_| next_slot == first_slot && slots.contains(&first_slot)) {

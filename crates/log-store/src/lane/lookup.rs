@@ -11,7 +11,7 @@ use crate::error::{Result, StoreError, ignore_unreadable};
 use crate::index::Run;
 use crate::segment::tables::{RECORD_TABLE, decode_record_row, encode_record_row};
 
-type RecordRow = (RecordKey, Height);
+pub(super) type RecordRow = (RecordKey, Height);
 
 /// The index of a lane's sealed blocks at one moment.
 pub(super) struct IndexView {
@@ -38,7 +38,9 @@ impl LaneLog {
                 return Ok(Some(height));
             }
         }
-        for height in self.find_sealed_heights(message_id)? {
+        let salvaged = self.find_salvaged_messages([message_id].into_iter());
+        let salvaged_heights = salvaged.iter().map(|(block, _)| block.height);
+        for height in salvaged_heights.chain(self.find_sealed_heights(message_id)?) {
             if self.read_block(height)?.entries().any(is_match) {
                 return Ok(Some(height));
             }
@@ -58,6 +60,7 @@ impl LaneLog {
         let mut rows: Vec<_> =
             state.tail.records.range(start..end).take(max_count).copied().collect();
         drop(state);
+        rows.extend(self.find_salvaged_records(start..end));
         let start_key = encode_record_row(&start.0, start.1);
         for run in self.get_index_view(segment_count)?.runs.iter() {
             for row in self.check_index(run.scan_from(RECORD_TABLE, &start_key))?.take(max_count) {
@@ -84,6 +87,7 @@ impl LaneLog {
         let segment_count = state.manifest.get_segment_count();
         let mut last_row = state.tail.records.range(start..end).next_back().copied();
         drop(state);
+        last_row = last_row.max(self.find_salvaged_records(start..end).into_iter().max());
         let end_key = encode_record_row(&end.0, end.1);
         for run in self.get_index_view(segment_count)?.runs.iter() {
             let row = self.check_index(run.scan_before(RECORD_TABLE, &end_key))?.next();
@@ -93,7 +97,7 @@ impl LaneLog {
     }
 
     /// Returns the heights of the accepted losses whose index rows are lost too, in rising order.
-    /// [`Self::find_message`], [`Self::find_slots`] and the lookups of records find nothing there, so
+    /// [`Self::find_message`], [`Self::find_slots`] and the lookups of records find only salvaged blocks there, so
     /// a caller that reports an absence must rule them out.
     pub fn list_unindexed_losses(&self) -> Result<Vec<RangeInclusive<Height>>> {
         Ok(self.get_index_view(self.get_manifest().get_segment_count())?.lost_ranges)

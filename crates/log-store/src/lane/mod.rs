@@ -15,6 +15,7 @@ mod prefix;
 mod proofs;
 mod recent_blocks;
 mod repair;
+mod salvage;
 mod scrub;
 mod sealing;
 mod slots;
@@ -26,7 +27,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -112,6 +113,8 @@ struct Lane {
     retained_nodes: Mutex<BTreeMap<NodePosition, Hash>>,
     /// What the disk has of those losses.
     saved_losses: Mutex<LossRecord>,
+    /// The number of salvaged blocks on the disk.
+    saved_salvage_count: AtomicUsize,
     /// Rises when a segment file is replaced, which invalidates the lane's open segments.
     segment_generation: AtomicU64,
     /// Held by whoever writes the lane's segments, index or manifest.
@@ -136,6 +139,7 @@ impl LaneLog {
             damaged_segments: Mutex::default(),
             retained_nodes: Mutex::default(),
             saved_losses: Mutex::default(),
+            saved_salvage_count: AtomicUsize::new(0),
             segment_generation: AtomicU64::new(0),
             maintenance: Mutex::default(),
             pending_manifest: Mutex::default(),
@@ -256,7 +260,7 @@ impl LaneLog {
     }
 }
 
-/// Returns the files of `lane` that can be rebuilt from its blocks: its snapshot, boundary nodes and index runs.
+/// Returns the files of `lane` that can be rebuilt or fetched: its snapshot, boundary nodes, salvaged blocks and index runs.
 /// A run beyond `manifest` is left out, since its segment may yet be sealed with other blocks.
 pub(crate) fn list_derived_files(
     files: &Files,
@@ -268,6 +272,7 @@ pub(crate) fn list_derived_files(
     let boundaries = (0..manifest.get_segment_count())
         .map(|number| (boundary_nodes::get_boundary_name(lane, number), Placement::Primary));
     names.extend(boundaries);
+    names.push((salvage::get_salvage_name(lane), Placement::Primary));
     names.push((get_lane_path(lane, snapshot::SNAPSHOT_NAME), Placement::Primary));
     Ok(names)
 }

@@ -68,7 +68,9 @@ impl LaneLog {
         manifest.peaks = get_peaks(&StoredTree(self), height)?;
         manifest.term_starts = self.0.state.read().get_term_starts(height).to_vec();
         let are_lost = (0..manifest.get_segment_count()).map(|number| self.is_segment_lost(number));
-        let retained_nodes = self.0.retained_nodes.lock().clone();
+        // The follower may already have the salvaged blocks, so no repair would bring it their nodes.
+        let mut retained_nodes = BTreeMap::from_iter(self.list_salvaged_nodes());
+        retained_nodes.extend(self.0.retained_nodes.lock().clone());
         Ok(Some(LaneOutline { are_lost: are_lost.collect(), manifest, retained_nodes, snapshot }))
     }
 

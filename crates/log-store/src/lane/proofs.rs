@@ -32,6 +32,9 @@ impl NodeSource for StoredTree<'_> {
         if segment_number < log.count_deleted_segments() {
             return log.read_archived_node(level, index);
         }
+        if let Some(node) = log.find_salvaged_node(segment_number, (level, index)) {
+            return Ok(node);
+        }
         let node_index = node_number - count_nodes(first_height - 1);
         log.read_segment(segment_number, |segment| segment.create_cursor().read_node(node_index))
     }

@@ -22,8 +22,8 @@ pub(super) struct SegmentDamage {
     /// Unreadable blocks without a replacement. Empty if only derived data is damaged, or if the page
     /// cache still has the blocks.
     missing_heights: HeightSet,
-    replacements: BTreeMap<Height, Arc<IndexedBlock>>,
-    /// From peers, for a segment that follows an accepted loss.
+    pub replacements: BTreeMap<Height, Arc<IndexedBlock>>,
+    /// From peers, for a segment that is or follows an accepted loss.
     pub spanning_nodes: BTreeMap<NodePosition, Hash>,
     /// Whether the file is missing, cannot be opened or holds other blocks.
     pub is_file_lost: bool,
@@ -82,12 +82,13 @@ impl LaneLog {
                 return Err(error);
             }
         }
-        self.load_accepted_losses()
+        self.load_accepted_losses()?;
+        self.load_salvage()
     }
 
     /// Takes untrusted replacements for damaged blocks, in any number of calls, and ignores other
     /// blocks. Nothing is served from a segment until its root has been reproduced, unless that needs
-    /// an accepted loss; see [`Self::add_spanning_nodes`]. Blocking.
+    /// an accepted loss, or the segment is one; see [`Self::add_spanning_nodes`]. Blocking.
     pub fn repair(&self, blocks: impl AsRef<[Arc<HashedBlock>]>) -> Result<()> {
         let _maintenance_guard = self.0.maintenance.lock();
         blocks.as_ref().iter().try_for_each(|block| self.add_replacement(block))?;
@@ -225,7 +226,7 @@ impl LaneLog {
         Ok(blocks.into_values().collect())
     }
 
-    fn add_replacement(&self, block: &HashedBlock) -> Result<()> {
+    pub(super) fn add_replacement(&self, block: &HashedBlock) -> Result<()> {
         let height = block.height();
         let segment_number = self.get_manifest().find_segment(height);
         let is_missing = (self.0.damaged_segments.lock().get(&segment_number))

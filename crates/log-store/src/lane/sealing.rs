@@ -25,6 +25,7 @@ enum LaneTask {
     RewriteSegment(u32),
     IndexSegment(u32),
     MergeRuns,
+    SaveSalvage,
 }
 
 impl LaneLog {
@@ -39,6 +40,7 @@ impl LaneLog {
             None => return Ok(false),
             Some(LaneTask::Seal) => self.seal_segment(),
             Some(LaneTask::SaveAcceptedLosses) => self.save_accepted_losses(),
+            Some(LaneTask::SaveSalvage) => self.save_salvage(),
             Some(LaneTask::RewriteSegment(number)) => self.rewrite_segment(number),
             Some(LaneTask::IndexSegment(number)) => self.index_segment(number),
             Some(LaneTask::MergeRuns) => {
@@ -98,6 +100,7 @@ impl LaneLog {
         (self.find_rewritable_segment().map(LaneTask::RewriteSegment))
             .or(unindexed_segment.map(LaneTask::IndexSegment))
             .or_else(|| index.needs_merge(segment_count).then_some(LaneTask::MergeRuns))
+            .or_else(|| self.has_unsaved_salvage().then_some(LaneTask::SaveSalvage))
     }
 
     /// Returns the first segment that has no index run, except those whose loss was accepted.

@@ -12,7 +12,9 @@ use veract_protocol::{Hash, Height};
 use super::LaneLog;
 use super::proofs::StoredTree;
 use super::sealing::compute_nodes;
-use super::tree::{NodePosition, count_nodes, list_spanning_positions, locate_node};
+use super::tree::{
+    NodePosition, count_nodes, list_peak_positions, list_spanning_positions, locate_node,
+};
 use crate::error::{Result, StoreError};
 use crate::segment::IndexedBlock;
 
@@ -43,14 +45,18 @@ impl NodeSource for RepairedTree<'_> {
 
 impl LaneLog {
     /// Returns the readable Merkle nodes that the blocks at `heights` complete, and that also cover
-    /// earlier blocks. Blocking.
+    /// earlier blocks. With a lost segment, it adds those that the proofs of these blocks need. Blocking.
     pub fn read_spanning_nodes(
         &self,
         heights: RangeInclusive<Height>,
     ) -> Vec<(NodePosition, Hash)> {
-        let read_node =
-            |(level, index)| Some(((level, index), StoredTree(self).get_node(level, index).ok()?));
-        list_spanning_positions(heights).filter_map(read_node).collect()
+        let read_node = |position @ (level, index): NodePosition| {
+            let node = StoredTree(self).get_node(level, index).ok();
+            node.map(|node| (position, node)).or_else(|| self.find_boundary_node(position))
+        };
+        let has_loss = self.0.damaged_segments.lock().values().any(|damage| damage.is_file_lost);
+        let edges = self.list_edge_positions(heights.clone()).filter(|_| has_loss);
+        list_spanning_positions(heights).chain(edges).filter_map(read_node).collect()
     }
 
     /// Takes a peer's result of [`Self::read_spanning_nodes`] for blocks at `heights` that are passed
@@ -60,13 +66,33 @@ impl LaneLog {
         heights: RangeInclusive<Height>,
         nodes: &[(NodePosition, Hash)],
     ) {
+        let positions =
+            list_spanning_positions(heights.clone()).chain(self.list_edge_positions(heights));
+        let find_node = |position| nodes.iter().copied().find(|node| node.0 == position);
+        self.add_peer_nodes(positions.filter_map(find_node));
+    }
+
+    /// Keeps those of `nodes` that belong to damaged segments.
+    pub(super) fn add_peer_nodes(&self, nodes: impl Iterator<Item = (NodePosition, Hash)>) {
         let manifest = self.get_manifest();
-        for position @ (level, index) in list_spanning_positions(heights) {
+        for (position @ (level, index), node) in nodes {
             let number = manifest.find_segment(locate_node(level, index).0);
             if let Some(damage) = self.0.damaged_segments.lock().get_mut(&number) {
-                damage.spanning_nodes.extend(nodes.iter().copied().find(|node| node.0 == position));
+                damage.spanning_nodes.insert(position, node);
             }
         }
+    }
+
+    /// Returns the peaks before the blocks at `heights`, and the committed right siblings above the last one.
+    fn list_edge_positions(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> impl Iterator<Item = NodePosition> + use<> {
+        let (last_height, last_index) =
+            (self.get_committed_height(), heights.end().saturating_sub(1));
+        let siblings = (0..u64::BITS).map(move |level| (level, (last_index >> level) | 1));
+        (list_peak_positions(heights.start().saturating_sub(1)).chain(siblings))
+            .filter(move |(level, index)| *index < last_height >> level)
     }
 
     /// Returns the nodes that `blocks` complete, and their root unless that needs an accepted loss. A

@@ -114,6 +114,7 @@ impl Replica {
         {
             let lane_log = self.store.open_lane(lane);
             context.spawn(TaskKind::Read, move || {
+                let heights = lane_log.skip_lost_heights(heights);
                 let (first_height, blocks) = (*heights.start(), read_batch(&lane_log, heights));
                 let last_height = (first_height + blocks.len() as Height).saturating_sub(1);
                 let spanning_nodes = lane_log.read_spanning_nodes(first_height..=last_height);

@@ -13,7 +13,7 @@ fn remove_segment(cluster: &Cluster, index: usize, number: u32) {
 }
 
 /// Unless it `has_boundary`, the segment is like one that an earlier release has sealed.
-pub fn accept_segment_loss(cluster: &mut Cluster, number: u32, has_boundary: bool) {
+fn accept_segment_loss(cluster: &mut Cluster, number: u32, has_boundary: bool) {
     for index in 0..5 {
         cluster.kill_node(index);
         remove_segment(cluster, index, number);
@@ -87,6 +87,40 @@ fn returning_disk_keeps_the_only_copy_of_blocks_that_its_peers_have_lost() {
     let log = &cluster.get_process(4).log;
     assert_eq!(log.list_lost_ranges(), [old_height + 1..=lost_height]);
     assert_eq!(list_readable_heights(log, lost_height), Vec::from_iter(1..=old_height));
+
+    // The peers salvage those blocks, and keep them when no other disk has them.
+    cluster.run_for(10 * SECOND);
+    cluster.run_maintenance();
+    (0..4).for_each(|index| cluster.kill_node(index));
+    cluster.restart_with_empty_disk(4);
+    (0..4).for_each(|index| cluster.start_node(index));
+    wait_until_ready(&mut cluster, 4);
+    cluster.run_for(10 * SECOND);
+    for index in 0..5 {
+        let log = &cluster.get_process(index).log;
+        assert_eq!(list_readable_heights(log, lost_height), Vec::from_iter(1..=old_height));
+    }
+}
+
+/// The blocks of an incomplete segment stay in memory, so a rotation among all would hold the whole volume.
+#[test]
+fn accepted_losses_that_a_returning_peer_has_are_repaired_in_order() {
+    let mut cluster = start_with_sealed_blocks();
+    (0..5).for_each(|index| cluster.kill_node(index));
+    for index in 0..4 {
+        (0..6).for_each(|number| remove_segment(&cluster, index, number));
+        cluster.start_node(index);
+    }
+    cluster.run_for(10 * SECOND);
+    accept_data_loss(&mut cluster);
+    assert_eq!(cluster.get_process(0).log.list_lost_ranges().len(), 6);
+    cluster.start_node(4);
+    cluster.wait_until(60 * SECOND, |cluster| {
+        let losses = cluster.get_process(0).log.list_lost_ranges();
+        let gaps = losses.windows(2).filter(|pair| pair[0].end() + 1 < *pair[1].start());
+        assert!(gaps.count() <= 1, "{losses:?}");
+        losses.is_empty()
+    });
 }
 
 #[test]

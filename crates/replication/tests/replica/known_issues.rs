@@ -7,7 +7,6 @@ mod expect_failure;
 use veract_log_store::StoreOptions;
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
 
-use crate::accepted_losses::accept_segment_loss;
 use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node};
 use crate::rollbacks::{restart_with_observed_certificates, run_certificate_queries};
@@ -57,34 +56,6 @@ fn later_disk_returns_after_its_snapshot_has_certified_only_an_election() {
         certificate = cluster.get_replica(0).get_certificate().cloned();
     }
     expect_failure!(assert!(cluster.get_replica(0).is_ready()));
-}
-
-/// The segments of real nodes differ in size. Here the lost one of node 4 begins later than the others.
-#[test]
-fn blocks_that_survive_an_accepted_loss_on_one_disk_are_replicated_again() {
-    let mut cluster = Cluster::start(5);
-    cluster.commit_blocks(10);
-    cluster.wait_until_converged(SECOND);
-    let old_disk = cluster.nodes[4].disk.take_snapshot();
-    cluster.commit_blocks(300);
-    cluster.wait_until_converged(SECOND);
-    cluster.run_maintenance();
-    accept_segment_loss(&mut cluster, 0, true);
-    cluster.kill_node(4);
-    cluster.nodes[4].disk.restore_snapshot(&old_disk);
-    cluster.start_node(4);
-    let count_copies = |cluster: &mut Cluster| {
-        for _ in 0..4 {
-            cluster.run_for(5 * SECOND);
-            cluster.run_maintenance();
-        }
-        assert!(cluster.get_replica(4).is_ready());
-        (0..5).filter(|index| cluster.get_process(*index).log.read_block_bytes(1).is_ok()).count()
-    };
-    assert!(count_copies(&mut cluster) > 0);
-    cluster.restart_with_empty_disk(4);
-    let copy_count = count_copies(&mut cluster);
-    expect_failure!(assert!(copy_count > 0));
 }
 
 /// Fills the followers' disks, submits `block_count` blocks with records, fills the leader's disk,

@@ -140,10 +140,11 @@ impl OrphanSearch<'_, '_> {
             let Some(LanePrefix { log, height, .. }) = self.prefix.lanes.get(&lane) else {
                 continue;
             };
-            let mut limit = *height;
-            let first_height = log.find_height_before_term(get_first_term(epoch)) + 1;
-            for height in first_height..=limit {
-                let dependencies = match read_remaining_block(log, height)? {
+            let (mut limit, mut is_lost) = (*height, false);
+            for height in log.find_height_before_term(get_first_term(epoch)) + 1..=limit {
+                let (block, was_lost) = (read_remaining_block(log, height)?, is_lost);
+                is_lost = block.is_none();
+                let dependencies = match block {
                     Some(block) => {
                         // This flag is as old as recovery epochs.
                         let is_absence_final = self.recent.contains_key(&(lane, height))
@@ -151,7 +152,7 @@ impl OrphanSearch<'_, '_> {
                                 .any(|entry| entry.flags.contains(EntryFlags::ARRIVAL_ORDER));
                         self.list_dependencies(&block, is_absence_final)?
                     }
-                    None if height > first_height && log.is_block_lost(height - 1) => continue,
+                    None if was_lost => continue,
                     None => Dependencies {
                         ambiguous: self.find_lost_orphan(lane, height)?,
                         ..Dependencies::default()

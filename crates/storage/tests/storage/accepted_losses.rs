@@ -1,6 +1,6 @@
 //! Lookups and refills after an operator has accepted the loss of every copy of a segment.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use veract_log_store::{Disk, MemoryDisk, Store, StoreOptions};
 use veract_packets::{Request, Response};
@@ -46,9 +46,15 @@ fn write_snapshot(store: &Store, registry: &Registry) {
     finish_maintenance(store);
 }
 
-/// Removes the first segment of `lane`, and unless it `has_index` all runs, and accepts that loss.
-fn accept_loss(disk: &Arc<MemoryDisk>, registry: &Registry, lane: LaneId, has_index: bool) {
-    disk.remove_file(&format!("lane-{lane}/segments/0000000000.segment")).unwrap();
+/// Removes the segment `number` of `lane`, and unless it `has_index` all runs, and accepts that loss.
+fn accept_loss(
+    disk: &Arc<MemoryDisk>,
+    registry: &Registry,
+    lane: LaneId,
+    number: u32,
+    has_index: bool,
+) {
+    disk.remove_file(&format!("lane-{lane}/segments/{number:010}.segment")).unwrap();
     for name in
         disk.list_files(&format!("lane-{lane}/index")).unwrap().iter().filter(|_| !has_index)
     {
@@ -56,15 +62,22 @@ fn accept_loss(disk: &Arc<MemoryDisk>, registry: &Registry, lane: LaneId, has_in
     }
     let store = open_store(disk, registry, 0);
     assert_eq!(store.open_lane(lane).count_lost_segments(), 1);
-    store.open_lane(lane).accept_lost_segments();
+    // Peers fetch the blocks at both edges before the acceptance, and only once.
+    let (log, lost) = (store.open_lane(lane), store.open_lane(lane).get_damaged_ranges().remove(0));
+    let read_edge_nodes = || {
+        [lost.start() - 1, lost.end() + 1].map(|height| log.read_spanning_nodes(height..=height))
+    };
+    let edge_nodes = read_edge_nodes();
+    log.accept_lost_segments();
     finish_maintenance(&store);
+    assert_eq!(edge_nodes, read_edge_nodes());
 }
 
 /// Returns a disk with the blocks of `network`, but without the first segment of [`LANE`].
 pub fn build_disk_with_loss(network: &TestNetwork, has_index: bool) -> Arc<MemoryDisk> {
     let (disk, registry) = (Arc::new(MemoryDisk::new(0)), &network.registry);
     write_snapshot(&fill_store(open_store(&disk, registry, 0), network), registry);
-    accept_loss(&disk, registry, LANE, has_index);
+    accept_loss(&disk, registry, LANE, 0, has_index);
     disk
 }
 
@@ -165,7 +178,9 @@ fn lookup_answers_found_absent_or_unknown() {
 
 #[test]
 fn every_disk_is_refilled_after_a_loss_in_a_lane_and_in_the_log_of_cuts() {
-    for lanes in [&[LANE][..], &[LaneId::CUTS], &[LANE, LaneId::CUTS]] {
+    for (lanes, number) in
+        [(&[LANE][..], 0), (&[LaneId::CUTS], 0), (&[LANE, LaneId::CUTS], 0), (&[LANE], 1)]
+    {
         let disks = [(); 5].map(|()| Arc::new(MemoryDisk::new(0)));
         let mut cluster = Cluster::start_on(|network, index| {
             fill_store(open_store(&disks[index], &network.registry, index), network)
@@ -180,8 +195,34 @@ fn every_disk_is_refilled_after_a_loss_in_a_lane_and_in_the_log_of_cuts() {
         let (registry, height) =
             (cluster.network.registry.clone(), cluster.open_log(0).get_last_height());
         assert!(height > 100, "{height} blocks");
-        let expected = cluster.open_log(0).read_block_bytes(height / 2).unwrap();
+        let later_height = if number == 0 { height / 2 } else { height };
+        let expected = cluster.open_log(0).read_block_bytes(later_height).unwrap();
         cluster.stores.iter().for_each(|store| write_snapshot(store, &registry));
+        let read_surviving = |cluster: &Cluster, index, heights: Range<Height>| {
+            let log = cluster.open_log(index);
+            let read_block = |block_height| {
+                let block = log.read_block(block_height).unwrap();
+                for entry in block.entries() {
+                    let (process, id, slot) = (entry.process(), entry.message_id(), entry.slot);
+                    assert_eq!(log.find_message(id, None), Ok(Some(block_height)));
+                    assert_eq!(
+                        log.find_slots(&[(process, id)]),
+                        Ok(vec![Some((block_height, slot))])
+                    );
+                    assert_eq!(
+                        log.read_entries(process, slot, Slot::MAX, 1).unwrap()[0].slot,
+                        slot
+                    );
+                }
+                for key in block.records.iter().filter_map(|record| record.get_key(block_height)) {
+                    assert_eq!(log.find_records(key..=key, 2), Ok(vec![(key, block_height)]));
+                    assert_eq!(log.find_last_record(key..=key), Ok(Some((key, block_height))));
+                }
+                (block.hash(), log.prove_blocks(block_height..=block_height, height).unwrap())
+            };
+            Vec::from_iter(heights.map(read_block))
+        };
+        let surviving = read_surviving(&cluster, 0, 1..height + 1);
         let restart_node = |cluster: &mut Cluster, index: usize, disk: &Arc<MemoryDisk>, seed| {
             cluster.stores[index] = open_store(disk, &registry, index);
             let (store, old) = (cluster.stores[index].clone(), &cluster.nodes[index]);
@@ -200,17 +241,30 @@ fn every_disk_is_refilled_after_a_loss_in_a_lane_and_in_the_log_of_cuts() {
             panic!("{lanes:?}: {:?}", Vec::from_iter(cluster.nodes.iter().map(get_reason)));
         };
         for (index, disk) in disks.iter().enumerate() {
-            lanes.iter().for_each(|lane| accept_loss(disk, &registry, *lane, false));
+            lanes.iter().for_each(|lane| accept_loss(disk, &registry, *lane, number, false));
             restart_node(&mut cluster, index, disk, 10 + index as u64);
         }
+        // Node 0 has the shortest segments and node 4 the longest, so each alone has one edge of the loss.
+        let [first_loss, last_loss] =
+            [0, 4].map(|index| cluster.open_log(index).list_lost_ranges().pop().unwrap_or(0..=0));
+        assert_eq!(first_loss.end() < last_loss.end(), lanes.contains(&LANE));
         wait_until_ready(&mut cluster);
+        cluster.run_for(5 * SECOND, |_| true);
         for index in 0..5 {
             restart_node(&mut cluster, index, &Arc::new(MemoryDisk::new(0)), 20 + index as u64);
             wait_until_ready(&mut cluster);
             assert_eq!(
-                cluster.open_log(index).read_block_bytes(height / 2).as_ref(),
+                cluster.open_log(index).read_block_bytes(later_height).as_ref(),
                 Ok(&expected)
             );
+            cluster.run_for(2 * SECOND, |_| true);
+        }
+        for index in 0..5 {
+            finish_maintenance(&cluster.stores[index]);
+            for heights in [1..*last_loss.start().max(&1), first_loss.end() + 1..height + 1] {
+                let expected = &surviving[heights.start as usize - 1..heights.end as usize - 1];
+                assert_eq!(read_surviving(&cluster, index, heights), expected);
+            }
         }
     }
 }

@@ -1,0 +1,157 @@
+//! The blocks of an accepted loss that peers still have.
+//!
+//! Replicas seal at different heights, so the edges of one's lost segment are in intact segments of
+//! others. Those blocks complete no repair. They stay in memory and in one file, and are served from there.
+//! Only their heights and terms identify them, and readers verify every proof.
+
+use std::collections::BTreeSet;
+use std::ops::{Range, RangeInclusive};
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use bytes::Bytes;
+use veract_protocol::merkle::{NodeSource, hash_node};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, MessageId, ProcessId, Slot};
+
+use super::LaneLog;
+use super::lookup::RecordRow;
+use super::manifest::get_lane_path;
+use super::proofs::StoredTree;
+use super::tree::{NodePosition, locate_node};
+use crate::error::{Result, create_damage_error};
+use crate::files::Format;
+use crate::segment::{IndexedBlock, get_message_prefix};
+
+const SALVAGE_FORMAT: Format = Format { magic: *b"VRCT-SLV", version: 1 };
+
+/// The encoded blocks, and the Merkle nodes that peers have supplied with them.
+type SavedSalvage = (Vec<Bytes>, Vec<(NodePosition, Hash)>);
+
+pub(super) fn get_salvage_name(lane: LaneId) -> String {
+    get_lane_path(lane, "salvaged-blocks")
+}
+
+impl LaneLog {
+    /// Returns `heights` without its first blocks that are lost and not salvaged.
+    pub fn skip_lost_heights(&self, heights: RangeInclusive<Height>) -> RangeInclusive<Height> {
+        let (mut first_height, last_height) = heights.into_inner();
+        let (manifest, segments) = (self.get_manifest(), self.0.damaged_segments.lock());
+        while let Some((&number, damage)) =
+            segments.get_key_value(&manifest.find_segment(first_height))
+            && damage.is_loss_accepted
+        {
+            match damage.replacements.range(first_height..).next() {
+                Some((&height, _)) => return height..=last_height,
+                None => first_height = manifest.get_heights(number).end() + 1,
+            }
+        }
+        first_height..=last_height
+    }
+
+    pub(super) fn find_salvaged_block(&self, height: Height) -> Option<Arc<IndexedBlock>> {
+        let number = self.get_manifest().find_segment(height);
+        let segments = self.0.damaged_segments.lock();
+        let damage = segments.get(&number).filter(|damage| damage.is_loss_accepted)?;
+        damage.replacements.get(&height).cloned()
+    }
+
+    /// Returns a Merkle node of the lost segment `number`, if peers have supplied it or its blocks.
+    pub(super) fn find_salvaged_node(
+        &self,
+        number: u32,
+        position @ (level, index): NodePosition,
+    ) -> Option<Hash> {
+        let segments = self.0.damaged_segments.lock();
+        let damage = segments.get(&number).filter(|damage| damage.is_loss_accepted)?;
+        if let Some(node) = damage.spanning_nodes.get(&position) {
+            return Some(*node);
+        }
+        let block_hash = damage.replacements.get(&locate_node(level, index).0)?.hash;
+        drop(segments);
+        let Some(level) = level.checked_sub(1) else { return Some(block_hash) };
+        let get_child = |index| StoredTree(self).get_node(level, index).ok();
+        Some(hash_node(&get_child(2 * index)?, &get_child(2 * index + 1)?))
+    }
+
+    /// Returns the salvaged blocks from the one with `slot` of `process` on; none if no block has it.
+    pub(super) fn find_salvaged_slot(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Vec<Arc<IndexedBlock>> {
+        let lacks_slot = |block: &Arc<IndexedBlock>| {
+            !block.entries.iter().any(|entry| entry.slot == slot && entry.process == process)
+        };
+        self.list_salvaged_blocks().into_iter().skip_while(lacks_slot).collect()
+    }
+
+    /// Returns the block and index of each salvaged entry whose id starts like one of `message_ids`.
+    pub(super) fn find_salvaged_messages(
+        &self,
+        message_ids: impl Iterator<Item = MessageId>,
+    ) -> Vec<(Arc<IndexedBlock>, usize)> {
+        let (blocks, mut candidates) = (self.list_salvaged_blocks(), Vec::new());
+        if !blocks.is_empty() {
+            let prefixes = BTreeSet::from_iter(message_ids.map(get_message_prefix));
+            for block in blocks {
+                let entries = block.entries.iter().enumerate();
+                let matches = entries.filter(|(_, entry)| prefixes.contains(&entry.message_prefix));
+                candidates.extend(matches.map(|(index, _)| (block.clone(), index)));
+            }
+        }
+        candidates
+    }
+
+    pub(super) fn find_salvaged_records(&self, range: Range<RecordRow>) -> Vec<RecordRow> {
+        let blocks = self.list_salvaged_blocks();
+        let rows = blocks
+            .iter()
+            .flat_map(|block| block.record_keys.iter().map(|key| (*key, block.height)));
+        rows.filter(|row| range.contains(row)).collect()
+    }
+
+    pub(super) fn has_unsaved_salvage(&self) -> bool {
+        self.list_salvaged_blocks().len() != self.0.saved_salvage_count.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn save_salvage(&self) -> Result<()> {
+        let blocks =
+            Vec::from_iter(self.list_salvaged_blocks().iter().map(|block| block.bytes.clone()));
+        let (block_count, saved): (_, SavedSalvage) =
+            (blocks.len(), (blocks, self.list_salvaged_nodes()));
+        self.0.shared.files.write_value(&get_salvage_name(self.0.id), SALVAGE_FORMAT, saved)?;
+        self.0.saved_salvage_count.store(block_count, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Peers supply the blocks of a damaged file again.
+    pub(super) fn load_salvage(&self) -> Result<()> {
+        let saved = self.0.shared.files.read_value(&get_salvage_name(self.0.id), SALVAGE_FORMAT)?;
+        let (blocks, nodes): SavedSalvage = saved.unwrap_or_default();
+        self.0.saved_salvage_count.store(blocks.len(), Ordering::Relaxed);
+        for bytes in blocks {
+            let block = HashedBlock::decode(bytes).map_err(create_damage_error)?;
+            if self.is_block_lost(block.height())
+                && self.get_term(block.height()) == Some(block.metadata.term)
+            {
+                self.add_replacement(&block)?;
+            }
+        }
+        self.add_peer_nodes(nodes.into_iter());
+        Ok(())
+    }
+
+    /// Returns the Merkle nodes of lost segments that peers have supplied.
+    pub(super) fn list_salvaged_nodes(&self) -> Vec<(NodePosition, Hash)> {
+        let segments = self.0.damaged_segments.lock();
+        let losses = segments.values().filter(|damage| damage.is_loss_accepted);
+        losses.flat_map(|damage| damage.spanning_nodes.clone()).collect()
+    }
+
+    /// Returns them in height order.
+    fn list_salvaged_blocks(&self) -> Vec<Arc<IndexedBlock>> {
+        let segments = self.0.damaged_segments.lock();
+        let losses = segments.values().filter(|damage| damage.is_loss_accepted);
+        losses.flat_map(|damage| damage.replacements.values().cloned()).collect()
+    }
+}
