@@ -17,6 +17,9 @@ pub(super) struct Repair {
     request_at: Uptime,
     /// Selects the peer for the next request.
     request_count: usize,
+    /// The requests since the last useful answer, and the index of the accepted loss that they are for.
+    unanswered_count: usize,
+    loss_index: usize,
     is_writing: bool,
     /// The peers for which a read is running.
     served_peers: BTreeSet<NodeId>,
@@ -70,11 +73,16 @@ impl Replica {
         if self.log().get_last_metadata().is_none() && lane_log.find_unaccepted_damage().is_none() {
             self.raft.mut_store().load_last_block();
         }
+        if self.repair.unanswered_count >= self.membership.members.len() {
+            (self.repair.unanswered_count, self.repair.loss_index) =
+                (0, self.repair.loss_index + 1);
+        }
         let Some((lane, heights)) = self.select_damage(&context.registry) else { return };
         let sources: Vec<_> =
             self.membership.members.iter().filter(|node| **node != self.identity.node_id).collect();
         if let Some(index) = self.repair.request_count.checked_rem(sources.len()) {
             self.repair.request_count += 1;
+            self.repair.unanswered_count += 1;
             let (first_height, last_height) = heights.into_inner();
             self.send(
                 context,
@@ -86,19 +94,21 @@ impl Replica {
     }
 
     /// Returns the blocks to request next. A peer may come to have an accepted loss, so without other
-    /// damage each of those is requested from each peer in turn.
-    fn select_damage(&self, registry: &Registry) -> Option<(LaneId, RangeInclusive<Height>)> {
+    /// damage each of those is requested until no peer answers. Incomplete segments stay in memory.
+    fn select_damage(&mut self, registry: &Registry) -> Option<(LaneId, RangeInclusive<Height>)> {
         let open_logs =
             || self.list_repaired_lanes(registry).map(|lane| (lane, self.store.open_lane(lane)));
-        open_logs().find_map(|(lane, log)| Some((lane, log.find_unaccepted_damage()?))).or_else(
-            || {
-                let mut losses = Vec::from_iter(open_logs().flat_map(|(lane, log)| {
-                    log.get_damaged_ranges().into_iter().map(move |heights| (lane, heights))
-                }));
-                let round = self.repair.request_count / self.membership.members.len().max(1);
-                Some(losses.swap_remove(round.checked_rem(losses.len())?))
-            },
-        )
+        let damage =
+            open_logs().find_map(|(lane, log)| Some((lane, log.find_unaccepted_damage()?)));
+        if damage.is_some() {
+            return damage;
+        }
+        let mut losses = Vec::from_iter(open_logs().flat_map(|(lane, log)| {
+            log.get_damaged_ranges().into_iter().map(move |heights| (lane, heights))
+        }));
+        // A range that is complete leaves its index to the next one.
+        self.repair.loss_index = self.repair.loss_index.checked_rem(losses.len())?;
+        Some(losses.swap_remove(self.repair.loss_index))
     }
 
     pub(super) fn handle_repair_request<C: From<Completion>>(
@@ -171,7 +181,7 @@ impl Replica {
         match result {
             Ok(()) => {
                 context.count("replication_repairs", 1);
-                self.repair.request_at = 0;
+                (self.repair.request_at, self.repair.unanswered_count) = (0, 0);
             }
             Err(error) => {
                 tracing::warn!(lane = %self.lane, %error, "repair failed and will use another peer")

@@ -106,14 +106,17 @@ fn returning_disk_keeps_the_only_copy_of_blocks_that_its_peers_have_lost() {
 #[test]
 fn accepted_losses_that_a_returning_peer_has_are_repaired_in_order() {
     let mut cluster = start_with_sealed_blocks();
+    cluster.commit_blocks(1_500);
+    cluster.wait_until_converged(SECOND);
+    cluster.run_maintenance();
     (0..5).for_each(|index| cluster.kill_node(index));
     for index in 0..4 {
-        (0..6).for_each(|number| remove_segment(&cluster, index, number));
+        (0..24).for_each(|number| remove_segment(&cluster, index, number));
         cluster.start_node(index);
     }
     cluster.run_for(10 * SECOND);
     accept_data_loss(&mut cluster);
-    assert_eq!(cluster.get_process(0).log.list_lost_ranges().len(), 6);
+    assert_eq!(cluster.get_process(0).log.list_lost_ranges().len(), 24);
     cluster.start_node(4);
     cluster.wait_until(60 * SECOND, |cluster| {
         let losses = cluster.get_process(0).log.list_lost_ranges();
