@@ -21,6 +21,15 @@ fn erased_types_keep_the_meaning_and_the_positions() {
 }
 
 #[test]
+fn line_separator_in_a_comment_ends_a_statement_in_both_languages() {
+    let text = "function read() { return /*\u{2028}*/ 5 }
+        export default class { handleQuery(context) { context.writeOutput(`${read()}`) } }";
+    for path in ["a.js", "a.ts"] {
+        assert_eq!(query_module(&build_text(path, text).unwrap()), "undefined", "{path}");
+    }
+}
+
+#[test]
 fn module_is_the_same_in_every_directory_and_has_its_imports() {
     let build_in_new_directory = || {
         let directory = tempfile::tempdir().unwrap();

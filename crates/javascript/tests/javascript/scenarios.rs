@@ -4,7 +4,8 @@ use veract_harness::Scenario;
 
 use crate::support::{build_file, get_sdk_directory};
 
-fn run_scenario(name: &str) {
+/// Returns the description of the step that failed.
+fn find_failure(name: &str) -> Option<String> {
     let directory = get_sdk_directory().join("tests");
     let scenario = Scenario::parse(&std::fs::read(directory.join(name)).unwrap()).unwrap();
     let modules = scenario
@@ -13,7 +14,12 @@ fn run_scenario(name: &str) {
         .map(|(name, path)| (name.clone(), build_file(&format!("tests/{path}")).into()));
     let steps = scenario.run_steps(&modules.collect()).unwrap();
     let last = steps.last().unwrap();
-    assert_eq!(last.failure, None, "step {}: {}", steps.len(), last.description);
+    let failure = last.failure.as_ref()?;
+    Some(format!("step {}: {}: {failure}", steps.len(), last.description))
+}
+
+fn run_scenario(name: &str) {
+    assert_eq!(find_failure(name), None);
 }
 
 #[test]
@@ -39,6 +45,11 @@ fn upgrade_that_would_lose_a_value_or_an_await_fails() {
 #[test]
 fn failure_that_arrives_before_its_await_is_kept() {
     run_scenario("unordered-replies.toml");
+}
+
+#[test]
+fn failure_of_an_async_function_that_arrives_before_its_await_is_kept() {
+    expect_failure!(assert_eq!(find_failure("unordered-async-calls.toml"), None));
 }
 
 #[test]

@@ -6,6 +6,7 @@ use oxc_ast::ast::*;
 use oxc_ast_visit::Visit;
 use oxc_span::{GetSpan, Span};
 
+const LINE_TERMINATORS: [&str; 4] = ["\n", "\r", "\u{2028}", "\u{2029}"];
 const MODIFIERS: [&str; 6] = ["abstract", "override", "private", "protected", "public", "readonly"];
 
 /// Returns the JavaScript of `program`, or the offset and cause of syntax that has none.
@@ -28,8 +29,16 @@ impl Eraser {
     }
 
     fn erase(&mut self, span: Span) {
-        let bytes = self.access_range(span.start, span.end).iter_mut();
-        bytes.filter(|byte| !b"\r\n".contains(byte)).for_each(|byte| *byte = b' ');
+        let mut bytes = self.access_range(span.start, span.end);
+        while !bytes.is_empty() {
+            // A line terminator stays, because it can end a statement.
+            let terminator =
+                LINE_TERMINATORS.iter().find(|text| bytes.starts_with(text.as_bytes()));
+            if terminator.is_none() {
+                bytes[0] = b' ';
+            }
+            bytes = &mut bytes[terminator.map_or(1, |text| text.len())..];
+        }
     }
 
     /// Leaves a semicolon, so that the next statement or member cannot continue the previous one.
