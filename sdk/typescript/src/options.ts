@@ -31,6 +31,14 @@ const TYPE_CHECKS = {
 /** The type of every option in `Options`. The compiler refuses a schema that omits one. */
 export type OptionSchema<Options> = Record<keyof Options, keyof typeof TYPE_CHECKS>;
 
+/** Refuses `value`, the argument or option `name`, unless it has `type`. */
+export function checkType(name: string, value: unknown, type: keyof typeof TYPE_CHECKS): void {
+  if (!TYPE_CHECKS[type](value))
+    throw new InvalidInputError(
+      `${name} must be ${type}, got a value of type ${getTypeTag(value)}`,
+    );
+}
+
 /** Returns the options that `schema` names, without those that are null or undefined. */
 export function selectOptions<Options extends object>(
   options: NoInfer<Options>,
@@ -55,12 +63,7 @@ export function parseOptions<Options extends object>(
       );
   }
   const selected = selectOptions(options, schema);
-  for (const [name, value] of Object.entries(selected)) {
-    const type = schema[name as keyof Options];
-    if (!TYPE_CHECKS[type](value))
-      throw new InvalidInputError(
-        `${name} must be ${type}, got a value of type ${getTypeTag(value)}`,
-      );
-  }
+  for (const [name, value] of Object.entries(selected))
+    checkType(name, value, schema[name as keyof Options]);
   return selected;
 }

@@ -1,6 +1,7 @@
 /** Reads the part of a log that says who sent a message, when, and between which others. */
 
 import { ensure, ensureAtMost, InvalidInputError, UnavailableError } from "../errors.js";
+import { checkType } from "../options.js";
 import { getModule } from "../protocol/body.js";
 import type { Hex } from "../protocol/bytes.js";
 import type { HashedEntry } from "../protocol/message.js";
@@ -22,6 +23,8 @@ export async function readEntries(
   from: bigint,
   to: bigint,
 ): Promise<HashedEntry[]> {
+  checkType("from", from, "a bigint");
+  checkType("to", to, "a bigint");
   const entries: HashedEntry[] = [];
   while (from + BigInt(entries.length) <= to) {
     const start = entries.length > 0 ? { after: entries.at(-1) } : { from };
@@ -99,6 +102,7 @@ export async function readEvidence(
   slot: bigint,
   module: Hex | null = null,
 ): Promise<Evidence> {
+  checkType("slot", slot, "a bigint");
   const from = slot > SEARCHED_SLOT_COUNT ? slot - SEARCHED_SLOT_COUNT : 1n;
   const [{ schedulers }, entries] = await Promise.all([
     client.readLog(process, { from: slot, to: slot, provenance: true }),

@@ -77,6 +77,10 @@ test("an option of another type is refused", async (context) => {
     [() => client.subscribeResults(PROCESS, { failed: "false" as never }).next(), /^failed must/],
     [() => client.readState(PROCESS, 3n as never), /^options must be an object/],
     [() => client.downloadBundle(PROCESS, { slot: 3n } as never), /^slot must be a bigint/],
+    [() => sdk.readEvidence(client, PROCESS, 3 as never), /^slot must be a bigint/],
+    [() => sdk.readEvidence(client, PROCESS, undefined as never), /^slot must be a bigint/],
+    [() => sdk.readEntries(client, PROCESS, 1 as never, 3n), /^from must be a bigint/],
+    [() => sdk.readEntries(client, PROCESS, 1n, undefined as never), /^to must be a bigint/],
     [() => sdk.verifyProcess(client, PROCESS, { level: "attested" as never }), /^level must/],
     [() => sdk.Client.create({ genesis, networkId: HASH }), /not of networkId/],
   ] as const)
