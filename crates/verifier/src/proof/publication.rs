@@ -65,6 +65,29 @@ impl ProofFile {
         Ok(())
     }
 
+    /// Names the last recovery of `registry` as the cause of `error` if the file precedes it. The
+    /// signatures and registry versions of an ended history do not count in the current one.
+    fn explain_refusal(&self, registry: &Registry, error: protocol::Error) -> protocol::Error {
+        let update = self.registry_update.as_ref();
+        let mut records = update.into_iter().flat_map(|update| &update.records).rev();
+        let precedes_recovery = match records.find_map(|record| record.change.as_recovery()) {
+            Some(recovery) => recovery.epoch < registry.recovery_epoch(),
+            None => update.map_or(0, |update| update.base_version) < registry.recovery_version(),
+        };
+        match error {
+            protocol::Error::InvalidSignature(_) | protocol::Error::StaleRegistry(_)
+                if precedes_recovery =>
+            {
+                protocol::Error::InvalidProof(format!(
+                    "the file precedes the network's recovery of epoch {}, after which its evidence \
+                     convicts nobody; run `veract dispute check` on the current history",
+                    registry.recovery_epoch()
+                ))
+            }
+            error => error,
+        }
+    }
+
     /// Adds the records that an abridged file omits, if `records` has them. Those that do not continue
     /// the hash chain are skipped, so it may repeat some.
     fn restore_registry<'a>(&mut self, records: impl IntoIterator<Item = &'a RegistryRecord>) {
@@ -99,7 +122,9 @@ pub fn verify_unpublished_proof(
 ) -> protocol::Result<Conviction> {
     let file = ProofFile::decode(bytes, registry.network_id())?;
     let limits = (max_fuel, MAX_EXPANDED_BYTES);
-    let conviction = file.derive_conviction(registry, vm, hash_object(bytes), limits)?;
+    let conviction = file
+        .derive_conviction(registry, vm, hash_object(bytes), limits)
+        .map_err(|error| file.explain_refusal(registry, error))?;
     file.check_revocation(registry, &conviction, MAX_EXPANDED_BYTES)?;
     Ok(conviction)
 }
@@ -146,26 +171,23 @@ pub fn verify_fraud_proof<'a>(
     let mut file = ProofFile::decode(bytes, registry.network_id())?;
     let get_version =
         |update: &RegistryUpdate| update.base_version.saturating_add(update.records.len() as u64);
-    registry.check_version(file.registry_update.as_ref().map_or(0, get_version))?;
-    let conviction =
-        file.derive_conviction(registry, vm, hash_object(bytes), get_publication_limits(registry))?;
+    let limits = get_publication_limits(registry);
+    let conviction = registry
+        .check_version(file.registry_update.as_ref().map_or(0, get_version))
+        .and_then(|()| file.derive_conviction(registry, vm, hash_object(bytes), limits))
+        .map_err(|error| file.explain_refusal(registry, error))?;
     file.check_revocation(registry, &conviction, MAX_SUBMITTED_EXPANDED_BYTES)?;
     // Rebuilding a registry is costly, so only a valid proof gets this far.
     file.restore_registry(records);
     let file_registry = &file.build_registry(registry.genesis())?;
     if file_registry.version() < registry.version() {
-        let offline = file
-            .derive_conviction(
-                file_registry,
-                vm,
-                conviction.proof,
-                get_publication_limits(registry),
-            )
-            .map_err(|error| {
+        let offline = file.derive_conviction(file_registry, vm, conviction.proof, limits).map_err(
+            |error| {
                 protocol::Error::InvalidProof(format!(
                     "the file's registry update does not support it: {error}"
                 ))
-            })?;
+            },
+        )?;
         ensure!(
             offline == conviction,
             InvalidProof,

@@ -1,7 +1,9 @@
 //! Evidence from both sides of a recovery, whose slots from [`LOST_SLOT`] on differ.
 
 use veract_protocol::*;
-use veract_verifier::{Bundle, ComputeStatement, FraudProof, Level, Proof, ReplayOptions};
+use veract_verifier::{
+    Bundle, ComputeStatement, FraudProof, Level, Proof, ReplayOptions, Vm, verify_unpublished_proof,
+};
 
 use crate::{
     assert_error,
@@ -120,6 +122,27 @@ fn evidence_of_another_history_convicts_nobody() {
     for (name, file) in build_files().iter().filter(|(name, _)| name.contains("accusation")) {
         assert!(recovered.verify_file(file).is_err(), "{name}");
         assert!(recovered.publish_proof(file).is_err(), "{name}");
+    }
+}
+
+#[test]
+fn refusal_of_a_proof_from_before_a_recovery_names_the_recovery() {
+    // With three more modules, the abandoned registry has more versions than the recovered one.
+    for module_count in [0, 3] {
+        let ([mut abandoned, mut recovered], process) = build_histories();
+        for index in 0..module_count {
+            abandoned.chain.upload_module(&[index]);
+        }
+        abandoned.extend_log(process, crate::compute_fraud::SLOT);
+        let [unit, ..] = abandoned.get_committee(process);
+        let statement = build_false_log_hash(&abandoned, process, unit);
+        let file = refute_statement(&abandoned, statement).unwrap().file;
+        assert_eq!(abandoned.publish_proof(&file).unwrap().culprits, [unit]);
+
+        let expected = format!("the file precedes the network's recovery of epoch {EPOCH}");
+        assert_error(recovered.publish_proof(&file), &expected);
+        let vm = Vm::new(recovered.registry().parameters()).unwrap();
+        assert_error(verify_unpublished_proof(recovered.registry(), &vm, &file, 1), &expected);
     }
 }
 
