@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use veract_protocol::{Hash, MessageId, ProcessId, PublicKey, SECOND, Slot, limits::DEFAULT_TTL};
 
-use crate::support::{ClusterDirectory, assert_failure, run_json};
+use crate::support::{ClusterDirectory, assert_failure, build_command, run_json};
 
 /// The `checkpoint_slots` of every fixture.
 const CHECKPOINT_SLOTS: Slot = 16;
@@ -83,6 +83,29 @@ fn assert_state(directory: &Path, arguments: &str, expected: &State) -> Value {
     result
 }
 
+/// Every slot of `unspawned` has the status `not_spawned_yet`, which only earlier releases assign.
+fn assert_kept_messages_are_no_failures(directory: &Path, unspawned: &State) {
+    let State { process, slot, .. } = unspawned;
+    let read_text = |arguments: &str| {
+        let output = build_command(directory, arguments).output().unwrap();
+        assert!(output.status.success(), "veract {arguments}: {output:?}");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    let result = run_json(directory, &format!("results {process} --to 1"));
+    assert_eq!(result["status"], "not_spawned_yet");
+    let results = read_text(&format!("results {process}"));
+    assert_eq!(results.matches("not_spawned_yet").count() as Slot, *slot, "{results}");
+    assert!(!read_text(&format!("results {process} --failed")).contains("not_spawned_yet"));
+
+    let message_id = result["message_id"].as_str().unwrap();
+    let trace = run_json(directory, &format!("trace {message_id} --wait"));
+    assert_eq!([&trace["failure_count"], &trace["early_message_count"]], [0, 1], "{trace}");
+    let trace = read_text(&format!("trace {message_id} --wait"));
+    assert!(trace.contains("early message count 1 ") && !trace.contains("failure"), "{trace}");
+    let report = read_text(&format!("verify --message {message_id}"));
+    assert!(report.contains("the message is kept") && !report.contains("failed"), "{report}");
+}
+
 #[test]
 fn stored_proof_files_verify_offline() {
     for (fixture, expected) in list_fixtures() {
@@ -125,6 +148,11 @@ fn stored_network_starts_replays_to_its_state_roots_and_continues() {
                 let expected = if level == "segment" && !has_checkpoint { "full" } else { level };
                 assert_eq!(result["level"], expected);
             }
+        }
+        if let [_, unspawned] = &expected.waiting_states[..]
+            && fixture.ends_with("v6")
+        {
+            assert_kept_messages_are_no_failures(directory, unspawned);
         }
         run_json(directory, "key generate --out client.key");
         // Block time never decreases, even if this machine's clock is behind the fixture's.
