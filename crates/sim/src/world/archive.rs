@@ -196,8 +196,9 @@ impl World {
                 self.nodes[&members[0]].process.as_ref().and_then(|process| process.store.as_ref());
             let log = store.expect("every member runs").open_lane(file.lane);
             let mut result = log.verify_archive_file(&file, bytes.clone());
-            // A fetch that began during a fault may still fail.
-            let deadline = self.now + READ_TIMEOUT;
+            // A fetch that began during a fault may still fail. Only deleted blocks are fetched.
+            let has_deleted = self.get_deleted_height(members[0], file.lane) > 0;
+            let deadline = self.now + if has_deleted { READ_TIMEOUT } else { 0 };
             while matches!(result, Err(StoreError::Fetching | StoreError::Io { .. }))
                 && self.now < deadline
             {

@@ -72,7 +72,7 @@ fn wait_for_start(simulation: &mut Simulation) -> Version {
 
 #[test]
 fn any_majority_reconstructs_each_file() {
-    for (storage_count, data_count) in [(5, 3), (11, 6), (50, 24)] {
+    for (storage_count, data_count) in [(5, 3), (11, 6), (100, 48)] {
         let mut simulation = create_simulation(1, storage_count);
         archive_files(&mut simulation, 3);
         simulation.heal_and_verify();
@@ -86,7 +86,7 @@ fn any_majority_reconstructs_each_file() {
 #[test]
 fn random_faults_leave_a_complete_archive() {
     std::thread::scope(|scope| {
-        for seed in 0..2 {
+        for seed in 0..4 {
             scope.spawn(move || {
                 let counters = run_scenario(seed, Layout::from_seed(seed).with_archive()).counters;
                 assert!(counters["sim_reconstructed_files"] >= 10, "seed {seed}");

@@ -11,7 +11,7 @@ use crate::{
     support::Simulation,
 };
 
-fn create_simulation(seed: u64, storage_count: usize, delay: u64) -> Simulation {
+pub fn create_simulation(seed: u64, storage_count: usize, delay: u64) -> Simulation {
     Simulation::with_layout(
         seed,
         Layout { storage_count, ..Layout::default() }.with_deletion(delay),
@@ -19,7 +19,10 @@ fn create_simulation(seed: u64, storage_count: usize, delay: u64) -> Simulation 
 }
 
 /// Returns a network in which every storage node has deleted its first files.
-fn create_simulation_after_deletion(seed: u64, storage_count: usize) -> (Simulation, Vec<NodeId>) {
+pub fn create_simulation_after_deletion(
+    seed: u64,
+    storage_count: usize,
+) -> (Simulation, Vec<NodeId>) {
     let mut simulation = create_simulation(seed, storage_count, SECOND);
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
     archive_files(&mut simulation, 4);
