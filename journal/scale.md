@@ -51,7 +51,7 @@ of each role died, and reached 1.6 s when they restarted.
 ## Second round
 
 Steps 1, 2 and 4 were built, and clients' load is now [limited per lane](overload.md). Hot shards have no lane of their own.
-The raw reports of this round were lost with the machine that held them, and so was a whole series of final runs. The figures
+The raw reports of these measurements were lost with the machine that held them, and so was a whole series of final runs. The figures
 below come from commit messages and working notes, and are one run each on intermediate commits.
 
 | Change | Own effect at 1,000 nodes | Kept |
