@@ -123,8 +123,21 @@ pub fn plan_request(
                 Ok(Response::Assignment(reader.find_assignment(message_id, target)?.into()))
             }))?
         }
-        Request::FindSlots(messages) => {
+        Request::FindSlots(messages) if lane.log.list_lost_ranges().is_empty() => {
             read_response(move |reader| reader.find_slots(&messages).map(Response::Slots))
+        }
+        Request::FindSlots(messages) => {
+            let heads = state.read_heads(&Vec::from_iter(messages.iter().map(|item| item.0)))?;
+            state.defer_step(read_response(move |reader| {
+                let slots = reader.find_slots(&messages)?;
+                // A caller asks again for the rest, and reports them as pending once none is found.
+                if slots.iter().all(Option::is_none) {
+                    for ((process, message_id), head) in messages.into_iter().zip(heads) {
+                        reader.find_message_slot(process, head.slot, message_id)?;
+                    }
+                }
+                Ok(Response::Slots(slots))
+            }))?
         }
         Request::GetGrant(hash) => {
             read_response(move |reader| Ok(Response::Grant(reader.read_grant(hash)?.into())))

@@ -163,6 +163,12 @@ fn lookup_answers_found_absent_or_unknown() {
                 response => Ok(response.is_ok()),
             };
             assert_eq!(is_found, expected.map(|slot| slot.is_some()));
+            let slots = match fetch(Request::FindSlots(vec![(process, message_id)])) {
+                Ok(Response::Slots(slots)) => Ok(slots),
+                Err(Error::Unavailable(_)) => Err(()),
+                response => panic!("{response:?}"),
+            };
+            assert_eq!(slots, expected.map(|slot| vec![slot]));
         }
 
         // A denial of the lost checkpoint would convict the units that started from it.
