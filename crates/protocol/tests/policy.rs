@@ -329,6 +329,9 @@ fn stored_commands_of_a_revoked_key_apply_until_the_administrator_lifts_them() {
     let bounds = StrangerBounds { max_payload_bytes: None, messages_per_second: Some(0) };
     for scope in [Scope::Process(fixture.process), Scope::Owner(owner)] {
         fixture.network.change_policy("owner", Pause(scope)).unwrap();
+        fixture.network.change_policy("owner", Resume(scope)).unwrap();
+        fixture.send_bytes("heir", 0).unwrap();
+        fixture.network.change_policy("owner", Pause(scope)).unwrap();
         assert_error(fixture.send_bytes("heir", 0), "paused by the owner");
         fixture.network.change_policy(ADMINISTRATOR, Resume(scope)).unwrap();
         fixture.network.change_policy("owner", SetStrangerBounds(scope, Some(bounds))).unwrap();
