@@ -51,3 +51,16 @@ The engine was assumed to compile with Cranelift, but at `-O2` it exceeded that 
 | `-Os -fno-inline-functions`, 740 kB | Cranelift | 52 µs | 122,000 |
 
 `-Os` alone is faster, but misses 500 frames of async functions. Marking only their call path as not inlined was not tried.
+
+## The market on a cluster
+
+The target was a p99 within 1.5 times that of Rust at 20,000 messages/s, and it was missed. Six alternating pairs of 15 s, with 200,000 processes and a load average of 33 to 130 from other work; every audit passed:
+
+| | p50, ms | p99, ms |
+| --- | --- | --- |
+| Rust | 267, 101, 67, 200, 32, 31 | 958, 1,092, 349, 586, 131, 195 |
+| TypeScript | 168, 1,346, 18,815, 571, 64, 2,879 | 3,186, 7,360, 52,520, 4,489, 995, 8,928 |
+
+Three other TypeScript runs with the hot auction had a p99 of 6.7 to 12.6 s, and the best one 335 ms. Without it, one pair had 333 ms against 68 ms, so that auction is not the only cause.
+A compute unit's two lane threads had 91% of its samples, and got at most 63% of a core each. Guest code had 37% of the samples, and copying and comparing memory 13%: a process has about 20 chunks to load, and
+reference counts mark many more as written. Not tried: an idle machine, a native dispatch without the `Context` and `Sender` constructors, and packing a chunk as its difference from the image.
