@@ -1,6 +1,6 @@
 //! The only rule that deletes anything. This node deletes segments, or fragments of earlier versions,
 //! once a complete version of their blocks is older than the delay and **redundant**: in the certified
-//! replica set and in every later one, `k + f` members have just answered that they hold distinct fragments.
+//! replica set and in every later one, `k + f` members have just answered that they hold distinct, intact fragments.
 //!
 //! A record's signatures do not show that. The signers may have lost their disks, or left, since.
 
@@ -13,7 +13,7 @@ use crate::{
     archive::Archive,
     catalog::Catalog,
     error::Result,
-    fragments::FragmentId,
+    fragments::{FragmentId, VERIFICATION_LIFETIME},
     inventory::Inventory,
     message::Body,
     placement::Holders,
@@ -24,7 +24,11 @@ use crate::{
 
 /// A pass over all lanes that deletes nothing is followed by a pause of this fraction of the delay.
 const PAUSE_DIVISOR: u64 = 16;
-const MAX_PAUSE: u64 = 60 * SECOND;
+/// If a holder's reads made its answer too late, they still count in the next pass.
+const MAX_PAUSE: u64 = VERIFICATION_LIFETIME / 2;
+/// Bounds the fragments that each holder reads for a query. A query names more versions only if one
+/// segment needs them.
+const VERSIONS_PER_QUERY: usize = 4;
 /// Answers count only within this time of their query.
 const QUERY_TIMEOUT: u64 = 2 * SECOND;
 
@@ -83,6 +87,9 @@ fn plan_deletion(
             let count = plan.fragments.len();
             plan.fragments.extend(replaced.map(|stored| stored.id()));
             plan.versions.extend((plan.fragments.len() > count).then_some(row.version));
+            if plan.versions.len() == VERSIONS_PER_QUERY {
+                break;
+            }
         }
         return Ok((!plan.fragments.is_empty()).then_some(plan));
     }
@@ -92,10 +99,14 @@ fn plan_deletion(
         [catalog.read_page(&archive.disk, pages[0])?, catalog.read_page(&archive.disk, pages[1])?];
     let rows =
         rows.into_iter().flatten().skip_while(|row| row.version.file.last_height < first_height);
-    plan.versions = rows.take_while(|row| row.time <= max_time).map(|row| row.version).collect();
-    let log = archive.store.open_lane(page.lane);
-    let height =
-        log.find_deletable_height(plan.versions.last().map_or(0, |last| last.file.last_height));
+    let (log, mut height) = (archive.store.open_lane(page.lane), 0);
+    for row in rows.take_while(|row| row.time <= max_time) {
+        height = log.find_deletable_height(row.version.file.last_height);
+        plan.versions.push(row.version);
+        if height >= first_height && plan.versions.len() >= VERSIONS_PER_QUERY {
+            break;
+        }
+    }
     plan.versions.retain(|version| version.file.first_height <= height);
     Ok((height >= first_height).then_some(plan))
 }

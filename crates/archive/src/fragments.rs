@@ -12,7 +12,8 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use veract_log_store::{ArchiveDisk, DiskFile, Format};
-use veract_protocol::Hash;
+use veract_protocol::{Hash, SECOND};
+use veract_state_machine::Instant;
 
 use crate::{
     coding::{Fragment, ProvenChunks},
@@ -24,6 +25,8 @@ const DIRECTORY_FORMAT: Format = Format { magic: *b"VRCT-FRG", version: 1 };
 /// A deletion that leaves at most this share of a page's packs in use copies the rest to a new pack.
 const MAX_SPARSE_PERCENT: u64 = 75;
 const DIRECTORY_SUFFIX: &str = ".fragments";
+/// A fragment counts for a deletion within this time of a read from the device.
+pub const VERIFICATION_LIFETIME: u64 = 120 * SECOND;
 
 /// Names one fragment on any node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -88,6 +91,9 @@ pub struct FragmentStore {
     write_lock: Mutex<()>,
     /// Damage is not stored: after a restart the scrub finds it again.
     damaged: Mutex<BTreeSet<FragmentId>>,
+    /// When [`Self::verify_fragment`] last read each fragment. Held during that read, because all
+    /// members ask for the same fragments at about the same time.
+    verified_at: Mutex<BTreeMap<FragmentId, Instant>>,
 }
 
 fn get_pack_name(page: PageId, pack_number: u32) -> String {
@@ -96,7 +102,8 @@ fn get_pack_name(page: PageId, pack_number: u32) -> String {
 
 impl FragmentStore {
     pub fn new(disk: ArchiveDisk) -> Self {
-        Self { disk, write_lock: Mutex::default(), damaged: Mutex::default() }
+        let (write_lock, damaged, verified_at) = Default::default();
+        Self { disk, write_lock, damaged, verified_at }
     }
 
     /// Durably stores `fragment`, which belongs to `version`. Blocking.
@@ -193,6 +200,16 @@ impl FragmentStore {
         self.read_row(row, 0..row.version.chunk_count(), true).is_some()
     }
 
+    /// Returns whether `row` was intact on the device within `VERIFICATION_LIFETIME` of `now`. Blocking.
+    pub fn verify_fragment(&self, row: &StoredFragment, now: Instant) -> bool {
+        let mut verified_at = self.verified_at.lock();
+        verified_at.retain(|_, time| now < *time + VERIFICATION_LIFETIME);
+        if !verified_at.contains_key(&row.id()) && self.scrub_fragment(row) {
+            verified_at.insert(row.id(), now);
+        }
+        verified_at.contains_key(&row.id())
+    }
+
     /// A fragment that cannot be read counts as damaged. Its bytes stay until a copy replaces it.
     fn read_row(
         &self,
@@ -221,11 +238,18 @@ impl FragmentStore {
         result.map_err(record_damage).ok()
     }
 
-    /// Durably copies the bytes of `rows` to the new pack `pack_number`, and updates them.
+    /// Durably copies the bytes of `rows` to the new pack `pack_number`, and updates them. A row
+    /// whose bytes are lost stays as it is.
     fn copy_rows(&self, page: PageId, rows: &mut [StoredFragment], pack_number: u32) -> Result<()> {
         let mut offset = 0;
         for row in rows {
-            let pack = self.disk.disk().open_file(&get_pack_name(page, row.pack_number))?;
+            let pack = match self.disk.disk().open_file(&get_pack_name(page, row.pack_number)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                pack => pack?,
+            };
+            if pack.get_length()? < row.end_offset() {
+                continue;
+            }
             let bytes = pack.read_range(row.offset, row.stored_bytes() as usize)?;
             self.disk.write_at_end(&get_pack_name(page, pack_number), offset, &bytes)?;
             (row.pack_number, row.offset) = (pack_number, offset);

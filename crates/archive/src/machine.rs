@@ -218,7 +218,8 @@ impl ArchiveMachine {
             (Body::Signed { id, claim, signature }, Some(coordinator)) => {
                 coordinator.handle_signature(round, from, id, (claim, signature))
             }
-            (Body::Sealed(_) | Body::Signed { .. }, None) => {}
+            (Body::SealFailed(id), Some(coordinator)) => coordinator.handle_seal_failure(from, id),
+            (Body::Sealed(_) | Body::SealFailed(_) | Body::Signed { .. }, None) => {}
         }
     }
 

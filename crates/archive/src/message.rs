@@ -27,7 +27,7 @@ impl Message {
 pub enum Body {
     /// To all storage nodes, periodically.
     Report(Report),
-    /// Coordinator to a member. The reply is `Sealed`.
+    /// Coordinator to a member. The reply is `Sealed` or `SealFailed`.
     Seal(SealRequest),
     Sealed(Version),
     /// Coordinator to a member: reconstruct the open version of the file from the fragments of `holders`.
@@ -48,7 +48,7 @@ pub enum Body {
         chunks: Range<u32>,
         accepts_unstored: bool,
     },
-    /// Before a deletion. The reply is `Fragments`, with those of these versions that are on the receiver's disk.
+    /// Before a deletion. The reply is `Fragments`, with those of these versions that are intact on the receiver's disk.
     ListFragments {
         query_id: u64,
         versions: Vec<(FileId, Hash)>,
@@ -62,6 +62,8 @@ pub enum Body {
         request_id: u64,
         chunks: Option<ProvenChunks>,
     },
+    /// The sender could not build the file, for example because it has deleted its blocks.
+    SealFailed(FileId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -14,7 +14,7 @@ use crate::{
     message::{Body, SealRequest},
     round::{Round, STEP_TIMEOUT},
     task::TaskResult,
-    version::Version,
+    version::{FileId, Version},
 };
 
 struct SealedVersion {
@@ -26,8 +26,8 @@ struct SealedVersion {
 
 #[derive(Default)]
 pub struct Sealer {
-    /// The coordinator whose request is being executed.
-    requester: Option<NodeId>,
+    /// The coordinator whose request is being executed, and its file.
+    requester: Option<(NodeId, FileId)>,
     sealed: Option<SealedVersion>,
 }
 
@@ -55,13 +55,13 @@ impl Sealer {
             sealed.expires_at = round.now + STEP_TIMEOUT;
             round.send(from, &Body::Sealed(sealed.version.clone()));
         } else if self.requester.is_none() {
-            (self.requester, self.sealed) = (Some(from), None);
+            (self.requester, self.sealed) = (Some((from, request.id())), None);
             round.spawn_resumable(move |archive| seal_file(archive, request), TaskResult::Sealed);
         }
     }
 
     pub fn finish_task(&mut self, round: &mut Round, result: Result<(Version, Arc<EncodedFile>)>) {
-        let requester = self.requester.take().expect("a request has started the task");
+        let (requester, id) = self.requester.take().expect("a request has started the task");
         match result {
             Ok((version, encoded)) => {
                 round.count("archive_sealed_files", 1);
@@ -69,7 +69,10 @@ impl Sealer {
                 let expires_at = round.now + STEP_TIMEOUT;
                 self.sealed = Some(SealedVersion { version, encoded, expires_at });
             }
-            Err(error) => tracing::warn!(%error, "a file of the archive cannot be sealed"),
+            Err(error) => {
+                tracing::warn!(%error, "a file of the archive cannot be sealed");
+                round.send(requester, &Body::SealFailed(id));
+            }
         }
     }
 

@@ -3,11 +3,11 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use veract_protocol::{Hash, NodeId};
-use veract_state_machine::{FairQueue, Peer, TaskKind};
+use veract_state_machine::{FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
     archive::Archive,
-    fragments::FragmentId,
+    fragments::{FragmentId, StoredFragment},
     message::Body,
     round::Round,
     task::TaskResult,
@@ -25,7 +25,7 @@ pub enum PeerRequest {
 
 impl PeerRequest {
     /// Also returns the file whose fragment could not be read. Blocking.
-    fn build_answer(self, archive: &Archive) -> (Body, Option<FileId>) {
+    fn build_answer(self, archive: &Archive, now: Instant) -> (Body, Option<FileId>) {
         match self {
             Self::ReadChunks { request_id, fragment, chunks } => {
                 let chunks = archive.fragments.read_chunks(fragment, chunks).ok().flatten();
@@ -39,10 +39,12 @@ impl PeerRequest {
                 let stored = pages
                     .into_iter()
                     .flat_map(|page| archive.fragments.list_fragments(page).unwrap_or_default());
-                let ids = stored
-                    .map(|row| row.id())
-                    .filter(|id| versions.contains(&(id.file, id.fragments_root)));
-                (Body::Fragments { query_id, fragments: ids.collect() }, None)
+                let (intact, damaged): (Vec<_>, Vec<_>) = stored
+                    .filter(|row| versions.contains(&(row.version.id(), row.id().fragments_root)))
+                    .partition(|row| archive.fragments.verify_fragment(row, now));
+                let fragments = intact.iter().map(StoredFragment::id).collect();
+                let damaged_file = damaged.first().map(|row| row.version.id());
+                (Body::Fragments { query_id, fragments }, damaged_file)
             }
         }
     }
@@ -67,8 +69,9 @@ impl Server {
             && let Some((requester, request)) = self.queue.pop()
         {
             self.read_count += 1;
+            let now = round.now;
             round.spawn(TaskKind::Read, move |archive| {
-                let (answer, absent_file) = request.build_answer(archive);
+                let (answer, absent_file) = request.build_answer(archive, now);
                 TaskResult::Answered(requester, answer, absent_file)
             });
         }

@@ -79,11 +79,14 @@ pub struct Job {
     /// When the step's request or record is repeated.
     retry_at: Instant,
     tally: Option<Tally>,
+    /// They get no further request until all have failed, since one node may have the only full copy.
+    pub failed_sealers: BTreeSet<NodeId>,
 }
 
 impl Job {
     pub fn new(number: u32, file: ArchiveFile) -> Self {
-        Self { number, file, step: Step::Waiting, step_started_at: 0, retry_at: 0, tally: None }
+        let (step_started_at, retry_at, tally, failed_sealers) = Default::default();
+        Self { number, file, step: Step::Waiting, step_started_at, retry_at, tally, failed_sealers }
     }
 
     pub fn has_open_version(&self) -> bool {
@@ -168,15 +171,25 @@ impl Job {
             round.now >= self.step_started_at + (STEP_TIMEOUT << workers.timeout_doublings);
         match self.step {
             Step::Waiting => {
-                let is_idle = |workers: &Workers, node| !workers.busy.contains(&node);
                 let Some(layout) = layout else { return self.tally.is_some() };
-                let Some(sealer) = workers.select_node(round, is_idle) else {
+                // The job ends, so that a file which no node can seal does not hold up others.
+                if workers.available.is_subset(&self.failed_sealers) {
+                    self.failed_sealers.clear();
                     return self.tally.is_some();
+                }
+                let is_eligible = |workers: &Workers, node| {
+                    !workers.busy.contains(&node) && !self.failed_sealers.contains(&node)
+                };
+                let Some(sealer) = workers.select_node(round, is_eligible) else {
+                    return self.tally.is_some() || !self.failed_sealers.is_empty();
                 };
                 let request = SealRequest { number: self.number, file: self.file, layout };
                 self.begin_step(round.now, Step::Sealing { request, sealer });
             }
-            Step::Sealing { sealer, .. } if !workers.available.contains(&sealer) => {
+            Step::Sealing { sealer, .. }
+                if !workers.available.contains(&sealer)
+                    || self.failed_sealers.contains(&sealer) && round.now >= self.retry_at =>
+            {
                 self.step = Step::Waiting
             }
             _ if is_late => return self.give_up_attempt(round, workers),

@@ -57,6 +57,12 @@ impl Coordinator {
         }
     }
 
+    pub fn handle_seal_failure(&mut self, from: NodeId, id: FileId) {
+        if let Some(job) = self.jobs.get_mut(&id) {
+            job.failed_sealers.insert(from);
+        }
+    }
+
     pub fn handle_signature(
         &mut self,
         round: &Round,

@@ -107,6 +107,23 @@ fn any_call_of_a_compaction_can_fail() {
     }
 }
 
+/// No repair replaces the row of an earlier version, so it outlasts its pack.
+#[test]
+fn lost_pack_does_not_prevent_a_compaction() {
+    let files = [1, 2, 3].map(|seed| build_version(0, seed, LAYOUT, 3_000));
+    let ids = files.each_ref().map(|(version, _)| FragmentId::new(version, 4));
+    let disk = open_store(&MemoryDisk::new(0)).get_archive_disk();
+    let fragments = FragmentStore::new(disk.clone());
+    for (index, (version, encoded)) in files.iter().enumerate() {
+        fragments.put_fragment(version, &encoded.get_fragment(4).unwrap()).unwrap();
+        if index == 0 {
+            disk.disk().remove_file("archive/lane-0/00000000-0.pack").unwrap();
+        }
+    }
+    assert_eq!(fragments.delete_fragments(ids[1].file.page(), || Ok(vec![ids[1]])), Ok(1));
+    assert_eq!(ids.map(|id| fragments.confirm_fragment(id).unwrap()), [false, false, true]);
+}
+
 #[test]
 fn any_call_of_the_archive_can_fail_without_effect() {
     fail_each_call(Failure::BeforeEffect);

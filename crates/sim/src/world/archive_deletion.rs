@@ -18,6 +18,11 @@ impl World {
         store.map_or(0, |store| store.open_lane(lane).get_deleted_height())
     }
 
+    /// Applies to the nodes that start from now on.
+    pub fn set_archive_delay(&mut self, delay: Option<u64>) {
+        self.layout.archive.as_mut().expect("the layout has an archive").delay = delay;
+    }
+
     pub fn open_image(&self, node: NodeId) -> StoreImage {
         let (disk, network_id) =
             (self.nodes[&node].disk.clone(), self.oracle.registry().network_id());

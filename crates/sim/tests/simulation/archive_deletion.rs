@@ -133,6 +133,48 @@ fn nothing_is_deleted_before_the_delay_or_without_a_holder() {
     simulation.heal_and_verify();
 }
 
+/// The world checks each deletion against the bytes on the disks.
+#[test]
+fn damage_that_no_scrub_has_found_is_repaired_before_a_deletion() {
+    let mut layout = Layout::default().with_deletion(20 * SECOND);
+    layout.archive.as_mut().unwrap().scrub_bytes = 1;
+    let mut simulation = Simulation::with_layout(4, layout);
+    archive_files(&mut simulation, 4);
+    let world = &mut simulation.world;
+    for node in &world.list_nodes(NodeRole::Storage)[..2] {
+        (0..41).for_each(|_| _ = world.flip_random_bit(*node, ".pack"));
+    }
+    world.wait_until("a deletion", 60 * SECOND, |world| count_deleted_segments(world) > 0);
+    world.run_for(5 * SECOND);
+    assert!(world.get_count("archive_repaired_fragments") >= 2);
+}
+
+#[test]
+fn lost_files_are_sealed_again_from_the_only_full_copy() {
+    let mut simulation = create_simulation(10, 11, SECOND);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let mut nodes = world.list_nodes(NodeRole::Storage);
+    let full_node = find_follower(world);
+    nodes.retain(|node| *node != full_node);
+    world.set_archive_delay(None);
+    world.inject_fault(Fault::Kill(vec![full_node]), MILLISECOND);
+    archive_files(&mut simulation, 6);
+    let height = simulation.world.oracle.get_lane_blocks(lane).len() as u64;
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) >= height)
+    });
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    let get_spare_count = |world: &World| world.get_archive_status(full_node).spare_fragment_count;
+    // A restart empties the read caches, from which any node could seal the files.
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    world.run_for(5 * SECOND);
+    nodes[..6].iter().for_each(|node| world.erase_archive(*node));
+    world.wait_until("the loss", 30 * SECOND, |world| get_spare_count(world) < Some(0));
+    world.wait_until("new versions", 120 * SECOND, |world| get_spare_count(world) == Some(5));
+    world.read_deleted_blocks(&nodes[..1]);
+}
+
 #[test]
 fn smaller_tier_encodes_deleted_blocks_again_and_frees_the_old_fragments() {
     let (mut simulation, nodes) = create_simulation_after_deletion(5, 7);

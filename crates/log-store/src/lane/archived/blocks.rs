@@ -1,6 +1,5 @@
 //! Reads blocks and Merkle nodes from the archive.
 
-use std::io::ErrorKind;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -33,11 +32,8 @@ impl LaneLog {
             let last_height = (first_height..max_height)
                 .find(|height| get_length(*height) >= max_bytes.min(MAX_RUN_BYTES))
                 .unwrap_or(max_height.max(first_height));
-            if !file.request_stream(segment.locate_blocks(first_height..=last_height)) {
-                // The read tells a fetch that is running from one that has failed.
-                segment.create_cursor().read_block(first_height)?;
-                return Err(ErrorKind::WouldBlock.into());
-            }
+            // Only a read of the first absent chunk tells a running fetch from one that has failed.
+            file.request_stream(segment.locate_blocks(first_height..=last_height));
             let mut cursor = segment.create_cursor();
             (first_height..=last_height).map(|height| cursor.read_block(height)).collect()
         })
