@@ -8,10 +8,12 @@ the last copy of the file, which kept five fragments of the six that it needs. O
 
 A holder now reads each fragment from the device and checks it before it answers. The damage that it finds starts a repair, and the deletion follows that.
 
-- All members ask for the same fragments, so a result counts for two minutes. That is twice the longest pause between passes: an answer that a slow disk made late is quick the next time.
-- A query named up to 256 versions, which no disk reads within its second. It now names four, or more if one segment needs them.
+- Members often ask for the same fragments at once, so a result counts for 2 s. My first choice was two minutes, to let slow disks answer in the next pass.
+  The same scenario then passed once and lost the file once: the other nodes' deletions had checked the fragments half a minute before the damage.
+- A query named up to 256 versions, which no disk reads within its second. It now names two, or more if one segment needs them.
+- No query is sent while too few members respond, since it would only cause reads.
 
-The cost is one more read of each fragment. It was not measured under load.
+The cost is at most one read of a fragment per deleting node and pass. It was not measured under load.
 
 ## One full copy did not restore a lost file
 

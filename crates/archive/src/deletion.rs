@@ -13,9 +13,10 @@ use crate::{
     archive::Archive,
     catalog::Catalog,
     error::Result,
-    fragments::{FragmentId, VERIFICATION_LIFETIME},
+    fragments::FragmentId,
     inventory::Inventory,
     message::Body,
+    peers::Peers,
     placement::Holders,
     round::{RETRY_INTERVAL, Round},
     task::{DeletionPlan, TaskResult},
@@ -24,11 +25,10 @@ use crate::{
 
 /// A pass over all lanes that deletes nothing is followed by a pause of this fraction of the delay.
 const PAUSE_DIVISOR: u64 = 16;
-/// If a holder's reads made its answer too late, they still count in the next pass.
-const MAX_PAUSE: u64 = VERIFICATION_LIFETIME / 2;
+const MAX_PAUSE: u64 = 60 * SECOND;
 /// Bounds the fragments that each holder reads for a query. A query names more versions only if one
 /// segment needs them.
-const VERSIONS_PER_QUERY: usize = 4;
+const VERSIONS_PER_QUERY: usize = 2;
 /// Answers count only within this time of their query.
 const QUERY_TIMEOUT: u64 = 2 * SECOND;
 
@@ -151,9 +151,24 @@ impl Deletion {
         });
     }
 
-    /// Asks the members which fragments of the planned versions they hold.
-    pub fn start_query(&mut self, round: &mut Round, plan: Result<Option<DeletionPlan>>) {
-        let Ok(Some(plan)) = plan else {
+    /// Asks the members which fragments of the planned versions they hold. That makes them read the
+    /// fragments, so it asks nothing while too few members respond.
+    pub fn start_query(
+        &mut self,
+        round: &mut Round,
+        peers: &Peers,
+        plan: Result<Option<DeletionPlan>>,
+    ) {
+        let can_be_redundant = |version: &Version| {
+            let holders = Holders::from_registry(&round.registry, version.layout);
+            round
+                .active_sets()
+                .iter()
+                .all(|set| holders.is_redundant_in(set, |node| peers.is_responsive(node)))
+        };
+        let Some(plan) =
+            plan.ok().flatten().filter(|plan| plan.versions.iter().any(can_be_redundant))
+        else {
             self.due_at = 0;
             return;
         };

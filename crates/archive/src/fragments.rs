@@ -26,7 +26,7 @@ const DIRECTORY_FORMAT: Format = Format { magic: *b"VRCT-FRG", version: 1 };
 const MAX_SPARSE_PERCENT: u64 = 75;
 const DIRECTORY_SUFFIX: &str = ".fragments";
 /// A fragment counts for a deletion within this time of a read from the device.
-pub const VERIFICATION_LIFETIME: u64 = 120 * SECOND;
+const VERIFICATION_LIFETIME: u64 = 2 * SECOND;
 
 /// Names one fragment on any node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -264,7 +264,9 @@ impl ArchiveMachine {
             (TaskResult::SegmentRepaired(result), _) => {
                 self.segment_repair.finish_task(round, result)
             }
-            (TaskResult::DeletionPlanned(plan), _) => self.deletion.start_query(round, plan),
+            (TaskResult::DeletionPlanned(plan), _) => {
+                self.deletion.start_query(round, &self.peers, plan)
+            }
             (TaskResult::Deleted(page, result), _) => {
                 self.inventory.mark_changed(page);
                 self.deletion.finish_task(round, result);

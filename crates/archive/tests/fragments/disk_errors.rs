@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use veract_archive::*;
 use veract_log_store::MemoryDisk;
-use veract_protocol::LaneId;
+use veract_protocol::{LaneId, SECOND};
 
 use crate::faulty_disk::{Failure, FaultyDisk};
 use crate::model::open_store;
@@ -122,6 +122,32 @@ fn lost_pack_does_not_prevent_a_compaction() {
     }
     assert_eq!(fragments.delete_fragments(ids[1].file.page(), || Ok(vec![ids[1]])), Ok(1));
     assert_eq!(ids.map(|id| fragments.confirm_fragment(id).unwrap()), [false, false, true]);
+}
+
+#[test]
+fn verification_expires_within_seconds() {
+    let ((version, encoded), disk) = (build_version(0, 1, LAYOUT, 3_000), MemoryDisk::new(0));
+    let fragments = FragmentStore::new(open_store(&disk).get_archive_disk());
+    fragments.put_fragment(&version, &encoded.get_fragment(4).unwrap()).unwrap();
+    let row = &fragments.list_fragments(version.id().page()).unwrap()[0];
+    assert!(fragments.verify_fragment(row, 0));
+    disk.flip_random_bit(".pack").unwrap();
+    assert!(!fragments.verify_fragment(row, 2 * SECOND));
+}
+
+/// A known issue: readiness, spare fragments and the check of a removal count the listed fragments.
+#[test]
+#[should_panic(expected = "a damaged fragment is listed after a restart")]
+fn known_damage_outlasts_a_restart() {
+    let ((version, encoded), disk) = (build_version(0, 1, LAYOUT, 3_000), MemoryDisk::new(0));
+    let (archive_disk, page) = (open_store(&disk).get_archive_disk(), version.id().page());
+    let fragments = FragmentStore::new(archive_disk.clone());
+    fragments.put_fragment(&version, &encoded.get_fragment(4).unwrap()).unwrap();
+    disk.flip_random_bit(".pack").unwrap();
+    assert!(!fragments.scrub_fragment(&fragments.list_fragments(page).unwrap()[0]));
+    assert!(fragments.list_fragments(page).unwrap().is_empty());
+    let rows = FragmentStore::new(archive_disk).list_fragments(page).unwrap();
+    assert!(rows.is_empty(), "a damaged fragment is listed after a restart");
 }
 
 #[test]
