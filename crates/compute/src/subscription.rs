@@ -70,7 +70,7 @@ impl Subscription {
     pub fn accepts_tentative_block(&self, sender: Address, block: &FeedBlock) -> bool {
         self.tracker.get_leader() == Some(sender)
             && block.height() > self.expected_height
-            && block.header.metadata.term >= self.tentative_blocks.generation()
+            && block.header.metadata.term >= self.tentative_blocks.generation().to_term()
     }
 
     /// Stores the accepted `block` unless too many wait. Returns it with a function that tells whether

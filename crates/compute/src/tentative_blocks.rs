@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::{Feed, FeedBlock, Height, ShardId};
+use veract_protocol::{Feed, FeedBlock, GenerationNumber, Height, ShardId};
 
 const MAX_BYTES: usize = 32 << 20;
 
@@ -21,8 +21,10 @@ pub struct TentativeBlocks {
 
 impl TentativeBlocks {
     /// The generation of the last stored block, or 0.
-    pub fn generation(&self) -> u64 {
-        self.blocks.back().map_or(0, |last| last.block.header.metadata.term)
+    pub fn generation(&self) -> GenerationNumber {
+        self.blocks
+            .back()
+            .map_or(GenerationNumber(0), |last| last.block.header.metadata.term.to_generation())
     }
 
     /// Stores the verified entries of `shards` in `block`, which replaces those of its height and

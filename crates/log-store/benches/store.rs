@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use veract_log_store::{DirectoryDisk, LaneLog, Store, StoreOptions};
-use veract_protocol::{Bytes, LaneId, MessageId, ProcessId, Slot, hash_object};
+use veract_protocol::{Bytes, LaneId, MessageId, ProcessId, Slot, Term, hash_object};
 use workload::{NETWORK_ID, Workload};
 
 /// The allocator of the `veract` binary.
@@ -144,7 +144,8 @@ fn write_lane(store: &Store, lane: LaneId, arguments: &Arguments) -> LaneReport 
         thread::sleep(due_time.saturating_duration_since(Instant::now()));
         let due_count = (due_time.elapsed().div_duration_f64(interval) as u32 + 1).min(32);
         due_time += interval * due_count;
-        let build_block = |_| workload.build_block(1, arguments.block_entries as usize, Vec::new());
+        let build_block =
+            |_| workload.build_block(Term(1), arguments.block_entries as usize, Vec::new());
         let blocks: Vec<_> = (0..due_count).map(build_block).collect();
         let start = Instant::now();
         append_cpu_time +=

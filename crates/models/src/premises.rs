@@ -9,9 +9,9 @@ use std::{collections::BTreeSet, sync::LazyLock};
 
 use stateright::{Model, Property};
 use veract_protocol::{
-    Attested, BlockGraph, BlockId, Entry, Hash, HashedEntry, Height, LaneId, Message, NodeId,
-    Premise, ProcessId, Proposal, ProposalHeader, Signature, Timer, admission::check_premises,
-    extend_closed_heights, merkle::Pruned,
+    Attested, BlockGraph, BlockId, Entry, GenerationNumber, Hash, HashedEntry, Height, LaneId,
+    Message, NodeId, Premise, ProcessId, Proposal, ProposalHeader, Signature, Timer,
+    admission::check_premises, extend_closed_heights, merkle::Pruned,
 };
 
 /// Name of the property that the source of each certified delivery is certified.
@@ -79,7 +79,7 @@ impl BlockName {
         let mut hash = Hash::ZERO;
         hash.0[..2].copy_from_slice(&[self.generation, self.is_forged.into()]);
         let block = BlockId { lane: LaneId(self.lane.into()), height: self.height.into(), hash };
-        Premise { block, generation: self.generation.into() }
+        Premise { block, generation: GenerationNumber(self.generation.into()) }
     }
 }
 
@@ -283,8 +283,12 @@ impl PremiseModel {
         let has_block = |id: &BlockId| {
             expiry.has_block(state, id) || self.has_mutation(Mutation::NoPremiseGeneration)
         };
-        check_premises(&build_proposal(premises), Some(state.get_generation().into()), has_block)
-            .is_ok()
+        check_premises(
+            &build_proposal(premises),
+            Some(GenerationNumber(state.get_generation().into())),
+            has_block,
+        )
+        .is_ok()
     }
 
     /// Returns each source and premise that an honest unit has attested.

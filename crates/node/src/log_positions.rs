@@ -14,7 +14,8 @@ use std::time::Duration;
 use veract_config::{ConfigError, read_optional_file};
 use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
-    Hash, Height, LaneId, NetworkId, NodeId, NodeStatus, Registry, decode, encode, hash_object,
+    Hash, Height, LaneId, NetworkId, NodeId, NodeStatus, Registry, Term, decode, encode,
+    hash_object,
 };
 
 use crate::error::ignore_invalid_file;
@@ -25,18 +26,18 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The term and height of a block of each log. A recovery raises the term, so these only ascend.
-type Positions = BTreeMap<LaneId, (u64, Height)>;
+type Positions = BTreeMap<LaneId, (Term, Height)>;
 
 fn compute_checksum(network_id: NetworkId, positions: &Positions) -> Hash {
     hash_object(&encode(&(network_id, positions)))
 }
 
-fn get_position(log: &LaneLog, height: Height) -> (u64, Height) {
+fn get_position(log: &LaneLog, height: Height) -> (Term, Height) {
     (log.get_term(height).unwrap_or_default(), height)
 }
 
 /// Returns whether `log` ends before the saved term and height of `position`.
-pub fn is_log_behind(log: &LaneLog, position: (u64, Height)) -> bool {
+pub fn is_log_behind(log: &LaneLog, position: (Term, Height)) -> bool {
     get_position(log, log.get_last_height()) < position
 }
 

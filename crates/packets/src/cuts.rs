@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use veract_protocol::{Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId};
+use veract_protocol::{
+    GenerationNumber, Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId, Term,
+};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CutPacket {
@@ -14,7 +16,7 @@ pub enum CutPacket {
     /// Cut leader to lane leader: the reply to a report, or a request to stop or to resume.
     Instruction(LeaderInstruction),
     /// Replica to cut leader: it holds the large blocks of `lane` up to `height`.
-    Holding { lane: LaneId, generation: u64, height: Height },
+    Holding { lane: LaneId, generation: GenerationNumber, height: Height },
     /// Asks any replica for the blocks under `head` from `first_height` on. The reply is `Fetched`.
     /// The request `is_urgent` if a cut that has no certificate yet waits for them.
     Fetch { head: LaneHead, first_height: Height, is_urgent: bool },
@@ -31,7 +33,7 @@ pub enum CutPacket {
 /// The progress of a lane's leader.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LeaderReport {
-    pub generation: u64,
+    pub generation: GenerationNumber,
     /// The last block that it has pushed.
     pub head: LaneHead,
     /// The last block that it has built.
@@ -49,7 +51,7 @@ pub struct LeaderReport {
 /// Orders the instructions of all cut leaders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct InstructionId {
-    pub term: u64,
+    pub term: Term,
     /// Microseconds on the cut leader's monotonic clock. Each instruction to a lane has a later time.
     pub sent_at: u64,
 }
@@ -59,7 +61,7 @@ pub struct InstructionId {
 pub struct LeaderInstruction {
     pub id: InstructionId,
     pub lane: LaneId,
-    pub generation: u64,
+    pub generation: GenerationNumber,
     /// Whether to build no more blocks, so that the next generation voids none.
     pub is_stop_requested: bool,
     /// The replicas that get its pushes. The first of each group passes them on to the others.
@@ -71,7 +73,7 @@ pub struct LeaderInstruction {
 /// The end of the log that a replica stored for a lane before the first cut.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct LaneTail {
-    pub term: u64,
+    pub term: Term,
     pub head: LaneHead,
     pub committed_height: Height,
     /// The replica sets of the last certificate and of the last block.
@@ -82,6 +84,6 @@ pub struct LaneTail {
 /// The last block that a generation keeps of its predecessors in one lane.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneBase {
-    pub generation: u64,
+    pub generation: GenerationNumber,
     pub height: Height,
 }

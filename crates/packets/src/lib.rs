@@ -19,7 +19,7 @@ use veract_protocol::{
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
     FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
     PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
-    Timestamp,
+    Term, Timestamp,
     admission::{Head, MessagePage, PageKey, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
@@ -88,14 +88,14 @@ pub enum Packet {
     /// Each leader divides the state differently, so only the parts of one `term` fit together.
     Granted {
         grant: Box<CertifiedGrant>,
-        term: u64,
+        term: Term,
         part_count: u32,
         /// The shards whose parts omit the client messages that expire before the given time.
         paged_shards: Vec<(ShardId, Timestamp)>,
     },
     Snapshot {
         grant: Hash,
-        term: u64,
+        term: Term,
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     Assignment, BlockId, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal,
-    Record, RecordProof, RegistryVersion, Result, ShardId, Timestamp,
+    Record, RecordProof, RegistryVersion, Result, ShardId, Term, Timestamp,
     compact::{self, Encoding},
     decode, ensure, get_encoded_size, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
@@ -21,7 +21,7 @@ pub struct BlockMetadata {
     pub lane: LaneId,
     pub height: Height,
     /// The Raft term of the lane's leader, or under cuts the number of its generation.
-    pub term: u64,
+    pub term: Term,
     /// Never decreases within a lane.
     pub time: Timestamp,
     /// The lowest registry version that a proposal in this block may name. Never decreases.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     BlockHeader, Domain, Error, Hash, Height, LaneHead, LaneId, NodeId, NodeRole, Record,
-    RecordLocation, Registry, Result, Signature, Statement, ensure, get_term_epoch,
+    RecordLocation, Registry, Result, Signature, Statement, Term, ensure, get_term_epoch,
     merkle::compute_proven_root, signed::verify_quorum,
 };
 
@@ -14,7 +14,7 @@ use crate::{
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub lane: LaneId,
-    pub term: u64,
+    pub term: Term,
     pub height: Height,
     pub root: Hash,
     /// Index of the replica set whose majority certifies this block.

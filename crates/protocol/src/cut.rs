@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, BlockId, Hash, Height, LaneId, NodeId, Parameters, Record, Result, ensure,
-    get_first_term, get_term_epoch,
+    Block, BlockId, GenerationNumber, Hash, Height, LaneId, NodeId, Parameters, Record, Result,
+    ensure,
 };
 
 /// A prefix of a lane: the blocks up to `height`, whose tree has `root`.
@@ -26,32 +26,9 @@ pub struct LeaderInstance {
 /// One selection of all lane leaders. Its first cut voids every block that no earlier cut covers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Generation {
-    /// The `term` of the generation's blocks.
-    pub number: u64,
+    pub number: GenerationNumber,
     /// Indexed by lane.
     pub leaders: Vec<LeaderInstance>,
-}
-
-impl Generation {
-    /// A lower `term` is that of a block from a lane's own election.
-    pub const MIN_NUMBER: u64 = 1 << 32;
-
-    /// Returns the number of the generation that the leader of Raft term `term` starts after
-    /// generation `previous`. A term has one leader, so no two generations share a number.
-    pub fn compute_next_number(previous: u64, term: u64) -> u64 {
-        // After a recovery, a term counts as a millisecond from the epoch on, and has 2^20 generations.
-        let first = match get_term_epoch(term) {
-            0 => term * Self::MIN_NUMBER,
-            epoch => (epoch * 1_000 + term - get_first_term(epoch)) << 20,
-        };
-        (previous + 1).max(first)
-    }
-
-    /// Whether generation `number` started before the recovery in whose epoch Raft term `term` lies.
-    pub fn precedes_recovery(number: u64, term: u64) -> bool {
-        let epoch = get_term_epoch(term);
-        epoch > 0 && number < Self::compute_next_number(0, get_first_term(epoch))
-    }
 }
 
 /// The content of a block in [`LaneId::CUTS`], apart from the archive's records, which follow it.

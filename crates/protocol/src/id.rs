@@ -21,14 +21,14 @@ pub const MILLISECOND: u64 = 1_000;
 /// One second in the unit of [`Timestamp`].
 pub const SECOND: u64 = 1_000_000;
 
-macro_rules! define_index {
-    ($(#[$attribute:meta])* $name:ident) => {
+macro_rules! define_integer {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
         $(#[$attribute])*
         #[derive(
             Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, std::hash::Hash,
             BorshSerialize, BorshDeserialize, Serialize, Deserialize,
         )]
-        pub struct $name(pub u16);
+        pub struct $name(pub $integer);
 
         impl fmt::Display for $name {
             fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -37,18 +37,19 @@ macro_rules! define_index {
         }
     };
 }
+pub(crate) use define_integer;
 
-define_index!(
+define_integer!(
     /// Index of a node in the registry. It is never reused.
-    NodeId
+    NodeId(u16)
 );
-define_index!(
+define_integer!(
     /// A group of processes that share a scheduler and a committee.
-    ShardId
+    ShardId(u16)
 );
-define_index!(
+define_integer!(
     /// One replicated log of the storage tier.
-    LaneId
+    LaneId(u16)
 );
 
 impl LaneId {

@@ -36,6 +36,7 @@ mod report;
 mod signature_cache;
 mod signed;
 mod spawn;
+mod term;
 #[cfg(feature = "testing")]
 pub mod testing;
 pub mod work;
@@ -72,6 +73,7 @@ pub use report::*;
 pub use signature_cache::HAS_SIGNATURE_CACHE;
 pub use signed::*;
 pub use spawn::*;
+pub use term::*;
 
 /// Version of every hashed, signed and transmitted format. The network id and all signatures cover it.
 pub const PROTOCOL_VERSION: u8 = 1;

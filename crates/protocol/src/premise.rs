@@ -4,7 +4,9 @@ use std::{io, num::NonZeroU64};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Block, BlockHeader, Hash, Height, LaneId, LaneProof, Registry, Result};
+use crate::{
+    Block, BlockHeader, GenerationNumber, Hash, Height, LaneId, LaneProof, Registry, Result,
+};
 
 /// Identifies a block, whether or not it is certified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,12 +37,12 @@ impl std::fmt::Display for BlockId {
 pub struct Premise {
     pub block: BlockId,
     /// The generation of `block`; 0 in an attestation of format version 1, which names none.
-    pub generation: u64,
+    pub generation: GenerationNumber,
 }
 
 impl Premise {
     pub fn new(header: &BlockHeader) -> Self {
-        Self { block: BlockId::new(header), generation: header.metadata.term }
+        Self { block: BlockId::new(header), generation: header.metadata.term.to_generation() }
     }
 
     /// Writes the tag 0 for no premise, 1 and the block, or 2, the block and its generation.
@@ -50,7 +52,9 @@ impl Premise {
     ) -> io::Result<()> {
         match premise {
             None => 0_u8.serialize(writer),
-            Some(Self { block, generation: 0 }) => (1_u8, block).serialize(writer),
+            Some(Self { block, generation: GenerationNumber(0) }) => {
+                (1_u8, block).serialize(writer)
+            }
             Some(Self { block, generation }) => (2_u8, block, generation).serialize(writer),
         }
     }
@@ -63,7 +67,7 @@ impl Premise {
                 .map(|(block, generation)| (block, generation.get()))?,
             tag => return Err(io::Error::other(format!("premise tag is {tag}, expected 0 to 2"))),
         };
-        Ok(Some(Self { block, generation }))
+        Ok(Some(Self { block, generation: GenerationNumber(generation) }))
     }
 }
 

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit};
 use crate::{
     ClientMessage, Domain, Error, LaneId, MessageId, NodeId, NodeRole, ProcessId, Registry,
-    RegistryVersion, Result, Signed, Slot, Statement, Timestamp, ensure,
+    RegistryVersion, Result, Signed, Slot, Statement, Term, Timestamp, ensure,
 };
 
 /// What a [`LaneReport`] is about.
@@ -44,7 +44,7 @@ pub struct LaneReport {
     /// The replica set of the last block in the log that commits the lane.
     pub membership: u32,
     /// The term and time of the lane's last block.
-    pub term: u64,
+    pub term: Term,
     pub block_time: Timestamp,
     /// The time that the replica would give a new block.
     pub clock_time: Timestamp,

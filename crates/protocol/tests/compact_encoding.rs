@@ -95,7 +95,7 @@ impl Generator {
         let draw_premise = |this: &mut Self| {
             let (lane, height) = (LaneId(draw_index(this)), this.draw_number());
             let block = BlockId { lane, height, hash: Hash(this.draw_bytes()) };
-            Premise { block, generation: this.draw_number() }
+            Premise { block, generation: GenerationNumber(this.draw_number()) }
         };
         Evidence {
             signer: NodeId(draw_index(self)),
@@ -128,7 +128,7 @@ impl Generator {
         let metadata = BlockMetadata {
             lane: [LaneId(0), LaneId(1), LaneId::CUTS, LaneId::CONTROL][self.0.random_range(0..4)],
             height: self.draw_number(),
-            term: self.draw_number(),
+            term: Term(self.draw_number()),
             time: self.draw_number(),
             registry_version: self.draw_number(),
             membership: self.draw_number() as u32,

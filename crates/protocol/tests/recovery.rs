@@ -95,10 +95,10 @@ fn only_a_storage_update_replaces_an_abandoned_registry() {
 #[test]
 fn generations_ascend_with_terms_and_epochs() {
     let [first, second] = [EPOCH, EPOCH + 1].map(get_first_term);
-    let terms = [1, 1_000_000, first + 1, first + 2, second + 1];
-    let numbers = terms.map(|term| Generation::compute_next_number(0, term));
-    assert_eq!(numbers[0], Generation::MIN_NUMBER);
-    assert!(numbers.is_sorted_by(|left, right| left + 1_000_000 < *right));
-    let is_earlier = numbers.map(|number| Generation::precedes_recovery(number, first + 2));
+    let terms = [1, 1_000_000, first.0 + 1, first.0 + 2, second.0 + 1].map(Term);
+    let numbers = terms.map(|term| GenerationNumber(0).compute_next(term));
+    assert_eq!(numbers[0], GenerationNumber::MIN);
+    assert!(numbers.is_sorted_by(|left, right| left.0 + 1_000_000 < right.0));
+    let is_earlier = numbers.map(|number| number.precedes_recovery(Term(first.0 + 2)));
     assert_eq!(is_earlier, [true, true, false, false, false]);
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{LaneId, NodeId, RecoveryEpoch, Registry, get_term_epoch};
+use veract_protocol::{LaneId, NodeId, RecoveryEpoch, Registry, Term, get_term_epoch};
 
 use crate::{
     clock::Uptime, later_sets::KnownSets, log::Position, membership::has_majority,
@@ -71,7 +71,7 @@ pub(crate) struct PollAnswer {
     pub origin: DiskOrigin,
     /// The epoch of the log at the member's start. A leader may have extended the log since.
     pub initial_epoch: RecoveryEpoch,
-    pub term: u64,
+    pub term: Term,
     pub last: Position,
     /// The latest replica set that the log shows to be certified.
     pub certified_membership: u32,
@@ -322,7 +322,7 @@ mod tests {
             is_overridden: false,
             origin: DiskOrigin::Live,
             initial_epoch: 0,
-            term: 0,
+            term: Term(0),
             last: Position::default(),
             certified_membership: 0,
             last_membership: 0,

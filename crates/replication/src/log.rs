@@ -10,7 +10,7 @@ use raft::{
 };
 use veract_log_store::{LaneLog, Store};
 use veract_protocol::{
-    BlockMetadata, Certificate, HashedBlock, Height, LaneId, Vote, get_term_epoch,
+    BlockMetadata, Certificate, HashedBlock, Height, LaneId, Term, Vote, get_term_epoch,
 };
 
 use crate::membership::ActiveMemberships;
@@ -25,7 +25,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize,
 )]
 pub(crate) struct Position {
-    pub term: u64,
+    pub term: Term,
     pub height: Height,
 }
 
@@ -110,7 +110,7 @@ impl Log {
     /// Reads the disk only if the last block is sealed and not cached.
     pub fn load_last_block(&mut self) {
         let height = self.lane_log.get_last_height();
-        self.last = Position { term: self.lane_log.get_term(height).unwrap_or(0), height };
+        self.last = Position { term: self.lane_log.get_term(height).unwrap_or_default(), height };
         self.last_block = self.lane_log.read_block(height).ok();
         self.membership_height = height;
         self.previous_membership = self.read_previous_membership().unwrap_or_default();
@@ -146,7 +146,7 @@ impl Log {
     /// Returns the latest set that the certificate or the blocks show to be certified. The first block
     /// of a recovery may name any set, and so shows nothing about the previous one.
     pub fn infer_certified_membership(&self) -> u32 {
-        let certified_term = self.get_certificate().map_or(0, |last| last.vote.term);
+        let certified_term = self.get_certificate().map_or(Term(0), |last| last.vote.term);
         match get_term_epoch(certified_term) == get_term_epoch(self.last.term) {
             true => self.get_certified_membership().max(self.previous_membership),
             false => self.get_certified_membership(),
@@ -162,7 +162,7 @@ impl Log {
         let origin = BlockMetadata {
             lane: self.lane,
             height: 0,
-            term: 0,
+            term: Term(0),
             time: 0,
             registry_version: 0,
             membership: 0,
@@ -179,7 +179,7 @@ impl Log {
             .map_or(self.get_certified_membership(), |block| block.metadata.membership)
     }
 
-    pub fn get_term(&self, height: Height) -> Option<u64> {
+    pub fn get_term(&self, height: Height) -> Option<Term> {
         if height == self.last.height {
             Some(self.last.term)
         } else {
@@ -288,7 +288,7 @@ impl raft::Storage for Log {
     }
 
     fn term(&self, height: u64) -> raft::Result<u64> {
-        self.get_term(height).ok_or(StorageError::Unavailable.into())
+        self.get_term(height).map(|term| term.0).ok_or(StorageError::Unavailable.into())
     }
 
     fn first_index(&self) -> raft::Result<u64> {

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use veract_protocol::{Height, NodeId};
+use veract_protocol::{Height, NodeId, Term};
 use veract_state_machine::{LaneCondition, MachineStatus, ReplicaCondition};
 
 /// A replica's progress through the restart gate.
@@ -140,7 +140,7 @@ impl fmt::Display for GateStatus {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Status {
     pub gate: GateStatus,
-    pub term: u64,
+    pub term: Term,
     pub leader: Option<NodeId>,
     pub is_leader: bool,
     pub last_height: Height,
@@ -191,7 +191,7 @@ impl From<Status> for MachineStatus {
             backlog_bytes: 0,
         });
         let gauges = vec![
-            ("replication_term", status.term),
+            ("replication_term", status.term.0),
             ("replication_is_leader", status.is_leader.into()),
             ("replication_is_demoted", status.is_demoted.into()),
             ("replication_is_gated", is_gated.into()),

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veract_log_store::NodePosition;
 use veract_protocol::{
-    Certificate, Error, Hash, HashedBlock, Height, LaneId, NodeId, Result, Signature, Timestamp,
-    encode, ensure, limits::check_limit,
+    Certificate, Error, Hash, HashedBlock, Height, LaneId, NodeId, Result, Signature, Term,
+    Timestamp, encode, ensure, limits::check_limit,
 };
 
 use crate::{
@@ -121,7 +121,7 @@ pub(crate) enum RaftBody {
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Body {
     Raft {
-        term: u64,
+        term: Term,
         body: RaftBody,
     },
     /// Asks the receiver to record the header's incarnation durably and to report its state.
@@ -272,7 +272,7 @@ impl Prepared {
         match &self.body {
             Body::Raft { term, body } => {
                 ensure!(
-                    (1..=MAX_COUNTER).contains(term),
+                    (1..=MAX_COUNTER).contains(&term.0),
                     Malformed,
                     "term {term} is outside 1..={MAX_COUNTER}"
                 );
@@ -289,15 +289,15 @@ impl Prepared {
             Body::PollAnswer { answer, later_sets, .. } => {
                 let mut sets = later_sets.iter().flat_map(|known| &known.sets);
                 ensure!(sets.all(|set| !set.is_empty()), Malformed, "a replica set is empty");
-                check_limit("reported term", answer.term, MAX_COUNTER)
+                check_limit("reported term", answer.term.0, MAX_COUNTER)
             }
             _ => Ok(()),
         }
     }
 
-    fn validate_append(&self, lane: LaneId, term: u64, mut previous: Position) -> Result<()> {
+    fn validate_append(&self, lane: LaneId, term: Term, mut previous: Position) -> Result<()> {
         ensure!(
-            previous.height <= MAX_COUNTER && (previous.height == 0) == (previous.term == 0),
+            previous.height <= MAX_COUNTER && (previous.height == 0) == (previous.term == Term(0)),
             Malformed,
             "no block can have {previous:?}"
         );
@@ -306,7 +306,7 @@ impl Prepared {
             ensure!(
                 metadata.lane == lane
                     && metadata.height == previous.height + 1
-                    && (previous.term.max(1)..=term).contains(&metadata.term),
+                    && (previous.term.max(Term(1))..=term).contains(&metadata.term),
                 Malformed,
                 "{metadata:?} cannot follow {previous:?} in term {term} of lane {lane}"
             );

@@ -12,8 +12,8 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_packets::LaneBase;
 use veract_protocol::{
-    Attested, CascadeId, ChannelPosition, Evidence, Hash, Message, MessageId, NodeId, Premise,
-    PublicKey, SECOND,
+    Attested, CascadeId, ChannelPosition, Evidence, GenerationNumber, Hash, Message, MessageId,
+    NodeId, Premise, PublicKey, SECOND,
 };
 use veract_state_machine::{FairQueue, Instant};
 
@@ -87,7 +87,7 @@ pub type Attestations = SmallVec<[Attestation; 3]>;
 #[derive(Default)]
 pub struct PremiseFilter {
     /// That of the sequencer's grant; 0 before it has one.
-    pub generation: u64,
+    pub generation: GenerationNumber,
     /// What `generation` has kept of its predecessor in each lane, if that is known.
     pub bases: Vec<LaneBase>,
 }

@@ -8,7 +8,7 @@ use veract_packets::{
 };
 use veract_protocol::{
     Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
-    NodeId, Result, SECOND, ShardId, Timestamp, limits::MAX_BATCH_ITEMS,
+    NodeId, Result, SECOND, ShardId, Term, Timestamp, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{
     Address, Instant, LaneCondition, LeaderTracker, MachineStatus, Peer, SchedulerCondition,
@@ -458,7 +458,7 @@ impl LaneScheduler {
         &mut self,
         context: &mut Context,
         certified: &CertifiedGrant,
-        source: (Address, u64),
+        source: (Address, Term),
         part_count: u32,
         paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
@@ -469,7 +469,7 @@ impl LaneScheduler {
         let Some(sequencer) = self.sequencers.iter_mut().find(is_requester) else { return };
         match certified.verify(&context.registry) {
             Ok(_) if grant.scheduler == self.identity.node_id => {
-                let generation = certified.proof.header.metadata.term;
+                let generation = certified.proof.header.metadata.term.to_generation();
                 sequencer.adopt_grant((grant.clone(), generation), source, part_count, paged_shards)
             }
             result => {
@@ -497,7 +497,7 @@ impl LaneScheduler {
         else {
             return context.send(leader, Packet::ReleaseGrant(hash));
         };
-        let successor = (certified.grant, certified.proof.header.metadata.term);
+        let successor = (certified.grant, certified.proof.header.metadata.term.to_generation());
         sequencer.adopt_successor(context, successor, kept_count, bases, &mut self.rejections);
         self.tracker.handle_hint(replica, Some(replica));
         self.next_heartbeat = context.now;

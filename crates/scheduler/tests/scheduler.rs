@@ -61,7 +61,7 @@ impl Harness {
 
     fn with_active_grant() -> Self {
         let (mut harness, grant) = Self::request_grant();
-        harness.send_grant(&grant, 1, &[(0, 0), (1, 1)]);
+        harness.send_grant(&grant, Term(1), &[(0, 0), (1, 1)]);
         harness
     }
 
@@ -69,7 +69,7 @@ impl Harness {
     fn send_grant(
         &mut self,
         grant: &CertifiedGrant,
-        term: u64,
+        term: Term,
         parts: &[(u32, usize)],
     ) -> Vec<Packet> {
         let mut packets = vec![Packet::Granted {
@@ -158,8 +158,8 @@ fn find_proposal(packets: &[Packet]) -> Option<&Proposal> {
 #[test]
 fn snapshot_parts_of_two_leaders_do_not_activate_a_grant() {
     let (mut harness, grant) = Harness::request_grant();
-    harness.send_grant(&grant, 1, &[(1, 1)]);
-    harness.send_grant(&grant, 2, &[(0, 1)]);
+    harness.send_grant(&grant, Term(1), &[(1, 1)]);
+    harness.send_grant(&grant, Term(2), &[(0, 1)]);
     let delivery = Message::Delivery(Delivery {
         source: harness.process,
         source_slot: 1,
@@ -178,7 +178,7 @@ fn snapshot_parts_of_two_leaders_do_not_activate_a_grant() {
     let get_proposed_slot = |packets: Vec<Packet>| Some(find_proposal(&packets)?.entries[0].slot);
     assert_eq!(get_proposed_slot(harness.run_round(inputs)), None);
     assert!(harness.machine.get_status().condition.loading_shards.contains(&SHARD));
-    assert_eq!(get_proposed_slot(harness.send_grant(&grant, 1, &[(0, 0)])), Some(2));
+    assert_eq!(get_proposed_slot(harness.send_grant(&grant, Term(1), &[(0, 0)])), Some(2));
     assert_eq!(harness.machine.get_status().condition.loading_shards, []);
 }
 
@@ -190,9 +190,14 @@ fn message_waits_only_for_its_own_page_and_an_escalated_one_for_none() {
     let paged_shards = vec![(SHARD, first_end)];
     harness.run_round([(
         leader,
-        Packet::Granted { grant: certified.clone().into(), term: 1, part_count: 2, paged_shards },
+        Packet::Granted {
+            grant: certified.clone().into(),
+            term: Term(1),
+            part_count: 2,
+            paged_shards,
+        },
     )]);
-    harness.send_grant(&certified, 1, &[(0, 0), (1, 1)]);
+    harness.send_grant(&certified, Term(1), &[(0, 0), (1, 1)]);
     let [escalated, stored, new] =
         [(); 3].map(|()| harness.network.sign_message(&derive_key("client"), harness.process, b""));
     let submission = (
@@ -416,7 +421,7 @@ fn broadcast_has_a_bounded_size_in_flight_and_holds_no_other_cascade() {
 #[test]
 fn leader_that_lacks_the_grant_gets_no_proposal() {
     let (mut harness, certified) = Harness::request_grant();
-    harness.send_grant(&certified, 1, &[(0, 0), (1, 1)]);
+    harness.send_grant(&certified, Term(1), &[(0, 0), (1, 1)]);
     harness.spawn_neighbor();
     harness.now = SECOND;
     let (epoch, other) = (certified.grant.epoch, harness.network.registry.get_replicas(LANE)[1]);
@@ -467,7 +472,7 @@ fn answer_probe(harness: &mut Harness, packets: &[Packet], registry_version: u64
     let report = LaneReport {
         query: packets.iter().find_map(find_query).unwrap(),
         membership: 0,
-        term: 1,
+        term: Term(1),
         block_time: 0,
         clock_time: 0,
         leader: None,

@@ -3,9 +3,10 @@
 use rand::RngExt;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
-    Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, Hash, HashedEntry,
-    Height, Identity, LaneId, Message, NodeId, NodeRole, Premise, ProcessId, Proposal, ShardId,
-    Signed, StateValue, decode, encode, limits::MAX_TIMESTAMP_SKEW, testing::build_identity,
+    Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, GenerationNumber,
+    Hash, HashedEntry, Height, Identity, LaneId, Message, NodeId, NodeRole, Premise, ProcessId,
+    Proposal, ShardId, Signed, StateValue, decode, encode, limits::MAX_TIMESTAMP_SKEW,
+    testing::build_identity,
 };
 
 use crate::{Oracle, Random, World};
@@ -206,12 +207,16 @@ impl<'a> ByzantineNode<'a> {
 
     fn falsify_premise(&self, attested: &mut Attested<Message>) {
         let block = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
-        let generation = attested.premise.map_or(0, |premise| premise.generation);
+        let generation = attested.premise.map_or(0, |premise| premise.generation.0);
         let premise = match self.lie {
-            Lie::VoidPremise => Some(Premise { block, generation: generation.saturating_sub(1) }),
-            Lie::FuturePremise => Some(Premise { block, generation: generation + 1 }),
+            Lie::VoidPremise => {
+                Some(Premise { block, generation: GenerationNumber(generation.saturating_sub(1)) })
+            }
+            Lie::FuturePremise => {
+                Some(Premise { block, generation: GenerationNumber(generation + 1) })
+            }
             Lie::OmitPremise => None,
-            _ => Some(Premise { block, generation }),
+            _ => Some(Premise { block, generation: GenerationNumber(generation) }),
         };
         let messages: Vec<_> = attested.batch.values().cloned().collect();
         let leaves: Vec<_> = messages.iter().map(|message| message.compute_id().into()).collect();

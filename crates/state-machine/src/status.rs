@@ -1,7 +1,7 @@
 //! What a machine reports about itself.
 
 use serde::{Deserialize, Serialize};
-use veract_protocol::{Height, NodeId, RegistryVersion, ShardId};
+use veract_protocol::{Height, NodeId, RegistryVersion, ShardId, Term};
 
 /// The counters from which health rules decide. One that a report lacks has never risen.
 pub const LOAD_FAILURE_COUNTER: &str = "compute_load_failures";
@@ -32,7 +32,7 @@ pub struct LaneCondition {
 /// A storage node's copy of a lane. Under cuts, its gate and replica set are those of the cuts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct ReplicaCondition {
-    pub term: u64,
+    pub term: Term,
     pub is_leader: bool,
     /// Whether it gets no role for now, because it was slow in its last one.
     pub is_demoted: bool,

@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use veract_archive::Ticket;
 use veract_packets::{CutPacket, LaneBase};
-use veract_protocol::{Bytes, Conviction, HashedBlock, LaneId, NodeId, RegistryVersion, Result};
+use veract_protocol::{
+    Bytes, Conviction, GenerationNumber, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
+};
 use veract_state_machine::{Address, Effect, TaskKind};
 
 use crate::{
@@ -70,7 +72,7 @@ impl From<veract_archive::Completion> for Completion {
 pub enum LeaderCommand {
     /// Every lane of this node has the first block of the certified `generation`.
     Start {
-        generation: u64,
+        generation: GenerationNumber,
         bases: Vec<LaneBase>,
     },
     /// The lane has a later certificate.

@@ -12,7 +12,7 @@ use std::{
 
 use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{
-    Cut, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId, PublicKey, Registry,
+    Cut, GenerationNumber, HashedBlock, Height, LaneHead, LaneId, NodeId, PublicKey, Registry,
     RegistryUpdate, Result, SECOND, Timestamp, ensure,
 };
 
@@ -121,7 +121,7 @@ impl<'a> Prefix<'a> {
     /// Whether a cut has committed the lanes. Before that, the first cut finds their closed prefix.
     pub fn has_generation(&self) -> bool {
         let has_generation = |log: &LaneLog| {
-            log.find_height_before_term(Generation::MIN_NUMBER) < log.get_last_height()
+            log.find_height_before_term(GenerationNumber::MIN.to_term()) < log.get_last_height()
         };
         let mut lanes = self.registry.parameters().lanes();
         lanes.any(|lane| self.lanes.get(&lane).is_some_and(|lane| has_generation(&lane.log)))
@@ -161,7 +161,7 @@ impl<'a> Prefix<'a> {
                 Some(cut) => cut.heads[usize::from(lane.0)].height,
                 None => selected
                     .height
-                    .min(selected.log.find_height_before_term(Generation::MIN_NUMBER)),
+                    .min(selected.log.find_height_before_term(GenerationNumber::MIN.to_term())),
             };
         }
         Ok(())

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use parking_lot::RwLockUpgradableReadGuard;
 use veract_packets::{LaneBase, Packet};
 use veract_protocol::{
-    Block, BlockId, Error, HashedBlock, LaneId, NodeId, Result, ensure, limits::MAX_BATCH_ITEMS,
+    Block, BlockId, Error, GenerationNumber, HashedBlock, LaneId, NodeId, Result, Term, ensure,
+    limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
 
@@ -119,7 +120,7 @@ impl Lane {
         &mut self,
         context: &mut Context,
         state_machine: &LaneStateMachine,
-        term: Option<u64>,
+        term: Option<Term>,
     ) {
         let term = term.filter(|_| self.shared.get_reader(state_machine).is_ok());
         if self.leader.as_ref().map(Leader::term) != term {
@@ -134,12 +135,13 @@ impl Lane {
         &mut self,
         context: &mut Context,
         state_machine: &mut StateMachineGuard,
-        generation: u64,
+        generation: GenerationNumber,
         bases: &[LaneBase],
     ) {
         let Ok(reader) = self.shared.get_reader(state_machine) else { return };
         let id = self.shared.id;
-        let leader = self.leader.get_or_insert_with(|| Leader::new(id, generation, context.now));
+        let leader =
+            self.leader.get_or_insert_with(|| Leader::new(id, generation.to_term(), context.now));
         leader.begin_generation(context, generation, state_machine.last_height());
         self.publish_backlog();
         // The receipts of the blocks that the generation keeps precede the successors of their grants.

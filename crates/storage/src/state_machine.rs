@@ -9,8 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use veract_log_store::{LaneLog, LaneOutline};
 use veract_protocol::{
-    Block, BlockMetadata, Hash, HashedBlock, Height, LaneId, NodeId, Record, Registry,
-    RegistryVersion, Result,
+    Block, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId, Record,
+    Registry, RegistryVersion, Result,
     admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
     decode, ensure,
 };
@@ -84,7 +84,7 @@ pub struct LaneStateMachine {
     pub registry_log: RegistryLog,
     /// Under cuts, the generation in which this node's lane leader may append. The machine of the
     /// cuts clears it before any change of its own, which fences that leader.
-    pub leader_generation: Option<u64>,
+    pub leader_generation: Option<GenerationNumber>,
     committed: BlockMetadata,
     tail: VecDeque<TailBlock>,
     tail_bytes: usize,

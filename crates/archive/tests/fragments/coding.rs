@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use veract_archive::*;
 use veract_log_store::{ArchiveFile, MemoryDisk};
-use veract_protocol::Hash;
+use veract_protocol::{Hash, Term};
 
 use crate::model::{LANE, LaneModel, extend_lane, open_store};
 use crate::support::{LAYOUT, build_version};
@@ -97,7 +97,7 @@ fn chunks_verify_only_as_their_own_range_of_their_own_fragment() {
 fn file_verifies_only_with_the_blocks_of_the_lane() {
     let [log, forked_log] = [1, 2].map(|term| {
         let (store, mut model) = (open_store(&MemoryDisk::new(1)), LaneModel::new(LANE));
-        model.term = term;
+        model.term = Term(term);
         extend_lane(&store, &mut model, 40);
         store.open_lane(LANE)
     });

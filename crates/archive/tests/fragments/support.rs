@@ -43,7 +43,7 @@ pub fn append_record(store: &Store, record: &ArchiveRecord) -> Arc<HashedBlock> 
     let metadata = BlockMetadata {
         lane: LaneId::CUTS,
         height,
-        term: 1,
+        term: Term(1),
         time: height,
         registry_version: 0,
         membership: 0,

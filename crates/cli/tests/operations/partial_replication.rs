@@ -5,7 +5,7 @@ use std::path::Path;
 
 use veract_cluster::{Cluster, Layout};
 use veract_config::NodeReport;
-use veract_protocol::{LaneId, NodeRole, ProcessId, SecretKey};
+use veract_protocol::{LaneId, NodeRole, ProcessId, SecretKey, Term};
 
 use crate::backup::run_documented_commands;
 use crate::load::spawn_processes;
@@ -83,7 +83,7 @@ fn run_recovery(cluster: &Cluster) {
             positions
                 .unwrap()
                 .get(&LANE)
-                .is_some_and(|(term, _)| veract_protocol::get_term_epoch(*term) > 0)
+                .is_some_and(|(term, _)| veract_protocol::get_term_epoch(Term(term.0)) > 0)
         });
     }
 }

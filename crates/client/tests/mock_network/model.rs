@@ -345,7 +345,7 @@ impl Model {
                 let report = LaneReport {
                     query,
                     membership: 0,
-                    term: if self.leader == INITIAL_LEADER { 1 } else { 2 },
+                    term: if self.leader == INITIAL_LEADER { Term(1) } else { Term(2) },
                     block_time: 0,
                     clock_time: time,
                     leader: Some(self.leader),

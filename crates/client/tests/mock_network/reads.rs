@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use veract_client::{ClientError, ErrorKind, NetworkSource};
 use veract_packets::Response;
-use veract_protocol::{Error, LaneId, MessageId, NodeId, ShardId, Slot};
+use veract_protocol::{Error, LaneId, MessageId, NodeId, ShardId, Slot, Term};
 use veract_verifier::{DataSource, LogDetail};
 
 use crate::model::{INITIAL_LEADER, build_process};
@@ -192,7 +192,7 @@ async fn verifier_gets_no_page_of_a_replica_that_has_missed_a_recovery() {
         model.alter_response = |node, response| match response {
             Response::Log(page) if node != NodeId(12) => {
                 let certificate = &mut page.anchor.as_mut().unwrap().proof.lane_proof.certificate;
-                Arc::make_mut(&mut Arc::make_mut(certificate).certificate).vote.term = 1;
+                Arc::make_mut(&mut Arc::make_mut(certificate).certificate).vote.term = Term(1);
             }
             _ => {}
         };

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use smallvec::SmallVec;
-use veract_protocol::{HashedEntry, Premise};
+use veract_protocol::{GenerationNumber, HashedEntry, Premise};
 use veract_vm::{Applied, Process};
 
 use super::{
@@ -77,7 +77,7 @@ impl ProcessRecord {
 
     /// Drops the forks of earlier generations from the slot of `entry` on, whose blocks are void.
     /// Returns whether there were any.
-    pub fn drop_void_forks(&mut self, generation: u64, entry: &HashedEntry) -> bool {
+    pub fn drop_void_forks(&mut self, generation: GenerationNumber, entry: &HashedEntry) -> bool {
         let is_void = |fork: &mut SpeculativeFork| {
             fork.premise.generation < generation && fork.state.slot() >= entry.slot
         };

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{Hash, Height, LaneId};
+use veract_protocol::{Hash, Height, LaneId, Term};
 
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
@@ -25,7 +25,7 @@ pub(crate) struct Manifest {
     /// The Merkle peaks at the last sealed block.
     pub peaks: Vec<Hash>,
     /// The first height and the term of each run of sealed blocks with one term.
-    pub term_starts: Vec<(Height, u64)>,
+    pub term_starts: Vec<(Height, Term)>,
     /// The total length of the segment files when they were sealed.
     pub stored_bytes: u64,
     pub entry_count: u64,

@@ -31,7 +31,7 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId};
+use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId, Term};
 
 use self::accepted_losses::LossRecord;
 pub(crate) use self::archived::ArchivedPrefix;
@@ -226,12 +226,12 @@ impl LaneLog {
     }
 
     /// Returns the term of a block, 0 for height 0, and `None` above the last height.
-    pub fn get_term(&self, height: Height) -> Option<u64> {
+    pub fn get_term(&self, height: Height) -> Option<Term> {
         self.0.state.read().get_term(height)
     }
 
     /// Returns the height of the last block whose term is below `term`, or 0.
-    pub fn find_height_before_term(&self, term: u64) -> Height {
+    pub fn find_height_before_term(&self, term: Term) -> Height {
         let state = self.0.state.read();
         let index = state.term_starts.partition_point(|(_, other)| *other < term);
         state.term_starts.get(index).map_or(state.get_last_height(), |(height, _)| height - 1)

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use veract_protocol::{Height, LaneId, encode};
+use veract_protocol::{Height, LaneId, Term, encode};
 
 use crate::wal::{Wal, WalPosition};
 
@@ -11,7 +11,7 @@ pub(crate) enum Operation {
     /// The body is the encoded block. Replay applies it only directly after a block of
     /// `previous_term`: Raft's log matching rule, which keeps a block that was later replaced from
     /// following the sealed block that replaced its parent.
-    AppendBlock { height: Height, previous_term: u64 },
+    AppendBlock { height: Height, previous_term: Term },
     /// The body is empty.
     TruncateAfter { height: Height },
     /// The body is the metadata.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use veract_protocol::{Hash, Height};
+use veract_protocol::{Hash, Height, Term};
 
 use super::LaneLog;
 use super::manifest::{Manifest, SegmentDescriptor};
@@ -79,7 +79,8 @@ impl LaneLog {
     pub fn find_shared_height(&self, outline: &LaneOutline) -> Height {
         let mut end_height = outline.get_height();
         for &(first_height, term) in outline.manifest.term_starts.iter().rev() {
-            let height = self.find_height_before_term(term.saturating_add(1)).min(end_height);
+            let height =
+                self.find_height_before_term(Term(term.0.saturating_add(1))).min(end_height);
             if height >= first_height && self.get_term(height) == Some(term) {
                 return height;
             }

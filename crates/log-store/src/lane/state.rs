@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use veract_protocol::merkle::NodeSource;
 use veract_protocol::{
-    Certificate, Hash, HashedBlock, Height, LaneHead, LaneId, Record, decode, encode,
+    Certificate, Hash, HashedBlock, Height, LaneHead, LaneId, Record, Term, decode, encode,
 };
 
 use super::manifest::Manifest;
@@ -25,7 +25,7 @@ pub(crate) struct LaneState {
     pub(super) tail: Tail,
     pub(super) tree: ResidentTree,
     /// The first height and the term of each run of blocks with one term.
-    pub(super) term_starts: Vec<(Height, u64)>,
+    pub(super) term_starts: Vec<(Height, Term)>,
     pub(super) metadata: Option<(Bytes, WalPosition)>,
     pub(super) certificate: Option<(Certificate, WalPosition)>,
     pub(super) committed_height: Height,
@@ -215,13 +215,13 @@ impl LaneState {
         Err(StoreError::HeightOutOfRange { lane: self.lane, height, last_height })
     }
 
-    pub(super) fn get_term(&self, height: Height) -> Option<u64> {
-        let term = self.get_term_starts(height).last().map_or(0, |(_, term)| *term);
+    pub(super) fn get_term(&self, height: Height) -> Option<Term> {
+        let term = self.get_term_starts(height).last().map_or(Term(0), |(_, term)| *term);
         (height <= self.get_last_height()).then_some(term)
     }
 
     /// Returns the term runs that start at or before `height`.
-    pub(super) fn get_term_starts(&self, height: Height) -> &[(Height, u64)] {
+    pub(super) fn get_term_starts(&self, height: Height) -> &[(Height, Term)] {
         &self.term_starts[..self.term_starts.partition_point(|(start, _)| *start <= height)]
     }
 

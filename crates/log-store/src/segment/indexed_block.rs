@@ -5,12 +5,12 @@ use std::io;
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use veract_protocol::{
-    CompactEntry, Entry, Hash, HashedBlock, Height, MessageId, ProcessId, RecordKey, Slot,
+    CompactEntry, Entry, Hash, HashedBlock, Height, MessageId, ProcessId, RecordKey, Slot, Term,
 };
 
 pub(crate) struct IndexedBlock {
     pub height: Height,
-    pub term: u64,
+    pub term: Term,
     pub hash: Hash,
     pub bytes: Bytes,
     /// The size of the canonical encoding, which unlike that of `bytes` is the same on all replicas.

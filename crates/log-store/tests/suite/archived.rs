@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use veract_log_store::*;
-use veract_protocol::{Hash, HashedBlock, Height, LaneId, hash_object};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, Term, hash_object};
 
 use crate::faulty_disk::{Failure, FaultyDisk};
 use crate::imitation::copy_disk;
@@ -223,7 +223,7 @@ fn backup_has_the_deleted_segments_or_fails() {
         copy_store_with_optional_lanes(source, destination, NETWORK_ID, &[], &mut fetch_blocks)
     };
     let mut fork = LaneModel::new(LANE);
-    fork.term = 2;
+    fork.term = Term(2);
     (0..120).for_each(|_| drop(fork.build_block(1)));
     assert!(matches!(copy_from(&fork), Err(StoreError::UnfetchedSegment { .. })));
     copy_from(&scenario.model).unwrap();

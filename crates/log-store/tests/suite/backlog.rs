@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use veract_log_store::{MemoryDisk, Store, StoreOptions};
-use veract_protocol::{LaneId, Record};
+use veract_protocol::{LaneId, Record, Term};
 
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance};
 use crate::workload::{NETWORK_ID, Workload};
@@ -45,7 +45,7 @@ fn sealing_needs_fewer_fsyncs_per_byte_when_it_is_behind() {
     let mut payload = vec![0; MIB];
     random.fill_bytes(&mut payload);
     for height in 1..=95 {
-        log.append(workload.build_block(1, 0, vec![Record::Blob(payload.clone().into())]));
+        log.append(workload.build_block(Term(1), 0, vec![Record::Blob(payload.clone().into())]));
         log.set_committed_height(height);
     }
     store.sync().unwrap();

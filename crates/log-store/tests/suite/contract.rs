@@ -77,8 +77,8 @@ fn reads_match_the_model_across_sealing_and_restart(disk: Arc<dyn Disk>) {
         for model in &mut models {
             let log = store.open_lane(model.lane);
             model.assert_equal(&log);
-            model.term += 1;
-            log.set_metadata(model.metadata.insert(vec![model.term as u8].into()).clone());
+            model.term.0 += 1;
+            log.set_metadata(model.metadata.insert(vec![model.term.0 as u8].into()).clone());
             extend_lane(&store, model, block_count);
             model.assert_equal(&log);
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veract_log_store::{Disk, MemoryDisk, Placement, Store, StoreOptions};
-use veract_protocol::{Bytes, HashedBlock, LaneId, NetworkId, Record, encode, hash_object};
+use veract_protocol::{Bytes, HashedBlock, LaneId, NetworkId, Record, Term, encode, hash_object};
 
 use crate::model::{LANE, finish_maintenance, open_store};
 use crate::workload::{NETWORK_ID, Workload};
@@ -37,7 +37,7 @@ pub fn copy_disk(disk: &MemoryDisk, seed: u64) -> MemoryDisk {
 
 fn commit_blob(store: &Store, workload: &mut Workload, blob: Vec<u8>) -> Arc<HashedBlock> {
     let (log, block) =
-        (store.open_lane(LANE), workload.build_block(1, 0, vec![Record::Blob(blob.into())]));
+        (store.open_lane(LANE), workload.build_block(Term(1), 0, vec![Record::Blob(blob.into())]));
     log.append(block.clone());
     log.set_committed_height(block.height());
     store.sync().unwrap();

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use veract_log_store::{Disk, MemoryDisk, Store};
-use veract_protocol::{Bytes, LaneHead, LaneId, Record};
+use veract_protocol::{Bytes, LaneHead, LaneId, Record, Term};
 
 use crate::crash::list_seeds;
 use crate::faulty_disk::{Failure, FaultyDisk};
@@ -164,7 +164,7 @@ fn start_drops_a_cut_whose_block_is_lost() {
     store.open_lane(LANE).append(model.build_block(1));
     store.sync().unwrap();
     let head = LaneHead { lane: LANE, height: 1, root: model.certify(1).vote.root };
-    let cut = Workload::new(LaneId::CUTS, 1).build_block(1, 0, vec![Record::Head(head)]);
+    let cut = Workload::new(LaneId::CUTS, 1).build_block(Term(1), 0, vec![Record::Head(head)]);
     store.open_lane(LaneId::CUTS).append(cut);
     store.sync().unwrap();
     damage_record(&disk, model.blocks[0].bytes());

@@ -40,7 +40,7 @@ pub fn extend_lane(store: &Store, model: &mut LaneModel, block_count: usize) {
 #[derive(Clone)]
 pub struct LaneModel {
     pub lane: LaneId,
-    pub term: u64,
+    pub term: Term,
     pub blocks: Vec<Arc<HashedBlock>>,
     pub metadata: Option<Bytes>,
     pub certificate: Option<Certificate>,
@@ -55,7 +55,14 @@ impl LaneModel {
         workload.processes[1] = workload.processes[0];
         workload.processes[1].0[23] ^= 1;
         let workloads = vec![Arc::new(workload)];
-        Self { lane, term: 1, blocks: Vec::new(), metadata: None, certificate: None, workloads }
+        Self {
+            lane,
+            term: Term(1),
+            blocks: Vec::new(),
+            metadata: None,
+            certificate: None,
+            workloads,
+        }
     }
 
     pub fn get_height(&self) -> Height {
@@ -80,7 +87,7 @@ impl LaneModel {
     pub fn truncate_after(&mut self, height: Height) {
         self.blocks.truncate(height as usize);
         self.workloads.truncate(height as usize + 1);
-        self.term += 1;
+        self.term.0 += 1;
     }
 
     pub fn certify(&mut self, height: Height) -> Certificate {
@@ -162,7 +169,7 @@ impl LaneModel {
                 errors.compare(log.find_slots(&messages), expected);
             }
         }
-        assert_eq!((log.get_term(0), log.get_term(last_height + 1)), (Some(0), None));
+        assert_eq!((log.get_term(0), log.get_term(last_height + 1)), (Some(Term(0)), None));
     }
 
     fn compare_process(&self, log: &LaneLog, process: ProcessId, errors: &mut ReadErrors) {

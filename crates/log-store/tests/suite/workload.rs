@@ -33,7 +33,7 @@ impl Workload {
     /// Returns the next block: `records`, then proposals with `entry_count` entries in all.
     pub fn build_block(
         &mut self,
-        term: u64,
+        term: Term,
         entry_count: usize,
         mut records: Vec<Record>,
     ) -> Arc<HashedBlock> {

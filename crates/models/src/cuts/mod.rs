@@ -12,7 +12,7 @@
 mod state;
 
 use stateright::{Model, Property};
-use veract_protocol::Generation;
+use veract_protocol::{GenerationNumber, Term};
 
 use crate::gate::{
     self, ONE_LEADER_PER_TERM,
@@ -192,7 +192,7 @@ impl CutModel {
         let generation = if self.has_mutation(Mutation::NumberWithoutTerm) {
             previous.generation + 1
         } else {
-            Generation::compute_next_number(previous.generation, term.into())
+            GenerationNumber(previous.generation).compute_next(Term(term.into())).0
         };
         let head = state.blocks.append(base, Block { generation, is_start: true });
         self.store_head(state, leader, head);
@@ -405,7 +405,7 @@ impl Model for CutModel {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let generation = Generation::compute_next_number(0, 1);
+        let generation = GenerationNumber::MIN.0;
         let lane_leader = self.first_lane_leader;
         let mut state = State {
             members: Default::default(),
@@ -521,7 +521,7 @@ impl Model for CutModel {
                     state.has_cut_and_block(|cut, block| {
                         cut.term > 1
                             && cut.head == block
-                            && cut.generation == Generation::MIN_NUMBER
+                            && cut.generation == GenerationNumber::MIN.0
                     })
                 },
             ));

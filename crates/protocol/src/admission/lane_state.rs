@@ -9,8 +9,8 @@ use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
 };
 use crate::{
-    Block, BlockMetadata, Error, Grant, Hash, HashedEntry, LaneId, Message, Parameters, ProcessId,
-    Proposal, Record, Registry, Result, ShardId, Timestamp, ensure,
+    Block, BlockMetadata, Error, GenerationNumber, Grant, Hash, HashedEntry, LaneId, Message,
+    Parameters, ProcessId, Proposal, Record, Registry, Result, ShardId, Term, Timestamp, ensure,
     work::{Operation, record_work},
 };
 
@@ -107,8 +107,14 @@ fn prefetch_entries(
 impl LaneState {
     pub fn new(registry: &Registry, lane: LaneId) -> Self {
         let parameters = *registry.parameters();
-        let metadata =
-            BlockMetadata { lane, height: 0, term: 0, time: 0, registry_version: 0, membership: 0 };
+        let metadata = BlockMetadata {
+            lane,
+            height: 0,
+            term: Term(0),
+            time: 0,
+            registry_version: 0,
+            membership: 0,
+        };
         let shards = parameters.get_shards(lane).map(|_| ShardState::new(registry.network_id()));
         Self { parameters, metadata, grants: Grants::new(), shards: shards.collect() }
     }
@@ -136,13 +142,13 @@ impl LaneState {
     }
 
     /// Returns the first block of `generation`, which replaces each grant by its successor.
-    pub fn build_start_block(&self, generation: u64, time: Timestamp) -> Block {
+    pub fn build_start_block(&self, generation: GenerationNumber, time: Timestamp) -> Block {
         let (height, time) = (self.metadata.height + 1, time.max(self.metadata.time));
         let derive_successor = |ActiveGrant { grant, next_sequence }: &ActiveGrant| {
             Record::Grant(grant.derive_successor(*next_sequence, height))
         };
         Block {
-            metadata: BlockMetadata { height, term: generation, time, ..self.metadata },
+            metadata: BlockMetadata { height, term: generation.to_term(), time, ..self.metadata },
             records: self.grants.values().map(derive_successor).collect(),
         }
     }

@@ -1,6 +1,6 @@
 //! The admission rule that keeps every admitted proposal closable by a cut.
 
-use crate::{BlockId, Premise, Proposal, Result, ensure};
+use crate::{BlockId, GenerationNumber, Premise, Proposal, Result, ensure};
 
 /// Checks the premises of the verified `proposal` for a block of `generation`. A lane without cuts
 /// has no generation, and admits no premise.
@@ -10,7 +10,7 @@ use crate::{BlockId, Premise, Proposal, Result, ensure};
 /// generation may be void, so `has_block` must find it.
 pub fn check_premises(
     proposal: &Proposal,
-    generation: Option<u64>,
+    generation: Option<GenerationNumber>,
     has_block: impl Fn(&BlockId) -> bool,
 ) -> Result<()> {
     let mut entry_premises: Vec<Option<&Option<Premise>>> = vec![None; proposal.entries.len()];

@@ -8,7 +8,7 @@ use super::primitives::{
     ReferenceReader, ReferenceWriter, read_list, read_number, write_number, write_value,
 };
 use crate::{
-    BlockId, Evidence, Hash, LaneId, NodeId, Origins, Parent, Premise,
+    BlockId, Evidence, GenerationNumber, Hash, LaneId, NodeId, Origins, Parent, Premise,
     limits::{MAX_BATCH_ITEMS, check_limit},
     merkle::Pruned,
 };
@@ -50,8 +50,8 @@ impl IndexSequence {
 
 #[derive(Default)]
 pub struct EvidenceWriter {
-    premises: ReferenceWriter<(LaneId, u64, Hash, u64)>,
-    generations: ReferenceWriter<u64>,
+    premises: ReferenceWriter<(LaneId, u64, Hash, GenerationNumber)>,
+    generations: ReferenceWriter<GenerationNumber>,
     origins: ReferenceWriter<(u64, Hash)>,
 }
 
@@ -78,7 +78,7 @@ impl EvidenceWriter {
                 write_number(output, lane.0.into());
                 write_number(output, height);
                 self.generations.write_reference(output, generation, |output, generation| {
-                    write_number(output, *generation);
+                    write_number(output, generation.0);
                 });
             });
         }
@@ -111,7 +111,7 @@ impl EvidenceWriter {
 #[derive(Default)]
 pub struct EvidenceReader {
     premises: ReferenceReader<Premise>,
-    generations: ReferenceReader<u64>,
+    generations: ReferenceReader<GenerationNumber>,
     origins: ReferenceReader<Parent>,
 }
 
@@ -150,7 +150,9 @@ impl EvidenceReader {
             let hash = Hash::deserialize(input)?;
             let block =
                 BlockId { lane: LaneId(read_number(input)?), height: read_number(input)?, hash };
-            let generation = self.generations.read_reference(input, |input| read_number(input))?;
+            let generation = self
+                .generations
+                .read_reference(input, |input| read_number(input).map(GenerationNumber))?;
             Ok(Premise { block, generation })
         })
     }

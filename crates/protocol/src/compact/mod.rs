@@ -23,7 +23,7 @@ use self::{
 };
 use crate::{
     Block, BlockMetadata, Hash, HashedEntry, LaneId, NodeId, Payload, Proposal, ProposalHeader,
-    Record, get_encoded_size,
+    Record, Term, get_encoded_size,
     limits::{MAX_BATCH_ITEMS, check_limit},
 };
 
@@ -52,7 +52,7 @@ pub(crate) fn encode_block(block: &Block) -> Encoding {
     let (mut grants, mut evidence_writer) = (ReferenceWriter::default(), EvidenceWriter::default());
     let BlockMetadata { lane, height, term, time, registry_version, membership } = block.metadata;
     output.extend_from_slice(&PREFIX);
-    for number in [lane.0.into(), height, term, time, registry_version, membership.into()] {
+    for number in [lane.0.into(), height, term.0, time, registry_version, membership.into()] {
         write_number(&mut output, number);
     }
     write_number(&mut output, block.records.len() as u64);
@@ -88,7 +88,7 @@ pub(crate) fn decode_block(bytes: Bytes) -> io::Result<(Block, Encoding)> {
     let metadata = BlockMetadata {
         lane: LaneId(read_number(input)?),
         height: read_number(input)?,
-        term: read_number(input)?,
+        term: Term(read_number(input)?),
         time: read_number(input)?,
         registry_version: read_number(input)?,
         membership: read_number(input)?,

@@ -14,12 +14,12 @@ pub use change::*;
 pub use placement::Committee;
 use placement::Placement;
 use recovery::History;
-pub use recovery::{Recovery, RecoveryEpoch, get_first_term, get_term_epoch};
+pub use recovery::Recovery;
 pub use sites::{SiteAssignment, SiteId};
 
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
-    Parameters, ProcessId, PublicKey, RecordProof, RegistryVersion, Result, ShardId,
+    Parameters, ProcessId, PublicKey, RecordProof, RecoveryEpoch, RegistryVersion, Result, ShardId,
     SignatureBatch, ensure, policy::Policy,
 };
 

@@ -6,23 +6,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{Registry, RegistryChange, RegistryRecord, RegistryUpdate};
-use crate::{Hash, NetworkId, RegistryVersion, Result, ensure};
-
-/// Orders the histories of a network. It is 0 for the first, and about the time of the recovery,
-/// in seconds since 1970, for each later one.
-pub type RecoveryEpoch = u64;
-
-/// The low bits of a Raft term count the elections within its epoch.
-const ELECTION_BIT_COUNT: u32 = 30;
-
-pub fn get_term_epoch(term: u64) -> RecoveryEpoch {
-    term >> ELECTION_BIT_COUNT
-}
-
-/// Returns the lowest Raft term of `epoch`, in which nobody leads.
-pub fn get_first_term(epoch: RecoveryEpoch) -> u64 {
-    epoch << ELECTION_BIT_COUNT
-}
+use crate::{Hash, NetworkId, RecoveryEpoch, RegistryVersion, Result, ensure};
 
 /// Records that storage has continued from logs which may lack certified blocks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,6 +5,7 @@ mod signatures;
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use crate::{
+    GenerationNumber,
     admission::{ShardState, check_module},
     merkle::{NodeSource, Tree},
     *,
@@ -68,7 +69,7 @@ pub struct TestNetwork {
     /// The timestamp of new entries and blocks.
     pub time: Timestamp,
     /// The term of new blocks in data lanes.
-    pub generation: u64,
+    pub generation: GenerationNumber,
     /// Whether new entries have version 5, as in an earlier release.
     pub is_version_5: bool,
     pub lanes: BTreeMap<LaneId, Vec<Arc<HashedBlock>>>,
@@ -91,7 +92,7 @@ impl TestNetwork {
         Self {
             registry,
             time: START_TIME,
-            generation: 1,
+            generation: GenerationNumber(1),
             is_version_5: false,
             lanes: BTreeMap::new(),
             heads,
@@ -166,7 +167,7 @@ impl TestNetwork {
     /// Records a recovery. Each lane's next block starts a term of `epoch`, and a new grant.
     pub fn record_recovery(&mut self, epoch: RecoveryEpoch) -> RegistryUpdate {
         self.next_headers.clear();
-        self.generation = get_first_term(epoch) + 1;
+        self.generation = get_first_term(epoch).next().to_generation();
         let recovery = Recovery { epoch, missing_modules: Vec::new() };
         self.change_registry(RegistryChange::Recovery(recovery), None)
     }
@@ -269,9 +270,9 @@ impl TestNetwork {
             lane,
             height,
             term: if lane.0 < self.registry.parameters().lane_count {
-                self.generation
+                self.generation.to_term()
             } else {
-                get_first_term(self.registry.recovery_epoch()) + 1
+                get_first_term(self.registry.recovery_epoch()).next()
             },
             time: self.time,
             registry_version: 0,
@@ -307,7 +308,7 @@ impl TestNetwork {
         let leader =
             LeaderInstance { node: self.registry.get_replicas(LaneId::CUTS)[0], incarnation: 1 };
         let generation =
-            Generation { number: Generation::MIN_NUMBER, leaders: vec![leader; heads.len()] };
+            Generation { number: GenerationNumber::MIN, leaders: vec![leader; heads.len()] };
         self.append_block(LaneId::CUTS, Cut { heads, generation }.to_records());
     }
 

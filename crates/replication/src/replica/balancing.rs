@@ -2,7 +2,7 @@
 //!
 //! The voters' measurements decide what is slow: a leader compares itself with their median.
 
-use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND, Term};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -44,7 +44,7 @@ pub(super) struct Balancer {
     excluded_until: Uptime,
     transfer_retry_at: Uptime,
     /// The term that this replica has resigned from, and until when it tries to transfer it.
-    resignation: Option<(u64, Uptime)>,
+    resignation: Option<(Term, Uptime)>,
 }
 
 fn compute_limit(reference: u64) -> u64 {

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_log_store::StoreError;
-use veract_protocol::{Height, NodeId, decode, encode};
+use veract_protocol::{Height, NodeId, Term, decode, encode};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
@@ -14,7 +14,7 @@ const METADATA_VERSION: u8 = 1;
 /// stored term.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Metadata {
-    pub term: u64,
+    pub term: Term,
     pub incarnations: IncarnationMap,
 }
 
@@ -32,7 +32,7 @@ impl Metadata {
 #[derive(Clone, Copy)]
 pub(super) struct Acknowledgement {
     pub leader: NodeId,
-    pub term: u64,
+    pub term: Term,
     pub first_height: Height,
     pub last_height: Height,
 }
@@ -76,16 +76,18 @@ impl Replica {
     ) {
         self.write_metadata();
         let acknowledgement =
-            Acknowledgement { leader, term: self.raft.term, first_height, last_height };
+            Acknowledgement { leader, term: self.get_term(), first_height, last_height };
         self.sync_queue.push_output(Output::Acknowledgement(acknowledgement));
     }
 
     pub(super) fn write_metadata(&mut self) {
-        let current = (self.raft.term, self.incarnations.digest());
+        let current = (self.get_term(), self.incarnations.digest());
         if current != self.written_metadata {
             self.written_metadata = current;
-            let metadata =
-                Metadata { term: self.raft.term, incarnations: self.incarnations.as_map().clone() };
+            let metadata = Metadata {
+                term: self.get_term(),
+                incarnations: self.incarnations.as_map().clone(),
+            };
             let bytes = encode(&(METADATA_VERSION, metadata));
             self.sync_queue.record_write(bytes.len());
             self.log().lane_log.set_metadata(bytes.into());
@@ -126,7 +128,7 @@ impl Replica {
             match output {
                 Output::Message(recipients, body) => self.send(context, recipients, body, &[]),
                 // The blocks of an earlier term's acknowledgement may have been replaced since.
-                Output::Acknowledgement(next) if next.term != self.raft.term => {}
+                Output::Acknowledgement(next) if next.term != self.get_term() => {}
                 Output::Acknowledgement(next) => {
                     let combined = combined.get_or_insert(next);
                     combined.first_height = combined.first_height.min(next.first_height);

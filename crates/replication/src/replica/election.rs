@@ -6,7 +6,7 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use veract_protocol::{MILLISECOND, NodeId};
+use veract_protocol::{MILLISECOND, NodeId, Term};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -86,8 +86,8 @@ impl Replica {
         );
     }
 
-    pub(super) fn handle_lease_extension(&mut self, from: NodeId, term: u64, duration: u32) {
-        if term == self.raft.term && self.get_leader() == Some(from) {
+    pub(super) fn handle_lease_extension(&mut self, from: NodeId, term: Term, duration: u32) {
+        if term == self.get_term() && self.get_leader() == Some(from) {
             let end = self.clock.uptime + u64::from(duration).min(MAX_TRANSFER_TIME);
             self.election.extended_until = self.election.extended_until.max(end);
             self.renew_lease();
@@ -110,13 +110,13 @@ impl Replica {
         self.raft.leader_id = raft::INVALID_ID;
     }
 
-    pub(super) fn step_down(&mut self, term: u64) {
-        self.raft.become_follower(term, raft::INVALID_ID);
+    pub(super) fn step_down(&mut self, term: Term) {
+        self.raft.become_follower(term.0, raft::INVALID_ID);
         self.end_leadership();
     }
 
-    pub(super) fn observe_term(&mut self, term: u64) {
-        if term > self.raft.term {
+    pub(super) fn observe_term(&mut self, term: Term) {
+        if term > self.get_term() {
             self.step_down(term);
         }
     }
@@ -124,7 +124,7 @@ impl Replica {
     pub(super) fn can_campaign(&self) -> bool {
         self.is_member()
             && self.is_application_complete
-            && self.is_recorded_term(self.raft.term)
+            && self.is_recorded_term(self.get_term())
             && !self.has_missed_restore()
             && self.membership.is_voter(self.identity.node_id)
             && self.can_support(self.log().get_last())
@@ -153,8 +153,8 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: u64) {
-        if term == self.raft.term && self.get_leader() == Some(from) && self.can_campaign() {
+    pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: Term) {
+        if term == self.get_term() && self.get_leader() == Some(from) && self.can_campaign() {
             self.election.election_votes.clear();
             self.raft.campaign(raft::CAMPAIGN_TRANSFER);
             self.await_election();
@@ -164,7 +164,7 @@ impl Replica {
     pub(super) fn handle_election_vote_request(
         &mut self,
         from: NodeId,
-        term: u64,
+        term: Term,
         kind: CampaignKind,
         last: Position,
     ) {
@@ -181,7 +181,7 @@ impl Replica {
             MessageType::MsgRequestVote
         };
         let request = self.build_raft_message(message_type, from, term);
-        self.step_raft(Message { index: last.height, log_term: last.term, ..request });
+        self.step_raft(Message { index: last.height, log_term: last.term.0, ..request });
         if self.raft.msgs.last().is_none_or(|response| response.reject) {
             return;
         }
@@ -195,7 +195,7 @@ impl Replica {
         {
             self.election.has_yielded = !self.election.has_yielded;
             if self.election.has_yielded {
-                self.step_down(self.raft.term);
+                self.step_down(self.get_term());
             }
         }
         if !mem::replace(&mut self.election.is_postponed, true) {
@@ -209,14 +209,18 @@ impl Replica {
     pub(super) fn handle_election_vote(
         &mut self,
         from: NodeId,
-        term: u64,
+        term: Term,
         is_pre_election: bool,
         candidate: Incarnation,
     ) {
         let (role, expected_term, message_type) = if is_pre_election {
-            (StateRole::PreCandidate, self.raft.term + 1, MessageType::MsgRequestPreVoteResponse)
+            (
+                StateRole::PreCandidate,
+                self.get_term().next(),
+                MessageType::MsgRequestPreVoteResponse,
+            )
         } else {
-            (StateRole::Candidate, self.raft.term, MessageType::MsgRequestVoteResponse)
+            (StateRole::Candidate, self.get_term(), MessageType::MsgRequestVoteResponse)
         };
         let node_id = self.identity.node_id;
         if self.raft.state != role

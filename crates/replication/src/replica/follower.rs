@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use veract_protocol::{
-    Certificate, HashedBlock, Height, NodeId, Result, SECOND, ensure, get_encoded_size,
+    Certificate, HashedBlock, Height, NodeId, Result, SECOND, Term, ensure, get_encoded_size,
 };
 use veract_state_machine::Context;
 
@@ -20,7 +20,7 @@ const MAX_LAG_TIME: u64 = SECOND;
 /// The blocks that follow this replica's log in that of the leader of `term`. There is at least one.
 pub(super) struct DeferredBlocks {
     leader: NodeId,
-    term: u64,
+    term: Term,
     blocks: VecDeque<Arc<HashedBlock>>,
     /// When the leader was last answered, or the first block arrived.
     answered_at: Uptime,
@@ -45,12 +45,12 @@ impl Replica {
         context: &mut Context<C>,
         application: &mut impl Application,
         from: NodeId,
-        term: u64,
+        term: Term,
         previous: Position,
         blocks: &[Arc<HashedBlock>],
     ) -> Height {
         if let Some(deferred) = &mut self.deferred_blocks
-            && (deferred.term, self.raft.term) == (term, term)
+            && (deferred.term, Term(self.raft.term)) == (term, term)
         {
             deferred.extend(blocks);
             // The appends replace heartbeats, and none is acknowledged while the first one waits.
@@ -66,17 +66,17 @@ impl Replica {
         }
         let entries = blocks.iter().map(|block| Entry {
             index: block.height(),
-            term: block.metadata.term,
+            term: block.metadata.term.0,
             ..Entry::default()
         });
         let append = self.build_raft_message(MessageType::MsgAppend, from, term);
         self.step_raft(Message {
             index: previous.height,
-            log_term: previous.term,
+            log_term: previous.term.0,
             entries: entries.collect(),
             ..append
         });
-        if term != self.raft.term || self.raft.msgs.pop_if(|response| !response.reject).is_none() {
+        if term != self.get_term() || self.raft.msgs.pop_if(|response| !response.reject).is_none() {
             return 0;
         }
         let new_count = self.raft.raft_log.unstable_entries().len();
@@ -108,7 +108,7 @@ impl Replica {
     /// Returns the leader's blocks that wait for the application, in order.
     pub fn deferred_blocks(&self) -> impl DoubleEndedIterator<Item = &Arc<HashedBlock>> {
         let deferred =
-            self.deferred_blocks.iter().filter(|deferred| deferred.term == self.raft.term);
+            self.deferred_blocks.iter().filter(|deferred| deferred.term == self.get_term());
         deferred.flat_map(|deferred| &deferred.blocks)
     }
 
@@ -127,7 +127,7 @@ impl Replica {
         application: &mut impl Application,
     ) {
         let Some(DeferredBlocks { leader, term, mut blocks, answered_at }) =
-            self.deferred_blocks.take().filter(|deferred| deferred.term == self.raft.term)
+            self.deferred_blocks.take().filter(|deferred| deferred.term == self.get_term())
         else {
             return;
         };
@@ -191,11 +191,11 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         from: NodeId,
-        term: u64,
+        term: Term,
         certificate: Option<Arc<Certificate>>,
         matched_height: Height,
     ) {
-        if term != self.raft.term || self.get_leader() != Some(from) {
+        if term != self.get_term() || self.get_leader() != Some(from) {
             return;
         }
         self.renew_lease();

@@ -195,7 +195,7 @@ impl Replica {
         let previous = self.log().get_last_metadata()?;
         let time = self.get_block_time(context);
         let metadata =
-            BlockMetadata { height: previous.height + 1, term: self.raft.term, time, ..previous };
+            BlockMetadata { height: previous.height + 1, term: self.get_term(), time, ..previous };
         Some(Block { metadata, records: Vec::new() })
     }
 
@@ -211,7 +211,7 @@ impl Replica {
         membership: u32,
     ) {
         let Some(mut block) = self.build_empty_block(context) else {
-            return self.step_down(self.raft.term);
+            return self.step_down(self.get_term());
         };
         block.metadata.membership = membership;
         let block = Arc::new(HashedBlock::new(block));
@@ -219,7 +219,7 @@ impl Replica {
             Ok(Admission::Applied) => self.propose(block),
             result => {
                 tracing::error!(lane = %self.lane, ?result, "the application refused an empty block");
-                self.step_down(self.raft.term);
+                self.step_down(self.get_term());
             }
         }
     }
@@ -249,7 +249,7 @@ impl Replica {
         let started_at = self.clock.uptime;
         self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
         if !self.start_block_clock(context) {
-            return self.step_down(self.raft.term);
+            return self.step_down(self.get_term());
         }
         self.append_empty_block(context, application, self.get_active_memberships().last);
     }
@@ -325,7 +325,7 @@ impl Replica {
             node == self.identity.node_id || self.get_connected_peer(node).is_some()
         }) {
             context.count("replication_quorum_losses", 1);
-            self.step_down(self.raft.term);
+            self.step_down(self.get_term());
         }
     }
 }

@@ -8,7 +8,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use veract_packets::Packet;
-use veract_protocol::{HashedBlock, MILLISECOND, NodeId};
+use veract_protocol::{HashedBlock, MILLISECOND, NodeId, Term};
 use veract_state_machine::Context;
 
 use super::{Completion, Replica, to_node_id, to_raft_id};
@@ -161,7 +161,7 @@ impl Replica {
         recipients: Vec<NodeId>,
         body: RaftBody,
     ) {
-        self.send(context, recipients, Body::Raft { term: self.raft.term, body }, &[]);
+        self.send(context, recipients, Body::Raft { term: self.get_term(), body }, &[]);
     }
 
     pub(super) fn handle_raft_message<C: From<Completion>>(
@@ -169,7 +169,7 @@ impl Replica {
         context: &mut Context<C>,
         application: &mut impl Application,
         from: NodeId,
-        term: u64,
+        term: Term,
         body: RaftBody,
         blocks: &[Arc<HashedBlock>],
     ) {
@@ -220,9 +220,15 @@ impl Replica {
         &self,
         msg_type: MessageType,
         from: NodeId,
-        term: u64,
+        term: Term,
     ) -> Message {
-        Message { msg_type, from: to_raft_id(from), to: self.raft.id, term, ..Message::default() }
+        Message {
+            msg_type,
+            from: to_raft_id(from),
+            to: self.raft.id,
+            term: term.0,
+            ..Message::default()
+        }
     }
 
     pub(super) fn step_raft(&mut self, message: Message) {
@@ -263,7 +269,7 @@ impl Replica {
         recipients: Vec<NodeId>,
     ) {
         use MessageType::*;
-        let position = Position { term: message.log_term, height: message.index };
+        let position = Position { term: Term(message.log_term), height: message.index };
         let body = match message.msg_type {
             MsgAppend => {
                 let byte_count = message.entries.iter().map(|entry| entry.data.len()).sum();
@@ -297,7 +303,7 @@ impl Replica {
             },
             other => unreachable!("no input makes the library send {other:?}"),
         };
-        let body = Body::Raft { term: message.term, body };
+        let body = Body::Raft { term: Term(message.term), body };
         if matches!(message.msg_type, MsgRequestVote | MsgRequestVoteResponse) {
             self.send_after_sync(recipients, body);
         } else if message.term > 0 {

@@ -29,7 +29,9 @@ use std::{
 use bytes::Bytes;
 use raft::Raft;
 use veract_log_store::{Store, StoreError};
-use veract_protocol::{Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result};
+use veract_protocol::{
+    Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result, Term,
+};
 use veract_state_machine::{Context, Instant};
 
 pub use self::relay::DEFAULT_MAX_FAN_OUT;
@@ -69,7 +71,7 @@ pub struct Completion(TaskResult);
 enum TaskResult {
     Sync { offset: WriteOffset, result: Result<(), StoreError> },
     Verification { certificate: Arc<Certificate>, invalid_signers: Vec<NodeId> },
-    RefillRead { term: u64, first_height: Height, blocks: Vec<Bytes> },
+    RefillRead { term: Term, first_height: Height, blocks: Vec<Bytes> },
     RepairRead { requester: NodeId, response: Body, blocks: Vec<Bytes> },
     OutlineRead { requester: NodeId, lane: LaneId, outline: Option<EncodedOutline> },
     RepairWrite(Result<(), StoreError>),
@@ -113,7 +115,7 @@ pub struct Replica {
 
     sync_queue: SyncQueue<Output>,
     /// The term and incarnations digest that were last written.
-    written_metadata: (u64, u64),
+    written_metadata: (Term, u64),
 
     election: Election,
     /// Present exactly while `raft` is the leader.
@@ -164,7 +166,7 @@ impl Replica {
         let logger = slog::Logger::root(slog::Discard, slog::o!());
         let mut raft =
             Raft::new(&config, log, &logger).expect("the Raft configuration is constant and valid");
-        raft.become_follower(metadata.term.max(raft.store().get_last().term), raft::INVALID_ID);
+        raft.become_follower(metadata.term.max(raft.store().get_last().term).0, raft::INVALID_ID);
         let disk_origin =
             if store.has_lost_records() { DiskOrigin::Damaged } else { DiskOrigin::Live };
         let mut replica = Self {
@@ -326,7 +328,7 @@ impl Replica {
             self.step_raft(self.build_raft_message(
                 raft::eraftpb::MessageType::MsgUnreachable,
                 peer,
-                0,
+                Term(0),
             ));
         } else if self.get_leader() == Some(peer) {
             self.suspect_leader();
@@ -376,8 +378,8 @@ impl Replica {
         (self.raft.leader_id != raft::INVALID_ID).then(|| to_node_id(self.raft.leader_id))
     }
 
-    pub fn get_term(&self) -> u64 {
-        self.raft.term
+    pub fn get_term(&self) -> Term {
+        Term(self.raft.term)
     }
 
     /// Returns the highest height that is known to be certified. It may be above the log.
@@ -386,8 +388,8 @@ impl Replica {
     }
 
     /// Returns the term in which this replica leads. The term's first block is already in the log.
-    pub fn get_leading_term(&self) -> Option<u64> {
-        self.leadership.as_ref().map(|_| self.raft.term)
+    pub fn get_leading_term(&self) -> Option<Term> {
+        self.leadership.as_ref().map(|_| self.get_term())
     }
 
     /// Returns whether this replica is a member, is past its restart gate and may answer clients.
@@ -425,7 +427,7 @@ impl Replica {
         let followers = self.list_other_replicas().filter(|_| self.leadership.is_some());
         Status {
             gate: self.get_gate_status(),
-            term: self.raft.term,
+            term: self.get_term(),
             leader: self.get_leader(),
             is_leader: self.leadership.is_some(),
             last_height,

@@ -1,6 +1,6 @@
 //! Drives a replica through the restart gate.
 
-use veract_protocol::{NodeId, SECOND, Timestamp, get_term_epoch};
+use veract_protocol::{NodeId, SECOND, Term, Timestamp, get_term_epoch};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -47,7 +47,7 @@ impl Replica {
         }
         let nonce = compute_short_hash(&(self.seed, wall_time));
         self.incarnations.merge([(node_id, Incarnation { number, nonce })]);
-        self.step_down(self.raft.term);
+        self.step_down(self.get_term());
         self.sync_queue.clear_outputs();
         self.gate = Gate::Polling;
         self.poll = None;
@@ -73,7 +73,7 @@ impl Replica {
                 .epochs
                 .initial
                 .unwrap_or(get_term_epoch(self.log().get_last().term)),
-            term: self.raft.term,
+            term: self.get_term(),
             last: self.log().get_last(),
             certified_membership: self.log().infer_certified_membership(),
             last_membership: self.log().get_last_membership(),
@@ -236,7 +236,7 @@ impl Replica {
                 .filter(|node| *node != self.identity.node_id);
             let recipients = others.filter(|node| {
                 poll.answers.get(node).is_none_or(|answer| {
-                    has_leader && (!answer.is_ready || answer.term < self.raft.term)
+                    has_leader && (!answer.is_ready || answer.term < self.get_term())
                         || awaits_data_loss_override && !answer.is_overridden
                 })
             });
@@ -248,7 +248,9 @@ impl Replica {
     fn complete_poll<C>(&mut self, context: &mut Context<C>, poll: &Poll) {
         if self.gate == Gate::Polling {
             // An earlier incarnation may have cast an election vote in the highest reported term.
-            self.observe_term(poll.answers.values().map(|answer| answer.term).max().unwrap_or(0));
+            self.observe_term(
+                poll.answers.values().map(|answer| answer.term).max().unwrap_or(Term(0)),
+            );
             self.raft.vote = self.raft.id;
             context.count("replication_polls", 1);
         } else {
@@ -274,7 +276,7 @@ impl Replica {
             && self.get_leader().is_some()
             && self
                 .get_certificate()
-                .is_some_and(|certificate| certificate.vote.term == self.raft.term)
+                .is_some_and(|certificate| certificate.vote.term == self.get_term())
         {
             self.gate = Gate::Syncing { offset: self.sync_queue.get_written_offset() };
         }
@@ -297,7 +299,7 @@ impl Replica {
         if !self.is_member() {
             GateStatus::NotMember
         } else if let Some(height) = self.diverged_height {
-            match get_term_epoch(self.log().get_last().term) < get_term_epoch(self.raft.term) {
+            match get_term_epoch(self.log().get_last().term) < get_term_epoch(self.get_term()) {
                 true => GateStatus::Abandoned { height },
                 false => GateStatus::Diverged { height },
             }

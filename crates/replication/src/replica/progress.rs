@@ -1,7 +1,7 @@
 //! The leader's record of each follower: responses, probes and heartbeats.
 
 use raft::eraftpb::{Message, MessageType};
-use veract_protocol::{Height, MILLISECOND, NodeId, Signature};
+use veract_protocol::{Height, MILLISECOND, NodeId, Signature, Term};
 use veract_state_machine::Context;
 
 use super::{Completion, Replica, to_raft_id};
@@ -30,7 +30,7 @@ impl Replica {
     }
 
     /// Returns whether this replica leads `term`, after stepping down if `term` is later.
-    fn check_response_term(&mut self, term: u64) -> bool {
+    fn check_response_term(&mut self, term: Term) -> bool {
         self.observe_term(term);
         self.get_leading_term() == Some(term)
     }
@@ -39,7 +39,7 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         from: NodeId,
-        term: u64,
+        term: Term,
         height: Height,
         votes: Vec<(Height, Signature)>,
     ) {
@@ -53,7 +53,7 @@ impl Replica {
     pub(super) fn handle_rejection(
         &mut self,
         from: NodeId,
-        term: u64,
+        term: Term,
         height: Height,
         hint: Position,
     ) {
@@ -63,13 +63,13 @@ impl Replica {
                 index: height,
                 reject: true,
                 reject_hint: hint.height,
-                log_term: hint.term,
+                log_term: hint.term.0,
                 ..response
             });
         }
     }
 
-    pub(super) fn handle_heartbeat_response(&mut self, from: NodeId, term: u64) {
+    pub(super) fn handle_heartbeat_response(&mut self, from: NodeId, term: Term) {
         // Responses that queued behind a large append arrive together. Each would repeat a probe.
         if !self.check_response_term(term) || self.has_append_within(from, HEARTBEAT_INTERVAL / 2) {
             return;
@@ -78,7 +78,7 @@ impl Replica {
         let is_overdue = !self.has_append_within(from, APPEND_TIMEOUT)
             && self.clock.uptime >= self.election.extended_until + APPEND_TIMEOUT;
         if is_overdue && self.get_peer_lag(from) > 0 {
-            self.step_raft(self.build_raft_message(MessageType::MsgUnreachable, from, 0));
+            self.step_raft(self.build_raft_message(MessageType::MsgUnreachable, from, Term(0)));
         }
         self.step_raft(self.build_raft_message(MessageType::MsgHeartbeatResponse, from, term));
         // A follower that acknowledged from behind its gate signs when it receives an empty append.
@@ -105,7 +105,7 @@ impl Replica {
         {
             let duration = leadership.transfer_rate.get_timeout(byte_count);
             let duration = duration.try_into().unwrap_or(u32::MAX);
-            self.handle_lease_extension(self.identity.node_id, self.raft.term, duration);
+            self.handle_lease_extension(self.identity.node_id, self.get_term(), duration);
             self.send_raft_message(
                 context,
                 recipients.to_vec(),

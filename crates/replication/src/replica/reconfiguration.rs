@@ -118,7 +118,7 @@ impl Replica {
         // A change before the term's first certificate could race with one from an earlier term.
         let certified_term = self.get_certificate().map(|certificate| certificate.vote.term);
         if self.leadership.is_none()
-            || certified_term != Some(self.raft.term)
+            || certified_term != Some(self.get_term())
             || self.membership.is_changing()
         {
             return;

@@ -4,7 +4,7 @@
 //! A data log continues only in the registry's epoch. Every block of an epoch is more up to date than
 //! all blocks of earlier ones, so an abandoned log wins no election.
 
-use veract_protocol::{LaneId, RecoveryEpoch, SECOND, get_first_term, get_term_epoch};
+use veract_protocol::{LaneId, RecoveryEpoch, SECOND, Term, get_first_term, get_term_epoch};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -52,8 +52,9 @@ impl Replica {
 
     /// Returns the last epoch in which this log is known to have a leader; `None` if this is no member.
     pub fn get_active_epoch(&self) -> Option<RecoveryEpoch> {
-        let certified_term = self.get_certificate().map_or(0, |certificate| certificate.vote.term);
-        let term = if self.get_leader().is_some() { self.raft.term } else { certified_term };
+        let certified_term =
+            self.get_certificate().map_or(Term(0), |certificate| certificate.vote.term);
+        let term = if self.get_leader().is_some() { self.get_term() } else { certified_term };
         self.is_member().then(|| get_term_epoch(term))
     }
 
@@ -65,7 +66,7 @@ impl Replica {
     /// Whether the log of cuts has yet to elect a leader after the last recovery. Any of its members may
     /// need another epoch for that, which only a member of the control lane can start.
     pub(super) fn is_cut_log_recovering(&self) -> bool {
-        self.epochs.cuts.is_some_and(|epoch| epoch < get_term_epoch(self.raft.term))
+        self.epochs.cuts.is_some_and(|epoch| epoch < get_term_epoch(self.get_term()))
     }
 
     /// On the control lane, returns the epoch of the backups from which all separate lanes must continue.
@@ -103,7 +104,7 @@ impl Replica {
             let has_separate_lanes = !parameters.has_cuts() && parameters.lane_count > 1;
             self.epochs.restored = poll.find_restored_epoch().filter(|_| has_separate_lanes);
             let terms = poll.answers.values().map(|answer| answer.last.term);
-            self.start_epoch(context, terms.max().unwrap_or(0));
+            self.start_epoch(context, terms.max().unwrap_or(Term(0)));
             return true;
         }
         let epochs = &mut self.epochs;
@@ -139,21 +140,21 @@ impl Replica {
     }
 
     /// Whether a data log may have a leader in `term`, and may serve a certificate of it.
-    pub(super) fn is_recorded_term(&self, term: u64) -> bool {
+    pub(super) fn is_recorded_term(&self, term: Term) -> bool {
         self.lane == LaneId::CONTROL || get_term_epoch(term) == self.epochs.recorded
     }
 
     /// Whether the term and the last certificate belong to the registry's history.
     pub(super) fn is_in_current_history(&self) -> bool {
         let certified_term = self.get_certificate().map(|certificate| certificate.vote.term);
-        self.is_recorded_term(self.raft.term)
+        self.is_recorded_term(self.get_term())
             && self.is_recorded_term(certified_term.unwrap_or_default())
     }
 
     /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.
     /// A majority has answered the poll. Its clocks count also if they are silent now, or if a log
     /// that has lost blocks does not name them as voters.
-    fn start_epoch<C>(&mut self, context: &Context<C>, min_term: u64) {
+    fn start_epoch<C>(&mut self, context: &Context<C>, min_term: Term) {
         let peers = self.membership.members.iter().filter_map(|node| self.peers.get(node));
         let peer_times = peers.map(|peer| peer.extrapolate_time(context, peer.header.wall_time));
         let mut times = Vec::from_iter(peer_times.chain([context.wall_time]));
@@ -167,7 +168,7 @@ impl Replica {
     }
 
     fn enter_epoch(&mut self, epoch: RecoveryEpoch) {
-        if get_term_epoch(self.raft.term) < epoch {
+        if get_term_epoch(self.get_term()) < epoch {
             self.observe_term(get_first_term(epoch));
             self.suspect_leader();
         }

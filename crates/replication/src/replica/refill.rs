@@ -1,7 +1,7 @@
 //! Sends blocks to followers: recent ones from memory, old ones through reads on workers.
 
 use bytes::Bytes;
-use veract_protocol::Height;
+use veract_protocol::{Height, Term};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
@@ -53,7 +53,7 @@ impl Replica {
             && leadership.refill_reads.insert(first_height)
         {
             let (term, last_height, lane_log) =
-                (self.raft.term, self.log().get_last().height, self.log().lane_log.clone());
+                (self.get_term(), self.log().get_last().height, self.log().lane_log.clone());
             context.count("replication_refill_reads", 1);
             context.spawn(TaskKind::Read, move || {
                 let blocks = read_batch(&lane_log, first_height..=last_height);
@@ -65,12 +65,12 @@ impl Replica {
     pub(super) fn handle_refill_read<C: From<Completion>>(
         &mut self,
         context: &mut Context<C>,
-        term: u64,
+        term: Term,
         first_height: Height,
         blocks: Vec<Bytes>,
     ) {
         // A leader never truncates, so within one term the blocks are still those of the log.
-        let Some(leadership) = self.leadership.as_mut().filter(|_| term == self.raft.term) else {
+        let Some(leadership) = self.leadership.as_mut().filter(|_| term.0 == self.raft.term) else {
             return;
         };
         leadership.refill_reads.remove(&first_height);

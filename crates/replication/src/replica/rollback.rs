@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{Height, NodeId, Registry, Vote, get_term_epoch};
+use veract_protocol::{Height, NodeId, Registry, Term, Vote, get_term_epoch};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -21,7 +21,7 @@ pub(super) struct RollbackCheck {
     /// The sender and the vote of a certificate without whose block the lane has gone on.
     contradiction: Option<(NodeId, Vote)>,
     /// The last one that was sent to a leader, with that leader's term.
-    forwarded: Option<(u64, Vote)>,
+    forwarded: Option<(Term, Vote)>,
     /// The sender and the height of the certificate that keeps the gate closed.
     pub lost_block: Option<(NodeId, Height)>,
 }
@@ -80,7 +80,7 @@ impl Replica {
         // A data log's term follows the registry's epoch, also before its own loss is accepted.
         let is_polling = self.gate == Gate::Polling;
         let epoch =
-            get_term_epoch(if is_polling { self.log().get_last().term } else { self.raft.term });
+            get_term_epoch(if is_polling { self.log().get_last().term } else { self.get_term() });
         certificates.retain(|_, certificate| {
             let vote = &certificate.vote;
             get_term_epoch(vote.term) >= epoch
@@ -89,7 +89,7 @@ impl Replica {
         if self.leadership.is_some() {
             let terms = certificates.values().map(|certificate| certificate.vote.term);
             self.observe_term(
-                terms.filter(|term| get_term_epoch(*term) == epoch).max().unwrap_or(0),
+                terms.filter(|term| get_term_epoch(*term) == epoch).max().unwrap_or(Term(0)),
             );
         }
         // A leader that had only missed a recovery gets the block from its successor.
@@ -124,9 +124,9 @@ impl Replica {
             && let Some(latest) = certificates
                 .filter(|held| self.lacks_block(&held.vote))
                 .max_by_key(|held| held.vote.height)
-            && self.rollback.forwarded != Some((self.raft.term, latest.vote))
+            && self.rollback.forwarded != Some((self.get_term(), latest.vote))
         {
-            self.rollback.forwarded = Some((self.raft.term, latest.vote));
+            self.rollback.forwarded = Some((self.get_term(), latest.vote));
             context.broadcast(
                 vec![leader],
                 CertificateQueryMessage::Certificates(vec![latest.clone()]).to_packet(),

@@ -1,6 +1,8 @@
 //! Placement of leaders.
 
-use veract_protocol::{LaneId, MILLISECOND, Parameters, Registry, SECOND, testing::build_genesis};
+use veract_protocol::{
+    LaneId, MILLISECOND, Parameters, Registry, SECOND, Term, testing::build_genesis,
+};
 
 use crate::cluster::Cluster;
 
@@ -66,7 +68,7 @@ fn equally_slow_nodes_keep_their_leader() {
     let mut cluster = Cluster::start(5);
     cluster.nodes.iter_mut().for_each(|node| node.sync_latency = SECOND);
     run_steady_load(&mut cluster, 20 * SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
     cluster.kill_node(0);
     cluster.commit_blocks(1);
 }

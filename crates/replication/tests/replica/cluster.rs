@@ -10,7 +10,7 @@ use veract_log_store::MemoryDisk;
 use veract_packets::Packet;
 use veract_protocol::{
     Bytes, Hash, HashedBlock, Height, LaneId, MILLISECOND, NodeId, NodeRole, Parameters, Record,
-    Recovery, Registry, RegistryChange, SECOND, get_term_epoch,
+    Recovery, Registry, RegistryChange, SECOND, Term, get_term_epoch,
     testing::{START_TIME, build_genesis},
 };
 use veract_replication::{Completion, Replica};
@@ -362,7 +362,7 @@ impl Cluster {
         if let Some(term) = process.replica.get_leading_term() {
             let leader = (index, node.start_count);
             assert_eq!(
-                *self.leaders.entry(term).or_insert(leader),
+                *self.leaders.entry(term.0).or_insert(leader),
                 leader,
                 "term {term} has two leaders"
             );
@@ -373,7 +373,8 @@ impl Cluster {
             return;
         }
         // A node may still hold a certificate of an abandoned history.
-        let epoch = self.leaders.last_key_value().map_or(0, |(term, _)| get_term_epoch(*term));
+        let epoch =
+            self.leaders.last_key_value().map_or(0, |(term, _)| get_term_epoch(Term(*term)));
         if get_term_epoch(vote.term) < epoch.max(self.registry.recovery_epoch()) {
             return;
         }
@@ -389,7 +390,7 @@ impl Cluster {
         {
             let highest_term = self.leaders.last_key_value().map_or(0, |(term, _)| *term);
             assert!(
-                vote.term < highest_term,
+                vote.term < Term(highest_term),
                 "the latest leader lacks a certified block above {}",
                 vote.height
             );

@@ -1,6 +1,6 @@
 //! Start-up, latency, failure detection and block time.
 
-use veract_protocol::{LaneId, MILLISECOND, SECOND, testing::START_TIME};
+use veract_protocol::{LaneId, MILLISECOND, SECOND, Term, testing::START_TIME};
 
 use crate::cluster::Cluster;
 
@@ -114,7 +114,7 @@ fn stall_of_all_nodes_causes_no_election() {
         node.paused_until = cluster.now + 3 * SECOND - index as u64 * 50 * MILLISECOND;
     }
     cluster.run_for(5 * SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
 }
 
 #[test]
@@ -124,7 +124,7 @@ fn follower_without_a_link_to_the_leader_causes_no_election() {
     cluster.run_for(5 * SECOND);
     cluster.blocked_links.clear();
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn large_block_on_a_slow_link_causes_no_election() {
     (cluster.bandwidth, cluster.block_bytes) = (Some(50), 8 << 20);
     cluster.commit_blocks(1);
     cluster.run_for(SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
 }
 
 #[test]
@@ -142,7 +142,7 @@ fn large_blocks_on_200_megabits_cause_no_election_and_a_later_pause_still_does()
     (cluster.bandwidth, cluster.block_bytes) = (Some(25), 4 << 20);
     cluster.commit_blocks(2);
     cluster.run_for(5 * SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
     cluster.nodes[0].paused_until = cluster.now + 2 * SECOND;
     wait_for_successor(&mut cluster, 700 * MILLISECOND);
 }

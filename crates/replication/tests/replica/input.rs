@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 use veract_protocol::{
-    Bytes, LaneId, MILLISECOND, NodeId, SECOND,
+    Bytes, LaneId, MILLISECOND, NodeId, SECOND, Term,
     testing::{START_TIME, build_identity, derive_key},
 };
 use veract_replication::{Completion, Replica};
@@ -72,7 +72,7 @@ fn messages_from_other_roles_are_ignored() {
     messages.into_iter().for_each(|(_, bytes)| cluster.inject_message(NodeId(0), 1, bytes));
     cluster.run_for(SECOND);
     let status = cluster.get_replica(1).get_status();
-    assert_eq!((status.term, status.last_height), (0, 0));
+    assert_eq!((status.term, status.last_height), (Term(0), 0));
 }
 
 #[test]

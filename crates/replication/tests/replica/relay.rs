@@ -1,6 +1,6 @@
 //! The relay tree of a wide lane.
 
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{MILLISECOND, SECOND, Term};
 
 use crate::cluster::Cluster;
 
@@ -31,7 +31,7 @@ fn blocks_are_certified_while_followers_reach_only_the_leader() {
         followers().flat_map(|from| followers().map(move |to| (from, to))).collect();
     cluster.commit_blocks(20);
     cluster.wait_until_converged(SECOND);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
 }
 
 #[test]
@@ -43,7 +43,7 @@ fn paused_and_killed_relays_cause_no_election() {
     (1..12).for_each(|index| cluster.nodes[index].paused_until = cluster.now + 5 * SECOND);
     (12..24).for_each(|index| cluster.kill_node(index));
     cluster.wait_until(2 * SECOND, |cluster| cluster.get_certified_height() >= expected_height);
-    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(0).get_leading_term(), Some(Term(1)));
 }
 
 #[test]

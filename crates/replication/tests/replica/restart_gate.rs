@@ -1,6 +1,6 @@
 //! Executions in which a rolled-back disk would otherwise lose a block or elect two leaders.
 
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{MILLISECOND, SECOND, Term};
 use veract_replication::GateStatus;
 
 use crate::cluster::Cluster;
@@ -82,7 +82,7 @@ fn member_that_has_not_caught_up_cannot_complete_the_poll_of_another() {
     assert_eq!(cluster.find_leader(), None);
     cluster.blocked_links.clear();
     cluster.wait_until_converged(SECOND);
-    assert_eq!(cluster.get_process(C).log.get_term(2), Some(1));
+    assert_eq!(cluster.get_process(C).log.get_term(2), Some(Term(1)));
 }
 
 #[test]
@@ -95,7 +95,9 @@ fn rolled_back_voter_does_not_elect_a_second_leader_in_one_term() {
     let [first_request_time, _] = [C, D].map(|candidate| {
         cluster.connect_only(&[&[candidate, A], &[candidate, B]]);
         let latency = std::mem::replace(&mut cluster.nodes[candidate].sync_latency, request_delay);
-        cluster.wait_until(SECOND, |cluster| cluster.get_replica(candidate).get_status().term == 2);
+        cluster.wait_until(SECOND, |cluster| {
+            cluster.get_replica(candidate).get_status().term == Term(2)
+        });
         cluster.nodes[candidate].sync_latency = latency;
         cluster.now + request_delay
     });
@@ -103,7 +105,9 @@ fn rolled_back_voter_does_not_elect_a_second_leader_in_one_term() {
     cluster.connect_only(&[&[C, A], &[C, B]]);
     cluster.run_for(first_request_time - cluster.now);
     cluster.blocked_links.extend([(C, A), (C, B)]);
-    cluster.wait_until(MILLISECOND, |cluster| cluster.get_replica(C).get_leading_term() == Some(2));
+    cluster.wait_until(MILLISECOND, |cluster| {
+        cluster.get_replica(C).get_leading_term() == Some(Term(2))
+    });
 
     cluster.connect_only(&[&[B, A], &[B, D, E]]);
     cluster.captured_messages = Some(Vec::new());
@@ -214,5 +218,5 @@ fn member_with_an_old_disk_refills_under_load() {
     cluster.start_node(D);
     cluster.wait_until(300 * MILLISECOND, |cluster| cluster.get_replica(D).is_ready());
     assert!(cluster.get_process(D).log.get_last_height() >= height);
-    assert_eq!(cluster.get_replica(A).get_leading_term(), Some(1));
+    assert_eq!(cluster.get_replica(A).get_leading_term(), Some(Term(1)));
 }

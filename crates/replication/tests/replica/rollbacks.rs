@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{Certificate, NodeId, SECOND, Statement, Vote, testing::build_identity};
+use veract_protocol::{
+    Certificate, NodeId, SECOND, Statement, Term, Vote, testing::build_identity,
+};
 use veract_replication::{GateStatus, ObservedCertificates};
 
 use crate::cluster::Cluster;
@@ -99,7 +101,7 @@ fn neither_a_forged_nor_a_stored_certificate_closes_a_gate() {
 
     let removed = build_identity(&cluster.registry, cluster.nodes[0].id);
     let forge_certificate = |membership, signer| {
-        let vote = Vote { height: 1_000, term: 50, membership, ..stored.vote };
+        let vote = Vote { height: 1_000, term: Term(50), membership, ..stored.vote };
         Arc::new(Certificate {
             vote,
             signatures: vec![(signer, removed.sign(vote.compute_digest()))],
@@ -128,7 +130,7 @@ fn certificate_of_a_recovery_that_the_registry_lacks_stops_a_running_lane() {
     restart_with_observed_certificates(&mut cluster, &[0]);
     run_certificate_queries(&mut cluster, 5, None);
     cluster.wait_until_converged(SECOND);
-    let vote = Vote { term: veract_protocol::get_first_term(7) + 1, ..stored.vote };
+    let vote = Vote { term: veract_protocol::get_first_term(7).next(), ..stored.vote };
     let sign_vote = |id| (id, build_identity(&cluster.registry, id).sign(vote.compute_digest()));
     let signatures = cluster.nodes.iter().map(|node| sign_vote(node.id)).collect();
     run_certificate_queries(&mut cluster, 5, Some(&Arc::new(Certificate { vote, signatures })));

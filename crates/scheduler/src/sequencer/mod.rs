@@ -12,8 +12,8 @@ use drain::Drains;
 use paging::MissingPages;
 use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND};
 use veract_protocol::{
-    ChannelPosition, Error, Grant, Hash, Identity, Message, MessageId, NetworkId, PublicKey,
-    RegistryVersion, Result, SECOND, ShardId, Timestamp,
+    ChannelPosition, Error, GenerationNumber, Grant, Hash, Identity, Message, MessageId, NetworkId,
+    PublicKey, RegistryVersion, Result, SECOND, ShardId, Term, Timestamp,
     admission::{ShardSnapshot, ShardState},
     ensure,
     policy::ClientLimiter,
@@ -62,7 +62,7 @@ pub struct AdoptedGrant {
     pub record: Grant,
     /// The term of the leader whose snapshot parts are loaded. A mixture of two leaders' parts may
     /// lack heads, and to sign such a head's next slot would be fraud.
-    term: u64,
+    term: Term,
     /// That leader.
     source: Address,
     part_count: usize,
@@ -140,8 +140,8 @@ impl Sequencer {
 
     pub fn adopt_grant(
         &mut self,
-        (record, generation): (Grant, u64),
-        (source, term): (Address, u64),
+        (record, generation): (Grant, GenerationNumber),
+        (source, term): (Address, Term),
         part_count: u32,
         paged_shards: Vec<(ShardId, Timestamp)>,
     ) {
@@ -167,7 +167,7 @@ impl Sequencer {
 
     pub fn queue_snapshot(
         &mut self,
-        term: u64,
+        term: Term,
         part_index: u32,
         shard: ShardId,
         part: ShardSnapshot,

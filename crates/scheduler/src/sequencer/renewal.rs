@@ -1,7 +1,7 @@
 //! Continues under the successor of a grant, after undoing what a new generation has voided.
 
 use veract_packets::LaneBase;
-use veract_protocol::Grant;
+use veract_protocol::{GenerationNumber, Grant};
 
 use super::{Rejections, Sequencer, Submission};
 use crate::{Context, delivery_pool::PremiseFilter, pipeline::PendingProposal};
@@ -24,7 +24,7 @@ impl Sequencer {
     pub fn adopt_successor(
         &mut self,
         context: &mut Context,
-        (successor, generation): (Grant, u64),
+        (successor, generation): (Grant, GenerationNumber),
         kept_count: u64,
         bases: Vec<LaneBase>,
         rejections: &mut Rejections,

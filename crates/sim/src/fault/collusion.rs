@@ -3,8 +3,8 @@
 
 use veract_packets::{Packet, Request};
 use veract_protocol::{
-    Attested, BlockId, Body, CascadeId, Delivery, Hash, Height, LaneId, Message, NodeId, NodeRole,
-    NodeStatus, Premise, ProcessId, Signed, testing::build_identity,
+    Attested, BlockId, Body, CascadeId, Delivery, GenerationNumber, Hash, Height, LaneId, Message,
+    NodeId, NodeRole, NodeStatus, Premise, ProcessId, Signed, testing::build_identity,
 };
 use veract_state_machine::Address;
 use veract_verifier::{ComputeStatement, Refutation};
@@ -44,8 +44,10 @@ impl World {
             cascade: CascadeId([0; _]),
             body: Body::from_payload("echo"),
         });
-        let (leaves, premise) =
-            ([message.compute_id().into()], Some(Premise { block, generation }));
+        let (leaves, premise) = (
+            [message.compute_id().into()],
+            Some(Premise { block, generation: GenerationNumber(generation) }),
+        );
         for unit in units {
             let identity = build_identity(&registry, *unit);
             let attested =

@@ -117,7 +117,7 @@ impl Market {
         let build_metadata = |lane| BlockMetadata {
             lane,
             height: 0,
-            term: Generation::MIN_NUMBER,
+            term: GenerationNumber::MIN.to_term(),
             time: START_TIME,
             registry_version: 0,
             membership: 0,

@@ -10,7 +10,7 @@ use std::{
 use veract_log_store::{LaneLog, StoreError};
 use veract_protocol::{
     Block, EntryFlags, Height, LaneId, Message, NodeId, ProcessId, RecoveryEpoch, Result, Slot,
-    Timestamp,
+    Term, Timestamp,
     admission::{ShardSnapshot, ShardState},
     get_first_term, get_term_epoch,
 };
@@ -77,7 +77,7 @@ impl Prefix<'_> {
         let shared_epoch = copies.map(|selected| get_last_epoch(&selected.log)).min();
         let first_unshared_term = match shared_epoch {
             Some(epoch) if !parameters.has_cuts() => get_first_term(epoch + 1),
-            _ => u64::MAX,
+            _ => Term(u64::MAX),
         };
         let states = parameters.lanes().map(|lane| (lane, OnceCell::new())).collect();
         let mut search =
@@ -99,7 +99,7 @@ impl Prefix<'_> {
 impl OrphanSearch<'_, '_> {
     /// Checks the blocks from [`MAX_CLOCK_DIFFERENCE`] before the earliest end of a lane, where backups
     /// of different times disagree. Blocks from `first_unshared_term` on do not move that end.
-    fn exclude_recent_orphans(&mut self, first_unshared_term: u64) -> Result<()> {
+    fn exclude_recent_orphans(&mut self, first_unshared_term: Term) -> Result<()> {
         let parameters = *self.prefix.registry.parameters();
         let mut end_time = Timestamp::MAX;
         for lane in parameters.lanes() {
@@ -279,14 +279,14 @@ impl OrphanSearch<'_, '_> {
     /// another one that binds the same slots. Under cuts, the cuts show that.
     fn is_in_history_of(&self, block: &Block, source: &LaneLog, height: Height) -> bool {
         let source_epochs =
-            get_term_epoch(source.get_term(height).unwrap_or(0))..=get_last_epoch(source);
+            get_term_epoch(source.get_term(height).unwrap_or_default())..=get_last_epoch(source);
         self.prefix.registry.parameters().has_cuts()
             || source_epochs.contains(&get_term_epoch(block.metadata.term))
     }
 }
 
 fn get_last_epoch(log: &LaneLog) -> RecoveryEpoch {
-    get_term_epoch(log.get_term(log.get_last_height()).unwrap_or(0))
+    get_term_epoch(log.get_term(log.get_last_height()).unwrap_or_default())
 }
 
 /// Returns 0 for no block, or a lost one.

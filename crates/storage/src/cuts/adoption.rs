@@ -11,7 +11,7 @@ use std::{
 use veract_log_store::Store;
 use veract_packets::{CutPacket, LaneTail, Packet};
 use veract_protocol::{
-    Block, BlockMetadata, Generation, HashedBlock, Height, LaneHead, LaneId, NodeId,
+    Block, BlockMetadata, GenerationNumber, HashedBlock, Height, LaneHead, LaneId, NodeId, Term,
     extend_closed_heights,
 };
 use veract_replication::{
@@ -33,7 +33,7 @@ use crate::Context;
 /// positions hold equal blocks, and a node that missed a change cannot win an election.
 pub fn seed_cut_log(store: &Store) {
     let (cut_log, lane_log) = (store.open_lane(LaneId::CUTS), store.open_lane(LaneId(0)));
-    let height = lane_log.find_height_before_term(Generation::MIN_NUMBER);
+    let height = lane_log.find_height_before_term(GenerationNumber::MIN.to_term());
     if cut_log.get_last_height() == 0 && height > 0 {
         // With its last block damaged, the node counts as one whose disk was rolled back.
         let membership = match lane_log.read_block(height) {
@@ -44,7 +44,7 @@ pub fn seed_cut_log(store: &Store) {
         let metadata = BlockMetadata {
             lane: LaneId::CUTS,
             height: 1,
-            term,
+            term: Term(term),
             time: 0,
             registry_version: 0,
             membership,
@@ -57,7 +57,7 @@ pub fn seed_cut_log(store: &Store) {
 pub fn read_tails(lanes: &[FollowedLane]) -> Option<Vec<LaneTail>> {
     let read_tail = |lane: &FollowedLane| {
         let log = &lane.log;
-        let height = log.find_height_before_term(Generation::MIN_NUMBER);
+        let height = log.find_height_before_term(GenerationNumber::MIN.to_term());
         let last_membership = match height {
             0 => 0,
             _ => log.read_block(height).ok()?.metadata.membership,

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, mem, sync::Arc};
 
 use parking_lot::Mutex;
-use veract_protocol::{BlockId, HashedBlock, Height};
+use veract_protocol::{BlockId, GenerationNumber, HashedBlock, Height, Term};
 
 use super::pusher::MAX_UNCERTIFIED_BYTES;
 use crate::{
@@ -21,7 +21,7 @@ const MAX_BUFFERED_BYTES: usize = 128 << 20;
 /// The pushed blocks of one lane that do not follow its log yet, by generation and height.
 #[derive(Default)]
 struct PushBuffer {
-    blocks: BTreeMap<(u64, Height), Arc<HashedBlock>>,
+    blocks: BTreeMap<(Term, Height), Arc<HashedBlock>>,
     byte_count: usize,
 }
 
@@ -34,7 +34,7 @@ impl PushBuffer {
 
     fn pop_first_if(
         &mut self,
-        is_match: impl Fn((u64, Height)) -> bool,
+        is_match: impl Fn((Term, Height)) -> bool,
     ) -> Option<Arc<HashedBlock>> {
         let block = self.blocks.first_entry().filter(|first| is_match(*first.key()))?.remove();
         self.byte_count -= block.bytes().len();
@@ -68,14 +68,15 @@ impl BlockAppender {
     /// `None` it appends nothing. Further blocks are buffered if they `are_pushed`.
     pub fn add_blocks(
         &self,
-        generation: Option<u64>,
+        generation: Option<GenerationNumber>,
         blocks: &[Arc<HashedBlock>],
         are_pushed: bool,
     ) {
         let mut state_machine = self.shared.state_machine.write();
         let get_next_position = |state_machine: &LaneStateMachine| {
-            let generation =
-                generation.filter(|number| *number == state_machine.state.metadata().term)?;
+            let generation = generation
+                .map(GenerationNumber::to_term)
+                .filter(|term| *term == state_machine.state.metadata().term)?;
             (state_machine.is_current()
                 && state_machine.leader_generation.is_none()
                 && state_machine.tail_bytes() < 2 * MAX_UNCERTIFIED_BYTES)
@@ -101,8 +102,8 @@ impl BlockAppender {
         }
     }
 
-    pub fn has_buffered_block(&self, generation: u64, height: Height) -> bool {
-        self.buffer.lock().blocks.contains_key(&(generation, height))
+    pub fn has_buffered_block(&self, generation: GenerationNumber, height: Height) -> bool {
+        self.buffer.lock().blocks.contains_key(&(generation.to_term(), height))
     }
 
     /// Returns the blocks that were appended since the last call, in ascending order.
@@ -111,7 +112,7 @@ impl BlockAppender {
     }
 
     /// Also drops the buffered blocks before `position`.
-    fn pop_buffered_block(&self, position: (u64, Height)) -> Option<Arc<HashedBlock>> {
+    fn pop_buffered_block(&self, position: (Term, Height)) -> Option<Arc<HashedBlock>> {
         let mut buffer = self.buffer.lock();
         while buffer.pop_first_if(|key| key < position).is_some() {}
         buffer.pop_first_if(|key| key == position)

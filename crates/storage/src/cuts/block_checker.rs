@@ -6,7 +6,9 @@
 use std::sync::Arc;
 
 use veract_packets::CutPacket;
-use veract_protocol::{Bytes, LaneId, Registry, admission::verify_scheduler_signatures};
+use veract_protocol::{
+    Bytes, GenerationNumber, LaneId, Registry, admission::verify_scheduler_signatures,
+};
 use veract_state_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 
 use super::{block_appender::BlockAppender, followed_lane::FollowedLane};
@@ -73,7 +75,7 @@ fn check_packets(registry: &Registry, packets: Vec<CutPacket>) -> Vec<ReceivedBl
 /// Appends the blocks of `batches` that continue `generation`, and returns the answers to fetches.
 fn append_batches(
     appenders: &[Arc<BlockAppender>],
-    generation: Option<u64>,
+    generation: Option<GenerationNumber>,
     batches: Vec<ReceivedBlocks>,
 ) -> Vec<FetchedBlocks> {
     let append_batch = |batch: ReceivedBlocks| {
@@ -107,7 +109,7 @@ impl BlockChecker {
     pub fn check_small_queue(
         &mut self,
         context: &mut Context,
-        generation: Option<u64>,
+        generation: Option<GenerationNumber>,
     ) -> Option<Vec<FetchedBlocks>> {
         if self.queue.is_empty() || self.queued_bytes > MAX_INLINE_BYTES {
             return None;
@@ -127,7 +129,12 @@ impl BlockChecker {
     }
 
     /// The tasks append the blocks that continue `generation`.
-    pub fn start_tasks(&mut self, context: &mut Context, kind: TaskKind, generation: Option<u64>) {
+    pub fn start_tasks(
+        &mut self,
+        context: &mut Context,
+        kind: TaskKind,
+        generation: Option<GenerationNumber>,
+    ) {
         while !self.queue.is_empty()
             && (self.tasks.len() < MAX_PARTIAL_TASKS
                 || (self.tasks.len() < MAX_CONCURRENT_TASKS && self.queued_bytes >= TASK_BYTES))

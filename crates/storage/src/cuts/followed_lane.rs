@@ -8,8 +8,8 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use veract_log_store::{LaneLog, LaneOutline, StoreError};
 use veract_packets::LaneBase;
 use veract_protocol::{
-    BlockId, BlockMetadata, Hash, HashedBlock, Height, LaneCertificate, LaneId, NodeId, Registry,
-    Result, Timestamp,
+    BlockId, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneCertificate, LaneId,
+    NodeId, Registry, Result, Term, Timestamp,
 };
 use veract_replication::Status;
 
@@ -47,7 +47,7 @@ pub struct FollowedLane {
     tail: VecDeque<(Arc<HashedBlock>, Vec<BlockId>)>,
     tail_bytes: usize,
     /// The highest term of a block that this process has held, even if it was undone.
-    highest_term: u64,
+    highest_term: Term,
     is_current: bool,
     leader_hint: Option<NodeId>,
 }
@@ -72,7 +72,7 @@ impl FollowedLane {
             committed: *state_machine.committed(),
             tail: VecDeque::new(),
             tail_bytes: 0,
-            highest_term: 0,
+            highest_term: Term(0),
             is_current: false,
             leader_hint: None,
         };
@@ -98,7 +98,7 @@ impl FollowedLane {
         self.last.height
     }
 
-    pub fn highest_term(&self) -> u64 {
+    pub fn highest_term(&self) -> Term {
         self.highest_term
     }
 
@@ -167,7 +167,7 @@ impl FollowedLane {
     pub fn start_generation(
         &mut self,
         base_height: Height,
-        generation: u64,
+        generation: GenerationNumber,
         time: Timestamp,
     ) -> Result<u64> {
         self.edit_state_machine(|state_machine| {
@@ -236,7 +236,12 @@ impl FollowedLane {
     }
 
     /// Lets this node's leader append to the lane, whose last block is the first of `generation`.
-    pub fn start_leader(&mut self, context: &mut Context, generation: u64, bases: Vec<LaneBase>) {
+    pub fn start_leader(
+        &mut self,
+        context: &mut Context,
+        generation: GenerationNumber,
+        bases: Vec<LaneBase>,
+    ) {
         self.shared.state_machine.write().leader_generation = Some(generation);
         self.leadership = Leadership::Active;
         self.send_command(context, LeaderCommand::Start { generation, bases });

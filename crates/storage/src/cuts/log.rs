@@ -8,8 +8,8 @@ use std::{mem, sync::Arc};
 use veract_log_store::{LaneLog, LaneOutline, Store};
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
-    BlockGraph, BlockId, Certificate, Cut, CutPath, HashedBlock, Height, LaneCertificate, LaneHead,
-    LaneId, Result, Timestamp, ensure, extend_closed_heights,
+    BlockGraph, BlockId, Certificate, Cut, CutPath, GenerationNumber, HashedBlock, Height,
+    LaneCertificate, LaneHead, LaneId, Result, Timestamp, ensure, extend_closed_heights,
 };
 use veract_replication::{Admission, Replica};
 use veract_state_machine::Address;
@@ -33,7 +33,7 @@ pub struct CutLog {
     /// The heights in `log` up to which the lanes are committed, and have certificates.
     committed_height: Height,
     certified_height: Height,
-    certified_generation: u64,
+    certified_generation: GenerationNumber,
 }
 
 /// The state machines as [`extend_closed_heights`] reads them.
@@ -100,7 +100,7 @@ impl CutLog {
             voided_count: 0,
             committed_height: 0,
             certified_height: 0,
-            certified_generation: 0,
+            certified_generation: GenerationNumber(0),
         }
     }
 
@@ -112,12 +112,12 @@ impl CutLog {
         self.is_complete
     }
 
-    pub fn certified_generation(&self) -> u64 {
+    pub fn certified_generation(&self) -> GenerationNumber {
         self.certified_generation
     }
 
     /// Returns the generation whose blocks may be appended now, if there is one.
-    pub fn get_open_generation(&self) -> Option<u64> {
+    pub fn get_open_generation(&self) -> Option<GenerationNumber> {
         let cut = self.last.as_ref().filter(|_| self.is_complete && self.can_write)?;
         Some(cut.generation.number)
     }
@@ -141,7 +141,7 @@ impl CutLog {
         let (id, generation) = (lane.id(), lane.metadata().term);
         self.holdings.extend(large_block_height.map(|height| CutPacket::Holding {
             lane: id,
-            generation,
+            generation: generation.to_generation(),
             height,
         }));
     }
@@ -168,7 +168,7 @@ impl CutLog {
         &mut self,
         lane: &mut FollowedLane,
         base_height: Height,
-        generation: u64,
+        generation: GenerationNumber,
         time: Timestamp,
     ) -> Result<()> {
         self.voided_count += lane.start_generation(base_height, generation, time)?;
@@ -192,7 +192,7 @@ impl CutLog {
             let base_height = head.height - 1;
             if is_start
                 && (self.get_min_height(lane)..=lane.last_height()).contains(&base_height)
-                && lane.log.get_term(head.height) != Some(generation)
+                && lane.log.get_term(head.height) != Some(generation.to_term())
             {
                 self.start_generation(lane, base_height, generation, block.metadata.time)?;
             }
@@ -206,7 +206,7 @@ impl CutLog {
             return Ok(Admission::Deferred);
         }
         let is_own = |(lane, head): (&FollowedLane, &LaneHead)| {
-            lane.log.get_term(head.height) == Some(generation)
+            lane.log.get_term(head.height) == Some(generation.to_term())
         };
         ensure!(
             lanes.iter().zip(&cut.heads).all(is_own),

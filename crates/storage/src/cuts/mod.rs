@@ -24,7 +24,7 @@ pub use log::{CutLog, has_head, read_last_cut};
 use proposer::Proposer;
 pub use pusher::Pusher;
 use veract_packets::{CutPacket, LaneBase, Packet};
-use veract_protocol::{Bytes, Height, LaneId, MILLISECOND, NodeId};
+use veract_protocol::{Bytes, GenerationNumber, Height, LaneId, MILLISECOND, NodeId};
 use veract_replication::{GateStatus, Replica};
 use veract_state_machine::{Instant, TaskKind};
 
@@ -47,7 +47,7 @@ pub struct Cuts {
     /// Present while this node leads the lane of cuts.
     proposer: Option<Proposer>,
     /// The last generation whose certification this node has acted on. It leads in each at most once.
-    started_generation: u64,
+    started_generation: GenerationNumber,
     leaderless_since: Option<Instant>,
     /// The nodes whose connection has closed since their last packet.
     disconnected: BTreeSet<NodeId>,
@@ -62,7 +62,7 @@ impl Cuts {
             block_checker: BlockChecker::new(lanes),
             is_committing: false,
             proposer: None,
-            started_generation: 0,
+            started_generation: GenerationNumber(0),
             leaderless_since: None,
             disconnected: BTreeSet::new(),
         }
@@ -161,7 +161,7 @@ impl Cuts {
         self.leaderless_since = replica.get_leader().is_none().then_some(since);
         let can_lead = replica.is_ready() && context.now < since + LEADERLESS_TIMEOUT;
         let generation = self.log.last().map(|cut| &cut.generation);
-        let number = generation.map_or(0, |generation| generation.number);
+        let number = generation.map_or(GenerationNumber(0), |generation| generation.number);
         let is_starting = can_lead
             && number == self.log.certified_generation()
             && number > self.started_generation;
@@ -175,7 +175,7 @@ impl Cuts {
             // A block of a later generation may have replaced this leader's own.
             let is_selected_leader = can_lead
                 && leader_instance == Some(replica.get_leader_instance())
-                && lane.highest_term() == number;
+                && lane.highest_term() == number.to_term();
             let is_waiting = number > self.started_generation;
             lane.set_leader_hint(leader_instance.map(|leader| leader.node));
             if is_selected_leader && is_starting {
@@ -269,8 +269,8 @@ impl Cuts {
                 send_packet(context, leader, packet);
             }
         }
-        let generation = self.log.last().map_or(0, |cut| cut.generation.number);
-        self.fetcher.set_epoch((replica.get_term(), generation));
+        let generation = self.log.last().map_or(GenerationNumber(0), |cut| cut.generation.number);
+        self.fetcher.set_epoch((replica.get_term().0, generation.0));
         let targets = match &self.proposer {
             Some(proposer) => proposer.list_targets(lanes),
             None => self.fetcher.list_follower_targets(replica, &self.log),
@@ -299,10 +299,13 @@ fn forward_blocks(context: &mut Context, lane: LaneId, blocks: &[Bytes], nodes: 
 }
 
 /// Returns the block before the first of `generation` in each lane.
-fn list_bases(lanes: &[FollowedLane], generation: u64) -> Vec<LaneBase> {
+fn list_bases(lanes: &[FollowedLane], generation: GenerationNumber) -> Vec<LaneBase> {
     let find_base = |lane: &FollowedLane| {
-        let height: Height = lane.log.find_height_before_term(generation);
-        LaneBase { generation: lane.log.get_term(height).unwrap_or(0), height }
+        let height: Height = lane.log.find_height_before_term(generation.to_term());
+        LaneBase {
+            generation: lane.log.get_term(height).unwrap_or_default().to_generation(),
+            height,
+        }
     };
     lanes.iter().map(find_base).collect()
 }

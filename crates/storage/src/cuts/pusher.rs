@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
 use veract_protocol::{
-    Block, BlockMetadata, Bytes, HashedBlock, Height, LaneHead, LaneId, MILLISECOND, NodeId, SECOND,
+    Block, BlockMetadata, Bytes, GenerationNumber, HashedBlock, Height, LaneHead, LaneId,
+    MILLISECOND, NodeId, SECOND,
 };
 use veract_replication::{read_batch, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
@@ -38,7 +39,7 @@ const BACKLOGGED_BYTES_PER_SECOND: u64 = 4 << 20;
 
 pub struct Pusher {
     lane: LaneId,
-    generation: u64,
+    generation: GenerationNumber,
     block_pacer: Pacer,
     /// When pacing admits the block that `begin_block` refused.
     next_block_at: Option<Instant>,
@@ -64,7 +65,7 @@ impl Pusher {
         let BlockMetadata { lane, term, height, .. } = *state_machine.state.metadata();
         Self {
             lane,
-            generation: term,
+            generation: term.to_generation(),
             block_pacer: Pacer::default(),
             next_block_at: None,
             build_times: VecDeque::new(),
@@ -79,7 +80,7 @@ impl Pusher {
         }
     }
 
-    pub fn generation(&self) -> u64 {
+    pub fn generation(&self) -> GenerationNumber {
         self.generation
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT};
 use veract_protocol::{
-    CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId,
+    CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId, Term,
     admission::{MAX_PAGE_ITEMS, PageKey, ShardSnapshot},
     get_encoded_size,
 };
@@ -30,7 +30,7 @@ enum Part {
 /// The state of one grant that its scheduler has not confirmed.
 struct Handover {
     grant: Hash,
-    term: u64,
+    term: Term,
     scheduler: Address,
     /// The unsent items. No part is empty.
     parts: VecDeque<(ShardId, Part)>,
@@ -106,7 +106,7 @@ impl Handovers {
         context: &mut Context,
         state_machine: &LaneStateMachine,
         reader: &Reader,
-        term: u64,
+        term: Term,
         (block, record_index): (&HashedBlock, u16),
         grant: &Grant,
     ) -> Result<()> {

@@ -31,8 +31,8 @@ use subscriptions::Subscriptions;
 use usage::UsageCollector;
 use veract_packets::{LaneBase, Packet, Response};
 use veract_protocol::{
-    Block, BlockId, Error, Evidence, Grant, HashedBlock, Height, LaneId, NodeId, NodeRole,
-    Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Timestamp,
+    Block, BlockId, Error, Evidence, GenerationNumber, Grant, HashedBlock, Height, LaneId, NodeId,
+    NodeRole, Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Term, Timestamp,
     admission::check_premises, ensure, get_encoded_size,
 };
 use veract_state_machine::{Address, Instant, Peer, Violation, ViolationCount};
@@ -49,7 +49,7 @@ use crate::{
 
 pub struct Leader {
     lane: LaneId,
-    term: u64,
+    term: Term,
     builder: BlockBuilder,
     grants: GrantManager,
     escalations: Escalations,
@@ -76,7 +76,7 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(lane: LaneId, term: u64, now: Instant) -> Self {
+    pub fn new(lane: LaneId, term: Term, now: Instant) -> Self {
         Self {
             lane,
             term,
@@ -100,7 +100,7 @@ impl Leader {
         }
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.term
     }
 
@@ -119,10 +119,10 @@ impl Leader {
     pub fn begin_generation(
         &mut self,
         context: &mut Context,
-        generation: u64,
+        generation: GenerationNumber,
         start_height: Height,
     ) {
-        (self.term, self.start_height) = (generation, start_height);
+        (self.term, self.start_height) = (generation.to_term(), start_height);
         (self.is_suspended, self.has_new_status) = (false, true);
         self.handovers = Handovers::default();
         self.builder.refuse_queued(context);
@@ -592,7 +592,8 @@ impl Leader {
         }) {
             return context.count("storage_early_proposals", 1);
         }
-        let generation = context.registry.parameters().has_cuts().then_some(self.term);
+        let generation =
+            context.registry.parameters().has_cuts().then_some(self.term.to_generation());
         let check_distrusted = |attestation: &Evidence| {
             let signer = attestation.signer;
             ensure!(

@@ -6,14 +6,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
-    Hash, LaneId, RecordKey, Recovery, Registry, RegistryChange, get_term_epoch,
+    Hash, LaneId, RecordKey, Recovery, Registry, RegistryChange, Term, get_term_epoch,
     limits::MAX_BATCH_ITEMS,
 };
 
 use crate::state_machine::LaneStateMachine;
 
 /// Whether the leader of `term` has yet to record its epoch in `state_machine`.
-pub fn is_recovery_due(state_machine: &LaneStateMachine, term: u64) -> bool {
+pub fn is_recovery_due(state_machine: &LaneStateMachine, term: Term) -> bool {
     state_machine.lane() == LaneId::CONTROL
         && get_term_epoch(term) > state_machine.registry_log.registry().recovery_epoch()
 }
@@ -23,7 +23,7 @@ pub fn is_recovery_due(state_machine: &LaneStateMachine, term: u64) -> bool {
 pub fn list_recovery_changes(
     state_machine: &LaneStateMachine,
     known: &Registry,
-    term: u64,
+    term: Term,
 ) -> Vec<RegistryChange> {
     let (stored, epoch) = (state_machine.registry_log.registry(), get_term_epoch(term));
     let mut lost = known.get_records_after(stored.version()).peekable();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use veract_log_store::Store;
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
-    AdministratorCommand, BlockId, Generation, Hash, LaneId, MembershipChange, NodeId, NodeRole,
-    NodeStatus, Premise, RegistryChange, SECOND, encode, hash_object,
+    AdministratorCommand, BlockId, GenerationNumber, Hash, LaneId, MembershipChange, NodeId,
+    NodeRole, NodeStatus, Premise, RegistryChange, SECOND, Term, encode, hash_object,
     testing::{TestNetwork, build_descriptor, derive_key},
 };
 use veract_state_machine::{Address, Machine, Peer};
@@ -20,10 +20,10 @@ use crate::{
 const LANES: [LaneId; 2] = [LaneId(0), LaneId(1)];
 const MAX_TAIL_LENGTH: usize = 4;
 
-fn build_branch(mut lanes: TwoLanes, term: u64) -> TwoLanes {
-    lanes.network.generation = term;
+fn build_branch(mut lanes: TwoLanes, term: Term) -> TwoLanes {
+    lanes.network.generation = term.to_generation();
     for lane in LANES.repeat(MAX_TAIL_LENGTH) {
-        let message = lanes.sign_message(lane, &term.to_le_bytes());
+        let message = lanes.sign_message(lane, &term.0.to_le_bytes());
         lanes.network.append_messages(vec![message.into()]);
     }
     lanes
@@ -33,7 +33,7 @@ fn build_branch(mut lanes: TwoLanes, term: u64) -> TwoLanes {
 #[test]
 fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
     let base = TwoLanes::new(3);
-    let branches = [2, 3].map(|term| build_branch(base.clone(), term).network);
+    let branches = [2, 3].map(|term| build_branch(base.clone(), Term(term)).network);
     for seed in 0..40_u64 {
         let networks = [0, 1, 2].map(|replica: u8| {
             let mut network = base.network.clone();
@@ -54,7 +54,10 @@ fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
                 let (height, case) = (expected.height(), format!("seed {seed}, lane {lane}"));
                 assert!(log.get_committed_height() > height, "{case}");
                 assert_eq!(log.read_block_hash(height), Ok(expected.hash()), "{case}");
-                assert!(log.get_term(height + 1) >= Some(Generation::MIN_NUMBER), "{case}");
+                assert!(
+                    log.get_term(height + 1) >= Some(GenerationNumber::MIN.to_term()),
+                    "{case}"
+                );
             }
         }
     }
@@ -64,7 +67,7 @@ fn replicas_with_different_tails_adopt_the_most_up_to_date_one_of_each_lane() {
 #[test]
 fn first_cut_waits_for_the_only_replica_that_still_has_a_block() {
     let base = TwoLanes::new(5);
-    let longer = build_branch(base.clone(), 2).network;
+    let longer = build_branch(base.clone(), Term(2)).network;
     let stores =
         [&base.network, &base.network, &base.network, &base.network, &longer].map(build_store);
     let node_ids = longer.registry.get_replicas(LaneId::CUTS);
@@ -113,7 +116,7 @@ fn apply_changes(
     progress: [Progress; 2],
 ) -> (TestNetwork, TestNetwork) {
     let mut network = TwoLanes::new(storage_count).network;
-    network.generation = 1;
+    network.generation = GenerationNumber(1);
     let first_id = network.registry.get_replicas(LaneId::CUTS)[0].0;
     let mut certified = network.clone();
     for (number, change) in (1..).zip(changes) {

@@ -71,9 +71,9 @@ impl Cluster {
     }
 
     /// Returns the generation of the last block of the node with `index`.
-    pub fn get_generation(&self, index: usize) -> u64 {
+    pub fn get_generation(&self, index: usize) -> GenerationNumber {
         let log = self.open_log(index);
-        log.get_term(log.get_last_height()).unwrap()
+        log.get_term(log.get_last_height()).unwrap().to_generation()
     }
 
     pub fn send_proposal(&mut self) {

@@ -25,11 +25,11 @@ fn build_image(network: &TestNetwork) -> StoreImage {
 fn uncertified_generation_of_a_partitioned_leader_replaces_no_certified_block() {
     let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
     let (lane, mut majority) = (LaneId(0), TestNetwork::new(parameters));
-    majority.generation = Generation::MIN_NUMBER;
+    majority.generation = GenerationNumber::MIN;
     majority.append_block(lane, Vec::from([Record::Blob("shared".into())]));
     majority.append_cut();
     let mut partitioned = majority.clone();
-    partitioned.generation += 1;
+    partitioned.generation.0 += 1;
     partitioned.append_block(lane, Vec::from([Record::Blob("uncertified".into())]));
     partitioned.append_cut();
     for _ in 0..2 {

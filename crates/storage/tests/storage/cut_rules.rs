@@ -16,7 +16,7 @@ use crate::{
     replicas::run_replicas,
 };
 
-fn has_report(packets: &[Packet], generation: u64) -> bool {
+fn has_report(packets: &[Packet], generation: GenerationNumber) -> bool {
     packets.iter().any(|packet| {
         matches!(packet, Packet::Cuts(CutPacket::Report(report)) if report.generation == generation)
     })
@@ -196,7 +196,7 @@ fn large_block_is_cut_only_once_a_majority_holds_it() {
 #[test]
 fn uncommitted_cut_whose_blocks_are_lost_is_removed_at_a_restart() {
     let mut lanes = TwoLanes::new(3);
-    lanes.network.generation = Generation::MIN_NUMBER;
+    lanes.network.generation = GenerationNumber::MIN;
     let append_cut = |lanes: &mut TwoLanes| {
         for lane in [LANE, LaneId(1)] {
             let message = lanes.sign_message(lane, b"");

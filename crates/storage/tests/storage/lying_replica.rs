@@ -43,7 +43,7 @@ fn is_last_block_certified(honest: &TestNetwork, network: &TestNetwork, lane: La
 fn is_pushed_block_stored(is_altered: bool) -> bool {
     let mut cluster = Cluster::start();
     let (network, process) = (&mut cluster.network, cluster.process);
-    network.generation = network.lanes[&LANE].last().unwrap().metadata.term;
+    network.generation = network.lanes[&LANE].last().unwrap().metadata.term.to_generation();
     network.time = network.lanes[&LANE].last().unwrap().metadata.time;
     let message = network.sign_message(&derive_key("client"), process, b"");
     let entry = network.build_entry(message.into());
@@ -120,7 +120,7 @@ fn cut_is_certified_only_if_it_covers_the_premises_of_its_blocks() {
     }
     for case in [Case::Covered, Case::Omitted, Case::Replaced] {
         let mut lanes = TwoLanes::new(3);
-        lanes.network.generation = Generation::MIN_NUMBER;
+        lanes.network.generation = GenerationNumber::MIN;
         for lane in [LANE, LaneId(1)] {
             let message = lanes.sign_message(lane, b"first of its generation");
             lanes.network.append_messages(vec![message.into()]);

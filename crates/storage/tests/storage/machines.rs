@@ -199,7 +199,7 @@ fn count_appended_blocks(build_pushes: fn(&mut TestNetwork, ProcessId) -> Vec<Pa
     let log = cluster.open_log(cluster.cut_leader_index);
     let Cluster { network, process, nodes, leader_index, cut_leader_index, .. } = &mut cluster;
     let last = network.lanes[&LANE].last().unwrap().metadata;
-    (network.generation, network.time) = (last.term, last.time);
+    (network.generation, network.time) = (last.term.to_generation(), last.time);
     let from = Address::for_node(nodes[*leader_index].id, LaneId::CUTS);
     for push in build_pushes(network, *process) {
         let node = &mut nodes[*cut_leader_index];
@@ -222,7 +222,7 @@ fn pushes_are_appended_in_the_order_of_their_heights() {
 #[test]
 fn push_of_another_generation_is_not_appended() {
     let count = count_appended_blocks(|network, process| {
-        network.generation -= 1;
+        network.generation.0 -= 1;
         vec![build_push(network, process, false)]
     });
     assert_eq!(count, 0, "appended blocks");
@@ -249,7 +249,7 @@ fn pushes_share_one_check_in_which_a_forged_one_affects_no_other() {
     let (log, sender) = (cluster.open_log(index), cluster.nodes[cluster.leader_index].id);
     let Cluster { network, process, nodes, .. } = &mut cluster;
     let last = network.lanes[&LANE].last().unwrap().metadata;
-    (network.generation, network.time) = (last.term, last.time);
+    (network.generation, network.time) = (last.term.to_generation(), last.time);
     for is_forged in [false, false, true] {
         let (from, push) =
             (Address::for_node(sender, LaneId::CUTS), build_push(network, *process, is_forged));

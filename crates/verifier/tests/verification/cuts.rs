@@ -56,7 +56,7 @@ fn list_altered_files(
     let other_lane = network.chain.prove_blocks(LaneId(0), 1..=1).certificate.cut.clone().unwrap();
     let last_cut = &network.chain.lanes[&LaneId::CUTS][1];
     let mut uncertified_cut = Block::clone(last_cut);
-    uncertified_cut.metadata.term += 1;
+    uncertified_cut.metadata.term.0 += 1;
     let uncertified_location = HashedBlock::new(uncertified_cut).locate_record(1);
     vec![
         (
@@ -67,7 +67,7 @@ fn list_altered_files(
         (
             "votes for a cut in another term",
             "did not sign",
-            alter_file(&|certificate, _| certificate.vote.term += 1),
+            alter_file(&|certificate, _| certificate.vote.term.0 += 1),
         ),
         ("votes for a cut without a cut path", "truncated", alter_file(&|_, cut| *cut = None)),
         (
@@ -121,7 +121,7 @@ fn build_conflicting_cuts() -> (Network, FraudProof) {
 
 fn build_generation_files() -> Files {
     let mut case = LostBlock::new();
-    case.generation = Generation::MIN_NUMBER;
+    case.generation = GenerationNumber::MIN;
     case.network.chain.append_cut();
     let replacement = case.prove_block(case.lost_header.metadata.height);
     let proofs = [replacement.clone()];
@@ -130,17 +130,20 @@ fn build_generation_files() -> Files {
         case.network.encode_proof(Proof::Fraud(Box::new(proof)))
     };
     let valid = encode_accusation(&replacement.header);
-    let replace_generation = |generation: u64| {
+    let replace_generation = |generation: GenerationNumber| {
         let premise = encode(&(BlockId::new(&replacement.header), case.generation));
         let start = valid.windows(premise.len()).position(|bytes| bytes == premise).unwrap();
         let end = start + premise.len();
-        [&valid[..end - 8], &generation.to_le_bytes(), &valid[end..]].concat()
+        [&valid[..end - 8], &generation.0.to_le_bytes(), &valid[end..]].concat()
     };
     let files = [
         ("false delivery whose premise names a generation", valid.clone()),
         ("refused: premise that a rollback voided", encode_accusation(&case.lost_header)),
-        ("refused: changed generation", replace_generation(case.generation + 1)),
-        ("refused: generation 0", replace_generation(0)),
+        (
+            "refused: changed generation",
+            replace_generation(GenerationNumber(case.generation.0 + 1)),
+        ),
+        ("refused: generation 0", replace_generation(GenerationNumber(0))),
     ];
     files.map(|(name, file)| (name.to_owned(), file)).into()
 }
@@ -174,7 +177,8 @@ pub fn build_partially_replicated_file() -> (Genesis, Vec<u8>) {
     let metadata =
         BlockMetadata { lane: LaneId::CUTS, height: 1, ..assignment.proof.header.metadata };
     let cut = HashedBlock::new(Block { metadata, records: vec![Record::Head(head)] });
-    let vote = Vote { lane: LaneId::CUTS, term: 1, height: 1, root: cut.hash(), membership: 0 };
+    let vote =
+        Vote { lane: LaneId::CUTS, term: Term(1), height: 1, root: cut.hash(), membership: 0 };
     let sign_vote =
         |id: &NodeId| (*id, network.chain.get_identity(*id).sign(vote.compute_digest()));
     let signatures = network.registry().get_replicas(LaneId(0)).iter().map(sign_vote).collect();

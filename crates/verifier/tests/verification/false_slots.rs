@@ -102,7 +102,8 @@ fn build_premise_files() -> Files {
     let (process, value) = (delivery.source, Message::Delivery(delivery));
     let attest_delivery = |header| {
         let identity = network.chain.get_identity(network.get_committee(process)[0]);
-        let premise = Some(Premise { block: BlockId::new(header), generation: 0 });
+        let premise =
+            Some(Premise { block: BlockId::new(header), generation: GenerationNumber(0) });
         let attestation =
             Attested::sign_with_premise(&identity, premise, vec![()], &[value.compute_leaf()]);
         ComputeStatement::Message(Cosigned {

@@ -17,7 +17,7 @@ pub struct LostBlock {
     message: Message,
     pub lost_header: BlockHeader,
     /// The generation that the premises name.
-    pub generation: u64,
+    pub generation: GenerationNumber,
 }
 
 impl LostBlock {
@@ -28,7 +28,7 @@ impl LostBlock {
         let lane = fork.registry().get_lane(process.shard());
         let lost_header = fork.chain.lanes[&lane].last().unwrap().header().clone();
         let message = Message::Delivery(fork.outbox[0].clone());
-        Self { network, process, message, lost_header, generation: 0 }
+        Self { network, process, message, lost_header, generation: GenerationNumber(0) }
     }
 
     /// Proves the certified block at `height` in the lane of the lost one.

@@ -74,7 +74,8 @@ fn build_value_vectors(network: &mut Network, process: ProcessId) -> Vec<Value> 
 fn build_attestation_vectors(network: &Network, message: &Message) -> Vec<Value> {
     let identity = network.chain.get_identity(network.get_committee(message.target())[0]);
     let block = BlockId::new(network.chain.lanes[&LaneId(0)][1].header());
-    let premises = [0, Generation::MIN_NUMBER].map(|generation| Premise { block, generation });
+    let premises = [0, GenerationNumber::MIN.0]
+        .map(|generation| Premise { block, generation: GenerationNumber(generation) });
     let leaves = [message.compute_leaf()];
     let sign_version_1 =
         |premise| Attested::sign_with_premise(&identity, premise, vec![message.clone()], &leaves);

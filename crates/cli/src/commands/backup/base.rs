@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::anyhow;
 use veract_config::format_lane;
 use veract_log_store::{LaneLog, StoreImage};
-use veract_protocol::{Hash, Height, LaneId, Registry, get_term_epoch};
+use veract_protocol::{Hash, Height, LaneId, Registry, Term, get_term_epoch};
 use veract_storage::{LanePrefix, Prefix};
 
 use super::{list_all_lanes, open_backup};
@@ -15,7 +15,7 @@ use crate::failure::{Classify, CommandResult, Failure};
 pub(super) struct BaseEnd {
     lane: LaneId,
     /// The term and height of the last block that counts. A block of a later term may replace uncommitted ones.
-    position: (Option<u64>, Height),
+    position: (Option<Term>, Height),
     committed_height: Height,
     committed_root: Hash,
 }
@@ -47,7 +47,7 @@ impl BaseEnd {
         {
             return Ok(());
         }
-        let get_epoch = |(term, _): (Option<u64>, Height)| term.map(get_term_epoch);
+        let get_epoch = |(term, _): (Option<Term>, Height)| term.map(get_term_epoch);
         let remedy = match get_epoch(get_position(&log)) > get_epoch(self.position) {
             true => {
                 "A restore or an accepted loss has left them out of the network, so the base may \
@@ -63,6 +63,6 @@ impl BaseEnd {
     }
 }
 
-fn get_position(log: &LaneLog) -> (Option<u64>, Height) {
+fn get_position(log: &LaneLog) -> (Option<Term>, Height) {
     (log.get_term(log.get_last_height()), log.get_last_height())
 }

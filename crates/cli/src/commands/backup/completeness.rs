@@ -10,7 +10,7 @@ use veract_client::Client;
 use veract_cluster::fetch_local_report;
 use veract_config::{BackupRecord, NodeConfig, format_lane, read_key_file};
 use veract_log_store::{DAMAGE_MARKER_NAME, Disk, StoreImage};
-use veract_protocol::{HashedBlock, Height, LaneId, NodeStatus, Record, Registry};
+use veract_protocol::{HashedBlock, Height, LaneId, NodeStatus, Record, Registry, Term};
 use veract_storage::{LanePrefix, Prefix};
 
 use super::former_lanes::list_unreplicated_lanes;
@@ -151,7 +151,7 @@ impl Requirements {
     fn check_positions(
         &self,
         image: &StoreImage,
-        positions: &BTreeMap<LaneId, (u64, Height)>,
+        positions: &BTreeMap<LaneId, (Term, Height)>,
     ) -> CommandResult {
         let shortened = positions.iter().find(|(lane, position)| {
             self.lanes.contains(lane)

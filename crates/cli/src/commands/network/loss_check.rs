@@ -13,7 +13,7 @@ use veract_client::get_wall_time;
 use veract_cluster::fetch_reports;
 use veract_config::{BackupRecord, NodeReport, format_lane};
 use veract_protocol::{
-    Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, SECOND, get_term_epoch,
+    Height, LaneId, NodeId, NodeRole, RecoveryEpoch, Registry, SECOND, Term, get_term_epoch,
 };
 use veract_state_machine::ReplicaCondition;
 
@@ -34,7 +34,7 @@ pub(super) struct LossCheck<'a> {
     /// Present if that node was restored, and has not caught up since.
     backup: Option<&'a BackupRecord>,
     /// The term and height that each log of that node has reached, also on an earlier disk.
-    positions: BTreeMap<LaneId, (u64, Height)>,
+    positions: BTreeMap<LaneId, (Term, Height)>,
     peer_reports: OnceCell<Vec<NodeReport>>,
 }
 

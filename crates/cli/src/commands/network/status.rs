@@ -11,7 +11,7 @@ use veract_health::{
     Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan, is_version_mismatch,
 };
 use veract_protocol::{
-    Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion,
+    Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion, Term,
 };
 use veract_state_machine::LATENCY_BUCKET_BOUNDS;
 use veract_state_machine::ReplicaCondition;
@@ -51,7 +51,7 @@ struct LaneSummary {
     lane: String,
     site: Option<String>,
     leader: Option<String>,
-    term: u64,
+    term: Term,
     height: Height,
     replica_count: usize,
     ready_replica_count: usize,
@@ -250,7 +250,7 @@ fn summarize_lane(
         lane: format_lane(lane),
         site: super::set_site::get_lane_site_name(registry, lane),
         leader: leader.map(|node| node.name.clone()),
-        term: get_maximum(|replica| replica.term),
+        term: Term(get_maximum(|replica| replica.term.0)),
         height: get_maximum(|replica| replica.certified_height),
         replica_count: replica_ids.len(),
         ready_replica_count: ready.iter().filter(|(node, _)| has_objects(node)).count(),

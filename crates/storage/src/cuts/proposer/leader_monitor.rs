@@ -1,7 +1,7 @@
 //! What the cut leader knows about one lane's leader in the current generation.
 
 use veract_packets::{InstructionId, LeaderReport};
-use veract_protocol::{Height, LaneHead, LeaderInstance, SECOND};
+use veract_protocol::{Height, LaneHead, LeaderInstance, SECOND, Term};
 use veract_replication::{
     TransferRate,
     timing::{HEARTBEAT_INTERVAL, RECONNECTION_TIMEOUT},
@@ -95,7 +95,7 @@ impl LeaderMonitor {
         &mut self,
         now: Instant,
         uptime: Uptime,
-        term: u64,
+        term: Term,
         report: &LeaderReport,
     ) -> u64 {
         self.is_disconnected = false;

@@ -15,7 +15,7 @@ use std::{
 use veract_packets::CutPacket;
 use veract_protocol::{
     Block, Bytes, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Record, Result, SECOND,
-    extend_closed_heights,
+    Term, extend_closed_heights,
 };
 use veract_replication::Replica;
 use veract_state_machine::Instant;
@@ -49,7 +49,7 @@ struct LaneBacklog {
 }
 
 pub struct Proposer {
-    term: u64,
+    term: Term,
     supervisor: Supervisor,
     /// Indexed by lane; empty before the first cut.
     backlogs: Vec<LaneBacklog>,
@@ -65,7 +65,7 @@ pub struct Proposer {
 impl Proposer {
     pub fn new(
         context: &Context,
-        term: u64,
+        term: Term,
         log: &CutLog,
         disconnected: &BTreeSet<NodeId>,
     ) -> Self {
@@ -85,7 +85,7 @@ impl Proposer {
         }
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.term
     }
 
@@ -212,15 +212,15 @@ impl Proposer {
         base_heights: &[Height],
         NextGeneration { leaders, is_rollback }: NextGeneration,
     ) -> Result<Cut> {
-        let number = Generation::compute_next_number(self.supervisor.generation, self.term);
+        let number = self.supervisor.generation.compute_next(self.term);
         let nodes = Vec::from_iter(leaders.iter().map(|leader| leader.node.0));
         let has_uncut_blocks =
             |(lane, height): (&FollowedLane, &Height)| lane.last_height() > *height;
         if is_rollback || lanes.iter().zip(base_heights).any(has_uncut_blocks) {
-            tracing::info!(generation = number, leaders = ?nodes, "starting a generation");
+            tracing::info!(generation = number.0, leaders = ?nodes, "starting a generation");
             context.count("storage_generations", 1);
         } else {
-            tracing::info!(generation = number, leaders = ?nodes, "appointing lane leaders");
+            tracing::info!(generation = number.0, leaders = ?nodes, "appointing lane leaders");
             context.count("storage_planned_generations", 1);
         }
         let times = lanes.iter().map(|lane| lane.committed().time);
@@ -247,7 +247,7 @@ impl Proposer {
                 2 * (holder_count + 2) > replica.replicas().len()
                     || backlog.blocked_since.is_some_and(|since| now >= since + HOLDING_TIMEOUT)
             };
-            if lane.metadata().term != self.supervisor.generation {
+            if lane.metadata().term != self.supervisor.generation.to_term() {
                 limits[index] = closed_height;
             } else if let Some(height) = lane
                 .large_block_heights()

@@ -6,7 +6,9 @@
 use std::collections::BTreeSet;
 
 use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
-use veract_protocol::{Cut, Generation, Height, LaneHead, LaneId, LeaderInstance, NodeId};
+use veract_protocol::{
+    Cut, GenerationNumber, Height, LaneHead, LaneId, LeaderInstance, NodeId, Term,
+};
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Address, Instant};
 
@@ -37,9 +39,9 @@ struct PlannedMove {
 }
 
 pub struct Supervisor {
-    term: u64,
+    term: Term,
     /// 0 before the first cut.
-    pub generation: u64,
+    pub generation: GenerationNumber,
     /// The height of the generation's first cut, if that is of this term.
     start_height: Height,
     /// Advances only while a majority answers, so that no lane leader is blamed for this node's links.
@@ -56,10 +58,10 @@ pub struct Supervisor {
 
 impl Supervisor {
     /// Continues the generation of the `last` cut.
-    pub fn new(now: Instant, term: u64, lane_count: usize, last: Option<&Cut>) -> Self {
+    pub fn new(now: Instant, term: Term, lane_count: usize, last: Option<&Cut>) -> Self {
         let mut supervisor = Self {
             term,
-            generation: 0,
+            generation: GenerationNumber(0),
             start_height: 0,
             uptime: 0,
             last_tick: now,
@@ -72,7 +74,7 @@ impl Supervisor {
         if let Some(cut) = last {
             supervisor.begin_generation(now, cut, 0);
             supervisor.await_first_reports(now, TERM_TIMEOUT);
-            supervisor.is_rollback_due = Generation::precedes_recovery(cut.generation.number, term);
+            supervisor.is_rollback_due = cut.generation.number.precedes_recovery(term);
         }
         supervisor
     }
