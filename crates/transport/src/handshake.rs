@@ -245,6 +245,6 @@ mod tests {
     #[test]
     fn hello_of_another_version_names_both_versions() {
         let error = Hello::parse(&[9, 0, 1, 2, 3], NetworkId([0; 32])).unwrap_err();
-        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 5");
+        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 6");
     }
 }

@@ -251,6 +251,7 @@ mod tests {
     use serde_json::json;
     use veract_protocol::Parameters;
     use veract_protocol::testing::build_genesis;
+    use veract_state_machine::LaneCondition;
 
     use super::*;
 
@@ -270,7 +271,7 @@ mod tests {
         replicas: impl IntoIterator<Item = (LaneId, Option<ReplicaCondition>)>,
     ) -> LossCheck<'_> {
         let lanes = Vec::from_iter(replicas.into_iter().map(|(lane, replica)| {
-            let condition = json!({ "replica": replica, "violations": [] });
+            let condition = LaneCondition { replica, ..LaneCondition::default() };
             json!({ "lane": lane, "condition": condition, "gauges": {}, "counters": {} })
         }));
         let report = json!({
