@@ -9,7 +9,20 @@ A test ran 29 small processes with and without an upgrade to the same source. In
 | Fields were matched by name. | Of a base's and a subclass's `#balance`, one became 0. | Both are numbered, and kept. |
 | The instance's extensibility and prototype were not exported. | `Object.freeze(this)` | The first is kept, and a change of the second fails. |
 
-Two remain: the instance's fields take the new class's order, and changes to built-in objects are not detected. Those create their properties lazily, so a fingerprint would have to create all of them in every module.
+The instance's fields still take the new class's order.
+
+## Built-in objects
+
+`Math.total = 5` was undone without an error. Built-in objects create their properties lazily, so a fingerprint has to create all of them in every module, and the first fix left them out for that cost.
+Each is now a variable like any other. Freezing them was not built: it needs the same traversal, and makes an assignment such as `error.name = "X"` throw.
+
+| Three builds of `evaluate.js`, on a loaded machine | Without | With |
+| --- | --- | --- |
+| Build, ms | 111, 109, 109 | 133, 141, 135 |
+| Module, kB | 1,105 | 1,219 |
+| Fuel of an upgrade: empty; 100,000 entries, in millions | 8; 2,436 | 24; 2,451 |
+
+Treating them as constants that a field can refer to cost another 70 million for those entries, because each object is looked up among the constants. They are not.
 
 ## Detecting changes
 
@@ -23,6 +36,10 @@ The build of the example auction went from 173 to 201 ms (one run each, on a loa
 
 A handler started two requests, and awaited each in a `try`. If the second failed first, its promise had no handler yet, so the reply's slot was rolled back and that `await` stayed pending:
 a balance of 10 ended at 9. A request's promise now never counts as an unhandled rejection. The failure remains visible in the target's slot.
+
+That missed an `async` function around the request, whose own promise was the unhandled one. Exempting errors of the class `RequestError` would miss a function that throws another. Exempting all while any handler
+awaits would make a slot's outcome depend on unrelated messages. So each request names the call of its handler, and a reply's slot keeps its rejected promises while that call is unfinished.
+The cost is that such an error is not reported if nothing ever awaits its promise.
 
 ## Altered values
 

@@ -3,7 +3,14 @@
 import "./globals.js";
 import { Context, Sender } from "./context.js";
 import { host } from "./host.js";
-import { dispatchReply, dispatchTimer, getHandler, pendingRequests } from "./replies.js";
+import {
+  clearCurrentHandler,
+  getCurrentHandler,
+  dispatchReply,
+  dispatchTimer,
+  getHandler,
+  pendingRequests,
+} from "./replies.js";
 import { describeInterface } from "./schema.js";
 import { exportState, migrateState, recordInitialState } from "./upgrade.js";
 import * as program from "veract:entry";
@@ -25,8 +32,15 @@ if (Process.interface) host.writeOutput(describeInterface(Process.interface));
 let awaitingHandlerCount = 0;
 
 async function trackHandler(promise) {
+  const handler = getCurrentHandler();
+  handler.isAwaiting = true;
   awaitingHandlerCount++;
-  await promise;
+  try {
+    await promise;
+  } finally {
+    host.keepRejections(false);
+  }
+  handler.isAwaiting = false;
   awaitingHandlerCount--;
 }
 
@@ -64,6 +78,7 @@ RETAINED_SHAPES[1].kind = "";
 RETAINED_SHAPES.push(new Context(new Sender("", "")));
 
 host.register((kind, payload, senderKind, senderId) => {
+  clearCurrentHandler();
   const result = HANDLERS[kind](
     new Context(new Sender(SENDER_KINDS[senderKind], senderId)),
     payload,

@@ -33,9 +33,17 @@ const FAILURES = [
   "retired",
 ];
 
-/** The `promise`, `resolve`, `reject` and `slot` of each awaited request, by id. */
+/** The `promise`, `resolve`, `reject`, `slot` and `handler` of each awaited request, by id. */
 export const pendingRequests = new Map();
 let lastRequestId = 0;
+/** The call of a handler that this slot starts or continues. It exists only once it is needed. */
+let currentHandler;
+
+export const getCurrentHandler = () => (currentHandler ??= { isAwaiting: false });
+
+export function clearCurrentHandler() {
+  currentHandler &&= undefined;
+}
 
 export class RequestError extends Error {
   constructor(failure, output) {
@@ -101,23 +109,28 @@ export function awaitReply(options, sendMessage) {
   const id = (lastRequestId = Math.max(lastRequestId + 1, slot * REQUEST_IDS_PER_SLOT));
   requestReply(false, attachmentBytes, deadlineUs, id);
   const { promise, resolve, reject } = Promise.withResolvers();
-  pendingRequests.set(id, { promise, resolve, reject, slot });
+  pendingRequests.set(id, { promise, resolve, reject, slot, handler: getCurrentHandler() });
   return promise;
 }
 
-/** Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment. */
+/**
+ * Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment.
+ *
+ * This slot then continues the request's handler. Until that finishes, it may still await a promise
+ * that fails now. A rollback would discard the reply, and leave that `await` pending for ever.
+ */
 function takeRequest(tag, bytes) {
   if (!(tag & AWAITED_FLAG)) return { attachment: bytes.slice() };
   const id = parseInt(bytes.subarray(0, REQUEST_ID_BYTES).toHex(), 16);
   const request = pendingRequests.get(id);
-  pendingRequests.delete(id);
+  if (pendingRequests.delete(id)) {
+    currentHandler = request.handler;
+    host.keepRejections(currentHandler.isAwaiting);
+  }
   return { request, attachment: bytes.slice(REQUEST_ID_BYTES) };
 }
 
-/**
- * A handler may await the promise only after another request. As an unhandled rejection, it would roll
- * this slot back, and leave that `await` pending for ever.
- */
+/** A request's failure is no unhandled rejection, even after its handler: a later one may await it. */
 function rejectRequest({ promise, reject }, error) {
   promise.catch(() => {});
   reject(error);

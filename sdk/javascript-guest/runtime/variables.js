@@ -1,4 +1,5 @@
-// The state outside the instance's fields: top-level variables, static fields, globals and closures.
+// The state outside the instance's fields: top-level variables, static fields, globals, built-in
+// objects and closures.
 //
 // An upgrade runs the new top-level code, so it must detect each change to this state. A field can also
 // refer to an object of it, a constant. That reference moves to the new code's equal object.
@@ -25,7 +26,33 @@ export function listDeclarations() {
   return declarations;
 }
 
-/** Returns the `variables` by name, and the `owners`: the functions whose static fields are among them. */
+/** The prototypes that no global refers to. */
+const HIDDEN_PROTOTYPES = [
+  [].values(),
+  [].values().map(String),
+  Iterator.from({ next() {} }),
+  new Map().keys(),
+  new Set().keys(),
+  ""[Symbol.iterator](),
+  "".matchAll(/./g),
+  Uint8Array,
+  async function () {},
+  function* () {},
+  async function* () {},
+].map(Object.getPrototypeOf);
+
+/** Returns the name and value of each built-in object. A handler can change those like any other. */
+function listBuiltins() {
+  const globals = listFields(globalThis).filter(
+    ({ value, flags }) => !(flags & ENUMERABLE_FLAG) && value !== globalThis,
+  );
+  return [
+    ...globals.map(({ name, value }) => [`globalThis.${name}`, value]),
+    ["built-in prototypes", HIDDEN_PROTOTYPES],
+  ];
+}
+
+/** Returns the `variables` by name, the `builtins` among them, and the `owners`: the functions whose static fields are among them. */
 function listVariables() {
   const [variables, owners] = [listDeclarations(), new Set()];
   for (const [owner, object] of [...variables, ["globalThis", globalThis]]) {
@@ -35,7 +62,8 @@ function listVariables() {
       if (flags & (ENUMERABLE_FLAG | PRIVATE_FLAG)) variables.set(`${owner}.${name}`, value);
     }
   }
-  return { variables: new Map([...variables, ...codeFields]), owners };
+  const builtins = new Map(listBuiltins());
+  return { variables: new Map([...variables, ...codeFields, ...builtins]), owners, builtins };
 }
 
 const computeFingerprint = ({ groups, owner }) =>
@@ -54,12 +82,12 @@ export function recordVariables(process, code) {
   }
 }
 
-/** Returns the name and value of each variable in `changed`, and the names whose objects are `intact`. */
+/** Returns the name and value of each variable in `changed`, and the program's names whose objects are `intact`. */
 export function compareVariables() {
-  const [{ variables }, changed, intact] = [listVariables(), [], []];
+  const [{ variables, builtins }, changed, intact] = [listVariables(), [], []];
   for (const [name, initial] of initialVariables) {
     const isIntact = computeFingerprint(initial) === initial.fingerprint;
-    if (isIntact) intact.push(name);
+    if (isIntact && !builtins.has(name)) intact.push(name);
     if (!isIntact || !Object.is(variables.get(name), initial.value))
       changed.push([name, variables.get(name)]);
   }

@@ -1,7 +1,3 @@
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
 mod building;
 mod code_sharing;
 mod large_states;

@@ -123,7 +123,17 @@ fn private_fields_of_one_name_and_a_sealed_instance_are_kept() {
 #[test]
 fn change_to_a_builtin_object_fails_the_upgrade() {
     let mut fixture = Fixture::new();
-    let process = fixture.spawn("Math.total = 5");
-    let result = fixture.upgrade(process, fixture.module, "");
-    expect_failure!(assert!(result.is_err()));
+    for (code, name) in [
+        ("Math.total = 5", "globalThis.Math"),
+        ("Math.max = Math.min", "globalThis.Math"),
+        ("Array.prototype.map.total = 5", "globalThis.Array"),
+        ("delete globalThis.escape", "globalThis.escape"),
+        ("Object.getPrototypeOf(new Set().keys()).total = 5", "built-in prototypes"),
+    ] {
+        let process = fixture.spawn(code);
+        let error = fixture.upgrade(process, fixture.module, "").unwrap_err();
+        assert!(error.contains(&format!("{name} has changed")), "{code}: {error}");
+        let migration = format!("previous.take('{name}'), 1");
+        assert_eq!(fixture.upgrade(process, fixture.module, &migration), Ok("1".to_owned()));
+    }
 }

@@ -4,8 +4,7 @@ use veract_harness::Scenario;
 
 use crate::support::{build_file, get_sdk_directory};
 
-/// Returns the description of the step that failed.
-fn find_failure(name: &str) -> Option<String> {
+fn run_scenario(name: &str) {
     let directory = get_sdk_directory().join("tests");
     let scenario = Scenario::parse(&std::fs::read(directory.join(name)).unwrap()).unwrap();
     let modules = scenario
@@ -14,12 +13,7 @@ fn find_failure(name: &str) -> Option<String> {
         .map(|(name, path)| (name.clone(), build_file(&format!("tests/{path}")).into()));
     let steps = scenario.run_steps(&modules.collect()).unwrap();
     let last = steps.last().unwrap();
-    let failure = last.failure.as_ref()?;
-    Some(format!("step {}: {}: {failure}", steps.len(), last.description))
-}
-
-fn run_scenario(name: &str) {
-    assert_eq!(find_failure(name), None);
+    assert_eq!(last.failure, None, "step {}: {}", steps.len(), last.description);
 }
 
 #[test]
@@ -49,7 +43,7 @@ fn failure_that_arrives_before_its_await_is_kept() {
 
 #[test]
 fn failure_of_an_async_function_that_arrives_before_its_await_is_kept() {
-    expect_failure!(assert_eq!(find_failure("unordered-async-calls.toml"), None));
+    run_scenario("unordered-async-calls.toml");
 }
 
 #[test]

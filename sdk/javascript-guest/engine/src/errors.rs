@@ -8,11 +8,20 @@ use core::ptr::null_mut;
 
 use rquickjs_sys::*;
 
+use crate::host::NativeFunction;
 use crate::internals::abort_with_text;
 use crate::value::{Global, Result, Value, get_context};
 
 /// The rejected promises without a handler, each with its reason.
 static REJECTIONS: Global<Vec<(Value, Value)>> = Global::new(Vec::new());
+
+/// Whether this call's rejected promises keep their errors for a later `await`, instead of aborting it.
+static KEEPS_REJECTIONS: Global<bool> = Global::new(false);
+
+pub const FUNCTIONS: &[NativeFunction] = &[(c"keepRejections", 1, |arguments| {
+    KEEPS_REJECTIONS.with(|keeps_rejections| *keeps_rejections = arguments[0].is_true());
+    Ok(Value::UNDEFINED)
+})];
 
 pub unsafe extern "C" fn track_rejection(
     _: *mut JSContext,
@@ -67,7 +76,10 @@ pub fn finish_call(result: Result) {
     if status < 0 {
         abort_with_error(&Value::take_exception());
     }
-    if let Some((_, reason)) = REJECTIONS.with(core::mem::take).first() {
+    let keeps_rejections = KEEPS_REJECTIONS.with(core::mem::take);
+    if let Some((_, reason)) = REJECTIONS.with(core::mem::take).first()
+        && !keeps_rejections
+    {
         abort_with_error(reason);
     }
 }

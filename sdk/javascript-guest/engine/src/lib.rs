@@ -35,7 +35,8 @@ const STACK_RESERVE_BYTES: usize = 16 << 10;
 /// Undefined during the build.
 static DISPATCH: Global<Value> = Global::new(Value::UNDEFINED);
 
-const FUNCTION_GROUPS: [&[NativeFunction]; 6] = [
+const FUNCTION_GROUPS: [&[NativeFunction]; 7] = [
+    errors::FUNCTIONS,
     host::FUNCTIONS,
     stream::FUNCTIONS,
     graph::FUNCTIONS,
