@@ -63,4 +63,13 @@ The target was a p99 within 1.5 times that of Rust at 20,000 messages/s, and it 
 
 Three other TypeScript runs with the hot auction had a p99 of 6.7 to 12.6 s, and the best one 335 ms. Without it, one pair had 333 ms against 68 ms, so that auction is not the only cause.
 A compute unit's two lane threads had 91% of its samples, and got at most 63% of a core each. Guest code had 37% of the samples, and copying and comparing memory 13%: a process has about 20 chunks to load, and
-reference counts mark many more as written. Not tried: an idle machine, a native dispatch without the `Context` and `Sender` constructors, and packing a chunk as its difference from the image.
+reference counts mark many more as written. Not tried: a native dispatch without the `Context` and `Sender` constructors, and packing a chunk as its difference from the image.
+
+A release build of `eb29c8f8` on an idle machine also missed it, in three alternating pairs of 20 s:
+
+| | p50, ms | p99, ms | CPU per message, µs |
+| --- | --- | --- | --- |
+| Rust | 29, 27, 26 | 39, 34, 34 | 760, 727, 703 |
+| TypeScript | 36, 55, 41 | 86, 388, 250 | 942, 930, 907 |
+
+The first two scripts on a fresh cluster took 457 to 537 ms there, and the next two 242 to 284 ms.
