@@ -37,8 +37,9 @@ The build of the example auction went from 173 to 201 ms (one run each, on a loa
 A handler started two requests, and awaited each in a `try`. If the second failed first, its promise had no handler yet, so the reply's slot was rolled back and that `await` stayed pending:
 a balance of 10 ended at 9. A request's promise now never counts as an unhandled rejection. The failure remains visible in the target's slot.
 
-That missed an `async` function around the request, whose own promise was the unhandled one. Exempting errors of the class `RequestError` would miss a function that throws another. Exempting all while any handler
-awaits would make a slot's outcome depend on unrelated messages. So each request names the call of its handler, and a reply's slot keeps its rejected promises while that call is unfinished.
+That missed an `async` function around the request, whose own promise was the unhandled one. Exempting errors of the class `RequestError` would miss a function that throws another. 
+The next fix let each request name the call of its handler, so that a slot's outcome would not depend on unrelated messages. An independent test lost a reply again: a handler that waits for a lock continues in another's slot,
+and QuickJS has no hook that carries a context across an `await`. So a reply's slot now keeps its rejected promises while any handler is unfinished, unless a handler itself throws.
 The cost is that such an error is not reported if nothing ever awaits its promise.
 
 ## Altered values

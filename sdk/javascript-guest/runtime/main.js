@@ -4,8 +4,8 @@ import "./globals.js";
 import { Context, Sender } from "./context.js";
 import { host } from "./host.js";
 import {
-  clearCurrentHandler,
-  getCurrentHandler,
+  awaitingHandlerCount,
+  trackHandler,
   dispatchReply,
   dispatchTimer,
   getHandler,
@@ -28,21 +28,6 @@ if (Process.length > 0)
 const process = new Process();
 recordInitialState(process);
 if (Process.interface) host.writeOutput(describeInterface(Process.interface));
-
-let awaitingHandlerCount = 0;
-
-async function trackHandler(promise) {
-  const handler = getCurrentHandler();
-  handler.isAwaiting = true;
-  awaitingHandlerCount++;
-  try {
-    await promise;
-  } finally {
-    host.keepRejections(false);
-  }
-  handler.isAwaiting = false;
-  awaitingHandlerCount--;
-}
 
 function runQuery(context, payload) {
   // The query's effects are discarded, so its own requests are the only pending ones.
@@ -78,7 +63,6 @@ RETAINED_SHAPES[1].kind = "";
 RETAINED_SHAPES.push(new Context(new Sender("", "")));
 
 host.register((kind, payload, senderKind, senderId) => {
-  clearCurrentHandler();
   const result = HANDLERS[kind](
     new Context(new Sender(SENDER_KINDS[senderKind], senderId)),
     payload,

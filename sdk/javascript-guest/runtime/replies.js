@@ -33,16 +33,21 @@ const FAILURES = [
   "retired",
 ];
 
-/** The `promise`, `resolve`, `reject`, `slot` and `handler` of each awaited request, by id. */
+/** The `promise`, `resolve`, `reject` and `slot` of each awaited request, by id. */
 export const pendingRequests = new Map();
 let lastRequestId = 0;
-/** The call of a handler that this slot starts or continues. It exists only once it is needed. */
-let currentHandler;
+export let awaitingHandlerCount = 0;
 
-export const getCurrentHandler = () => (currentHandler ??= { isAwaiting: false });
-
-export function clearCurrentHandler() {
-  currentHandler &&= undefined;
+/** Counts a handler until its `promise` is fulfilled. Its own error always rolls the slot back. */
+export async function trackHandler(promise) {
+  awaitingHandlerCount++;
+  try {
+    await promise;
+  } catch (error) {
+    host.keepRejections(false);
+    throw error;
+  }
+  if (--awaitingHandlerCount === 0) host.keepRejections(false);
 }
 
 export class RequestError extends Error {
@@ -109,28 +114,25 @@ export function awaitReply(options, sendMessage) {
   const id = (lastRequestId = Math.max(lastRequestId + 1, slot * REQUEST_IDS_PER_SLOT));
   requestReply(false, attachmentBytes, deadlineUs, id);
   const { promise, resolve, reject } = Promise.withResolvers();
-  pendingRequests.set(id, { promise, resolve, reject, slot, handler: getCurrentHandler() });
+  pendingRequests.set(id, { promise, resolve, reject, slot });
   return promise;
 }
 
 /**
  * Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment.
  *
- * This slot then continues the request's handler. Until that finishes, it may still await a promise
- * that fails now. A rollback would discard the reply, and leave that `await` pending for ever.
+ * Any unfinished handler may still await a promise that fails in this slot. A rollback would discard
+ * the reply, and leave that `await` pending for ever.
  */
 function takeRequest(tag, bytes) {
   if (!(tag & AWAITED_FLAG)) return { attachment: bytes.slice() };
   const id = parseInt(bytes.subarray(0, REQUEST_ID_BYTES).toHex(), 16);
   const request = pendingRequests.get(id);
-  if (pendingRequests.delete(id)) {
-    currentHandler = request.handler;
-    host.keepRejections(currentHandler.isAwaiting);
-  }
+  if (pendingRequests.delete(id)) host.keepRejections(awaitingHandlerCount > 0);
   return { request, attachment: bytes.slice(REQUEST_ID_BYTES) };
 }
 
-/** A request's failure is no unhandled rejection, even after its handler: a later one may await it. */
+/** A request's failure is never an unhandled rejection: a later handler may await it. */
 function rejectRequest({ promise, reject }, error) {
   promise.catch(() => {});
   reject(error);

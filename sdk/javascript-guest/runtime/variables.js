@@ -4,8 +4,10 @@
 // An upgrade runs the new top-level code, so it must detect each change to this state. A field can also
 // refer to an object of it, a constant. That reference moves to the new code's equal object.
 
+import { Context, Sender } from "./context.js";
 import { ENUMERABLE_FLAG, listFields, PRIVATE_FLAG, writeGraph } from "./graph.js";
 import { host } from "./host.js";
+import * as sdk from "./index.js";
 
 /** By name: the `value` that the build left, two `groups` of the objects that it owns, and their `fingerprint`. */
 const initialVariables = new Map();
@@ -25,6 +27,9 @@ export function listDeclarations() {
   }
   return declarations;
 }
+
+// The first read creates this property, which would count as a change.
+void globalThis[Symbol.toStringTag];
 
 /** The prototypes that no global refers to. */
 const HIDDEN_PROTOTYPES = [
@@ -49,6 +54,13 @@ function listBuiltins() {
   return [
     ...globals.map(({ name, value }) => [`globalThis.${name}`, value]),
     ["built-in prototypes", HIDDEN_PROTOTYPES],
+    ["globalThis.__proto__", Object.getPrototypeOf(globalThis)],
+    ["Error.stackTraceLimit", Error.stackTraceLimit],
+    ["Error.prepareStackTrace", Error.prepareStackTrace],
+    ...Object.entries({ ...sdk, Context, Sender }).map(([name, value]) => [
+      `veract.${name}`,
+      value,
+    ]),
   ];
 }
 

@@ -127,6 +127,8 @@ fn change_to_a_builtin_object_fails_the_upgrade() {
         ("Math.total = 5", "globalThis.Math"),
         ("Math.max = Math.min", "globalThis.Math"),
         ("Array.prototype.map.total = 5", "globalThis.Array"),
+        ("Error.stackTraceLimit = 3", "Error.stackTraceLimit"),
+        ("Object.setPrototypeOf(globalThis, {})", "globalThis.__proto__"),
         ("delete globalThis.escape", "globalThis.escape"),
         ("Object.getPrototypeOf(new Set().keys()).total = 5", "built-in prototypes"),
     ] {
@@ -136,4 +138,11 @@ fn change_to_a_builtin_object_fails_the_upgrade() {
         let migration = format!("previous.take('{name}'), 1");
         assert_eq!(fixture.upgrade(process, fixture.module, &migration), Ok("1".to_owned()));
     }
+}
+
+#[test]
+fn read_of_a_lazy_property_is_no_change() {
+    let mut fixture = Fixture::new();
+    let process = fixture.spawn("Object.prototype.toString.call(globalThis)");
+    assert_eq!(fixture.upgrade(process, fixture.module, "1"), Ok("1".to_owned()));
 }
