@@ -131,6 +131,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             format_lanes(&unreplayable_lanes)
         )));
     }
+    if !arguments.allow_incomplete {
+        check_lost_blocks(&backups, &prefix)?;
+    }
     heights.extend(prefix.lanes.iter().map(|(lane, selected)| (*lane, selected.height)));
     heights.retain(|lane, _| arguments.allow_incomplete || !missing_lanes.contains(lane));
 
@@ -207,6 +210,25 @@ fn describe_orphans(orphans: &[AmbiguousOrphan], prefix: &Prefix) -> Failure {
          out that block and all that follow from it. Give every node the same option",
         Vec::from_iter(orphans.iter().map(describe_orphan)).join("; ")
     ))
+}
+
+/// Fails if the selected copy of a lane has lost a block that another backup holds.
+fn check_lost_blocks(backups: &[Backup], prefix: &Prefix) -> CommandResult {
+    for (lane, selected) in &prefix.lanes {
+        for backup in backups.iter().filter(|backup| backup.record.get_height(*lane).is_some()) {
+            let other = backup.image.store().open_lane(*lane);
+            if let Some(height) = selected.log.find_recoverable_height(&other, selected.height) {
+                return Err(Failure::check_failed(anyhow!(
+                    "the latest copy of lane {} has lost block {height}, which the backup {} holds. \
+                     Run `veract backup --base` with that backup if it has the whole segment, or \
+                     leave out the later one. --allow-incomplete restores without such blocks",
+                    format_lane(*lane),
+                    backup.directory.display()
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Allows backups without `missing_lanes` only if those are other nodes' lanes, and have leaders.

@@ -48,6 +48,19 @@ impl LaneLog {
         first_height..=last_height
     }
 
+    /// Returns the first height up to `last_height` whose block is in an accepted loss of this log,
+    /// and readable in `other`.
+    pub fn find_recoverable_height(&self, other: &Self, last_height: Height) -> Option<Height> {
+        let last_height = last_height.min(other.get_last_height());
+        let is_readable = |log: &Self, height| !log.skip_lost_heights(height..=height).is_empty();
+        self.list_lost_ranges().into_iter().flatten().find(|&height| {
+            height <= last_height
+                && !is_readable(self, height)
+                && is_readable(other, height)
+                && self.get_term(height) == other.get_term(height)
+        })
+    }
+
     pub(super) fn find_salvaged_block(&self, height: Height) -> Option<Arc<IndexedBlock>> {
         let number = self.get_manifest().find_segment(height);
         let segments = self.0.damaged_segments.lock();
@@ -110,8 +123,11 @@ impl LaneLog {
         rows.filter(|row| range.contains(row)).collect()
     }
 
+    /// While a loss is not accepted, the file may have the only copy of that segment's blocks.
     pub(super) fn has_unsaved_salvage(&self) -> bool {
-        self.list_salvaged_blocks().len() != self.0.saved_salvage_count.load(Ordering::Relaxed)
+        self.count_lost_segments() == 0
+            && self.list_salvaged_blocks().len()
+                != self.0.saved_salvage_count.load(Ordering::Relaxed)
     }
 
     pub(super) fn save_salvage(&self) -> Result<()> {
@@ -131,9 +147,7 @@ impl LaneLog {
         self.0.saved_salvage_count.store(blocks.len(), Ordering::Relaxed);
         for bytes in blocks {
             let block = HashedBlock::decode(bytes).map_err(create_damage_error)?;
-            if self.is_block_lost(block.height())
-                && self.get_term(block.height()) == Some(block.metadata.term)
-            {
+            if self.get_term(block.height()) == Some(block.metadata.term) {
                 self.add_replacement(&block)?;
             }
         }

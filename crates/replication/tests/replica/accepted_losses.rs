@@ -100,6 +100,23 @@ fn returning_disk_keeps_the_only_copy_of_blocks_that_its_peers_have_lost() {
         let log = &cluster.get_process(index).log;
         assert_eq!(list_readable_heights(log, lost_height), Vec::from_iter(1..=old_height));
     }
+
+    // They also keep them while the loss awaits a second acceptance.
+    cluster.run_maintenance();
+    for index in 0..4 {
+        cluster.kill_node(index);
+        let name = format!("lane-{}/accepted-losses", cluster.lane);
+        cluster.nodes[index].disk.remove_file(&name).unwrap();
+    }
+    cluster.restart_with_empty_disk(4);
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.run_maintenance();
+    (0..4).for_each(|index| cluster.kill_node(index));
+    (0..4).for_each(|index| cluster.start_node(index));
+    cluster.run_for(10 * SECOND);
+    accept_data_loss(&mut cluster);
+    let log = &cluster.get_process(0).log;
+    assert_eq!(list_readable_heights(log, lost_height), Vec::from_iter(1..=old_height));
 }
 
 /// The blocks of an incomplete segment stay in memory, so a rotation among all would hold the whole volume.
