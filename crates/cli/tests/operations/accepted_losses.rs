@@ -74,9 +74,12 @@ fn backup_and_restore_report_the_heights_of_an_accepted_loss() {
     run_json(path, "cluster down --dir .");
     let arguments = format!("restore monday tuesday {config}");
     assert_failure(path, &arguments, 1, "which the backup monday holds");
-    let arguments = format!("{arguments} --allow-incomplete");
-    fs::remove_dir_all(path.join("data/storage-0")).unwrap();
-    assert_eq!(run_json(path, &arguments)["lost_heights"], backup["lost_heights"]);
+    let incomplete_arguments = format!("{arguments} --allow-incomplete");
+    let arguments = format!("restore tuesday {config}");
+    for arguments in [&incomplete_arguments, &arguments] {
+        fs::remove_dir_all(path.join("data/storage-0")).unwrap();
+        assert_eq!(run_json(path, arguments)["lost_heights"], backup["lost_heights"]);
+    }
     fs::remove_dir_all(path.join("data/storage-0")).unwrap();
     let text = String::from_utf8(build_command(path, &arguments).output().unwrap().stdout).unwrap();
     assert!(text.contains(&format!("lane {lane}, heights 1 to ")), "{text}");
