@@ -56,7 +56,7 @@ async fn run_status_scan(client: &Client) -> (Assessment, Instant) {
 fn list_status_scanners(registry: &Registry) -> Vec<NodeId> {
     let nodes = registry.nodes().iter();
     let nodes =
-        nodes.filter(|node| (node.role, node.status) == (NodeRole::Storage, NodeStatus::Active));
+        nodes.filter(|node| node.role == NodeRole::Storage && node.status <= NodeStatus::Suspended);
     nodes.take(STATUS_SCANNER_COUNT).map(|node| node.id).collect()
 }
 

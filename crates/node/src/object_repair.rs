@@ -136,7 +136,7 @@ pub(crate) fn start_object_repair(
 /// Returns what the holders of all shards depend on: the active storage nodes and their sites.
 fn list_holder_candidates(registry: &Registry) -> Vec<(NodeId, Option<String>)> {
     let active = (registry.nodes().iter())
-        .filter(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Active);
+        .filter(|node| node.role == NodeRole::Storage && node.status <= NodeStatus::Suspended);
     active.map(|node| (node.id, node.site.clone())).collect()
 }
 

@@ -200,3 +200,90 @@ fn invalid_names_and_unknown_nodes_are_refused() {
     }
     assert!(set_site(&registry, "eu", vec![NodeId(14)]).is_err());
 }
+
+fn set_validator_count(registry: &Registry, count: u16) -> Registry {
+    apply_command(registry, MembershipChange::SetValidatorCount(count)).unwrap()
+}
+
+fn list_validators(registry: &Registry) -> Vec<Vec<NodeId>> {
+    registry.parameters().lanes().map(|lane| registry.get_validators(lane).to_vec()).collect()
+}
+
+fn count_new_validators(before: &Registry, after: &Registry) -> usize {
+    let lanes = list_validators(before).into_iter().zip(list_validators(after));
+    lanes.map(|(old, new)| new.iter().filter(|id| !old.contains(id)).count()).sum()
+}
+
+fn change_liveness(registry: &Registry, suspended: &[NodeId], resumed: &[NodeId]) -> Registry {
+    let change =
+        RegistryChange::Liveness { suspended: suspended.to_vec(), resumed: resumed.to_vec() };
+    registry.apply_record(&registry.build_record(change)).unwrap()
+}
+
+#[test]
+fn validators_are_two_at_home_two_in_the_fallback_site_and_one_elsewhere() {
+    let registry = set_validator_count(&build_full_size(None), 5);
+    for lane in registry.parameters().lanes() {
+        let counts =
+            count_values(registry.get_validators(lane).iter().map(|id| registry.get_site(*id)));
+        assert!(registry.list_lane_sites(lane).all(|site| counts[&Some(site)] == 2), "{counts:?}");
+        assert_eq!((counts.len(), counts.values().sum()), (3, 5));
+    }
+    let loads = count_values(list_validators(&registry).concat());
+    assert!(loads.len() >= 97 && loads.values().all(|load| *load <= 2), "{loads:?}");
+    assert_eq!(registry.get_validators(LaneId::CONTROL).len(), 100);
+}
+
+#[test]
+fn every_replica_validates_in_a_small_tier_and_under_a_replication_factor() {
+    let small = set_validator_count(&build_registry(Parameters::default(), [4, 5, 5]), 5);
+    let sharded = build_full_size(Some(7));
+    for registry in [&small, &sharded] {
+        assert!(!registry.has_validator_subsets());
+        assert_eq!(registry.get_validators(LaneId(1)), registry.get_replicas(LaneId(1)));
+    }
+    assert!(apply_command(&sharded, MembershipChange::SetValidatorCount(5)).is_err());
+    assert!(apply_command(&small, MembershipChange::SetValidatorCount(2)).is_err());
+    assert!(set_validator_count(&small, 3).has_validator_subsets());
+}
+
+#[test]
+fn membership_change_moves_only_the_validators_that_it_must() {
+    let parameters = Parameters { lane_count: 8, shard_count: 16, ..Parameters::default() };
+    let without_sites = Registry::new(build_genesis(parameters, 8, 9, 11)).unwrap();
+    for registry in [without_sites, build_registry(parameters, [9, 9, 12]), build_full_size(None)] {
+        let registry = set_validator_count(&registry, 5);
+        let loads = count_values(list_validators(&registry).concat());
+        for (node, load) in loads.iter().take(12) {
+            let next = apply_command(&registry, MembershipChange::Remove(*node)).unwrap();
+            assert!(count_new_validators(&registry, &next) <= load + 1, "node {node}");
+            assert!(list_validators(&next).iter().all(|ids| ids.len() == 5 && !ids.contains(node)));
+        }
+        let descriptor = build_descriptor(NodeRole::Storage, 1_000);
+        let next = apply_command(&registry, MembershipChange::Add(descriptor)).unwrap();
+        let new_node = next.nodes().last().unwrap().id;
+        let new_load = list_validators(&next).iter().filter(|ids| ids.contains(&new_node)).count();
+        assert_eq!(count_new_validators(&registry, &next), new_load);
+        assert!(new_load <= *loads.values().max().unwrap() + 3, "{new_load}");
+    }
+}
+
+#[test]
+fn suspended_validators_get_lasting_substitutes_and_return() {
+    let registry = set_validator_count(&build_full_size(None), 5);
+    let (lane, original) = (LaneId(0), registry.get_validators(LaneId(0)).to_vec());
+    let first = change_liveness(&registry, &original[..1], &[]);
+    let substitute = *first.get_validators(lane).iter().find(|id| !original.contains(id)).unwrap();
+    assert_eq!(registry.get_site(substitute), registry.get_site(original[0]));
+    assert!(first.is_assigned_validator(lane, original[0]));
+    let all = change_liveness(&first, &original[1..], &[]);
+    let substitutes = all.get_validators(lane);
+    assert!(substitutes.len() == 5 && substitutes.contains(&substitute));
+    assert!(substitutes.iter().all(|id| !original.contains(id)));
+    assert_eq!(all.get_replica_sets(lane), registry.get_replica_sets(lane));
+    let process = ProcessId::new(ShardId(0), Hash::ZERO);
+    assert_eq!(all.get_object_holders(process), registry.get_object_holders(process));
+    let returned = change_liveness(&all, &[], &original);
+    assert_eq!(list_validators(&returned), list_validators(&registry));
+    assert!(!returned.is_assigned_validator(lane, substitute));
+}

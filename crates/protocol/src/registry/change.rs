@@ -35,6 +35,8 @@ pub enum MembershipChange {
     SetSitesV2(Vec<SiteAssignment>),
     /// Applies a fraud proof that the administrator has verified, and that the network does not store.
     Convict(Conviction),
+    /// Sets the number of validators of each data lane.
+    SetValidatorCount(u16),
 }
 
 /// A membership change signed by the administrator key.
@@ -108,7 +110,7 @@ impl BorshDeserialize for Conviction {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum RegistryChange {
     Membership(AdministratorCommand),
-    /// Compute units whose heartbeats stopped or resumed.
+    /// Compute units and validators whose heartbeats stopped or resumed.
     Liveness {
         suspended: Vec<NodeId>,
         resumed: Vec<NodeId>,

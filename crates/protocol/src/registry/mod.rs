@@ -1,12 +1,14 @@
 //! The registry: nodes, their work, modules and convictions, derived from genesis and the control lane.
 
 mod change;
+mod groups;
 mod latest_certificates;
 mod placement;
 mod recovery;
 mod rotation;
 mod sites;
 mod update;
+mod validators;
 
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use placement::Placement;
 use recovery::History;
 pub use recovery::Recovery;
 pub use sites::{SiteAssignment, SiteId};
+pub use validators::{DEFAULT_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
@@ -34,7 +37,7 @@ const OBJECT_REPLICA_COUNT: usize = 3;
 #[serde(rename_all = "snake_case")]
 pub enum NodeStatus {
     Active,
-    /// Replaced in its committees until its heartbeats resume.
+    /// Replaced in its committees, or as a validator, until its heartbeats resume.
     Suspended,
     Draining,
     Removed,

@@ -187,6 +187,7 @@ impl Registry {
                 });
             }
             MembershipChange::SetAdministrator(key) => return self.set_administrator(*key),
+            MembershipChange::SetValidatorCount(count) => return self.set_validator_count(*count),
             MembershipChange::SetAddress { node, address, http_url } => {
                 return self.set_address(*node, address, http_url);
             }

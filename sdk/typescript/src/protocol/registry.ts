@@ -62,6 +62,7 @@ import { type CheckContext, runChecks } from "./signatures.js";
 
 const MAX_NODE_COUNT = 20_000;
 const MAX_SITE_COUNT = 1_024;
+const MIN_VALIDATOR_COUNT = 3;
 /** What to do about a registry whose records the network no longer has. */
 export const RESTORE_REMEDY =
   "if the network was restored from a backup or has accepted data loss, create a new client";
@@ -103,6 +104,7 @@ const commandFields = {
     setAddress: defineStruct({ node: u16, address: text, httpUrl: text }),
     setSitesV2: siteAssignmentsCodec,
     convict: convictionCodec,
+    setValidatorCount: defineStruct({ count: u16 }),
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -374,6 +376,12 @@ export class Registry {
       replaceAdministrator(this.#state.policy, change.key);
     } else if (change.kind === "convict") {
       this.#applyConviction(change);
+    } else if (change.kind === "setValidatorCount") {
+      // No proof depends on the validators, so only the command's validity matters.
+      ensure(
+        this.parameters.replicationFactor === null && change.count >= MIN_VALIDATOR_COUNT,
+        `validator count ${change.count} must be at least ${MIN_VALIDATOR_COUNT}, in a network without a replication factor`,
+      );
     } else if (change.kind === "setAddress") {
       const { node, address, httpUrl } = change;
       checkNodeStrings(node, [address, httpUrl]);

@@ -220,7 +220,7 @@ async fn is_copying_checkpoints(
 ) -> bool {
     let prober = client.with_timeout(PROBE_TIMEOUT);
     let holders = (registry.nodes().iter())
-        .filter(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Active);
+        .filter(|node| node.role == NodeRole::Storage && node.status <= NodeStatus::Suspended);
     let answers = join_all(holders.map(|node| fetch_answer(&prober, node.id))).await;
     answers.into_iter().flatten().any(|answer| {
         // A node that is not ready may never get that registry.
