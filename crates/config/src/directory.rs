@@ -5,7 +5,7 @@
 //! administrator.key
 //! nodes/NAME/node.toml
 //! nodes/NAME/node.key
-//! nodes/NAME/sites.command   on storage nodes, if the inventory has sites
+//! nodes/NAME/sites.command   on storage nodes, if the inventory has sites or a validator count
 //! nodes/NAME/network.registry   on storage nodes, after a membership change
 //! data/NAME/            default data directory
 //! ```
@@ -17,9 +17,9 @@ use std::path::{Path, PathBuf};
 use veract_protocol::{Error, Genesis, NodeRole, Registry, SecretKey};
 
 use crate::file::{WriteMode, read_toml, write_toml};
+use crate::initial_commands::{sign_initial_commands, write_initial_commands};
 use crate::network_file::create_genesis_file;
 use crate::node_config::NODE_CONFIG_VERSION;
-use crate::sites::{apply_sites, write_site_command};
 use crate::{ConfigError, Inventory, NodeConfig, PlannedNode, Result, Settings, create_key_file};
 
 const NETWORK_FILE_NAME: &str = "network.toml";
@@ -58,7 +58,7 @@ impl NetworkDirectory {
     }
 
     /// Like [`Self::initialize_network`], with the administrator's existing `key`. Returns the
-    /// registry that the network has once it has recorded the inventory's sites.
+    /// registry that the network has once it has recorded the inventory's initial commands.
     pub fn initialize_network_with_key(
         &self,
         inventory: &Inventory,
@@ -71,8 +71,15 @@ impl NetworkDirectory {
         let parameters = inventory.parameters.size_parameters(&descriptors);
         let genesis =
             inventory.apply_admission(Genesis::new(administrator, parameters, descriptors))?;
-        let (registry, site_command) = Registry::new(genesis)
-            .and_then(|registry| apply_sites(registry, &nodes, &administrator_key))
+        let (registry, commands) = Registry::new(genesis)
+            .and_then(|registry| {
+                sign_initial_commands(
+                    registry,
+                    &nodes,
+                    inventory.validator_count,
+                    &administrator_key,
+                )
+            })
             .map_err(|error| match error {
                 Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
                 error => ConfigError::InvalidLayout(error.to_string()),
@@ -85,9 +92,9 @@ impl NetworkDirectory {
             create_key_file(&self.administrator_key_file(), &administrator_key)?;
         }
         self.create_all_node_files(&nodes, inventory)?;
-        if let Some(command) = site_command {
+        if !commands.is_empty() {
             for node in registry.nodes().iter().filter(|node| node.role == NodeRole::Storage) {
-                write_site_command(&self.node_config_file(&node.name), &command)?;
+                write_initial_commands(&self.node_config_file(&node.name), &commands)?;
             }
         }
         create_genesis_file(&self.network_file(), registry.genesis())?;

@@ -30,6 +30,8 @@ pub struct Inventory {
     /// On every host, the parent of the nodes' data directories. The default is `data` beside the
     /// genesis file.
     pub data_directory: Option<PathBuf>,
+    /// Validators per lane. Unlike the parameters, it can be changed later.
+    pub validator_count: Option<u16>,
     #[serde(default)]
     pub parameters: ParameterOverrides,
     /// Copied to every node's configuration.

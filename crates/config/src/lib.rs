@@ -5,6 +5,7 @@ mod backup_record;
 mod directory;
 mod error;
 mod file;
+mod initial_commands;
 mod inventory;
 mod key_file;
 mod local_path;
@@ -12,7 +13,6 @@ mod network_file;
 mod node_config;
 mod node_defaults;
 mod report;
-mod sites;
 mod sizing;
 
 pub use backup_record::BackupRecord;
@@ -21,6 +21,7 @@ pub use error::{ConfigError, Result};
 pub use file::{
     create_directory_durably, read_optional_file, remove_file_durably, write_file_durably,
 };
+pub use initial_commands::{normalize_site_name, read_initial_commands};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
 pub use local_path::check_local_path;
@@ -32,5 +33,4 @@ pub use network_file::{
 pub use node_config::{LogFormat, NodeConfig, Settings};
 pub use node_defaults::NodeDefaults;
 pub use report::{ArchiveReport, LaneReport, NodeReport, format_lane};
-pub use sites::{normalize_site_name, read_site_command};
 pub use sizing::ParameterOverrides;

@@ -5,6 +5,7 @@ mod checkpoint_copier;
 mod error;
 mod host;
 mod http;
+mod initial_commands;
 mod log_positions;
 mod logging;
 mod monitor;
@@ -21,7 +22,6 @@ mod resources;
 mod restored_disk;
 mod retention;
 mod roles;
-mod sites;
 mod stop_signals;
 
 pub use checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};

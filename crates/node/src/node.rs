@@ -47,7 +47,7 @@ pub struct Node {
     pub descriptor: NodeDescriptor,
     pub registry: Arc<Registry>,
     pub(crate) resources: Resources,
-    site_command: Option<veract_protocol::AdministratorCommand>,
+    initial_commands: Vec<veract_protocol::AdministratorCommand>,
     pub(crate) sources: RoleSources,
     pub(crate) disk_origin: DiskOrigin,
     pub(crate) certificate_querier: Option<Arc<CertificateQuerier>>,
@@ -64,7 +64,7 @@ impl Node {
         let config = NodeConfig::read(path)?;
         let secret_key = read_key_file(&config.key_file)?;
         let registry = read_registry(&config.network_file)?;
-        let site_command = veract_config::read_site_command(path)?;
+        let initial_commands = veract_config::read_initial_commands(path)?;
         let logger = initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings)?;
@@ -91,7 +91,7 @@ impl Node {
             descriptor: node.descriptor,
             registry,
             resources,
-            site_command,
+            initial_commands,
             sources: RoleSources::default(),
             disk_origin: DiskOrigin::Live,
             certificate_querier: None,
@@ -166,9 +166,10 @@ impl Node {
                 self.registry.clone(),
             ));
         }
-        if let Some(command) = self.site_command.clone() {
-            tokio::spawn(crate::sites::submit_site_command(command, host.subscribe_registry()));
-        }
+        tokio::spawn(crate::initial_commands::submit_initial_commands(
+            self.initial_commands.clone(),
+            host.subscribe_registry(),
+        ));
         if let Some(store) = store {
             let (settings, status) = (&self.config.settings, self.sources.object_repair.clone());
             start_object_collector(store.clone(), host.subscribe_registry(), settings)?;

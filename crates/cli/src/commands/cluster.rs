@@ -9,6 +9,8 @@ use veract_cluster::{Cluster, Layout, NodeState};
 use veract_config::NodeConfig;
 use veract_protocol::{NetworkId, NodeRole};
 
+use super::network::administrator::Administrator;
+use super::network::set_validator_count::{apply_count, build_count_parser};
 use crate::failure::{Classify, CommandResult};
 use crate::options::{DEFAULT_CLUSTER_DIRECTORY, GlobalOptions};
 use crate::output::{Output, format_table};
@@ -63,6 +65,10 @@ struct LayoutArguments {
     /// this long. The cluster keeps the value, and a running node applies it when it restarts [default: never]
     #[arg(long, value_name = "SECONDS")]
     archive_delay: Option<u32>,
+    /// Storage nodes that decode, check and serve each lane. It also changes an existing cluster
+    /// [default: every storage node]
+    #[arg(long, value_name = "N", value_parser = build_count_parser(), conflicts_with = "replication_factor")]
+    validator_count: Option<u16>,
 }
 
 impl LayoutArguments {
@@ -109,6 +115,17 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             }
             cluster.start_all_nodes()?;
             cluster.wait_until_ready(timeout)?;
+            if let Some(count) = layout.validator_count {
+                let options = GlobalOptions { network: Some(cluster.network_file()), output };
+                super::block_on(async {
+                    apply_count(
+                        &Administrator::connect(&Default::default(), &options).await?,
+                        count,
+                    )
+                    .await
+                })?;
+                cluster.wait_until_ready(timeout)?;
+            }
             print_status(&cluster, output);
             print_network_hint(&cluster, &directory, output);
         }

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use anyhow::anyhow;
 use veract_client::Client;
 use veract_config::{
-    ConfigError, NetworkDirectory, get_node_registry_path, read_key_file, read_registry,
-    read_site_command, write_registry_file, write_registry_updates,
+    ConfigError, NetworkDirectory, get_node_registry_path, read_initial_commands, read_key_file,
+    read_registry, write_registry_file, write_registry_updates,
 };
 use veract_protocol::{
     AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion, SecretKey,
@@ -17,7 +17,10 @@ use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 
-#[derive(clap::Args)]
+/// The sites and the validator count.
+const MAX_INITIAL_COMMAND_COUNT: u64 = 2;
+
+#[derive(clap::Args, Default)]
 pub struct AdministratorArguments {
     /// The administrator's key file [default: administrator.key beside the genesis file]
     #[arg(long, value_name = "FILE")]
@@ -66,11 +69,13 @@ impl Administrator {
         client.refresh_registry().await?;
         // Commands are checked against this registry, so it must not be a deposed leader's.
         client.get_current_registry().await?;
-        // The inventory's sites are signed as the first command, and any other would void them.
-        if client.registry().command_count() == 0
-            && let Some(command) = find_site_command(&directory, &client.registry())?
-        {
-            client.change_membership(command).await?;
+        // The inventory's settings are signed as the first commands, and any other would void them.
+        if client.registry().command_count() < MAX_INITIAL_COMMAND_COUNT {
+            for command in find_initial_commands(&directory, &client.registry())? {
+                if command.sequence == client.registry().command_count() {
+                    client.change_membership(command).await?;
+                }
+            }
         }
         Ok(Self { client, directory, network_file, key, output: options.output })
     }
@@ -122,13 +127,17 @@ pub fn lock_path(path: &Path) -> CommandResult<File> {
     Ok(file.map_err(ConfigError::from_io("lock", path))?)
 }
 
-fn find_site_command(
+fn find_initial_commands(
     directory: &NetworkDirectory,
     registry: &Registry,
-) -> CommandResult<Option<AdministratorCommand>> {
-    let nodes = registry.nodes().iter();
-    let mut commands = nodes.map(|node| read_site_command(&directory.node_config_file(&node.name)));
-    Ok(commands.find_map(Result::transpose).transpose()?)
+) -> CommandResult<Vec<AdministratorCommand>> {
+    for node in registry.nodes() {
+        let commands = read_initial_commands(&directory.node_config_file(&node.name))?;
+        if !commands.is_empty() {
+            return Ok(commands);
+        }
+    }
+    Ok(Vec::new())
 }
 
 /// Adds the policy command of `key` at `version` to the registry file beside the genesis file, if

@@ -10,6 +10,7 @@ mod restart;
 mod rotate_administrator;
 mod set_address;
 mod set_site;
+pub(super) mod set_validator_count;
 mod status;
 
 use crate::failure::CommandResult;
@@ -32,6 +33,8 @@ enum Command {
     AddNode(add_node::Arguments),
     /// Record the region or data centre of nodes, so that work is placed close together
     SetSite(set_site::Arguments),
+    /// Set how many storage nodes decode, check and serve each lane
+    SetValidatorCount(set_validator_count::Arguments),
     /// Change the host or port at which a node is reached
     SetAddress(set_address::Arguments),
     /// Replace the administrator's key
@@ -53,6 +56,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Command::Status => status::run(options),
         Command::AddNode(arguments) => block_on(add_node::run(arguments, options)),
         Command::SetSite(arguments) => block_on(set_site::run(arguments, options)),
+        Command::SetValidatorCount(arguments) => {
+            block_on(set_validator_count::run(arguments, options))
+        }
         Command::SetAddress(arguments) => block_on(set_address::run(arguments, options)),
         Command::RotateAdministrator(arguments) => {
             block_on(rotate_administrator::run(arguments, options))

@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use tempfile::TempDir;
-use veract_config::{BackupRecord, read_registry, read_site_command};
+use veract_config::{BackupRecord, read_initial_commands, read_registry};
 use veract_examples::find_module_by_hash;
 use veract_log_store::{DirectoryDisk, LaneLog, Store, StoreOptions};
 use veract_node::read_log_positions;
@@ -112,7 +112,8 @@ fn released_closed_genesis_and_its_site_command_apply() {
     let fixture = get_fixture_path("v3-closed");
     let registry = read_registry(&fixture.join("network.toml")).unwrap();
     assert!(!registry.policy().is_admitted(&PublicKey([1; 32])));
-    let command = read_site_command(&fixture.join("nodes/storage-0/node.toml")).unwrap().unwrap();
+    let command =
+        read_initial_commands(&fixture.join("nodes/storage-0/node.toml")).unwrap().remove(0);
     let record = registry.build_record(RegistryChange::Membership(command));
     assert_eq!(registry.apply_record(&record).unwrap().nodes()[0].site.as_deref(), Some("site"));
 }
