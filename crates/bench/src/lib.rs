@@ -26,9 +26,9 @@ use std::path::PathBuf;
 pub use error::{BenchError, Result};
 pub use fault_report::{FaultReport, PhaseReport};
 pub use latency::Percentiles;
-pub use load::{run_chain, run_market, run_single};
+pub use load::{run_chain, run_market, run_single, run_state};
 pub use options::{
-    Fault, LoadOptions, MarketOptions, Neighbor, Phase, ReplayOptions, SingleOptions,
+    Fault, LoadOptions, MarketOptions, Neighbor, Phase, ReplayOptions, SingleOptions, StateOptions,
 };
 pub use replay::{ReplayReport, run_replay};
 pub use report::{AuditStatus, LoadReport, SecondReport, SideLoadReport};

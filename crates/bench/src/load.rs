@@ -15,12 +15,12 @@ use crate::neighbor::NeighborProcess;
 use crate::network::{BYTES_PER_MESSAGE, Network};
 use crate::queries::run_queries;
 use crate::workload::{
-    Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, SingleWorkload, Trace,
-    Workload,
+    Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, SingleWorkload,
+    StateWorkload, Trace, Workload,
 };
 use crate::{
     BenchError, Environment, LoadOptions, LoadReport, MarketOptions, Result, SideLoadReport,
-    SingleOptions,
+    SingleOptions, StateOptions,
 };
 
 /// Time between fixing the start of a run and that start, for the spawns that depend on it.
@@ -59,6 +59,16 @@ pub fn run_single(environment: &Environment, options: &SingleOptions) -> Result<
     let size_factor = 1 + payload_bytes.div_ceil(BYTES_PER_MESSAGE);
     let run = Run::open(environment, load, Arrivals::new(load, 1).get_count() * size_factor)?;
     run.measure_workload(SingleWorkload::new(&run.identity, load, *payload_bytes as usize))
+}
+
+/// Runs `bench state`.
+pub fn run_state(environment: &Environment, options: &StateOptions) -> Result<LoadReport> {
+    let load = &options.load;
+    load.validate(environment.network_file.is_some())?;
+    let state_bytes = u64::from(options.state_mib) << 20;
+    let message_count = Arrivals::new(load, 1).get_count() + state_bytes / BYTES_PER_MESSAGE;
+    let run = Run::open(environment, load, message_count)?;
+    run.measure_workload(StateWorkload::new(&run.identity, options))
 }
 
 struct Run<'a> {

@@ -17,7 +17,7 @@ const MAX_PEAK_RATE: f64 = 100_000_000.0;
 /// The longest run, which bounds the per-second series.
 pub(crate) const MAX_DURATION_US: u64 = 86_400 * SECOND;
 
-/// The options that `market`, `chain` and `single` share.
+/// The options that `market`, `chain`, `single` and `state` share.
 #[derive(Args, Clone, Debug)]
 pub struct LoadOptions {
     /// Number of processes [default: 200000, or those that --trace needs]
@@ -139,6 +139,22 @@ pub struct SingleOptions {
     #[arg(long, value_name = "BYTES", default_value_t = 16)]
     #[arg(value_parser = value_parser!(u64).range(..=MAX_PAYLOAD_BYTES as u64))]
     pub payload_bytes: u64,
+    #[command(flatten)]
+    pub load: LoadOptions,
+}
+
+/// The options of `state`.
+#[derive(Args, Clone, Debug)]
+#[command(mut_arg("rate", |rate| rate.default_value("10")))]
+pub struct StateOptions {
+    /// Size of the process's state
+    #[arg(long, value_name = "MIB", default_value_t = 512)]
+    #[arg(value_parser = value_parser!(u32).range(1..=900))]
+    pub state_mib: u32,
+    /// Random blocks of 1 KiB that each message changes
+    #[arg(long, value_name = "N", default_value_t = 320)]
+    #[arg(value_parser = value_parser!(u32).range(..=100_000))]
+    pub changed_blocks: u32,
     #[command(flatten)]
     pub load: LoadOptions,
 }

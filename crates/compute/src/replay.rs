@@ -295,14 +295,9 @@ impl Replay {
             SliceEnd::Checkpoint => {
                 if let Some(link) = self.link.take().filter(|_| self.rebuilds_checkpoints) {
                     io.count("compute_checkpoint_rebuilds", 1);
+                    let (state, memory) = (self.snapshot.state.fork(), permit.share_read_memory());
                     self.link = Some(
-                        checkpoint::publish_checkpoint(
-                            io,
-                            self.snapshot.state.fork(),
-                            link,
-                            checkpoint::Waiter::Replay,
-                        )
-                        .await,
+                        checkpoint::publish_checkpoint(io, self.kind, state, memory, link).await,
                     );
                 }
                 Ok(true)

@@ -3,7 +3,7 @@
 //! No call knows its need in advance. It runs under a growth limit, and again under the next one if it
 //! exceeds that.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use veract_protocol::{MILLISECOND, Result, SECOND, ensure};
 use veract_state_machine::TaskKind;
@@ -42,7 +42,7 @@ pub struct ReplayPermit {
     pub is_refused: bool,
     /// The index in [`LEVELS`].
     level: usize,
-    reservation: Option<Reservation>,
+    reservation: Option<Arc<Reservation>>,
     guards: Option<GateGuards>,
 }
 
@@ -71,6 +71,12 @@ impl ReplayPermit {
     /// Returns the memory in bytes that a guest may add.
     pub fn get_growth_limit(&self) -> usize {
         LEVELS[self.level].0
+    }
+
+    /// Returns the memory of a large read, for a state that outlives it. A lane's budget covers the
+    /// states of its processes.
+    pub fn share_read_memory(&self) -> Option<Arc<Reservation>> {
+        self.reservation.clone().filter(|reservation| reservation.account.is_none())
     }
 
     /// Allows any fuel, and no more memory.
@@ -122,7 +128,7 @@ impl ReplayPermit {
                 self.reservation.as_ref().inspect(|reservation| reservation.release_bytes());
             } else if self
                 .reservation
-                .get_or_insert_with(|| pool.create_reservation(account))
+                .get_or_insert_with(|| pool.create_reservation(account).into())
                 .try_resize(byte_count)
             {
                 return Ok(());
@@ -149,8 +155,6 @@ impl ReplayPermit {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::Arc;
-
     use veract_protocol::{LaneId, NodeId, Parameters, testing::TestNetwork};
 
     use super::*;

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use veract_protocol::{Hash, Height, LaneId, NetworkId};
+use veract_protocol::{Hash, Height, LaneId, NetworkId, ObjectPatch};
 
 use crate::archive_disk::ArchiveDisk;
 use crate::archive_reader::ArchiveReader;
@@ -196,6 +196,15 @@ impl Store {
     /// Returns each object, or `None` if it is absent or damaged. Blocking.
     pub fn get_objects(&self, hashes: &[Hash]) -> Result<Vec<Option<Bytes>>> {
         self.read_objects(hashes).collect()
+    }
+
+    /// Returns, for each patch, whether its object is then stored. That counts as a put. Blocking.
+    pub fn patch_objects(&self, patches: &[ObjectPatch]) -> Result<Vec<bool>> {
+        let (are_stored, new_objects) = self.objects.apply_patches(patches)?;
+        if !new_objects.is_empty() {
+            self.put_objects(&new_objects)?;
+        }
+        Ok(are_stored)
     }
 
     /// Like [`Self::get_objects`], but reads each object on demand, so that the caller can bound memory.

@@ -17,9 +17,9 @@ pub use units::*;
 use veract_protocol::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
-    FeedBlock, Hash, Height, LaneId, LogPage, Message, MessageId, NodeId, ProcessId, Proposal,
-    PublicKey, RecordProof, RegistryUpdate, RegistryVersion, ShardId, Signed, Slot, StateAnswer,
-    Term, Timestamp,
+    FeedBlock, Hash, Height, LaneId, LogPage, MAX_PATCH_COUNT, Message, MessageId, NodeId,
+    ObjectPatch, ProcessId, Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion,
+    ShardId, Signed, Slot, StateAnswer, Term, Timestamp,
     admission::{Head, MessagePage, PageKey, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
@@ -412,6 +412,10 @@ pub enum Request {
     EnforceRegistryVersion(RegistryVersion),
     /// Like `FindProcesses` without an owner, and includes the ids that have entries but no spawn.
     ListHeads { first: ProcessId },
+    /// Like `PutObjects`. `AreStored`: for each patch, whether the node now has an intact copy.
+    PatchObjects(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_PATCH_COUNT, _>")] Vec<ObjectPatch>,
+    ),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -456,4 +460,5 @@ pub enum Response {
     ),
     CertifiedCheckpoint(Box<veract_protocol::CertifiedCheckpoint>),
     SlotDenial(Box<Signed<veract_protocol::SlotDenial>>),
+    AreStored(Vec<bool>),
 }

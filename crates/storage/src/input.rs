@@ -221,7 +221,9 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
         Request::GetObjects(items) => check_item_count(items.len()),
         Request::ListProcesses { count } => check_item_count((*count).into()),
         Request::ReadFeed { shards, .. } => check_shards(registry, lane, shards),
-        Request::PutObjects(_) => peer.require_role(registry, NodeRole::Compute).map(drop),
+        Request::PutObjects(_) | Request::PatchObjects(_) => {
+            peer.require_role(registry, NodeRole::Compute).map(drop)
+        }
         Request::AppendCursor(cursor) => {
             require_sender(peer, cursor.signer)?;
             ensure!(cursor.statement.lane == lane, Malformed, "cursor is not for lane {lane}");

@@ -184,7 +184,10 @@ impl LaneRequests {
             state.read(0, |state_machine| self.shared.get_reader(state_machine))?;
         }
         // Objects are on few nodes, and do not depend on the log.
-        if !matches!(request, Request::GetObjects(_) | Request::PutObjects(_)) {
+        if !matches!(
+            request,
+            Request::GetObjects(_) | Request::PutObjects(_) | Request::PatchObjects(_)
+        ) {
             self.shared.check_lag()?;
         }
         // A status costs nothing, and tells a unit whether the replicas of its site have caught up.

@@ -196,6 +196,9 @@ fn plan_control_request(
             store.put_objects(&objects).map_err(convert_store_error)?;
             Ok(Response::Done)
         }),
+        Request::PatchObjects(patches) => read_response(move |_| {
+            store.patch_objects(&patches).map(Response::AreStored).map_err(convert_store_error)
+        }),
         Request::UploadModule(module) => plan_upload(registry, module, None),
         Request::UploadSignedModule(module, signature) => {
             plan_upload(registry, module, Some(signature))

@@ -28,8 +28,8 @@ pub use process::Process;
 pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module};
 pub use slot::{Applied, DryRun};
 pub use state::{
-    FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, RestoreError, StateDiff,
-    StateManifest, StateRestore, parse_root_position, restore_process,
+    FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, PatchBase, RestoreError, StateDiff,
+    StateManifest, StateObject, StateRestore, parse_root_position, restore_process,
 };
 pub use trace::{CallTrace, FailureTrace, Frame, FunctionFuel, Trace};
 pub use vm::Vm;

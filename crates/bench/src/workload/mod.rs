@@ -7,6 +7,7 @@ mod chain;
 mod market;
 mod popularity;
 mod single;
+mod state;
 mod trace;
 
 pub use arrivals::Arrivals;
@@ -17,6 +18,7 @@ use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rayon::prelude::*;
 pub use single::SingleWorkload;
+pub use state::StateWorkload;
 pub use trace::Trace;
 use veract_client::get_wall_time;
 use veract_examples::{ExampleModule, PlannedSpawn};

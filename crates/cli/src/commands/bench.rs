@@ -3,6 +3,7 @@
 use anyhow::anyhow;
 use veract_bench::{
     BenchError, Environment, LoadOptions, LoadReport, MarketOptions, ReplayOptions, SingleOptions,
+    StateOptions,
 };
 
 use crate::failure::{Classify, CommandResult, Failure};
@@ -28,6 +29,8 @@ enum Benchmark {
     Chain(LoadOptions),
     /// Time client messages to one counter process, which receives the whole --rate
     Single(SingleOptions),
+    /// Time client messages that write to one large process, at 10 per second by default
+    State(StateOptions),
     /// Build one long log, restart every node, and time cold reads and verification
     Replay(ReplayOptions),
 }
@@ -51,6 +54,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Benchmark::Single(options) => {
             print_report(veract_bench::run_single(&environment, &options)?)
         }
+        Benchmark::State(options) => print_report(veract_bench::run_state(&environment, &options)?),
         Benchmark::Replay(options) => {
             let report = veract_bench::run_replay(&environment, &options)?;
             output.print_result(&report, || report.to_string());

@@ -2,17 +2,20 @@
 
 mod publish;
 mod restore;
+mod upload;
+mod upload_queue;
 
 use std::sync::Arc;
 
 use futures::{channel::oneshot, future::Shared};
-pub use publish::{CheckpointCounted, Waiter, publish_checkpoint, publish_without_objects};
+pub use publish::{CheckpointCounted, publish_checkpoint};
 pub use restore::restore_latest;
 use veract_packets::{Request, Response};
-use veract_protocol::{CountedCheckpoint, Hash, NodeId, Parent, ProcessId, Result, SECOND};
+use veract_protocol::{CountedCheckpoint, NodeId, Parent, ProcessId, Result, SECOND};
 use veract_state_machine::TaskKind;
-use veract_vm::StateManifest;
+use veract_vm::PatchBase;
 
+use self::{upload::StoredState, upload_queue::UploadQueue};
 use crate::{
     replay::{Replay, Snapshot},
     storage::{self, unpack_response},
@@ -28,13 +31,11 @@ const MAX_CONCURRENT_BATCHES: usize = 4;
 #[derive(Clone, Default)]
 pub struct ChainLink {
     pub checkpoint: Option<Parent>,
-    /// The size of the objects that this unit has sent to one holder for `checkpoint`.
-    pub stored_bytes: u64,
-    /// The objects of the last stored checkpoint, and the storage nodes that have them all.
-    manifest: StateManifest,
-    holders: Vec<NodeId>,
-    /// The root of `manifest`.
-    stored_root: Option<Hash>,
+    /// The size of the objects of `checkpoint` that its parent lacks.
+    pub changed_bytes: u64,
+    /// That of the state of `checkpoint`.
+    base: Arc<PatchBase>,
+    uploads: UploadQueue,
     /// Resolves when the submission of `checkpoint` ends. Storage counts no child before its parent.
     submission: Option<Shared<oneshot::Receiver<()>>>,
     /// The checkpoint from which this chain was restored. Its revocation ends all submissions.
@@ -42,6 +43,29 @@ pub struct ChainLink {
 }
 
 impl ChainLink {
+    /// Starts a chain at `counted`, whose state has `base`, and whose objects `holders` have.
+    pub fn from_restored(
+        counted: CountedCheckpoint,
+        base: PatchBase,
+        holders: Vec<NodeId>,
+    ) -> Self {
+        let (parent, base) = (publish::to_parent(&counted.checkpoint), Arc::new(base));
+        let stored = StoredState { base: base.clone(), root: Some(parent.state_root), holders };
+        Self {
+            checkpoint: Some(parent),
+            changed_bytes: 0,
+            base,
+            uploads: UploadQueue::new(stored),
+            submission: None,
+            origin: Some(counted.into()),
+        }
+    }
+
+    /// Whether this chain keeps states in memory for their upload.
+    pub fn is_uploading(&self) -> bool {
+        self.uploads.is_uploading()
+    }
+
     /// Returns the checkpoint at which this chain starts. Chains with equal starts have equal states.
     pub fn get_restored(&self) -> Option<Parent> {
         self.origin.as_ref().map(|counted| publish::to_parent(&counted.checkpoint))

@@ -5,11 +5,11 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 use futures::{StreamExt, stream::FuturesUnordered};
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    Bytes, Checkpoint, CountedCheckpoint, Error, Hash, HashedEntry, LaneId, NodeId, Parent,
-    ProcessId, Result, Slot, ensure,
+    Bytes, Checkpoint, CountedCheckpoint, Error, Hash, HashedEntry, LaneId, NodeId, ProcessId,
+    Result, Slot, ensure,
 };
 use veract_state_machine::TaskKind;
-use veract_vm::{Process, RestoreError, StateRestore};
+use veract_vm::{PatchBase, Process, RestoreError, StateRestore};
 
 use super::{ChainLink, MAX_CONCURRENT_BATCHES, OBJECT_TIMEOUT};
 use crate::{
@@ -59,7 +59,7 @@ pub async fn restore_latest(
         else {
             break;
         };
-        let Checkpoint { slot: checkpoint_slot, state_root, parent, .. } = counted.checkpoint;
+        let Checkpoint { slot: checkpoint_slot, parent, .. } = counted.checkpoint;
         let (last_slot, last_hash) = later_head.unzip();
         let read_slots = checkpoint_slot..=last_slot.unwrap_or(checkpoint_slot);
         let entries =
@@ -67,21 +67,12 @@ pub async fn restore_latest(
         let log_hash = entries[0].log_hash();
         match restore_state(io, kind, counted.clone(), log_hash, &mut failed_holders, permit).await
         {
-            Ok((state, mut holders)) => {
+            Ok((state, base, mut holders)) => {
                 io.count("compute_checkpoint_restores", 1);
                 if search.has_found_damage {
                     holders.clear();
                 }
-                let checkpoint = Some(Parent { slot: checkpoint_slot, state_root });
-                let link = ChainLink {
-                    checkpoint,
-                    stored_bytes: 0,
-                    manifest: state.get_manifest(),
-                    holders,
-                    stored_root: Some(state_root),
-                    submission: None,
-                    origin: Some(counted.into()),
-                };
+                let link = ChainLink::from_restored(counted, base, holders);
                 (search.restored, search.entries) = (Some((state, link)), entries);
                 break;
             }
@@ -112,7 +103,7 @@ async fn restore_state(
     log_hash: Hash,
     failed_holders: &mut Vec<NodeId>,
     permit: &mut ReplayPermit,
-) -> Result<(Process, Vec<NodeId>)> {
+) -> Result<(Process, PatchBase, Vec<NodeId>)> {
     let (registry, now, checkpoint) = (io.registry(), io.now(), counted.checkpoint);
     let mut holders = io.replicas.lock().rank_holders(&registry, checkpoint.process, now);
     let holder_count = holders.len();
@@ -150,7 +141,10 @@ async fn restore_state(
             failed_holders.push(holder);
         }
     }
-    let state = io.run_on_worker(kind, move |_| restore.finish()).await.map_err(convert_error)?;
+    let finish_restore = move |_: &Io| {
+        restore.finish().map(|state| (PatchBase::new(&state, &PatchBase::default()), state))
+    };
+    let (base, state) = io.run_on_worker(kind, finish_restore).await.map_err(convert_error)?;
     ensure!(
         (state.id(), state.slot(), state.log_hash())
             == (checkpoint.process, checkpoint.slot, log_hash),
@@ -158,7 +152,7 @@ async fn restore_state(
         "state {} does not belong to the certified log",
         checkpoint.state_root
     );
-    Ok((state, holders))
+    Ok((state, base, holders))
 }
 
 /// What one holder contributed to one level of the state DAG.

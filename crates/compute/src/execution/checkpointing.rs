@@ -1,19 +1,13 @@
 //! Hands the states at checkpoint slots to background tasks, one at a time for each process.
 
 use veract_protocol::{ProcessId, Slot};
-use veract_state_machine::Instant;
+use veract_state_machine::{Instant, TaskKind};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, CheckpointQueue},
 };
-use crate::checkpoint::{
-    ChainLink, CheckpointCounted, Waiter, publish_checkpoint, publish_without_objects,
-};
-
-/// A checkpoint with this many later ones waiting is not stored, so that slow object holders do
-/// not throttle execution.
-const MAX_PUBLICATION_LAG: usize = 32;
+use crate::checkpoint::{ChainLink, CheckpointCounted, publish_checkpoint};
 
 impl Executor {
     /// Queues the current state of a process, which is at a checkpoint slot.
@@ -52,15 +46,8 @@ impl Executor {
             queue.link = Some(link);
             return;
         };
-        let waiting_count = queue.waiting.len();
         self.io.start_task(async move |io| {
-            let link = match waiting_count >= MAX_PUBLICATION_LAG {
-                true => publish_without_objects(&io, state, link).await,
-                false => {
-                    publish_checkpoint(&io, state, link, Waiter::Checkpoints(waiting_count as u32))
-                        .await
-                }
-            };
+            let link = publish_checkpoint(&io, TaskKind::Background, state, None, link).await;
             io.emit_event(ExecutionEvent::CheckpointPublished(key, link));
         });
         if record.activity == Activity::Throttled {

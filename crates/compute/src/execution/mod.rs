@@ -269,7 +269,7 @@ impl Executor {
             ExecutionEvent::OutputScheduled(key, slot) => self.release_scheduled_output(key, slot),
             ExecutionEvent::RetryDue(key) => self.schedule_process(key),
             ExecutionEvent::CheckpointPublished(key, link) => {
-                self.account_checkpoint(context.now, key, link.stored_bytes);
+                self.account_checkpoint(context.now, key, link.changed_bytes);
                 self.continue_checkpoints(key, link)
             }
         }

@@ -75,7 +75,7 @@ pub enum SpeculativeWorker {
 
 /// The checkpoints of one process, which are published in order.
 pub struct CheckpointQueue {
-    /// `None` while a task publishes a checkpoint.
+    /// `None` while a task hashes a checkpoint.
     pub link: Option<ChainLink>,
     pub waiting: VecDeque<Process>,
     /// The meter and cascade of the slot of each checkpoint that is not published yet.
@@ -239,7 +239,9 @@ impl ProcessRecord {
     }
 
     pub fn is_publishing_checkpoint(&self) -> bool {
-        self.checkpoints.as_ref().is_some_and(|queue| queue.link.is_none())
+        self.checkpoints
+            .as_ref()
+            .is_some_and(|queue| queue.link.as_ref().is_none_or(ChainLink::is_uploading))
     }
 
     /// Whether the record holds nothing that the process's next entry would not reveal.

@@ -1,4 +1,5 @@
 mod freed;
+mod uploads;
 
 use std::{cell::RefCell, rc::Rc};
 

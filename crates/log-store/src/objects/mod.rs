@@ -13,8 +13,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
-use veract_protocol::{Hash, hash_object};
+use parking_lot::{Mutex, MutexGuard, RwLock};
+use veract_protocol::{Hash, ObjectPatch, hash_object};
 
 use self::collection::RecentPuts;
 pub use self::collection::{CollectionSummary, ObjectSet};
@@ -111,16 +111,7 @@ impl ObjectStore {
         let hashes: Vec<_> = objects.iter().map(|object| hash_object(object)).collect();
         // The members of a committee put the same objects at the same time, so the lock also covers
         // the search for an existing copy.
-        let mut recent_puts = loop {
-            match self.write_lock.try_lock_for(STALL_CHECK_INTERVAL) {
-                Some(guard) => break guard,
-                // Puts that waited behind a hung one would take every thread of the caller's pool.
-                None if self.files.disk.is_stalled() => {
-                    return Err(io::Error::other("an earlier put waits for a stalled volume"));
-                }
-                None => {}
-            }
-        };
+        let mut recent_puts = self.lock_writes()?;
         for (object, hash) in objects.iter().zip(hashes) {
             recent_puts.insert(&hash);
             if !seen_hashes.insert(hash)
@@ -137,6 +128,42 @@ impl ObjectStore {
             }
         }
         if batch.is_empty() { Ok(()) } else { self.write_batch(&batch) }
+    }
+
+    /// Returns whether each patch's object is present or could be built, and the built ones. A
+    /// collection keeps the present ones as if they had been put.
+    pub fn apply_patches(&self, patches: &[ObjectPatch]) -> io::Result<(Vec<bool>, Vec<Bytes>)> {
+        let mut recent_puts = self.lock_writes()?;
+        patches.iter().for_each(|patch| recent_puts.insert(&patch.hash));
+        drop(recent_puts);
+        let (mut open_pack, mut are_available, mut new_objects) = (None, Vec::new(), Vec::new());
+        let mut read_object =
+            |hash| ignore_unreadable(self.read_object(hash, &mut open_pack)).map(Option::flatten);
+        for ObjectPatch { hash, difference } in patches {
+            let mut is_available = read_object(hash)?.is_some();
+            if let Some(difference) = difference.as_ref().filter(|_| !is_available)
+                && let Some(base) = read_object(&difference.base)?
+                && let Some(object) = difference.build_object(&base, *hash)
+            {
+                new_objects.push(object);
+                is_available = true;
+            }
+            are_available.push(is_available);
+        }
+        Ok((are_available, new_objects))
+    }
+
+    fn lock_writes(&self) -> io::Result<MutexGuard<'_, RecentPuts>> {
+        loop {
+            match self.write_lock.try_lock_for(STALL_CHECK_INTERVAL) {
+                Some(guard) => return Ok(guard),
+                // Puts that waited behind a hung one would take every thread of the caller's pool.
+                None if self.files.disk.is_stalled() => {
+                    return Err(io::Error::other("an earlier put waits for a stalled volume"));
+                }
+                None => {}
+            }
+        }
     }
 
     pub fn read_objects(&self, hashes: &[Hash]) -> impl Iterator<Item = io::Result<Option<Bytes>>> {

@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use veract_log_store::{Disk, MemoryDisk, ObjectSet, Store};
-use veract_protocol::{Bytes, Hash};
+use veract_protocol::{Bytes, Hash, ObjectDifference, ObjectPatch, PatchPiece, hash_object};
 
 use crate::contract::build_objects;
 use crate::model::{finish_maintenance, open_store};
@@ -47,6 +47,31 @@ fn unneeded_objects_are_freed_unless_they_were_put_recently() {
 
     store.put_objects(&objects).unwrap();
     assert_present(&open_store(&disk), hashes.into_iter());
+}
+
+#[test]
+fn patch_stores_its_object_and_protects_an_existing_copy_like_a_put() {
+    let disk = MemoryDisk::new(1);
+    let (store, objects, hashes, needed) = fill_store(&disk);
+    end_protection(&store);
+    let hash = hash_object(&[&objects[2][..1], b"new"].concat());
+    let pieces =
+        vec![PatchPiece::Copied { offset: 0, length: 1 }, PatchPiece::Literal("new".into())];
+    let build_patch = |hash, base: Option<Hash>| ObjectPatch {
+        hash,
+        difference: base.map(|base| ObjectDifference { base, pieces: pieces.clone() }),
+    };
+    let patches = [
+        build_patch(hash, None),
+        build_patch(hash, Some(Hash::ZERO)),
+        build_patch(Hash::ZERO, Some(hashes[2])),
+        build_patch(hash, Some(hashes[2])),
+        build_patch(hashes[1], None),
+    ];
+    assert_eq!(store.patch_objects(&patches).unwrap(), [false, false, false, true, true]);
+    store.retain_objects(&needed).unwrap();
+    assert_eq!(store.get_objects(&hashes[3..4]).unwrap(), [None]);
+    assert_present(&open_store(&disk), [hash, hashes[1]].into_iter());
 }
 
 #[test]

@@ -7,10 +7,11 @@ use std::sync::Arc;
 use bytes::Bytes;
 use veract_protocol::{Hash, hash_object};
 
-use super::objects::{encode_group, encode_leaf, get_group_hashes};
+use super::objects::{LEAF_HEADER_BYTES, encode_group, encode_leaf, get_group_hashes};
 use super::root::RootObject;
 use crate::Process;
-use crate::memory::{Group, GroupHashes, SparseMemory, iterate_bits, locate_child};
+use crate::legacy::early_messages::MessagePage;
+use crate::memory::{Group, GroupHashes, Leaf, SparseMemory, iterate_bits, locate_child};
 use crate::timers::TimerPage;
 
 /// The hashes of one state's objects without their contents, at most 2 KiB per MiB of state. Keep
@@ -18,15 +19,51 @@ use crate::timers::TimerPage;
 #[derive(Clone, Default)]
 pub struct StateManifest {
     /// In ascending order of group index.
-    groups: Vec<(usize, Arc<GroupHashes>)>,
+    pub(super) groups: Vec<(usize, Arc<GroupHashes>)>,
     /// Those of timers and of early messages.
     pages: BTreeSet<Hash>,
 }
 
 impl StateManifest {
-    fn get_group(&self, group_index: usize) -> Option<&GroupHashes> {
-        let position = self.groups.binary_search_by_key(&group_index, |group| group.0).ok()?;
-        Some(&self.groups[position].1)
+    pub(super) fn locate_group(&self, group_index: usize) -> Option<usize> {
+        self.groups.binary_search_by_key(&group_index, |group| group.0).ok()
+    }
+
+    pub(super) fn get_group(&self, group_index: usize) -> Option<&GroupHashes> {
+        Some(&self.groups[self.locate_group(group_index)?].1)
+    }
+}
+
+/// An object that shares its contents with its state, and is encoded on demand.
+pub struct StateObject {
+    pub hash: Hash,
+    pub(super) content: Content,
+}
+
+pub(super) enum Content {
+    Leaf { group_index: usize, position: usize, leaf: Arc<Leaf> },
+    Group { group_index: usize, hashes: Arc<GroupHashes> },
+    Timers(Arc<TimerPage>),
+    EarlyMessages(Arc<MessagePage>),
+    Root(Bytes),
+}
+
+impl StateObject {
+    pub fn to_bytes(&self) -> Bytes {
+        match &self.content {
+            Content::Leaf { leaf, .. } => encode_leaf(leaf).into(),
+            Content::Group { hashes, .. } => encode_group(hashes.mask, &hashes.leaf_hashes).into(),
+            Content::Timers(page) => page.to_bytes().into(),
+            Content::EarlyMessages(page) => page.to_bytes().into(),
+            Content::Root(bytes) => bytes.clone(),
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        match &self.content {
+            Content::Leaf { leaf, .. } => LEAF_HEADER_BYTES + leaf.chunks.as_flattened().len(),
+            _ => self.to_bytes().len(),
+        }
     }
 }
 
@@ -47,28 +84,36 @@ impl Process {
         StateManifest { groups: groups.collect(), pages: pages.collect() }
     }
 
-    /// Lazily encodes the objects of this state that `stored` lacks at the same position, or all of
-    /// them for `None`. Children precede their parents, and the last item is the root object.
+    /// Lazily encodes the items of [`Self::iterate_objects`].
     pub fn export_objects<'a>(
         &'a self,
         stored: Option<&'a StateManifest>,
     ) -> impl Iterator<Item = (Hash, Bytes)> + 'a {
+        self.iterate_objects(stored).map(|object| (object.hash, object.to_bytes()))
+    }
+
+    /// Iterates over the objects of this state that `stored` lacks at the same position, or all of
+    /// them for `None`. Children precede their parents, and the last item is the root object.
+    pub fn iterate_objects<'a>(
+        &'a self,
+        stored: Option<&'a StateManifest>,
+    ) -> impl Iterator<Item = StateObject> + 'a {
         let tree = self.to_tree();
         let groups = (0..tree.get_group_bound())
             .filter_map(move |index| Some((index, tree.get_group(index)?.node.clone())));
         let descendants = groups.flat_map(move |(index, group)| {
-            export_group(group, stored.and_then(|manifest| manifest.get_group(index)))
+            list_group_objects(index, &group, stored.and_then(|manifest| manifest.get_group(index)))
         });
-        let is_new = move |hash| stored.is_none_or(|stored| !stored.pages.contains(&hash));
+        let timer_pages =
+            self.timer_pages().map(|page| (page.get_hash(), Content::Timers(page.clone())));
         let early_pages = (self.early_pages().iter())
-            .filter(move |page| is_new(page.get_hash()))
-            .map(|page| (page.get_hash(), page.to_bytes().into()));
-        let timer_pages = (self.timer_pages())
-            .filter(move |page| is_new(page.get_hash()))
-            .map(|page| (page.get_hash(), page.to_bytes().into()));
-        descendants.chain(timer_pages).chain(early_pages).chain(std::iter::once_with(|| {
+            .map(|page| (page.get_hash(), Content::EarlyMessages(page.clone())));
+        let pages = (timer_pages.chain(early_pages))
+            .filter(move |(hash, _)| stored.is_none_or(|stored| !stored.pages.contains(hash)))
+            .map(|(hash, content)| StateObject { hash, content });
+        descendants.chain(pages).chain(std::iter::once_with(|| {
             let bytes = RootObject::from_process(self).to_bytes();
-            (hash_object(&bytes), bytes.into())
+            StateObject { hash: hash_object(&bytes), content: Content::Root(bytes.into()) }
         }))
     }
 
@@ -76,28 +121,33 @@ impl Process {
         self.timer_queue().into_iter().flat_map(|queue| queue.pages())
     }
 
-    fn to_tree(&self) -> Cow<'_, SparseMemory> {
+    pub(super) fn to_tree(&self) -> Cow<'_, SparseMemory> {
         self.guest.as_ref().map(|guest| guest.memory.to_tree()).unwrap_or_default()
     }
 }
 
-fn export_group(
-    group: Arc<Group>,
+fn list_group_objects(
+    group_index: usize,
+    group: &Group,
     stored: Option<&GroupHashes>,
-) -> impl Iterator<Item = (Hash, Bytes)> {
-    let hashes = get_group_hashes(&group).clone();
-    let get_stored_leaf_hash = move |position| {
+) -> Vec<StateObject> {
+    let hashes = get_group_hashes(group).clone();
+    if stored.is_some_and(|stored| stored.hash == hashes.hash) {
+        return Vec::new();
+    }
+    let get_stored_leaf_hash = |position| {
         stored
             .and_then(|stored| Some(stored.leaf_hashes[locate_child(stored.mask, position).ok()?]))
     };
-    let new_leaves: Vec<_> = iterate_bits(group.mask)
-        .zip(hashes.leaf_hashes.iter().copied().enumerate())
-        .filter(|(position, (_, hash))| get_stored_leaf_hash(*position) != Some(*hash))
-        .collect();
-    let leaves = new_leaves
-        .into_iter()
-        .map(move |(_, (rank, hash))| (hash, encode_leaf(&group.leaves[rank].node).into()));
-    let is_new = stored.is_none_or(|stored| stored.hash != hashes.hash);
-    leaves
-        .chain(is_new.then(|| (hashes.hash, encode_group(hashes.mask, &hashes.leaf_hashes).into())))
+    let mut objects: Vec<_> =
+        (iterate_bits(group.mask).zip(&hashes.leaf_hashes).zip(&group.leaves))
+            .filter(|((position, hash), _)| get_stored_leaf_hash(*position) != Some(**hash))
+            .map(|((position, hash), leaf)| StateObject {
+                hash: *hash,
+                content: Content::Leaf { group_index, position, leaf: leaf.node.clone() },
+            })
+            .collect();
+    objects
+        .push(StateObject { hash: hashes.hash, content: Content::Group { group_index, hashes } });
+    objects
 }

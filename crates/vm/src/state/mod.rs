@@ -4,10 +4,12 @@
 mod export;
 mod inspect;
 mod objects;
+mod patch;
 mod restore;
 mod root;
 
-pub use export::StateManifest;
+pub use export::{StateManifest, StateObject};
 pub use inspect::{FieldDifference, MemoryDifference, StateDiff};
+pub use patch::PatchBase;
 pub use restore::{MAX_STATE_OBJECT_BYTES, RestoreError, StateRestore, restore_process};
 pub use root::parse_root_position;

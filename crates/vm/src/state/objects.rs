@@ -10,6 +10,9 @@ use crate::memory::{CHUNK_BYTES, Group, GroupHashes, Leaf};
 pub const ROOT_TAG: u8 = b'R';
 const GROUP_TAG: u8 = b'G';
 const LEAF_TAG: u8 = b'L';
+/// The tag and the mask precede the children.
+pub const GROUP_HEADER_BYTES: usize = 1 + size_of::<u64>();
+pub const LEAF_HEADER_BYTES: usize = 1 + size_of::<u16>();
 
 pub fn encode_leaf(leaf: &Leaf) -> Vec<u8> {
     [&[LEAF_TAG][..], &leaf.mask.to_le_bytes(), leaf.chunks.as_flattened()].concat()

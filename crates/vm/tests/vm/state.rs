@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rand::prelude::*;
 use veract_protocol::{Bytes, Hash, hash_object};
 use veract_vm::{
-    HostError, MemoryDifference, Process, RestoreError, StateRestore, restore_process,
+    HostError, MemoryDifference, PatchBase, Process, RestoreError, StateRestore, restore_process,
 };
 
 use crate::harness::{SHARED_VM, TestProcess};
@@ -25,6 +25,31 @@ fn build_sample_process() -> TestProcess {
     let send = Send { address: 16, length: 0, count: 2 };
     process.run_script(&[Grow(20), Store { address: 20 * PAGE, value: 1 }, send, SetTimer(9_999)]);
     process
+}
+
+#[test]
+fn differences_rebuild_their_objects_as_chunks_appear_change_and_disappear() {
+    let (mut process, mut random) = (TestProcess::spawn_script(), StdRng::seed_from_u64(1));
+    process.run_script(&[Grow(20)]);
+    let (mut base, mut objects, mut patch_count) = (PatchBase::default(), Objects::new(), 0);
+    for _ in 0..50 {
+        let build_store = |_| Store {
+            address: 15 * PAGE + 1_024 * random.random_range(0..128),
+            value: random.random_range(0..3),
+        };
+        process.run_script(&Vec::from_iter((0..20).map(build_store)));
+        for object in process.process.iterate_objects(Some(&base.manifest)) {
+            assert_eq!(object.count_bytes(), object.to_bytes().len());
+            if let Some(difference) = base.build_difference(&object) {
+                let rebuilt = difference.build_object(&objects[&difference.base], object.hash);
+                assert_eq!(rebuilt, Some(object.to_bytes()));
+                patch_count += 1;
+            }
+            objects.insert(object.hash, object.to_bytes());
+        }
+        base = PatchBase::new(&process.process, &base);
+    }
+    assert!(patch_count > 300, "only {patch_count} objects had a difference");
 }
 
 #[test]

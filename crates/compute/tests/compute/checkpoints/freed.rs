@@ -36,7 +36,10 @@ fn slot_behind_freed_checkpoints_is_read_while_object_holders_are_down() {
         harness.is_lost = Box::new(move |_, to, packet| {
             let Packet::Request { request, .. } = packet else { return false };
             holders[..down_count].iter().any(|holder| to.peer == Peer::Node(*holder))
-                && matches!(**request, Request::GetObjects(_) | Request::PutObjects(_))
+                && matches!(
+                    **request,
+                    Request::GetObjects(_) | Request::PutObjects(_) | Request::PatchObjects(_)
+                )
         });
         let request = Request::ReadState { process, slot: READ_SLOT, query: None };
         let deadline = harness.now + timeout;

@@ -246,6 +246,9 @@ impl Backend {
                 self.objects.extend(objects.into_iter().map(|bytes| (hash_object(&bytes), bytes)));
                 Response::Done
             }
+            Request::PatchObjects(patches) => {
+                Response::AreStored(patches.iter().map(|patch| self.apply_patch(patch)).collect())
+            }
             Request::AppendCursor(cursor) => {
                 self.network.append_block(lane, vec![Record::Cursor(cursor.clone())]);
                 let records = self.cursors.entry((lane, cursor.signer)).or_default();
@@ -261,6 +264,16 @@ impl Backend {
     }
 
     /// Returns the last checkpoint at or before `slot` that is not revoked.
+    fn apply_patch(&mut self, ObjectPatch { hash, difference }: &ObjectPatch) -> bool {
+        if let Some(difference) = difference
+            && let Some(base) = self.objects.get(&difference.base)
+            && let Some(object) = difference.build_object(base, *hash)
+        {
+            self.objects.insert(*hash, object);
+        }
+        self.objects.get(hash).is_some_and(|object| hash_object(object) == *hash)
+    }
+
     pub fn find_checkpoint(&self, process: ProcessId, slot: Slot) -> Option<&CountedCheckpoint> {
         let valid =
             self.checkpoints.iter().filter(|counted| !self.network.registry.is_revoked(counted));
