@@ -218,12 +218,15 @@ impl LaneUnit {
         self.join_count += 1;
         let number = self.join_count;
         self.recovering.extend(shards.iter().map(|shard| (*shard, number)));
-        let is_registry_cached = std::mem::take(&mut self.is_registry_cached);
+        let mut is_registry_cached = std::mem::take(&mut self.is_registry_cached);
         let has_asked_other_site = self.has_asked_other_site.clone();
         self.io.start_task(async move |io| {
-            // A unit may learn of its site, and of its committee memberships there, from a lagging replica.
-            let has_site = io.registry().get_site(io.identity.node_id).is_some();
-            if is_registry_cached || (has_site && !has_asked_other_site.load(Relaxed)) {
+            // A unit may learn of its site, and of its committee memberships there, from a lagging
+            // replica, and even during the wait.
+            while let has_site = io.registry().get_site(io.identity.node_id).is_some()
+                && (std::mem::take(&mut is_registry_cached)
+                    || (has_site && !has_asked_other_site.load(Relaxed)))
+            {
                 storage::wait_for_registry(&io).await;
                 has_asked_other_site.fetch_or(has_site, Relaxed);
             }
