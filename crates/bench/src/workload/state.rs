@@ -1,7 +1,7 @@
 //! The workload of `bench state`: client messages that write to one large process.
 
 use veract_examples::{ExampleModule, PlannedSpawn, STRESS};
-use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Timestamp};
+use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Spawn, Timestamp};
 
 use super::{Arrivals, RunIdentity, Workload};
 use crate::StateOptions;
@@ -20,10 +20,11 @@ impl StateWorkload {
     pub fn new(identity: &RunIdentity, options: &StateOptions) -> Self {
         let (sender, state_kib) = (identity.derive_operator_key(), options.state_mib << 10);
         let shard = identity.choose_shard(&mut identity.derive_random("placement"));
+        let spawn = Spawn::new(STRESS.hash(), sender.public_key());
         let payload = format!("grow {state_kib}").into_bytes();
         Self {
             identity: *identity,
-            spawn: PlannedSpawn::new(&STRESS, sender.public_key(), shard, 0, payload),
+            spawn: PlannedSpawn::with_parameters(spawn, shard, 0, payload),
             sender,
             arrivals: Arrivals::new(&options.load, 1),
             command: format!("dirty {}", options.changed_blocks).into(),

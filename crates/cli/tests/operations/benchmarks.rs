@@ -112,7 +112,7 @@ fn trace_and_single_run_on_an_existing_network() {
         &report,
         json!({"bid_count": 4, "accepted_bid_count": 2, "message_count": 37, "audit": "passed"}),
     );
-    let report = run_json(directory, "bench state --state-mib 8 --duration 1");
+    let report = run_json(directory, "bench state --state-mib 64 --duration 1");
     assert_eq!((&report["audit"], &report["accepted_bid_count"]), (&"passed".into(), &10.into()));
     let report = run_json(directory, "bench single --rate 200 --duration 0.5 --neighbor trapping");
     assert_fields(&report, json!({"message_count": 100, "audit": "passed"}));
