@@ -1,6 +1,7 @@
 //! The workload of `bench state`: client messages that write to one large process.
 
 use veract_examples::{ExampleModule, PlannedSpawn, STRESS};
+use veract_protocol::limits::MAX_FUEL_PER_MESSAGE;
 use veract_protocol::{Body, Bytes, ProcessId, SecretKey, Spawn, Timestamp};
 
 use super::{Arrivals, RunIdentity, Workload};
@@ -20,7 +21,8 @@ impl StateWorkload {
     pub fn new(identity: &RunIdentity, options: &StateOptions) -> Self {
         let (sender, state_kib) = (identity.derive_operator_key(), options.state_mib << 10);
         let shard = identity.choose_shard(&mut identity.derive_random("placement"));
-        let spawn = Spawn::new(STRESS.hash(), sender.public_key());
+        let mut spawn = Spawn::new(STRESS.hash(), sender.public_key());
+        spawn.limits.fuel_per_message = MAX_FUEL_PER_MESSAGE;
         let payload = format!("grow {state_kib}").into_bytes();
         Self {
             identity: *identity,
