@@ -1,33 +1,69 @@
 //! The packets that carry the blocks of a cut between storage nodes, apart from the cut itself.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use veract_protocol::{
-    GenerationNumber, Hash, Height, LaneCertificate, LaneHead, LaneId, NodeId, Term,
+    BatchContent, BatchHeader, GenerationNumber, Hash, Height, LaneCertificate, LaneHead, LaneId,
+    NodeId, Signed, Term, ValidatedBatch,
 };
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum CutPacket {
     /// Lane leader to replicas: new blocks. The receiver passes them on to `forward_to`.
-    Push { lane: LaneId, blocks: Vec<Bytes>, forward_to: Vec<NodeId> },
+    Push {
+        lane: LaneId,
+        blocks: Vec<Bytes>,
+        forward_to: Vec<NodeId>,
+    },
     /// Lane leader to cut leader, periodically.
     Report(LeaderReport),
     /// Cut leader to lane leader: the reply to a report, or a request to stop or to resume.
     Instruction(LeaderInstruction),
     /// Replica to cut leader: it holds the large blocks of `lane` up to `height`.
-    Holding { lane: LaneId, generation: GenerationNumber, height: Height },
+    Holding {
+        lane: LaneId,
+        generation: GenerationNumber,
+        height: Height,
+    },
     /// Asks any replica for the blocks under `head` from `first_height` on. The reply is `Fetched`.
     /// The request `is_urgent` if a cut that has no certificate yet waits for them.
-    Fetch { head: LaneHead, first_height: Height, is_urgent: bool },
+    Fetch {
+        head: LaneHead,
+        first_height: Height,
+        is_urgent: bool,
+    },
     /// A prefix of the requested blocks, and their proof. There are none if the sender lacks `head`.
-    Fetched { head: LaneHead, first_height: Height, blocks: Vec<Bytes>, path: Vec<Hash> },
+    /// `batches` has the signatures that the sender holds for uncertified blocks up to `head`.
+    Fetched {
+        head: LaneHead,
+        first_height: Height,
+        blocks: Vec<Bytes>,
+        path: Vec<Hash>,
+        batches: Vec<Arc<ValidatedBatch>>,
+    },
     /// From a cut leader whose log has no cut yet. The reply is `Tails`.
     RequestTails,
     /// Indexed by lane.
     Tails(Vec<LaneTail>),
     /// Cut leader to a lane's leader, which thus need not wait for the blocks of other lanes.
     Certified(LaneCertificate),
+    /// Lane leader to the other validators: new blocks. A receiver that admits them replies
+    /// `Validated`, and pushes them to `relay_groups`.
+    Validate {
+        header: Signed<BatchHeader>,
+        blocks: Vec<Bytes>,
+        relay_groups: Vec<Vec<NodeId>>,
+    },
+    Validated(Signed<BatchHeader>),
+    /// Validator to replicas: new blocks that need no check. The receiver passes them on to `forward_to`.
+    PushValidated {
+        batch: Arc<ValidatedBatch>,
+        content: Arc<BatchContent>,
+        forward_to: Vec<NodeId>,
+    },
 }
 
 /// The progress of a lane's leader.

@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Block, BlockId, GenerationNumber, Hash, Height, LaneId, NodeId, Parameters, Record, Result,
-    ensure,
+    Block, BlockId, GenerationNumber, Hash, Height, LaneId, LaneValidators, NodeId, Parameters,
+    Record, Result, ensure,
 };
 
 /// A prefix of a lane: the blocks up to `height`, whose tree has `root`.
@@ -37,6 +37,8 @@ pub struct Cut {
     /// Indexed by lane, which is also the index of each head's record.
     pub heads: Vec<LaneHead>,
     pub generation: Generation,
+    /// Equal in all cuts of a generation.
+    pub validators: LaneValidators,
 }
 
 impl Cut {
@@ -46,6 +48,14 @@ impl Cut {
         let archive_count =
             archive_records.take_while(|record| matches!(record, Record::Archive(_))).count();
         let records = &block.records[..block.records.len() - archive_count];
+        let (validators, records) = match records {
+            [others @ .., Record::Validators(validators)]
+                if validators.is_named() && !others.is_empty() =>
+            {
+                (validators.clone(), others)
+            }
+            _ => (LaneValidators::default(), records),
+        };
         let Some((last, others)) = records.split_last() else { return Ok(None) };
         let select_head = |(index, record): (u16, &Record)| match record {
             Record::Head(head) if head.lane == LaneId(index) => Some(*head),
@@ -54,12 +64,14 @@ impl Cut {
         let heads: Option<Vec<_>> = (0..).zip(others).map(select_head).collect();
         let cut = match (heads, last) {
             (Some(heads), Record::Generation(generation)) => {
-                Some(Self { heads, generation: generation.clone() })
+                Some(Self { heads, generation: generation.clone(), validators })
             }
             _ => None,
         };
         let has_every_lane = |cut: &Self| {
-            cut.heads.len() == lane_count && cut.generation.leaders.len() == lane_count
+            cut.heads.len() == lane_count
+                && cut.generation.leaders.len() == lane_count
+                && [0, lane_count].contains(&cut.validators.lane_count())
         };
         ensure!(
             cut.as_ref().is_some_and(has_every_lane),
@@ -72,7 +84,9 @@ impl Cut {
 
     pub fn to_records(&self) -> Vec<Record> {
         let heads = self.heads.iter().copied().map(Record::Head);
-        heads.chain([Record::Generation(self.generation.clone())]).collect()
+        let validators =
+            self.validators.is_named().then(|| Record::Validators(self.validators.clone()));
+        heads.chain([Record::Generation(self.generation.clone())]).chain(validators).collect()
     }
 
     pub fn list_heights(&self) -> Vec<Height> {

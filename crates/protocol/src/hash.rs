@@ -55,6 +55,8 @@ pub enum Domain {
     ModuleUpload = 81,
     PolicyConfirmation = 82,
     ArchiveClaim = 90,
+    BatchHeader = 100,
+    BatchContent = 101,
 }
 
 /// Collects short fields before it hashes them, so that writing one is an inlined copy.

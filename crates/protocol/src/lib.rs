@@ -40,6 +40,7 @@ mod spawn;
 mod term;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod validation;
 pub mod work;
 mod zip215;
 
@@ -76,6 +77,7 @@ pub use signature_cache::HAS_SIGNATURE_CACHE;
 pub use signed::*;
 pub use spawn::*;
 pub use term::*;
+pub use validation::*;
 
 /// Version of every hashed, signed and transmitted format. The network id and all signatures cover it.
 pub const PROTOCOL_VERSION: u8 = 1;

@@ -4,9 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    CountedCheckpoint, Cursor, Domain, Generation, Grant, Hash, Height, LaneHead, LaneId, NodeId,
-    ProcessId, Proposal, RegistryRecord, Signed, Slot, encoding::define_byte_array, hash_object,
-    hash_value,
+    CountedCheckpoint, Cursor, Domain, Generation, Grant, Hash, Height, LaneHead, LaneId,
+    LaneValidators, NodeId, ProcessId, Proposal, RegistryRecord, Signed, Slot,
+    encoding::define_byte_array, hash_object, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +25,8 @@ pub enum Record {
     Generation(Generation),
     /// Only in the lane of cuts, after the records of a cut. The crate `veract-archive` reads it.
     Archive(Bytes),
+    /// Only in the lane of cuts, after a generation that names its validators.
+    Validators(LaneValidators),
 }
 
 impl Record {
@@ -39,7 +41,9 @@ impl Record {
     pub fn is_allowed_in(&self, lane: LaneId) -> bool {
         match self {
             Self::Registry(_) | Self::Blob(_) => lane == LaneId::CONTROL,
-            Self::Head(_) | Self::Generation(_) | Self::Archive(_) => lane == LaneId::CUTS,
+            Self::Head(_) | Self::Generation(_) | Self::Validators(_) | Self::Archive(_) => {
+                lane == LaneId::CUTS
+            }
             _ => lane != LaneId::CONTROL && lane != LaneId::CUTS,
         }
     }
@@ -47,7 +51,11 @@ impl Record {
     /// Returns the index key of this record in the block at `height`.
     pub fn get_key(&self, height: Height) -> Option<RecordKey> {
         match self {
-            Self::Proposal(_) | Self::Registry(_) | Self::Head(_) | Self::Generation(_) => None,
+            Self::Proposal(_)
+            | Self::Registry(_)
+            | Self::Head(_)
+            | Self::Generation(_)
+            | Self::Validators(_) => None,
             Self::Grant(_) => Some(RecordKey::for_grant(self.compute_hash())),
             Self::Blob(bytes) => Some(RecordKey::for_blob(hash_object(bytes))),
             Self::Archive(_) => Some(RecordKey::for_archive(height)),

@@ -6,6 +6,7 @@ use veract_archive::Ticket;
 use veract_packets::{CutPacket, LaneBase};
 use veract_protocol::{
     Bytes, Conviction, GenerationNumber, HashedBlock, LaneId, NodeId, RegistryVersion, Result,
+    ValidatedBatch,
 };
 use veract_state_machine::{Address, Effect, TaskKind};
 
@@ -41,6 +42,8 @@ pub enum Completion {
     Leader(LeaderCommand),
     /// From a lane's leader to the machine of the cuts. The blocks are in the lane's log.
     BlocksPushed(LaneId, Vec<Arc<HashedBlock>>),
+    /// From a lane's leader to the machine of the cuts. Both signatures are valid.
+    BatchValidated(Arc<ValidatedBatch>),
     /// From the archive's machine to that of the cuts, which adds them to a cut if it leads.
     ArchiveRecords(Vec<Bytes>),
     /// To the archive's machine: return the ticket to this machine once the requested bytes are fetched.
@@ -74,6 +77,8 @@ pub enum LeaderCommand {
     Start {
         generation: GenerationNumber,
         bases: Vec<LaneBase>,
+        /// `None` if every replica validates the lane.
+        validators: Option<Vec<NodeId>>,
     },
     /// The lane has a later certificate.
     Commit,

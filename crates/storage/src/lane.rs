@@ -130,7 +130,7 @@ impl Lane {
         }
     }
 
-    /// Leads in the certified `generation`, whose first block is the lane's last.
+    /// Leads in `generation`. The lane's last block is certified, and has the successors of its grants.
     pub fn begin_generation(
         &mut self,
         context: &mut Context,

@@ -16,6 +16,8 @@ mod denial;
 mod input;
 mod jobs;
 mod lane;
+mod lane_block;
+mod lane_record;
 mod lane_requests;
 mod leader;
 mod machine;

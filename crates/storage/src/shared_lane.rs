@@ -10,13 +10,15 @@ use veract_archive::Archive;
 use veract_log_store::{LaneLog, Store};
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
-    Error, Height, Identity, LaneCertificate, LaneId, NodeId, NodeRole, Registry, RegistryUpdate,
-    RegistryVersion, Result, Timestamp, ensure,
+    Error, Height, Identity, LaneCertificate, LaneId, LaneValidators, NodeId, NodeRole, Registry,
+    RegistryUpdate, RegistryVersion, Result, Timestamp, ensure,
 };
 use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica};
 use veract_state_machine::{Context, Instant, MachineStatus, Peer};
 
-use crate::{node_roles::NodeRoles, reader::Reader, state_machine::LaneStateMachine};
+use crate::{
+    lane_record::LaneRecord, node_roles::NodeRoles, reader::Reader, state_machine::LaneStateMachine,
+};
 
 /// What all machines of a storage node share.
 pub struct SharedNode {
@@ -69,7 +71,15 @@ impl SharedNode {
         replica: Arc<Mutex<ReplicaState>>,
     ) -> Result<Arc<SharedLane>> {
         let (log, node_id) = (self.store.open_lane(id), self.identity.node_id);
-        let mut state_machine = LaneStateMachine::open(log.clone(), registry, id, node_id)?;
+        let record = LaneRecord::load(&log);
+        let mut state_machine = match record.as_ref().is_some_and(|record| record.is_opaque) {
+            true => LaneStateMachine::open_opaque(log.clone(), registry, id, node_id)?,
+            false => LaneStateMachine::open(log.clone(), registry, id, node_id)?,
+        };
+        // A replay of deleted blocks needs the archive, and a vote need not wait for that.
+        if record.is_some() && state_machine.last_height() < log.get_deleted_height() {
+            state_machine.make_opaque();
+        }
         if let Some(byte_count) =
             self.archive.as_ref().and_then(|archive| archive.options.snapshot_bytes)
         {
@@ -149,6 +159,8 @@ impl ReplicaState {
 pub struct LaneView {
     pub certificate: Option<Arc<LaneCertificate>>,
     pub leader_hint: Option<NodeId>,
+    /// Those of the last cut.
+    pub validators: LaneValidators,
     /// The bytes of the records that wait for a block; `None` unless this node leads the lane.
     pub backlog_bytes: Option<usize>,
     /// The request machines that hold requests until the lane's next commits.
@@ -211,6 +223,11 @@ impl SharedLane {
         reader.read_registry_update(&registry_log, version)
     }
 
+    /// Returns the validators in the generation of the last cut, or `None` if all replicas validate.
+    pub fn get_validators(&self) -> Option<Vec<NodeId>> {
+        self.view.lock().validators.get_lane(self.id).map(<[_]>::to_vec)
+    }
+
     /// Whether `registry` makes this node a replica of the lane.
     pub fn is_replica(&self, registry: &Registry) -> bool {
         registry.get_replicas(self.id).contains(&self.node_id)
@@ -232,7 +249,13 @@ impl SharedLane {
         registry: &Registry,
         now: Instant,
     ) -> LaneStatus {
-        let mut holders = vec![None; state_machine.state.shards().len()];
+        // An opaque lane has no shards, and names no holders.
+        let shard_count = if self.id == LaneId::CONTROL {
+            0
+        } else {
+            registry.parameters().get_shards(self.id).count()
+        };
+        let mut holders = vec![None; shard_count];
         for grant in state_machine.state.grants().values().map(|active| &active.grant) {
             for shard in &grant.shards {
                 holders[registry.parameters().get_shard_index(*shard)] =
@@ -252,7 +275,7 @@ impl SharedLane {
     /// Adds this lane's state to the `status` of the replica that commits it.
     pub fn extend_status(&self, mut status: MachineStatus) -> MachineStatus {
         let state_machine = self.state_machine.read();
-        if !state_machine.is_current() {
+        if !state_machine.can_append() {
             status.unready_reason = Some("waiting for the repair of damaged blocks".to_owned());
         } else if self.get_replica_state().is_ready && self.get_ungated_reader().is_none() {
             status.unready_reason.get_or_insert("waiting for the first cut".to_owned());

@@ -1,7 +1,10 @@
 //! The state that a replica derives from its log, with the uncommitted tail that it can undo.
 
+mod opaque;
+
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
     sync::Arc,
 };
 
@@ -15,6 +18,7 @@ use veract_protocol::{
     decode, ensure,
 };
 
+use self::opaque::OpaqueTail;
 use crate::{
     reader::convert_store_error,
     registry_log::{LocatedRecord, RegistryLog},
@@ -87,6 +91,8 @@ pub struct LaneStateMachine {
     pub leader_generation: Option<GenerationNumber>,
     committed: BlockMetadata,
     tail: VecDeque<TailBlock>,
+    /// Replaces `tail` while this node does not validate the lane.
+    opaque_tail: Option<OpaqueTail>,
     tail_bytes: usize,
     /// The latest committed proposals of each active grant, so that any leader can repeat a receipt.
     /// It lacks those before the snapshot that this replica started from.
@@ -96,7 +102,7 @@ pub struct LaneStateMachine {
     followed_height: Height,
     /// The highest registry version that a block has named since the snapshot.
     named_version: RegistryVersion,
-    /// False while a damaged block keeps `state` behind the log.
+    /// False while a damaged block keeps `state` behind the log, and while the lane is opaque.
     is_current: bool,
     bytes_since_snapshot: usize,
     snapshot_interval_bytes: usize,
@@ -111,10 +117,27 @@ impl LaneStateMachine {
             let (height, bytes) = log.read_snapshot().ok()??;
             let Snapshot { version, root, state, registry_records } = decode(&bytes).ok()?;
             (READABLE_SNAPSHOT_VERSIONS.contains(&version) && log.get_root(height) == Ok(root))
-                .then(|| (LaneState::from_snapshot(registry, state), registry_records))
+                .then(|| {
+                    let previous_term = log.get_term(height.saturating_sub(1)).unwrap_or_default();
+                    (
+                        LaneState::from_snapshot(registry, state).with_previous_term(previous_term),
+                        registry_records,
+                    )
+                })
         };
+        let snapshot = load_snapshot();
+        Self::from_snapshot(log, registry, lane, node, snapshot)
+    }
+
+    fn from_snapshot(
+        log: LaneLog,
+        registry: &Registry,
+        lane: LaneId,
+        node: NodeId,
+        snapshot: Option<(LaneState, Vec<LocatedRecord>)>,
+    ) -> Result<Self> {
         let (state, registry_records) =
-            load_snapshot().unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new()));
+            snapshot.unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new()));
         // A snapshot holds only committed blocks.
         log.set_committed_height(state.metadata().height);
         let initial_registry = match lane {
@@ -128,6 +151,7 @@ impl LaneStateMachine {
             log,
             state,
             tail: VecDeque::new(),
+            opaque_tail: None,
             tail_bytes: 0,
             leader_generation: None,
             recent_proposals: BTreeMap::new(),
@@ -146,9 +170,24 @@ impl LaneStateMachine {
     /// Applies the stored blocks that `state` lacks. It blocks on the disk, and can be repeated
     /// after an error once the damage is repaired.
     pub fn replay_log(&mut self) -> Result<()> {
+        if self.is_opaque() {
+            return self.replay_opaque_tail();
+        }
+        self.replay_blocks(Height::MAX)?;
+        self.is_current = true;
+        Ok(())
+    }
+
+    /// Applies the committed blocks, which no other thread removes. So it prepares a second state
+    /// machine for a lane that is in use. Blocking, and repeatable after an error.
+    pub fn replay_committed_blocks(&mut self) -> Result<()> {
+        self.replay_blocks(self.log.get_committed_height())
+    }
+
+    fn replay_blocks(&mut self, max_height: Height) -> Result<()> {
         let committed_height = self.log.get_committed_height();
         let log = self.log.clone();
-        let mut blocks = read_blocks_after(&log, self.state.metadata().height)?;
+        let mut blocks = read_blocks(&log, self.last_height() + 1..=max_height)?;
         while let Some(last_height) = blocks.last().map(|block| block.height()) {
             let apply_blocks = || {
                 blocks.into_iter().try_for_each(|block| {
@@ -158,11 +197,10 @@ impl LaneStateMachine {
                 })
             };
             let (applied, next_blocks) =
-                rayon::join(apply_blocks, || read_blocks_after(&log, last_height));
+                rayon::join(apply_blocks, || read_blocks(&log, last_height + 1..=max_height));
             applied?;
             blocks = next_blocks?;
         }
-        self.is_current = true;
         Ok(())
     }
 
@@ -175,9 +213,19 @@ impl LaneStateMachine {
         outline: LaneOutline,
     ) -> Result<()> {
         let lane = self.lane();
-        ensure!(outline.has_snapshot(), Unavailable, "the leader has no snapshot of lane {lane}");
+        // A leader that does not validate the lane has no snapshot of it.
+        let is_opaque = self.is_opaque()
+            || !outline.has_snapshot()
+                && registry.has_validator_subsets()
+                && lane != LaneId::CONTROL;
+        ensure!(
+            is_opaque || outline.has_snapshot(),
+            Unavailable,
+            "the leader has no snapshot of lane {lane}"
+        );
         let result = self.log.install_outline(outline).map_err(convert_store_error);
-        *self = Self::open(self.log.clone(), registry, lane, node)?;
+        let open = if is_opaque { Self::open_opaque } else { Self::open };
+        *self = open(self.log.clone(), registry, lane, node)?;
         result.and(self.replay_log())
     }
 
@@ -257,6 +305,7 @@ impl LaneStateMachine {
 
     /// Undoes the blocks above `height`, which the caller removes from the log.
     pub fn revert_after(&mut self, height: Height) {
+        self.revert_opaque_blocks(height);
         while let Some(TailBlock { block, undo }) =
             self.tail.pop_back_if(|last| last.block.height() > height)
         {
@@ -294,6 +343,7 @@ impl LaneStateMachine {
 
     /// Makes the blocks up to `height` irreversible, and returns those that were not.
     pub fn commit_blocks(&mut self, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
+        self.commit_opaque_blocks(height);
         let mut blocks = Vec::new();
         while let Some(TailBlock { block, .. }) =
             self.tail.pop_front_if(|first| first.block.height() <= height)
@@ -379,21 +429,20 @@ impl LaneStateMachine {
 
     /// Makes a snapshot of the present state due.
     pub fn begin_snapshot(&mut self) {
+        assert!(!self.is_opaque(), "opaque lane {} has no state for a snapshot", self.lane());
         self.bytes_since_snapshot = 0;
         self.pending_snapshot =
             Some(PendingSnapshot { copy: self.state.begin_copy(), accounted_bytes: 0 });
     }
 }
 
-/// Returns up to about [`REPLAY_BATCH_BYTES`] of the blocks above `height`, decoded on several threads.
+/// Returns up to about [`REPLAY_BATCH_BYTES`] of the blocks at `heights`, decoded on several threads.
 /// An unreadable block is an error only if it is the first.
-fn read_blocks_after(log: &LaneLog, height: Height) -> Result<Vec<Arc<HashedBlock>>> {
-    if height >= log.get_last_height() {
+fn read_blocks(log: &LaneLog, heights: RangeInclusive<Height>) -> Result<Vec<Arc<HashedBlock>>> {
+    if *heights.start() > log.get_last_height().min(*heights.end()) {
         return Ok(Vec::new());
     }
-    let encodings = log
-        .read_block_run(height + 1..=Height::MAX, REPLAY_BATCH_BYTES)
-        .map_err(convert_store_error)?;
+    let encodings = log.read_block_run(heights, REPLAY_BATCH_BYTES).map_err(convert_store_error)?;
     let decode_chunk = |chunk: &[_]| {
         let mut blocks = HashedBlock::decode_all(chunk.to_vec())?;
         blocks.iter_mut().for_each(HashedBlock::release_evidence);

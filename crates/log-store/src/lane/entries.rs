@@ -118,7 +118,8 @@ impl LaneLog {
     ) -> Result<()> {
         let state = self.0.state.read();
         let segment_count = state.manifest.get_segment_count();
-        let (tail_blocks, starts_in_tail) = state.tail.find_process_blocks(process, &slots);
+        let (tail_blocks, starts_in_tail) =
+            state.get_indexed_tail()?.find_process_blocks(process, &slots);
         drop(state);
         let index = (!starts_in_tail).then(|| self.get_index_view(segment_count)).transpose()?;
         let lost_ranges = index.as_ref().map_or(&[][..], |index| &index.lost_ranges);

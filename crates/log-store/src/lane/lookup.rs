@@ -28,7 +28,7 @@ impl LaneLog {
         message_id: MessageId,
         process: Option<ProcessId>,
     ) -> Result<Option<Height>> {
-        let tail_heights = self.0.state.read().tail.find_message_heights(message_id);
+        let tail_heights = self.0.state.read().get_indexed_tail()?.find_message_heights(message_id);
         let is_match = |entry: &HashedEntry| {
             entry.message_id() == message_id && process.is_none_or(|id| id == entry.process())
         };
@@ -58,7 +58,7 @@ impl LaneLog {
         let state = self.0.state.read();
         let segment_count = state.manifest.get_segment_count();
         let mut rows: Vec<_> =
-            state.tail.records.range(start..end).take(max_count).copied().collect();
+            state.get_indexed_tail()?.records.range(start..end).take(max_count).copied().collect();
         drop(state);
         rows.extend(self.find_salvaged_records(start..end));
         let start_key = encode_record_row(&start.0, start.1);
@@ -85,7 +85,7 @@ impl LaneLog {
         let (start, end) = convert_bounds(&keys);
         let state = self.0.state.read();
         let segment_count = state.manifest.get_segment_count();
-        let mut last_row = state.tail.records.range(start..end).next_back().copied();
+        let mut last_row = state.get_indexed_tail()?.records.range(start..end).next_back().copied();
         drop(state);
         last_row = last_row.max(self.find_salvaged_records(start..end).into_iter().max());
         let end_key = encode_record_row(&end.0, end.1);

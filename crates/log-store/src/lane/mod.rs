@@ -9,6 +9,7 @@ mod entries;
 mod fingerprint_index;
 mod lookup;
 mod manifest;
+mod opaque;
 mod operation;
 mod outline;
 mod prefix;
@@ -27,7 +28,7 @@ mod tree;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
@@ -107,6 +108,8 @@ struct Lane {
     /// Never held during I/O.
     state: RwLock<LaneState>,
     index: Index,
+    /// See [`LaneLog::set_indexed`].
+    is_indexed: AtomicBool,
     archived: ArchivedState,
     damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
     /// Merkle nodes of the segments whose loss is accepted.
@@ -135,6 +138,7 @@ impl LaneLog {
             index: Index::new(&shared.files, &shared.page_cache, index_directory),
             shared,
             state: RwLock::new(state),
+            is_indexed: AtomicBool::new(true),
             archived: ArchivedState::default(),
             damaged_segments: Mutex::default(),
             retained_nodes: Mutex::default(),
@@ -171,7 +175,7 @@ impl LaneLog {
         let indexed = IndexedBlock::new(&block);
         let mut state = self.0.state.write();
         state.recent_blocks.is_following = is_following;
-        state.append(&self.0.shared.wal, indexed, block);
+        state.append(&self.0.shared.wal, indexed, Some(block));
         let _evicted_blocks = state.evict_cached_blocks(self.0.shared.options.block_cache_bytes);
         drop(state);
     }

@@ -111,7 +111,11 @@ impl LaneLog {
         let find_damage = || -> io::Result<_> {
             Ok(match ignore_unreadable(self.open_segment(segment_number))? {
                 Some(segment) => match find_unreadable_heights(&segment)? {
-                    None => (self.is_damaged_on_device(segment_number)?.then(BTreeSet::new), false),
+                    None => {
+                        let needs_rewrite =
+                            segment.is_opaque || self.is_damaged_on_device(segment_number)?;
+                        (needs_rewrite.then(BTreeSet::new), false)
+                    }
                     unreadable_heights => (unreadable_heights, false),
                 },
                 None => (Some(heights.clone().collect()), true),

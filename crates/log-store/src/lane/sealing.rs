@@ -91,6 +91,7 @@ impl LaneLog {
         }
         if self.0.pending_manifest.lock().is_some()
             || self.count_sealable_bytes() >= self.get_sealing_threshold()
+            || self.has_blocks_to_decode()
         {
             return Some(LaneTask::Seal);
         }
@@ -105,7 +106,7 @@ impl LaneLog {
 
     /// Returns the first segment that has no index run, except those whose loss was accepted.
     fn find_unindexed_segment(&self, segment_count: u32) -> Option<u32> {
-        self.0.index.find_unindexed_source(segment_count)?;
+        self.0.index.find_unindexed_source(segment_count).filter(|_| self.is_indexed())?;
         let (_, gaps) = self.0.index.get_partial_runs(segment_count);
         gaps.into_iter().flatten().find(|number| !self.is_segment_lost(*number))
     }
@@ -152,7 +153,7 @@ impl LaneLog {
         let shared = &self.0.shared;
         let state = self.0.state.read();
         let segment_bytes = shared.options.segment_bytes as u64;
-        let blocks = state.tail.get_prefix(segment_bytes, state.count_sealable_blocks());
+        let mut blocks = state.tail.get_prefix(segment_bytes, state.count_sealable_blocks());
         let last_height = blocks[blocks.len() - 1].height;
         let peaks = get_peaks(&state.tree, last_height).expect("unsealed nodes are resident");
         let term_starts = state.get_term_starts(last_height).to_vec();
@@ -166,15 +167,26 @@ impl LaneLog {
             // None of them is in use, so a volume that fails here need not stop sealing.
             _ = self.load_index();
         }
+        // A failed attempt may have left a run, which must not outlast its postings.
+        let has_run =
+            self.0.index.get_runs().last().is_some_and(|run| run.sources.end > segment_number);
+        if self.is_indexed() || has_run {
+            blocks = blocks
+                .into_iter()
+                .map(IndexedBlock::decode_opaque)
+                .collect::<std::io::Result<_>>()?;
+        }
         let (root, nodes) = compute_nodes(std::mem::replace(&mut manifest.peaks, peaks), &blocks);
         self.write_boundary_nodes(segment_number, blocks[0].height..=last_height, &nodes, root)?;
         let builder = SegmentBuilder::new(segment_number, &blocks);
         manifest.stored_bytes += self.write_segment(segment_number, &builder, &nodes, root)?;
         manifest.segments.push(SegmentDescriptor { last_height, root });
-        let source_id = manifest.get_source_id(segment_number);
-        self.0
-            .index
-            .add_source(segment_number, source_id, |writer| builder.write_tables(writer))?;
+        if !builder.is_opaque() {
+            let source_id = manifest.get_source_id(segment_number);
+            self.0
+                .index
+                .add_source(segment_number, source_id, |writer| builder.write_tables(writer))?;
+        }
         manifest.term_starts = term_starts;
         manifest.entry_count += blocks.iter().map(|block| block.entries.len() as u64).sum::<u64>();
         // Metadata that was set before these blocks must be durable no later than they are.
@@ -199,6 +211,7 @@ impl LaneLog {
     fn index_segment(&self, segment_number: u32) -> Result<()> {
         let blocks = self.load_segment_blocks(segment_number)?;
         let builder = SegmentBuilder::new(segment_number, &blocks);
+        self.add_postings(segment_number, &builder)?;
         let source_id = self.get_manifest().get_source_id(segment_number);
         Ok(self
             .0

@@ -25,7 +25,8 @@ impl LaneLog {
     ) -> Result<Vec<Option<(Height, Slot)>>> {
         let mut locations: Locations = messages.iter().map(|key| (*key, None)).collect();
         // The tail comes first, so that a block which is sealed in between is not missed.
-        let mut candidates = self.0.state.read().tail.find_message_candidates(messages);
+        let mut candidates =
+            self.0.state.read().get_indexed_tail()?.find_message_candidates(messages);
         candidates.extend(self.find_salvaged_messages(messages.iter().map(|(_, id)| *id)));
         for (block, entry_index) in candidates {
             let entry = block.read_entry(block.entries[entry_index].offset)?;

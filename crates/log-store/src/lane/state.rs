@@ -78,7 +78,7 @@ impl LaneState {
                     if height <= self.get_last_height() {
                         self.apply_truncation(height - 1);
                     }
-                    self.apply_block(IndexedBlock::new(&block), block, position);
+                    self.apply_block(IndexedBlock::new(&block), Some(block), position);
                     self.evict_cached_blocks(0);
                 }
             }
@@ -136,7 +136,12 @@ impl LaneState {
         Operation::TruncateAfter { height }.append_to(wal, self.lane, Bytes::new());
     }
 
-    pub(super) fn append(&mut self, wal: &Wal, indexed: IndexedBlock, block: Arc<HashedBlock>) {
+    pub(super) fn append(
+        &mut self,
+        wal: &Wal,
+        indexed: IndexedBlock,
+        block: Option<Arc<HashedBlock>>,
+    ) {
         let expected_height = self.get_last_height() + 1;
         assert_eq!(indexed.height, expected_height, "lane {} appends blocks in order", self.lane);
         let position = self.log_block(wal, &indexed);
@@ -225,6 +230,14 @@ impl LaneState {
         &self.term_starts[..self.term_starts.partition_point(|(start, _)| *start <= height)]
     }
 
+    /// Fails while the tail has an opaque block, whose contents a lookup would report as absent.
+    pub(super) fn get_indexed_tail(&self) -> Result<&Tail> {
+        match self.tail.has_opaque_blocks(self.tail.get_block_count()) {
+            true => Err(StoreError::IndexRebuilding { lane: self.lane }),
+            false => Ok(&self.tail),
+        }
+    }
+
     /// Returns the number of committed blocks in the tail.
     pub(super) fn count_sealable_blocks(&self) -> usize {
         (self.committed_height - self.manifest.get_last_height()) as usize
@@ -244,7 +257,7 @@ impl LaneState {
     fn apply_block(
         &mut self,
         indexed: IndexedBlock,
-        block: Arc<HashedBlock>,
+        block: Option<Arc<HashedBlock>>,
         position: WalPosition,
     ) {
         if self.term_starts.last().is_none_or(|(_, term)| *term != indexed.term) {
@@ -252,7 +265,10 @@ impl LaneState {
         }
         self.tree.append(indexed.hash);
         self.tail.push(indexed, position);
-        self.recent_blocks.push_block(block);
+        match block {
+            Some(block) => self.recent_blocks.push_block(block),
+            None => self.recent_blocks.truncate_after(0),
+        }
     }
 
     fn apply_truncation(&mut self, height: Height) {

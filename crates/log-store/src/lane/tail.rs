@@ -33,6 +33,7 @@ struct TailBlock {
 #[derive(Clone, Copy, Default)]
 struct Totals {
     entry_count: usize,
+    opaque_count: usize,
     bytes: u64,
 }
 
@@ -45,6 +46,7 @@ impl Tail {
         self.records.extend(block.record_keys.iter().map(|key| (*key, block.height)));
         let mut totals = self.get_totals(self.blocks.len());
         totals.entry_count += entries.len();
+        totals.opaque_count += usize::from(block.is_opaque);
         totals.bytes += block.bytes.len() as u64 + BLOCK_OVERHEAD_BYTES;
         self.blocks.push_back(TailBlock { block: Arc::new(block), position, totals });
     }
@@ -64,6 +66,10 @@ impl Tail {
         self.message_fingerprints.remove_prefix(entry_count);
         self.removed = self.get_totals(block_count);
         remove_records(&mut self.records, self.blocks.drain(..block_count));
+    }
+
+    pub fn has_opaque_blocks(&self, block_count: usize) -> bool {
+        self.get_totals(block_count).opaque_count > self.removed.opaque_count
     }
 
     pub fn get_block_count(&self) -> usize {

@@ -1,12 +1,16 @@
 //! An encoded block with everything that the indexes need from it.
 
 use std::io;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use veract_protocol::{
-    CompactEntry, Entry, Hash, HashedBlock, Height, MessageId, ProcessId, RecordKey, Slot, Term,
+    BlockSummary, CompactEntry, Entry, Hash, HashedBlock, Height, MessageId, ProcessId, RecordKey,
+    Slot, Term,
 };
+
+use crate::error::create_damage_error;
 
 pub(crate) struct IndexedBlock {
     pub height: Height,
@@ -17,6 +21,8 @@ pub(crate) struct IndexedBlock {
     pub canonical_size: u32,
     pub entries: Vec<IndexedEntry>,
     pub record_keys: Vec<RecordKey>,
+    /// Whether it was never decoded. It then lists no entries and keys, and has no canonical size.
+    pub is_opaque: bool,
 }
 
 pub(crate) struct IndexedEntry {
@@ -52,7 +58,33 @@ impl IndexedBlock {
                 .iter()
                 .filter_map(|record| record.get_key(height))
                 .collect(),
+            is_opaque: false,
         }
+    }
+
+    pub fn new_opaque(summary: &BlockSummary, bytes: Bytes) -> Self {
+        let (BlockSummary { metadata, hash, .. }, (entries, record_keys)) =
+            (summary, Default::default());
+        let (height, term) = (metadata.height, metadata.term);
+        Self {
+            height,
+            term,
+            hash: *hash,
+            bytes,
+            canonical_size: 0,
+            entries,
+            record_keys,
+            is_opaque: true,
+        }
+    }
+
+    /// Returns `block`, decoded if it is opaque.
+    pub fn decode_opaque(block: Arc<Self>) -> io::Result<Arc<Self>> {
+        if !block.is_opaque {
+            return Ok(block);
+        }
+        let decoded = HashedBlock::decode(block.bytes.clone()).map_err(create_damage_error)?;
+        Ok(Arc::new(Self::new(&decoded)))
     }
 
     /// Decodes the entry at `offset`, which is that of one of `entries`.

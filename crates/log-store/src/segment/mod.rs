@@ -24,6 +24,8 @@ use crate::files::Format;
 
 const SEGMENT_FORMAT: Format = Format { magic: *b"VRCT-SEG", version: 2 };
 const VERSION_1_FORMAT: Format = Format { version: 1, ..SEGMENT_FORMAT };
+/// A segment with opaque blocks. Its postings are incomplete, so no index run refers to it.
+const OPAQUE_FORMAT: Format = Format { magic: *b"VRCT-OPQ", version: 1 };
 const ARCHIVE_FILE_FORMAT: Format = Format { magic: *b"VRCT-ARC", version: 1 };
 const POSTING_BYTES: u32 = 4;
 const NODE_BYTES: u32 = 32;

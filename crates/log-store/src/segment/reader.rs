@@ -11,8 +11,8 @@ use veract_protocol::{CompactEntry, Entry, Hash, Height, ProcessId};
 use super::process_directory::ProcessDirectory;
 use super::tables::SlotRangeRow;
 use super::{
-    ARCHIVE_FILE_FORMAT, FooterExtension, NODE_BYTES, POSTING_BYTES, SEGMENT_FORMAT, SegmentFooter,
-    VERSION_1_FORMAT, compute_frame_salt,
+    ARCHIVE_FILE_FORMAT, FooterExtension, NODE_BYTES, OPAQUE_FORMAT, POSTING_BYTES, SEGMENT_FORMAT,
+    SegmentFooter, VERSION_1_FORMAT, compute_frame_salt,
 };
 use crate::checksum::parse_record;
 use crate::compression::decompress_into;
@@ -30,6 +30,8 @@ pub(crate) struct Segment {
     pub(super) extension: Option<FooterExtension>,
     /// Present in a file of the archive.
     pub(super) directory: Option<ProcessDirectory>,
+    /// Whether it lacks postings.
+    pub is_opaque: bool,
 }
 
 impl Segment {
@@ -41,19 +43,26 @@ impl Segment {
         first_height: Height,
         expected_root: Hash,
     ) -> io::Result<Self> {
-        let (file, footer, extension): (_, SegmentFooter, _) =
-            match files.open_with_footer(name, SEGMENT_FORMAT) {
-                Ok((file, (footer, extension))) => (file, footer, Some(extension)),
+        let file = files.open_file(name)?;
+        let (footer, extension, is_opaque): (SegmentFooter, _, _) =
+            match files.read_footer(&*file, name, SEGMENT_FORMAT) {
+                Ok((footer, extension)) => (footer, Some(extension), false),
                 Err(error) if !is_damage(&error) => return Err(error),
                 Err(error) => {
-                    let opened = ignore_damage(files.open_with_footer(name, VERSION_1_FORMAT))?;
-                    opened.map(|(file, footer)| (file, footer, None)).ok_or(error)?
+                    match ignore_damage(files.read_footer(&*file, name, OPAQUE_FORMAT))? {
+                        Some((footer, extension)) => (footer, Some(extension), true),
+                        None => {
+                            let footer =
+                                ignore_damage(files.read_footer(&*file, name, VERSION_1_FORMAT))?;
+                            (footer.ok_or(error)?, None, false)
+                        }
+                    }
                 }
             };
         if (footer.first_height, footer.root) != (first_height, expected_root) {
             return Err(create_damage_error(format!("file {name} holds other blocks")));
         }
-        Ok(Self { file, footer, extension, directory: None })
+        Ok(Self { file, footer, extension, directory: None, is_opaque })
     }
 
     /// Opens a file of the archive, which must hold the blocks at `heights`. Another node has written it.
@@ -75,7 +84,13 @@ impl Segment {
         if !is_valid {
             return Err(create_damage_error("the footer of an archive file is invalid"));
         }
-        Ok(Self { file, footer, extension: Some(extension), directory: Some(directory) })
+        Ok(Self {
+            file,
+            footer,
+            extension: Some(extension),
+            directory: Some(directory),
+            is_opaque: false,
+        })
     }
 
     /// Returns the file offsets of the frames with `stream_range`.
@@ -197,6 +212,10 @@ impl SegmentCursor<'_> {
 
     /// Returns the stream offset of the entry at `index` in `row`.
     pub fn read_posting(&mut self, row: &SlotRangeRow, index: u32) -> io::Result<u32> {
+        // A backup can hold the index run of a segment that was rewritten after it was copied.
+        if self.segment.is_opaque {
+            return Err(create_damage_error("an index run refers to a segment without postings"));
+        }
         self.read_value(self.segment.locate_postings(row, index..index + 1).start)
     }
 

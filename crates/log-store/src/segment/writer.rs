@@ -13,8 +13,8 @@ use super::tables::{
     encode_record_row, pack_message_row,
 };
 use super::{
-    ARCHIVE_FILE_FORMAT, FooterExtension, IndexedBlock, POSTING_BYTES, SEGMENT_FORMAT, Segment,
-    SegmentFooter, compute_frame_salt,
+    ARCHIVE_FILE_FORMAT, FooterExtension, IndexedBlock, OPAQUE_FORMAT, POSTING_BYTES,
+    SEGMENT_FORMAT, Segment, SegmentFooter, compute_frame_salt,
 };
 use crate::StoreOptions;
 use crate::checksum::append_record;
@@ -73,6 +73,11 @@ impl<'a> SegmentBuilder<'a> {
         Self { blocks, block_offsets, canonical_size, postings, slot_ranges }
     }
 
+    /// Whether a block is opaque, so that the segment gets no index run.
+    pub fn is_opaque(&self) -> bool {
+        self.blocks.iter().any(|block| block.is_opaque)
+    }
+
     /// Commits the segment and returns its length. `nodes` and `root` are from the lane's tree.
     pub fn write_segment(
         &self,
@@ -82,7 +87,10 @@ impl<'a> SegmentBuilder<'a> {
         root: Hash,
     ) -> io::Result<u64> {
         let (file, footer) = self.write_stream(file, options, nodes, root, &[])?;
-        file.commit_with_footer(SEGMENT_FORMAT, footer)
+        file.commit_with_footer(
+            if self.is_opaque() { OPAQUE_FORMAT } else { SEGMENT_FORMAT },
+            footer,
+        )
     }
 
     /// Like [`Self::write_segment`], with a process directory.

@@ -31,6 +31,7 @@ type Grants = BTreeMap<Hash, ActiveGrant>;
 #[derive(Debug)]
 pub struct BlockUndo {
     previous: BlockMetadata,
+    was_empty_start: bool,
     /// The number of admitted records.
     record_count: usize,
     heads: Vec<Head>,
@@ -86,6 +87,8 @@ impl LaneCopy {
 pub struct LaneState {
     parameters: Parameters,
     metadata: BlockMetadata,
+    /// Whether the last block is the first of its term, and has no records.
+    is_empty_start: bool,
     grants: Grants,
     shards: Vec<ShardState>,
 }
@@ -116,7 +119,20 @@ impl LaneState {
             membership: 0,
         };
         let shards = parameters.get_shards(lane).map(|_| ShardState::new(registry.network_id()));
-        Self { parameters, metadata, grants: Grants::new(), shards: shards.collect() }
+        Self {
+            parameters,
+            metadata,
+            is_empty_start: false,
+            grants: Grants::new(),
+            shards: shards.collect(),
+        }
+    }
+
+    /// Returns a state after the block with `metadata` that has no shard and no grant. It checks only
+    /// the order of blocks.
+    pub fn create_opaque(&self, metadata: BlockMetadata) -> Self {
+        let (grants, shards) = Default::default();
+        Self { parameters: self.parameters, metadata, is_empty_start: false, grants, shards }
     }
 
     /// The metadata of the last block, at height 0 for an empty lane.
@@ -143,18 +159,49 @@ impl LaneState {
 
     /// Returns the first block of `generation`, which replaces each grant by its successor.
     pub fn build_start_block(&self, generation: GenerationNumber, time: Timestamp) -> Block {
+        self.build_successor_block(generation.to_term(), time)
+    }
+
+    /// Returns the first block of a `generation` that names its validators. Other replicas know no
+    /// grant, so it is empty.
+    pub fn build_empty_start_block(&self, generation: GenerationNumber, time: Timestamp) -> Block {
+        Block { records: Vec::new(), ..self.build_start_block(generation, time) }
+    }
+
+    /// Returns the only block that may continue a generation whose first block is empty, or `None`
+    /// unless successors are due.
+    pub fn build_due_successors(&self, time: Timestamp) -> Option<Block> {
+        let term = self.metadata.term;
+        let is_due = self.parameters.has_cuts()
+            && term >= GenerationNumber::MIN.to_term()
+            && self.is_empty_start
+            && !self.grants.is_empty();
+        is_due.then(|| self.build_successor_block(term, time))
+    }
+
+    fn build_successor_block(&self, term: Term, time: Timestamp) -> Block {
         let (height, time) = (self.metadata.height + 1, time.max(self.metadata.time));
         let derive_successor = |ActiveGrant { grant, next_sequence }: &ActiveGrant| {
             Record::Grant(grant.derive_successor(*next_sequence, height))
         };
         Block {
-            metadata: BlockMetadata { height, term: generation.to_term(), time, ..self.metadata },
+            metadata: BlockMetadata { height, term, time, ..self.metadata },
             records: self.grants.values().map(derive_successor).collect(),
         }
     }
 
     /// Checks and applies the next block. An error leaves the state unchanged.
     pub fn apply_block(&mut self, block: &Block) -> Result<BlockUndo> {
+        if block.metadata.term == self.metadata.term
+            && let Some(successors) = self.build_due_successors(block.metadata.time)
+        {
+            ensure!(
+                block.records == successors.records,
+                Inadmissible,
+                "block {} does not consist of the successors of the grants",
+                block.metadata.height
+            );
+        }
         let mut undo = self.begin_block(block.metadata)?;
         let entry_count = block.proposals().map(|(_, proposal)| proposal.entries.len()).sum();
         undo.heads.reserve_exact(entry_count);
@@ -194,8 +241,10 @@ impl LaneState {
             "block {metadata:?} does not follow {previous:?}"
         );
         self.metadata = metadata;
+        let was_empty_start =
+            std::mem::replace(&mut self.is_empty_start, metadata.term != previous.term);
         let (heads, deliveries, grants) = Default::default();
-        Ok(BlockUndo { previous, record_count: 0, heads, deliveries, grants })
+        Ok(BlockUndo { previous, was_empty_start, record_count: 0, heads, deliveries, grants })
     }
 
     /// Checks and applies `record`, whole or not at all.
@@ -215,6 +264,7 @@ impl LaneState {
             _ => {}
         }
         undo.record_count += 1;
+        self.is_empty_start = false;
         Ok(())
     }
 
@@ -232,7 +282,7 @@ impl LaneState {
                 _ => {}
             }
         }
-        self.metadata = undo.previous;
+        (self.metadata, self.is_empty_start) = (undo.previous, undo.was_empty_start);
     }
 
     /// See [`ShardState::remove_expired`].
@@ -257,9 +307,18 @@ impl LaneState {
         is_complete
     }
 
+    /// A snapshot omits the term of the block before its last, which tells whether successors are due.
+    pub fn with_previous_term(self, previous_term: Term) -> Self {
+        // Every other first block of a generation holds the successors.
+        let has_new_grant =
+            self.grants.values().any(|active| active.grant.epoch == self.metadata.height);
+        Self { is_empty_start: previous_term != self.metadata.term && !has_new_grant, ..self }
+    }
+
     pub fn from_snapshot(registry: &Registry, snapshot: LaneSnapshot) -> Self {
         let LaneSnapshot { metadata, grants, shards } = snapshot;
-        let mut state = Self { metadata, grants, ..Self::new(registry, metadata.lane) };
+        let mut state =
+            Self { metadata, is_empty_start: false, grants, ..Self::new(registry, metadata.lane) };
         state.shards.par_iter_mut().zip(shards).for_each(|(shard, parts)| {
             parts.into_iter().for_each(|part| shard.import_snapshot(part));
         });

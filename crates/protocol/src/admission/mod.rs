@@ -19,6 +19,6 @@ pub use flags::check_flags;
 pub use lane_state::*;
 pub use partitioned_map::PartitionedMap;
 pub use premises::check_premises;
-pub use proposal_chains::verify_scheduler_signatures;
+pub use proposal_chains::{queue_scheduler_signatures, verify_scheduler_signatures};
 pub use shard_state::*;
 pub use submission::*;

@@ -12,11 +12,21 @@ pub fn verify_scheduler_signatures<'a>(
     blocks: impl Iterator<Item = &'a HashedBlock>,
 ) -> Result<()> {
     let mut batch = SignatureBatch::new(registry.network_id());
+    queue_scheduler_signatures(registry, blocks, &mut batch)?;
+    batch.verify()
+}
+
+/// Adds to `batch` the signatures that [`verify_scheduler_signatures`] checks.
+pub fn queue_scheduler_signatures<'a>(
+    registry: &Registry,
+    blocks: impl Iterator<Item = &'a HashedBlock>,
+    batch: &mut SignatureBatch,
+) -> Result<()> {
     for proposal in list_chain_ends(blocks) {
         let key = registry.get_key(proposal.header.scheduler, NodeRole::Scheduler)?;
         batch.push(key, proposal.compute_digest(), proposal.signature);
     }
-    batch.verify()
+    Ok(())
 }
 
 /// Lists the proposals of `blocks` to which the next proposal of their grant has no link.

@@ -309,7 +309,10 @@ impl TestNetwork {
             LeaderInstance { node: self.registry.get_replicas(LaneId::CUTS)[0], incarnation: 1 };
         let generation =
             Generation { number: GenerationNumber::MIN, leaders: vec![leader; heads.len()] };
-        self.append_block(LaneId::CUTS, Cut { heads, generation }.to_records());
+        self.append_block(
+            LaneId::CUTS,
+            Cut { heads, generation, validators: Default::default() }.to_records(),
+        );
     }
 
     fn build_lane_tree(&self, lane: LaneId) -> Tree {

@@ -112,6 +112,11 @@ impl Replica {
         deferred.flat_map(|deferred| &deferred.blocks)
     }
 
+    /// Returns the leader's latest certificate of a block that the log lacks. It is not verified.
+    pub fn get_pending_certificate(&self) -> Option<&Arc<Certificate>> {
+        self.pending_certificates.back()
+    }
+
     /// Returns whether a certified block has waited for the application for long. A majority has it.
     pub fn is_far_behind<C>(&self, context: &Context<C>) -> bool {
         self.deferred_blocks().next().is_some_and(|block| {

@@ -21,6 +21,8 @@ impl World {
             Packet::Replication(_) => lane,
             Packet::Cuts(CutPacket::Push { lane, .. }) => *lane,
             Packet::Cuts(CutPacket::Fetched { head, .. }) => head.lane,
+            Packet::Cuts(CutPacket::Validate { header, .. }) => header.statement.lane,
+            Packet::Cuts(CutPacket::PushValidated { batch, .. }) => batch.header.lane,
             _ => return false,
         };
         self.has_fault(|fault| {

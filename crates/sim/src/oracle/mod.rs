@@ -250,6 +250,7 @@ impl Oracle {
                 | Record::Blob(_)
                 | Record::Head(_)
                 | Record::Generation(_)
+                | Record::Validators(_)
                 | Record::Archive(_) => {}
             }
         }

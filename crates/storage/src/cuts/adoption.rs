@@ -183,6 +183,7 @@ impl Adoption {
                 required_height: tail.head.height,
                 committed_height,
                 source: Some(source),
+                lacks_signatures: false,
             })
         };
         let targets = (0..lanes.len()).map(choose_target).collect::<Option<Vec<_>>>();

@@ -6,15 +6,17 @@
 use std::sync::Arc;
 
 use veract_packets::CutPacket;
-use veract_protocol::{
-    Bytes, GenerationNumber, LaneId, Registry, admission::verify_scheduler_signatures,
-};
+use veract_protocol::{Bytes, LaneId, Registry};
 use veract_state_machine::{Instant, LatencyHistogram, TaskKind, define_histogram};
 
-use super::{block_appender::BlockAppender, followed_lane::FollowedLane};
+use super::{
+    block_appender::{BlockAppender, OpenGeneration},
+    followed_lane::FollowedLane,
+};
 use crate::{
     Completion, Context,
-    cut_packets::{CheckedBlocks, FetchedBlocks, ReceivedBlocks},
+    cut_packets::{CheckResults, CheckedBlocks, ReceivedBlocks, get_blocks},
+    lane_block::LaneBlock,
 };
 
 /// Further packets are dropped. Their blocks are fetched when a cut needs them.
@@ -41,29 +43,27 @@ pub struct BlockChecker {
 }
 
 fn estimate_size(packet: &CutPacket) -> usize {
-    let blocks = match packet {
-        CutPacket::Push { blocks, .. } | CutPacket::Fetched { blocks, .. } => blocks.as_slice(),
-        _ => &[],
-    };
+    let (_, blocks) = get_blocks(packet).unwrap_or((LaneId::CUTS, &[]));
     size_of::<CutPacket>() + size_of_val(blocks) + blocks.iter().map(Bytes::len).sum::<usize>()
 }
 
 fn get_lane(packet: &CutPacket) -> Option<LaneId> {
-    match packet {
-        CutPacket::Push { lane, .. } => Some(*lane),
-        CutPacket::Fetched { head, .. } => Some(head.lane),
-        _ => None,
-    }
+    get_blocks(packet).map(|(lane, _)| lane)
 }
 
 /// Returns the blocks of the valid `packets`. An invalid one does not affect the others.
-fn check_packets(registry: &Registry, packets: Vec<CutPacket>) -> Vec<ReceivedBlocks> {
+fn check_packets(
+    registry: &Registry,
+    appenders: &[Arc<BlockAppender>],
+    packets: Vec<CutPacket>,
+) -> Vec<ReceivedBlocks> {
     let log_refusal = |error: &_| tracing::debug!(%error, "refused blocks");
-    let decode_packet = |packet| ReceivedBlocks::decode(packet).inspect_err(log_refusal).ok();
+    let is_opaque = |lane: LaneId| appenders[usize::from(lane.0)].is_opaque();
+    let decode_packet =
+        |packet| ReceivedBlocks::decode(packet, is_opaque).inspect_err(log_refusal).ok();
     let mut batches = Vec::from_iter(packets.into_iter().filter_map(decode_packet));
     let is_signed = |batches: &[ReceivedBlocks]| {
-        let blocks = batches.iter().flat_map(ReceivedBlocks::blocks).map(AsRef::as_ref);
-        verify_scheduler_signatures(registry, blocks).inspect_err(log_refusal).is_ok()
+        ReceivedBlocks::verify_signatures(registry, batches).inspect_err(log_refusal).is_ok()
     };
     if !is_signed(&batches) {
         batches.retain(|batch| is_signed(std::slice::from_ref(batch)));
@@ -72,18 +72,31 @@ fn check_packets(registry: &Registry, packets: Vec<CutPacket>) -> Vec<ReceivedBl
     batches
 }
 
-/// Appends the blocks of `batches` that continue `generation`, and returns the answers to fetches.
-fn append_batches(
+/// Checks `packets`, and appends their blocks that continue `generation`.
+fn append_packets(
+    registry: &Registry,
     appenders: &[Arc<BlockAppender>],
-    generation: Option<GenerationNumber>,
-    batches: Vec<ReceivedBlocks>,
-) -> Vec<FetchedBlocks> {
-    let append_batch = |batch: ReceivedBlocks| {
-        let is_pushed = matches!(batch, ReceivedBlocks::Pushed(..));
-        appenders[usize::from(batch.lane().0)].add_blocks(generation, batch.blocks(), is_pushed);
-        if let ReceivedBlocks::Fetched(answer) = batch { Some(answer) } else { None }
-    };
-    batches.into_iter().filter_map(append_batch).collect()
+    generation: Option<&OpenGeneration>,
+    packets: Vec<CutPacket>,
+) -> CheckResults {
+    let mut results = CheckResults::default();
+    for ReceivedBlocks { lane, pushed, answer, request, batches } in
+        check_packets(registry, appenders, packets)
+    {
+        let appender = &appenders[usize::from(lane.0)];
+        match &answer {
+            Some(answer) => appender.add_blocks(
+                generation,
+                answer.blocks.iter().cloned().map(LaneBlock::Decoded),
+                false,
+            ),
+            None => appender.add_blocks(generation, pushed, true),
+        }
+        results.answers.extend(answer);
+        results.requests.extend(request);
+        results.batches.extend(batches);
+    }
+    results
 }
 
 impl BlockChecker {
@@ -109,14 +122,14 @@ impl BlockChecker {
     pub fn check_small_queue(
         &mut self,
         context: &mut Context,
-        generation: Option<GenerationNumber>,
-    ) -> Option<Vec<FetchedBlocks>> {
+        generation: Option<OpenGeneration>,
+    ) -> Option<CheckResults> {
         if self.queue.is_empty() || self.queued_bytes > MAX_INLINE_BYTES {
             return None;
         }
         let (arrival_times, packets) = self.take_batch();
         context.observe_latencies(&CHECK_TIME, arrival_times);
-        Some(append_batches(&self.appenders, generation, check_packets(&context.registry, packets)))
+        Some(append_packets(&context.registry, &self.appenders, generation.as_ref(), packets))
     }
 
     /// Returns the microseconds since the arrival of the oldest packet that a task is checking.
@@ -133,7 +146,7 @@ impl BlockChecker {
         &mut self,
         context: &mut Context,
         kind: TaskKind,
-        generation: Option<GenerationNumber>,
+        generation: Option<OpenGeneration>,
     ) {
         while !self.queue.is_empty()
             && (self.tasks.len() < MAX_PARTIAL_TASKS
@@ -143,26 +156,20 @@ impl BlockChecker {
                 (self.take_batch(), context.registry.clone());
             self.tasks.push((arrival_times[0], packets.iter().filter_map(get_lane).collect()));
             context.count("storage_block_checks", 1);
-            let appenders = self.appenders.clone();
+            let (appenders, generation) = (self.appenders.clone(), generation.clone());
             context.spawn(kind, move || {
-                let answers =
-                    append_batches(&appenders, generation, check_packets(&registry, packets));
-                Completion::BlocksChecked(CheckedBlocks { answers, arrival_times })
+                let results = append_packets(&registry, &appenders, generation.as_ref(), packets);
+                Completion::BlocksChecked(CheckedBlocks { results, arrival_times })
             });
         }
     }
 
-    /// Returns the answers to fetches whose schedulers have signed their blocks.
-    pub fn finish_task(
-        &mut self,
-        context: &mut Context,
-        result: CheckedBlocks,
-    ) -> Vec<FetchedBlocks> {
+    pub fn finish_task(&mut self, context: &mut Context, result: CheckedBlocks) -> CheckResults {
         // Tasks whose first packets arrived together may be confused, which only shifts a fetch.
         let index = self.tasks.iter().position(|(time, _)| *time == result.arrival_times[0]);
         self.tasks.swap_remove(index.expect("the task is running"));
         context.observe_latencies(&CHECK_TIME, result.arrival_times);
-        result.answers
+        result.results
     }
 
     /// Takes the oldest packets, each with the later ones of its lane. Their proposals form longer

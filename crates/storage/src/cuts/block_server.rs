@@ -39,7 +39,13 @@ impl BlockRequest {
 
     fn build_answer(&self, proven_blocks: Option<(Vec<Bytes>, Vec<Hash>)>) -> CutPacket {
         let (blocks, path) = proven_blocks.unwrap_or_default();
-        CutPacket::Fetched { head: self.head, first_height: self.first_height, blocks, path }
+        CutPacket::Fetched {
+            head: self.head,
+            first_height: self.first_height,
+            blocks,
+            path,
+            batches: self.batches.clone(),
+        }
     }
 }
 

@@ -22,7 +22,7 @@ use crate::{
 
 /// Time without a pushed block after which missing blocks no longer count as in flight. Twice this
 /// node's sync latency is added, because a push may wait in the same queues.
-const PUSH_TIMEOUT: u64 = 30 * MILLISECOND;
+pub const PUSH_TIMEOUT: u64 = 30 * MILLISECOND;
 /// The same while no vote waits for the blocks, and the most that the queues add.
 const CERTIFIED_PUSH_TIMEOUT: u64 = 150 * MILLISECOND;
 /// The timeout is twice the time of the last answer. It doubles when a source that answers probes
@@ -44,6 +44,8 @@ pub struct Target {
     pub committed_height: Height,
     /// The replica to ask first, if a vote or a lane waits for the blocks. Otherwise no leader is asked.
     pub source: Option<NodeId>,
+    /// Whether blocks that the lane already has wait for their signatures, which an answer brings.
+    pub lacks_signatures: bool,
 }
 
 impl Target {
@@ -53,6 +55,7 @@ impl Target {
             required_height: head.height,
             committed_height: head.height,
             source: None,
+            lacks_signatures: false,
         }
     }
 }
@@ -150,6 +153,7 @@ impl Fetcher {
             head: *head,
             required_height: first.heads[index].height,
             committed_height: 0,
+            lacks_signatures: log.lacks_signatures(head.lane),
             source: match is_same_generation && !is_selected_leader {
                 true => Some(last.generation.leaders[index].node),
                 false => replica.get_leader(),
@@ -169,17 +173,24 @@ impl Fetcher {
         targets: Vec<Target>,
     ) {
         let now = context.now;
-        let is_missing = |head: &LaneHead| !has_head(&lanes[usize::from(head.lane.0)].log, head);
+        let is_missing = |Target { head, lacks_signatures, .. }: &Target| {
+            *lacks_signatures || !has_head(&lanes[usize::from(head.lane.0)].log, head)
+        };
+        for fetch in self.fetches.iter_mut().flatten() {
+            let mut unsigned = targets.iter().filter(|target| target.lacks_signatures);
+            fetch.target.lacks_signatures =
+                unsigned.any(|target| target.head.lane == fetch.target.head.lane);
+        }
         for target in targets {
             let lane = target.head.lane;
             let slot = &mut self.fetches[usize::from(lane.0)];
-            let previous = slot.take_if(|fetch| !is_missing(&fetch.target.head));
+            let previous = slot.take_if(|fetch| !is_missing(&fetch.target));
             match slot {
                 Some(fetch) => {
                     fetch.target.required_height = target.required_height;
                     fetch.target.source = target.source;
                 }
-                None if is_missing(&target.head) => {
+                None if is_missing(&target) => {
                     let previous =
                         previous.filter(|fetch| fetch.is_continuing() || fetch.source.is_some());
                     *slot = Some(Fetch {
@@ -206,11 +217,12 @@ impl Fetcher {
             let Some(fetch) = slot.as_mut().filter(|fetch| fetch.request_at <= now) else {
                 continue;
             };
-            if !is_missing(&fetch.target.head) {
+            if !is_missing(&fetch.target) {
                 *slot = None;
                 continue;
             }
-            let has_enough = lane.tail_bytes() >= MAX_PREFETCHED_BYTES
+            let has_enough = !fetch.target.lacks_signatures
+                && lane.tail_bytes() >= MAX_PREFETCHED_BYTES
                 && lane.last_height() > fetch.target.required_height
                 && lane.last_height() < fetch.target.head.height;
             let push_timeout = match fetch.target.source {
@@ -218,11 +230,12 @@ impl Fetcher {
                 None => CERTIFIED_PUSH_TIMEOUT,
             };
             let awaited_until = *pushed_at + push_timeout.min(CERTIFIED_PUSH_TIMEOUT);
-            if now < awaited_until {
+            // Later pushes bring no signatures for earlier blocks.
+            if now < awaited_until && !fetch.target.lacks_signatures {
                 fetch.request_at = awaited_until.min(now + PUSH_TIMEOUT);
             } else if has_enough
                 || (!fetch.is_continuing() && block_checker.is_busy(lane.id()))
-                || !lane.is_current()
+                || !lane.can_append()
                 || !replica.can_write_blocks(true)
             {
                 fetch.request_at = now + PUSH_TIMEOUT;
@@ -259,6 +272,10 @@ impl Fetcher {
             return fetch.record_failure(context.now);
         }
         lane.commit_blocks(last_height.min(fetch.target.committed_height));
+        if fetch.target.lacks_signatures {
+            // The fetch ends if this answer had them. Otherwise the next request goes to another replica.
+            return fetch.record_failure(context.now);
+        }
         fetch.next_height = fetch.next_height.map(|_| last_height + 1);
         fetch.good_source = fetch.source.filter(|_| fetch.target.source.is_none());
         (fetch.source, fetch.request_at, fetch.failure_count) = (None, 0, 0);

@@ -8,16 +8,21 @@ use std::{collections::VecDeque, mem, sync::Arc};
 use veract_log_store::{LaneLog, LaneOutline, StoreError};
 use veract_packets::LaneBase;
 use veract_protocol::{
-    BlockId, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneCertificate, LaneId,
-    NodeId, Registry, Result, Term, Timestamp,
+    BlockId, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneCertificate, LaneHead,
+    LaneId, LaneValidators, NodeId, Registry, Result, Term, Timestamp, ValidatedBatch,
 };
 use veract_replication::Status;
 
-use super::block_appender::{AppendedBlock, BlockAppender};
+use super::{
+    batch_signatures::BatchSignatures,
+    block_appender::{AppendedBlock, BlockAppender},
+};
 use crate::{
     Completion, Context,
     commits::LaneCommit,
     completion::LeaderCommand,
+    lane_block::{LaneBlock, ListedBlock},
+    lane_record::LaneRecord,
     shared_lane::SharedLane,
     state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
@@ -40,15 +45,21 @@ pub struct FollowedLane {
     pub needs_commit: bool,
     /// The number of pushed blocks that were appended.
     pub pushed_count: u64,
+    /// The number of times that fetched blocks or an outline have replaced some of the tail.
+    pub replacement_count: u64,
+    pub signatures: BatchSignatures,
+    /// As stored in `log`.
+    record: LaneRecord,
+    validators: LaneValidators,
     leadership: Leadership,
     last: BlockMetadata,
     committed: BlockMetadata,
-    /// The blocks after `committed`, with their premises. An active leader's arrive when it pushes them.
-    tail: VecDeque<(Arc<HashedBlock>, Vec<BlockId>)>,
+    /// The blocks after `committed`. An active leader's arrive when it pushes them.
+    tail: VecDeque<ListedBlock>,
     tail_bytes: usize,
     /// The highest term of a block that this process has held, even if it was undone.
     highest_term: Term,
-    is_current: bool,
+    can_append: bool,
     leader_hint: Option<NodeId>,
 }
 
@@ -67,15 +78,20 @@ impl FollowedLane {
             appender: Arc::new(BlockAppender::new(shared.clone(), lane_count)),
             needs_commit: true,
             pushed_count: 0,
+            replacement_count: 0,
+            signatures: BatchSignatures::default(),
+            record: LaneRecord::load(&shared.log).unwrap_or_default(),
+            validators: LaneValidators::default(),
             leadership: Leadership::Absent,
             last: *state_machine.committed(),
             committed: *state_machine.committed(),
             tail: VecDeque::new(),
             tail_bytes: 0,
             highest_term: Term(0),
-            is_current: false,
+            can_append: false,
             leader_hint: None,
         };
+        lane.record.batches.iter().for_each(|batch| lane.signatures.add_batch(batch.clone()));
         lane.copy_tail(&state_machine);
         lane
     }
@@ -103,12 +119,18 @@ impl FollowedLane {
     }
 
     /// False while a damaged block keeps the state machine behind the log.
-    pub fn is_current(&self) -> bool {
-        self.is_current
+    pub fn can_append(&self) -> bool {
+        self.can_append
     }
 
-    pub fn tail(&self) -> impl ExactSizeIterator<Item = &Arc<HashedBlock>> {
-        self.tail.iter().map(|(block, _)| block)
+    /// Whether this node stores the lane's blocks without an admission state.
+    pub fn is_opaque(&self) -> bool {
+        self.record.is_opaque
+    }
+
+    /// Whether this node has admitted every block of the log, so that it can validate and lead the lane.
+    pub fn is_current(&self) -> bool {
+        self.can_append && !self.is_opaque()
     }
 
     pub fn tail_bytes(&self) -> usize {
@@ -117,14 +139,16 @@ impl FollowedLane {
 
     /// The uncommitted large blocks in ascending order.
     pub fn large_block_heights(&self) -> impl Iterator<Item = Height> {
-        let blocks = self.tail().take_while(|_| self.tail_bytes >= LARGE_BLOCK_BYTES);
-        blocks.filter(|block| block.bytes().len() >= LARGE_BLOCK_BYTES).map(|block| block.height())
+        let blocks = self.tail.iter().take_while(|_| self.tail_bytes >= LARGE_BLOCK_BYTES);
+        blocks
+            .filter(|block| block.byte_count >= LARGE_BLOCK_BYTES)
+            .map(|block| block.metadata().height)
     }
 
     /// Returns the premises that the block at `height` still has to check, or `None` above the last.
     pub fn get_premises(&self, height: Height) -> Option<&[BlockId]> {
         match height.checked_sub(self.committed.height + 1) {
-            Some(index) => Some(&self.tail.get(index as usize)?.1),
+            Some(index) => Some(&self.tail.get(index as usize)?.summary.premises),
             None => Some(&[]),
         }
     }
@@ -133,7 +157,7 @@ impl FollowedLane {
     pub fn has_block(&self, height: Height, hash: Hash) -> bool {
         let index = height.checked_sub(self.committed.height + 1);
         match index.and_then(|index| self.tail.get(index as usize)) {
-            Some((block, _)) => block.hash() == hash,
+            Some(block) => block.summary.hash == hash,
             None => matches_stored_hash(self.log.read_block_hash(height), hash),
         }
     }
@@ -141,12 +165,12 @@ impl FollowedLane {
     /// Lists the blocks that the appender has added. Returns their size, and the last large one's height.
     pub fn collect_blocks(&mut self) -> (usize, Option<Height>) {
         let (initial_bytes, mut large_block_height) = (self.tail_bytes, None);
-        for AppendedBlock { block, premises, is_pushed } in self.appender.take_appended_blocks() {
-            if block.bytes().len() >= LARGE_BLOCK_BYTES {
-                large_block_height = Some(block.height());
+        for AppendedBlock { block, is_pushed } in self.appender.take_appended_blocks() {
+            if block.byte_count >= LARGE_BLOCK_BYTES {
+                large_block_height = Some(block.metadata().height);
             }
             self.pushed_count += u64::from(is_pushed);
-            self.push_block(block, premises);
+            self.push_block(block);
         }
         (self.tail_bytes - initial_bytes, large_block_height)
     }
@@ -157,9 +181,11 @@ impl FollowedLane {
         base_height: Height,
         blocks: &[Arc<HashedBlock>],
     ) -> Result<()> {
+        self.replacement_count += 1;
         self.edit_state_machine(|state_machine| {
             state_machine.truncate_after(base_height)?;
-            blocks.iter().try_for_each(|block| state_machine.append_block(block.clone()))
+            let mut blocks = blocks.iter().cloned().map(LaneBlock::Decoded);
+            blocks.try_for_each(|block| state_machine.append_lane_block(block).map(drop))
         })
     }
 
@@ -168,19 +194,118 @@ impl FollowedLane {
         &mut self,
         base_height: Height,
         generation: GenerationNumber,
+        validators: &LaneValidators,
         time: Timestamp,
     ) -> Result<u64> {
         self.edit_state_machine(|state_machine| {
             let voided_count = state_machine.last_height() - base_height;
             state_machine.truncate_after(base_height)?;
-            let block = state_machine.state.build_start_block(generation, time);
-            state_machine.append_block(Arc::new(HashedBlock::new(block))).map(|()| voided_count)
+            let block = match validators.is_named() {
+                true => state_machine.state.build_empty_start_block(generation, time),
+                false => state_machine.state.build_start_block(generation, time),
+            };
+            let block = LaneBlock::Decoded(Arc::new(HashedBlock::new(block)));
+            state_machine.append_lane_block(block).map(|_| voided_count)
         })
+    }
+
+    /// Frees the admission state, and stops indexing the lane's blocks.
+    #[expect(dead_code, reason = "no generation names validators yet")]
+    pub fn make_opaque(&mut self, context: &mut Context) {
+        self.stop_leader(context);
+        let result = self.edit_state_machine(|state_machine| {
+            state_machine.make_opaque();
+            state_machine.replay_log()
+        });
+        if let Err(error) = result {
+            tracing::warn!(lane = %self.id(), %error, "the log cannot be replayed until it is repaired");
+        }
+    }
+
+    /// Replaces the state machine of an opaque lane by `decoded`, which has replayed a prefix of the
+    /// committed blocks. It blocks while it replays the rest. After an error the lane stays opaque.
+    #[expect(dead_code, reason = "no generation names validators yet")]
+    pub fn adopt_state_machine(&mut self, mut decoded: LaneStateMachine) -> Result<()> {
+        assert!(self.is_opaque(), "lane {} already has an admission state", self.id());
+        self.edit_state_machine(|state_machine| {
+            decoded.replay_log()?;
+            // Without a recent snapshot, the next start would repeat the whole replay.
+            decoded.begin_snapshot();
+            decoded.log.set_indexed(true);
+            *state_machine = decoded;
+            Ok(())
+        })
+    }
+
+    /// Returns the signatures of two of `validators` for `head`, which is a block of `generation`.
+    pub fn find_batch(
+        &self,
+        generation: GenerationNumber,
+        validators: &[NodeId],
+        head: &LaneHead,
+    ) -> Option<Arc<ValidatedBatch>> {
+        let mut batches = self.signatures.list_batches(generation, validators, head.height);
+        batches.find(|batch| batch.header.get_root(head.height) == Some(head.root)).cloned()
+    }
+
+    /// Returns the height up to which each block after `height` has the signatures of two of `validators`.
+    pub fn find_validated_height(
+        &self,
+        generation: GenerationNumber,
+        validators: &[NodeId],
+        mut height: Height,
+    ) -> Height {
+        let get_end = |batch: &Arc<ValidatedBatch>| {
+            let end = batch.header.last_height().min(self.last.height);
+            (self.log.get_root(end).ok() == batch.header.get_root(end)).then_some(end)
+        };
+        while height < self.last.height
+            && let Some(end) =
+                self.signatures.list_batches(generation, validators, height + 1).find_map(get_end)
+        {
+            height = end;
+        }
+        height
+    }
+
+    /// Stores `batch`, which a cut needs. Replicas that fetch that cut's blocks need it too.
+    pub fn store_batch(&mut self, batch: Arc<ValidatedBatch>) {
+        if !self.record.batches.contains(&batch) {
+            self.record.batches.push(batch);
+            self.record.store(&self.log);
+        }
+    }
+
+    /// Returns the signatures for a replica that fetches the blocks up to `height`.
+    pub fn list_served_batches(&self, height: Height) -> Vec<Arc<ValidatedBatch>> {
+        let mut batches = Vec::from_iter(self.signatures.list_oldest(height).cloned());
+        for batch in &self.record.batches {
+            if batch.header.first_height <= height && !batches.contains(batch) {
+                batches.push(batch.clone());
+            }
+        }
+        batches
+    }
+
+    /// Drops the signatures that no replica needs once the block of `generation` at `height` is certified.
+    pub fn release_batches(&mut self, generation: GenerationNumber, height: Height) {
+        self.signatures.remove_up_to(generation, height);
+        self.record.batches.retain(|batch| {
+            (batch.header.generation, batch.header.last_height()) > (generation, height)
+        });
+    }
+
+    pub fn set_validators(&mut self, validators: &LaneValidators) {
+        if self.validators != *validators {
+            self.validators = validators.clone();
+            self.shared.view.lock().validators = validators.clone();
+        }
     }
 
     /// Blocking.
     pub fn install_outline(&mut self, registry: &Registry, outline: LaneOutline) -> Result<()> {
         let node = self.shared.node_id;
+        self.replacement_count += 1;
         self.edit_state_machine(|state_machine| {
             state_machine.install_outline(registry, node, outline)
         })
@@ -193,19 +318,18 @@ impl FollowedLane {
             if self.has_active_leader()
                 && (block.metadata.term, block.height()) == (self.last.term, self.last.height + 1)
             {
-                let premises = block.list_premises();
-                self.push_block(block, premises);
+                self.push_block(ListedBlock::new(&block));
             }
         }
     }
 
     /// Repeats the replay of a damaged log, and returns whether that has now succeeded. Blocking.
     pub fn retry_replay(&mut self) -> bool {
-        if self.is_current {
+        if self.can_append {
             return false;
         }
         _ = self.edit_state_machine(LaneStateMachine::replay_log);
-        self.is_current
+        self.can_append
     }
 
     /// Marks the blocks up to `height` as irreversible.
@@ -244,7 +368,8 @@ impl FollowedLane {
     ) {
         self.shared.state_machine.write().leader_generation = Some(generation);
         self.leadership = Leadership::Active;
-        self.send_command(context, LeaderCommand::Start { generation, bases });
+        let validators = self.shared.get_validators();
+        self.send_command(context, LeaderCommand::Start { generation, bases, validators });
     }
 
     /// Ends the duties of this node's leader, if it has any.
@@ -262,9 +387,9 @@ impl FollowedLane {
     pub fn take_commit(&mut self) -> LaneCommit {
         self.needs_commit = false;
         let (height, initial_bytes) = (self.log.get_committed_height(), self.tail_bytes);
-        while let Some((block, _)) = self.tail.pop_front_if(|(block, _)| block.height() <= height) {
-            self.tail_bytes -= block.bytes().len();
-            self.committed = block.metadata;
+        while let Some(block) = self.tail.pop_front_if(|block| block.metadata().height <= height) {
+            self.tail_bytes -= block.byte_count;
+            self.committed = *block.metadata();
         }
         LaneCommit {
             lane: self.shared.clone(),
@@ -304,24 +429,28 @@ impl FollowedLane {
 
     fn copy_tail(&mut self, state_machine: &LaneStateMachine) {
         (self.committed, self.last) = (*state_machine.committed(), *state_machine.committed());
-        (self.tail_bytes, self.is_current) = (0, state_machine.is_current());
+        (self.tail_bytes, self.can_append) = (0, state_machine.can_append());
+        self.appender.set_opaque(state_machine.is_opaque());
+        if mem::replace(&mut self.record.is_opaque, state_machine.is_opaque())
+            != self.record.is_opaque
+        {
+            self.record.store(&self.log);
+        }
         self.tail.clear();
         self.appender.take_appended_blocks();
-        state_machine
-            .tail()
-            .for_each(|block| self.push_block(block.clone(), block.list_premises()));
+        state_machine.list_tail().into_iter().for_each(|block| self.push_block(block));
     }
 
-    fn push_block(&mut self, block: Arc<HashedBlock>, premises: Vec<BlockId>) {
+    fn push_block(&mut self, block: ListedBlock) {
         assert_eq!(
-            block.height(),
+            block.metadata().height,
             self.last.height + 1,
             "the tail of lane {} has a gap",
             self.id()
         );
-        self.last = block.metadata;
+        self.last = *block.metadata();
         self.highest_term = self.highest_term.max(self.last.term);
-        self.tail_bytes += block.bytes().len();
-        self.tail.push_back((block, premises));
+        self.tail_bytes += block.byte_count;
+        self.tail.push_back(block);
     }
 }

@@ -9,12 +9,16 @@ use veract_log_store::{LaneLog, LaneOutline, Store};
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     BlockGraph, BlockId, Certificate, Cut, CutPath, GenerationNumber, HashedBlock, Height,
-    LaneCertificate, LaneHead, LaneId, Result, Timestamp, ensure, extend_closed_heights,
+    LaneCertificate, LaneHead, LaneId, LaneValidators, RecoveryEpoch, Registry, Result, Timestamp,
+    ensure, extend_closed_heights, get_term_epoch,
 };
 use veract_replication::{Admission, Replica};
 use veract_state_machine::Address;
 
-use super::followed_lane::{FollowedLane, matches_stored_hash};
+use super::{
+    block_appender::OpenGeneration,
+    followed_lane::{FollowedLane, matches_stored_hash},
+};
 use crate::{Context, reader::convert_store_error};
 
 /// The replica learns of the lanes' writes in steps of this size. Each step starts an fsync.
@@ -34,6 +38,12 @@ pub struct CutLog {
     committed_height: Height,
     certified_height: Height,
     certified_generation: GenerationNumber,
+    /// The height of the last cut that was checked, if it waits for validation.
+    unvalidated_height: Option<Height>,
+    /// The lanes whose signatures it lacks.
+    unsigned_lanes: Vec<LaneId>,
+    /// The registry's epoch, and the height of the last certificate in it that this node has verified.
+    verified_position: (RecoveryEpoch, Height),
 }
 
 /// The state machines as [`extend_closed_heights`] reads them.
@@ -101,6 +111,9 @@ impl CutLog {
             committed_height: 0,
             certified_height: 0,
             certified_generation: GenerationNumber(0),
+            unvalidated_height: None,
+            unsigned_lanes: Vec::new(),
+            verified_position: (0, 0),
         }
     }
 
@@ -117,9 +130,14 @@ impl CutLog {
     }
 
     /// Returns the generation whose blocks may be appended now, if there is one.
-    pub fn get_open_generation(&self) -> Option<GenerationNumber> {
+    pub fn get_open_generation(&self) -> Option<OpenGeneration> {
         let cut = self.last.as_ref().filter(|_| self.is_complete && self.can_write)?;
-        Some(cut.generation.number)
+        Some(OpenGeneration { number: cut.generation.number, validators: cut.validators.clone() })
+    }
+
+    /// Whether the first deferred cut waits for signatures of `lane`.
+    pub fn lacks_signatures(&self, lane: LaneId) -> bool {
+        self.unsigned_lanes.contains(&lane)
     }
 
     /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
@@ -149,10 +167,10 @@ impl CutLog {
     /// Appends the pushed blocks that have waited for this machine, or for space on the disk.
     fn append_buffered_blocks(&mut self, lane: &mut FollowedLane) {
         let generation = self.get_open_generation();
-        if generation
-            .is_some_and(|number| lane.appender.has_buffered_block(number, lane.last_height() + 1))
-        {
-            lane.appender.add_blocks(generation, &[], true);
+        if generation.as_ref().is_some_and(|open| {
+            lane.appender.has_buffered_block(open.number, lane.last_height() + 1)
+        }) {
+            lane.appender.add_blocks(generation.as_ref(), [], true);
         }
         self.collect_blocks(lane);
     }
@@ -169,9 +187,10 @@ impl CutLog {
         lane: &mut FollowedLane,
         base_height: Height,
         generation: GenerationNumber,
+        validators: &LaneValidators,
         time: Timestamp,
     ) -> Result<()> {
-        self.voided_count += lane.start_generation(base_height, generation, time)?;
+        self.voided_count += lane.start_generation(base_height, generation, validators, time)?;
         Ok(())
     }
 
@@ -181,6 +200,8 @@ impl CutLog {
         lanes: &mut [FollowedLane],
         block: &HashedBlock,
     ) -> Result<Admission> {
+        self.unsigned_lanes.clear();
+        self.unvalidated_height = None;
         if !self.is_complete {
             return Ok(Admission::Deferred);
         }
@@ -190,11 +211,19 @@ impl CutLog {
         let mut has_every_head = true;
         for (lane, head) in lanes.iter_mut().zip(&cut.heads) {
             let base_height = head.height - 1;
+            // An opaque lane fetches a first block with successors, since it knows no grant.
             if is_start
+                && (cut.validators.is_named() || !lane.is_opaque())
                 && (self.get_min_height(lane)..=lane.last_height()).contains(&base_height)
                 && lane.log.get_term(head.height) != Some(generation.to_term())
             {
-                self.start_generation(lane, base_height, generation, block.metadata.time)?;
+                self.start_generation(
+                    lane,
+                    base_height,
+                    generation,
+                    &cut.validators,
+                    block.metadata.time,
+                )?;
             }
             if lane.last_height() < head.height {
                 self.append_buffered_blocks(lane);
@@ -220,13 +249,80 @@ impl CutLog {
             extend_closed_heights(&LaneGraph(lanes), &mut heights, &limits);
             ensure!(heights == limits, Inadmissible, "cut {} is not closed", block.height());
         }
+        // An exempt cut stores no signatures, so a replica that catches up writes none.
+        if !self.is_exempt(block) && !self.check_validation(lanes, &cut, is_start)? {
+            self.unvalidated_height = Some(block.height());
+            return Ok(Admission::Deferred);
+        }
         self.last = Some(cut);
         Ok(Admission::Applied)
     }
 
-    /// Records a cut that this node has built from its own lanes.
-    pub fn record_own_cut(&mut self, cut: Cut) {
-        self.last = Some(cut);
+    /// Returns whether the new blocks of `cut` are known to be admissible, and stores the signatures
+    /// that show it.
+    fn check_validation(
+        &mut self,
+        lanes: &mut [FollowedLane],
+        cut: &Cut,
+        is_start: bool,
+    ) -> Result<bool> {
+        if !cut.validators.is_named() {
+            return Ok(!lanes.iter().any(FollowedLane::is_opaque));
+        }
+        for (index, (lane, head)) in lanes.iter_mut().zip(&cut.heads).enumerate() {
+            if is_start {
+                // The block may have been fetched. Only one of a certified cut can be unreadable.
+                let has_records =
+                    lane.log.read_block(head.height).is_ok_and(|block| !block.records.is_empty());
+                ensure!(
+                    !has_records,
+                    Inadmissible,
+                    "the first block of lane {index} in a generation with validators has records"
+                );
+            } else if self.last.as_ref().is_none_or(|previous| previous.heads[index] != *head) {
+                let validators = cut.validators.get_lane(head.lane).unwrap_or_default();
+                match lane.find_batch(cut.generation.number, validators, head) {
+                    Some(batch) => lane.store_batch(batch),
+                    None => self.unsigned_lanes.push(head.lane),
+                }
+            }
+        }
+        Ok(self.unsigned_lanes.is_empty())
+    }
+
+    /// Whether the cut in `block` needs no signatures of validators. A certified one has none left,
+    /// and neither may one from before a recovery.
+    fn is_exempt(&self, block: &HashedBlock) -> bool {
+        let (epoch, verified_height) = self.verified_position;
+        block.height() <= verified_height || get_term_epoch(block.metadata.term) < epoch
+    }
+
+    /// Verifies the leader's certificate if that exempts a cut which waits for validation.
+    fn verify_certificate(&mut self, registry: &Registry, replica: &Replica) {
+        self.verified_position = self.verified_position.max((registry.recovery_epoch(), 0));
+        let Some(height) = self.unvalidated_height else { return };
+
+        if let Some(certificate) = replica.get_pending_certificate()
+            && certificate.vote.lane == LaneId::CUTS
+            && certificate.vote.height >= height
+            && certificate.vote.height > self.verified_position.1
+            && certificate.verify(registry).is_ok()
+        {
+            self.verified_position.1 = certificate.vote.height;
+        }
+    }
+
+    /// Records a cut that this node has built from its own lanes. Returns false instead if a flood of
+    /// batches has displaced the signatures that it needs.
+    pub fn record_own_cut(&mut self, lanes: &mut [FollowedLane], cut: Cut) -> bool {
+        self.unsigned_lanes.clear();
+        let is_start =
+            self.last.as_ref().is_none_or(|previous| previous.generation != cut.generation);
+        let is_validated = self.check_validation(lanes, &cut, is_start) == Ok(true);
+        if is_validated {
+            self.last = Some(cut);
+        }
+        is_validated
     }
 
     /// [`Self::reload`] comes next. Blocking.
@@ -241,7 +337,7 @@ impl CutLog {
         self.last = last.ok().flatten().map(|(_, cut)| cut);
         let mut heads = self.last.iter().flat_map(|cut| &cut.heads).zip(lanes);
         self.is_complete = is_readable
-            && lanes.iter().all(|lane| lane.is_current())
+            && lanes.iter().all(FollowedLane::can_append)
             && heads.all(|(head, lane)| has_head(&lane.log, head));
     }
 
@@ -259,6 +355,7 @@ impl CutLog {
             context.count("storage_voided_blocks", mem::take(&mut self.voided_count));
         }
         self.can_write = replica.can_write_blocks(true);
+        self.verify_certificate(&context.registry, replica);
         replica.set_application_complete(self.is_complete);
         if !self.is_complete {
             return;
@@ -292,7 +389,8 @@ impl CutLog {
         if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
             let path = self.log.prove_blocks(block.height()..=block.height(), height);
             let path = path.map_err(convert_store_error)?;
-            let is_announcing = replica.get_leading_term().is_some();
+            let (is_announcing, generation) =
+                (replica.get_leading_term().is_some(), cut.generation.number);
             for ((lane, head), leader) in
                 lanes.iter_mut().zip(cut.heads).zip(cut.generation.leaders)
             {
@@ -307,8 +405,9 @@ impl CutLog {
                     context.send(Address::for_node(leader.node, head.lane), packet);
                 }
                 lane.set_certificate(context, certificate);
+                lane.release_batches(generation, head.height);
             }
-            self.certified_generation = cut.generation.number;
+            self.certified_generation = generation;
         }
         self.certified_height = height;
         Ok(())
@@ -328,7 +427,11 @@ impl CutLog {
             previous.heads.iter().zip(&cut.heads).map(|(old, new)| (old.height, new.height));
         let is_valid = match is_start {
             true => heights.all(|(old, new)| old + 1 == new),
-            false => cut.generation == previous.generation && heights.all(|(old, new)| old <= new),
+            false => {
+                cut.generation == previous.generation
+                    && cut.validators == previous.validators
+                    && heights.all(|(old, new)| old <= new)
+            }
         };
         ensure!(
             is_valid,

@@ -4,6 +4,9 @@
 //! blocks that it holds, and a replica appends a cut once it holds them too.
 
 mod adoption;
+mod batch_sender;
+mod batch_signatures;
+mod batch_signer;
 mod block_appender;
 mod block_checker;
 mod block_server;
@@ -16,6 +19,7 @@ mod pusher;
 use std::collections::BTreeSet;
 
 pub use adoption::seed_cut_log;
+use batch_signer::BatchSigner;
 use block_checker::{BlockChecker, MAX_INLINE_BYTES};
 use block_server::BlockServer;
 use fetcher::Fetcher;
@@ -24,13 +28,13 @@ pub use log::{CutLog, has_head, read_last_cut};
 use proposer::Proposer;
 pub use pusher::Pusher;
 use veract_packets::{CutPacket, LaneBase, Packet};
-use veract_protocol::{Bytes, GenerationNumber, Height, LaneId, MILLISECOND, NodeId};
+use veract_protocol::{Bytes, GenerationNumber, Height, Identity, MILLISECOND, NodeId};
 use veract_replication::{GateStatus, Replica};
 use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
     Completion, Context,
-    cut_packets::{BlockRequest, CheckedBlocks, FetchedBlocks, send_packet},
+    cut_packets::{BlockRequest, CheckResults, CheckedBlocks, send_packet},
 };
 
 /// A lane leader that knows no cut leader for this long resigns, so that its schedulers and units
@@ -42,6 +46,7 @@ pub struct Cuts {
     pub fetcher: Fetcher,
     pub block_server: BlockServer,
     block_checker: BlockChecker,
+    batch_signer: BatchSigner,
     /// Whether a worker is committing state machines.
     pub is_committing: bool,
     /// Present while this node leads the lane of cuts.
@@ -54,12 +59,13 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(log: CutLog, lanes: &[FollowedLane]) -> Self {
+    pub fn new(identity: Identity, log: CutLog, lanes: &[FollowedLane]) -> Self {
         Self {
             log,
             fetcher: Fetcher::new(lanes.len()),
             block_server: BlockServer::default(),
             block_checker: BlockChecker::new(lanes),
+            batch_signer: BatchSigner::new(identity, lanes.len()),
             is_committing: false,
             proposer: None,
             started_generation: GenerationNumber(0),
@@ -74,22 +80,36 @@ impl Cuts {
         replica: &Replica,
         lanes: &mut [FollowedLane],
         from: NodeId,
-        packet: CutPacket,
+        mut packet: CutPacket,
     ) {
         self.disconnected.remove(&from);
         match packet {
-            CutPacket::Push { lane, blocks, forward_to } => {
-                forward_blocks(context, lane, &blocks, forward_to);
-                self.block_checker.add_packet(
-                    context.now,
-                    CutPacket::Push { lane, blocks, forward_to: Vec::new() },
-                );
+            CutPacket::Push { ref mut forward_to, .. }
+            | CutPacket::PushValidated { ref mut forward_to, .. } => {
+                let nodes = std::mem::take(forward_to);
+                if !nodes.is_empty() {
+                    context.count("storage_relayed_pushes", 1);
+                    context.broadcast(nodes, Packet::Cuts(packet.clone()));
+                }
+                self.block_checker.add_packet(context.now, packet);
             }
-            CutPacket::Fetched { .. } => self.block_checker.add_packet(context.now, packet),
+            // The leader pushes the blocks again once another validator has signed them.
+            CutPacket::Validate { ref header, .. }
+                if lanes[usize::from(header.statement.lane.0)].is_opaque() => {}
+            CutPacket::Fetched { .. } | CutPacket::Validate { .. } => {
+                self.block_checker.add_packet(context.now, packet)
+            }
             CutPacket::Fetch { head, first_height, is_urgent } => {
-                let log = lanes[usize::from(head.lane.0)].log.clone();
-                let request =
-                    BlockRequest { requester: from, log, head, first_height, retry_count: 0 };
+                let lane = &lanes[usize::from(head.lane.0)];
+                let (log, batches) = (lane.log.clone(), lane.list_served_batches(head.height));
+                let request = BlockRequest {
+                    requester: from,
+                    log,
+                    head,
+                    first_height,
+                    batches,
+                    retry_count: 0,
+                };
                 match is_urgent {
                     true => self.block_server.serve_urgently(context, request),
                     false => self.block_server.queue_request(context, replica, request),
@@ -114,19 +134,30 @@ impl Cuts {
         lanes: &mut [FollowedLane],
         checked: CheckedBlocks,
     ) {
-        let answers = self.block_checker.finish_task(context, checked);
-        self.add_blocks(context, lanes, answers);
+        let results = self.block_checker.finish_task(context, checked);
+        self.add_blocks(context, lanes, results);
     }
 
     fn add_blocks(
         &mut self,
         context: &mut Context,
         lanes: &mut [FollowedLane],
-        answers: Vec<FetchedBlocks>,
+        CheckResults { answers, requests, batches }: CheckResults,
     ) {
+        requests.into_iter().for_each(|request| self.batch_signer.add_request(request));
+        for batch in batches {
+            lanes[usize::from(batch.header.lane.0)].signatures.add_batch(batch);
+        }
         lanes.iter_mut().for_each(|lane| self.log.collect_blocks(lane));
         for answer in answers {
             self.fetcher.add_blocks(context, &self.log, lanes, answer);
+        }
+    }
+
+    /// Gives the second signature to the batches whose blocks this node has admitted.
+    pub fn sign_batches(&mut self, context: &mut Context, lanes: &mut [FollowedLane]) {
+        if let Some(cut) = self.log.last() {
+            self.batch_signer.sign_batches(context, cut, lanes);
         }
     }
 
@@ -172,9 +203,13 @@ impl Cuts {
         }
         for (index, lane) in lanes.iter_mut().enumerate() {
             let leader_instance = generation.map(|generation| generation.leaders[index]);
+            if let Some(cut) = self.log.last() {
+                lane.set_validators(&cut.validators);
+            }
             // A block of a later generation may have replaced this leader's own.
             let is_selected_leader = can_lead
                 && leader_instance == Some(replica.get_leader_instance())
+                && !lane.is_opaque()
                 && lane.highest_term() == number.to_term();
             let is_waiting = number > self.started_generation;
             lane.set_leader_hint(leader_instance.map(|leader| leader.node));
@@ -213,12 +248,13 @@ impl Cuts {
     ) -> bool {
         replica.set_application_delay(self.block_checker.get_delay(context.now));
         let generation = self.log.get_open_generation();
-        let Some(answers) = self.block_checker.check_small_queue(context, generation) else {
+        let Some(results) = self.block_checker.check_small_queue(context, generation.clone())
+        else {
             let kind = self.select_task_kind(replica, lanes);
             self.block_checker.start_tasks(context, kind, generation);
             return false;
         };
-        self.add_blocks(context, lanes, answers);
+        self.add_blocks(context, lanes, results);
         true
     }
 
@@ -284,17 +320,6 @@ impl Cuts {
             .into_iter()
             .flatten()
             .min()
-    }
-}
-
-fn forward_blocks(context: &mut Context, lane: LaneId, blocks: &[Bytes], nodes: Vec<NodeId>) {
-    if !nodes.is_empty() {
-        context.count("storage_relayed_pushes", 1);
-        let blocks = blocks.to_vec();
-        context.broadcast(
-            nodes,
-            Packet::Cuts(CutPacket::Push { lane, blocks, forward_to: Vec::new() }),
-        );
     }
 }
 

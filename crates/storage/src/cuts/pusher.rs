@@ -3,24 +3,25 @@
 
 use std::collections::VecDeque;
 
-use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
+use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport};
 use veract_protocol::{
-    Block, BlockMetadata, Bytes, GenerationNumber, HashedBlock, Height, LaneHead, LaneId,
-    MILLISECOND, NodeId, SECOND,
+    BatchHeader, Block, BlockMetadata, GenerationNumber, HashedBlock, Height, Identity, LaneHead,
+    LaneId, MILLISECOND, NodeId, SECOND, Signed,
 };
 use veract_replication::{read_batch, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
 
+use super::batch_sender::BatchSender;
 use crate::{
     Completion, Context,
-    cut_packets::send_packet,
+    cut_packets::{MAX_UNCERTIFIED_BYTES, push_to_groups, send_packet},
     lane::Lane,
+    leader::Leader,
     shared_lane::SharedLane,
     state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
 
-/// A leader builds no block while its uncertified blocks have this size, or the first is this old.
-pub const MAX_UNCERTIFIED_BYTES: usize = 32 << 20;
+/// A leader builds no block while its first uncertified one is this old.
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 /// The least average time between blocks, for each replica. A block costs a packet to every unit with
 /// an entry in it, and a larger network has more of those.
@@ -57,11 +58,17 @@ pub struct Pusher {
     /// The last instruction, and when it arrived.
     instruction: Option<(InstructionId, Instant)>,
     is_stopped: bool,
+    /// Present if the generation names validators.
+    batch_sender: Option<BatchSender>,
 }
 
 impl Pusher {
     /// The last block of `state_machine` is the first of its generation.
-    pub fn new(state_machine: &LaneStateMachine) -> Self {
+    pub fn new(
+        state_machine: &LaneStateMachine,
+        identity: &Identity,
+        validators: Option<&[NodeId]>,
+    ) -> Self {
         let BlockMetadata { lane, term, height, .. } = *state_machine.state.metadata();
         Self {
             lane,
@@ -77,6 +84,7 @@ impl Pusher {
             cut_leader: None,
             instruction: None,
             is_stopped: false,
+            batch_sender: validators.map(|nodes| BatchSender::new(identity.clone(), nodes)),
         }
     }
 
@@ -86,7 +94,12 @@ impl Pusher {
 
     pub fn get_deadline(&self) -> Instant {
         let push = self.has_unpushed_blocks.then_some(self.push_pacer.next_batch_at());
-        self.next_block_at.into_iter().chain(push).fold(self.next_report, Instant::min)
+        let resend = self.batch_sender.as_ref().and_then(BatchSender::get_deadline);
+        self.next_block_at
+            .into_iter()
+            .chain(push)
+            .chain(resend)
+            .fold(self.next_report, Instant::min)
     }
 
     /// Forgets the blocks that `state_machine` has committed.
@@ -155,7 +168,19 @@ impl Pusher {
         self.groups = instruction.relay_groups;
     }
 
+    pub fn handle_validation(
+        &mut self,
+        context: &mut Context,
+        from: NodeId,
+        answer: Signed<BatchHeader>,
+    ) {
+        if let Some(sender) = &mut self.batch_sender {
+            sender.handle_answer(context, from, answer);
+        }
+    }
+
     pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.batch_sender.iter_mut().for_each(|sender| sender.handle_disconnect(node));
         self.groups.iter_mut().for_each(|group| group.retain(|member| *member != node));
         if self.cut_leader == Some(node) {
             self.next_report = 0;
@@ -180,6 +205,9 @@ impl Pusher {
         let byte_count: usize = blocks.iter().map(|block| block.bytes().len()).sum();
         let push_bytes = if byte_count >= LARGE_BLOCK_BYTES { byte_count } else { 0 };
         self.send_report(context, lane, state_machine, push_bytes);
+        if let Some(sender) = &mut self.batch_sender {
+            sender.resend_batches(context, state_machine.committed().height);
+        }
         if !is_due {
             return;
         }
@@ -190,14 +218,33 @@ impl Pusher {
             &PUSH_WAIT,
             self.build_times.iter().rev().take(blocks.len()).copied(),
         );
-        context.send_local(LaneId::CUTS, Completion::BlocksPushed(self.lane, blocks));
+        context.send_local(LaneId::CUTS, Completion::BlocksPushed(self.lane, blocks.clone()));
+        let mut unsent_blocks = blocks.as_slice();
         context.select_lane(LaneId::CUTS);
         while let batch =
             read_batch(&state_machine.log, self.pushed_height + 1..=state_machine.last_height())
             && !batch.is_empty()
         {
             self.pushed_height += batch.len() as Height;
-            self.send_batch(context, lane.node_id(), batch);
+            let cut_leader = self.cut_leader.filter(|leader| *leader != lane.node_id());
+            let groups = self.list_follower_groups(context, lane.node_id());
+            match &mut self.batch_sender {
+                Some(sender) => {
+                    let blocks = unsent_blocks
+                        .split_off(..batch.len())
+                        .expect("unpushed blocks are in the tail");
+                    sender.send_batch(context, &state_machine.log, blocks, cut_leader, groups);
+                }
+                None => {
+                    // The cut leader gets its copy first, and without a relay.
+                    let groups = cut_leader.map(|leader| vec![leader]).into_iter().chain(groups);
+                    push_to_groups(context, groups, |forward_to| CutPacket::Push {
+                        lane: self.lane,
+                        blocks: batch.clone(),
+                        forward_to,
+                    });
+                }
+            }
         }
         context.select_lane(self.lane);
     }
@@ -218,9 +265,8 @@ impl Pusher {
         }
         self.next_report = context.now + HEARTBEAT_INTERVAL;
         // A leader that cannot build blocks falls silent, and is replaced.
-        let (Some(cut_leader), Some(leader), Ok(root)) = (
+        let (Some(cut_leader), Ok(root)) = (
             self.cut_leader.filter(|_| replica.can_write_blocks),
-            lane.leader(),
             state_machine.log.get_root(self.pushed_height),
         ) else {
             return;
@@ -232,35 +278,21 @@ impl Pusher {
             echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
             push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
             unserved_shard_count: lane.count_unserved_shards(context, state_machine),
-            distrusted_units: leader.list_distrusted_units(),
+            distrusted_units: lane.leader().map(Leader::list_distrusted_units).unwrap_or_default(),
         };
         send_packet(context, cut_leader, CutPacket::Report(report));
     }
 
-    /// The cut leader gets its copy first, and without a relay. `node` is this node.
-    fn send_batch(&self, context: &mut Context, node: NodeId, blocks: Vec<Bytes>) {
-        let build_push =
-            |forward_to| CutPacket::Push { lane: self.lane, blocks: blocks.clone(), forward_to };
+    /// Returns the receivers of pushes, without the cut leader and this `node`.
+    fn list_follower_groups(&self, context: &Context, node: NodeId) -> Vec<Vec<NodeId>> {
         let is_follower = |other: &NodeId| *other != node && Some(*other) != self.cut_leader;
-        let mut direct = Vec::from_iter(self.cut_leader.filter(|leader| *leader != node));
-        if self.groups.is_empty() {
-            direct.extend(
-                context.registry.get_replicas(LaneId::CUTS).iter().copied().filter(is_follower),
-            );
-        }
-        let mut relayed = Vec::new();
-        for group in &self.groups {
-            match &Vec::from_iter(group.iter().copied().filter(is_follower))[..] {
-                [relay, others @ ..] if !others.is_empty() => {
-                    relayed.push((*relay, others.to_vec()))
-                }
-                members => direct.extend(members),
+        let list_followers = |group: &[NodeId]| group.iter().copied().filter(is_follower).collect();
+        match self.groups.is_empty() {
+            true => {
+                context.registry.get_replicas(LaneId::CUTS).chunks(1).map(list_followers).collect()
             }
+            false => self.groups.iter().map(|group| list_followers(group)).collect(),
         }
-        context.broadcast(direct, Packet::Cuts(build_push(Vec::new())));
-        relayed
-            .into_iter()
-            .for_each(|(relay, others)| send_packet(context, relay, build_push(others)));
     }
 }
 

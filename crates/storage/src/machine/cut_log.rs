@@ -77,7 +77,7 @@ impl CutMachine {
             replica: node.open_replica(registry, LaneId::CUTS, seed),
             node: node.clone(),
             replica_state,
-            committed: Lanes { cuts: Cuts::new(log, &lanes), lanes },
+            committed: Lanes { cuts: Cuts::new(node.identity.clone(), log, &lanes), lanes },
             maintenance: Maintenance::new(store, false),
             step_deadline: 0,
             registry_version: registry.version(),
@@ -115,17 +115,20 @@ impl CutMachine {
         let Lanes { lanes, cuts } = &mut self.committed;
         let leads_lane = lanes.iter().any(FollowedLane::has_active_leader);
         self.node.roles.exchange_for_cuts(&mut self.replica, leads_lane);
+        cuts.sign_batches(context, lanes);
         cuts.run_proposer(context, &mut self.replica, lanes);
         self.replica.flush(context, &mut self.committed);
         self.follow_replica(context);
         let Lanes { lanes, cuts } = &mut self.committed;
         self.replica.record_write(cuts.fetcher.take_fetched_bytes());
+        // A new cut may have opened the generation of waiting batches.
+        cuts.sign_batches(context, lanes);
         cuts.exchange_blocks(context, &self.replica, lanes);
     }
 
     fn compute_step_deadline(&self) -> Option<Instant> {
         let Lanes { lanes, cuts } = &self.committed;
-        let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.is_current());
+        let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.can_append());
         let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
         [self.replica.get_deadline(), cuts.get_deadline(), poll_deadline]
             .into_iter()
@@ -136,7 +139,15 @@ impl CutMachine {
 
 impl StorageJob for CutMachine {
     fn handle_input(&mut self, context: &mut Context, _: Address, input: Input) {
-        if !matches!(input, Input::Cuts(_, CutPacket::Push { .. })) {
+        if !matches!(
+            input,
+            Input::Cuts(
+                _,
+                CutPacket::Push { .. }
+                    | CutPacket::PushValidated { .. }
+                    | CutPacket::Validate { .. }
+            )
+        ) {
             self.step_deadline = 0;
         }
         let Lanes { lanes, cuts } = &mut self.committed;
@@ -178,6 +189,9 @@ impl StorageJob for CutMachine {
             Completion::BlocksChecked(checked) => cuts.add_checked_blocks(context, lanes, checked),
             Completion::BlocksPushed(lane, blocks) => {
                 cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
+            }
+            Completion::BatchValidated(batch) => {
+                lanes[usize::from(batch.header.lane.0)].signatures.add_batch(batch)
             }
             Completion::ArchiveRecords(records) => cuts.queue_archive_records(records),
             Completion::Maintenance(result) => self.maintenance.finish_task(context, result),

@@ -4,8 +4,8 @@
 
 use std::sync::Arc;
 
-use veract_packets::CutPacket;
-use veract_protocol::{LaneId, NodeId};
+use veract_packets::{CutPacket, LaneBase};
+use veract_protocol::{HashedBlock, LaneId, NodeId};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
 use super::job::StorageJob;
@@ -13,7 +13,7 @@ use crate::{
     Completion, Context, Input,
     completion::LeaderCommand,
     cuts::{Pusher, has_head},
-    lane::Lane,
+    lane::{Lane, StateMachineGuard},
     leader::Leader,
     shared_lane::{SharedLane, SharedNode},
     state_machine::LaneStateMachine,
@@ -31,6 +31,8 @@ struct SelectedLeaderLane {
     lane: Lane,
     /// Present while the leader may append.
     pusher: Option<Pusher>,
+    /// Those of the generation of `pusher`, until the successors of its grants are certified.
+    pending_bases: Option<Vec<LaneBase>>,
 }
 
 impl SelectedLeaderLaneMachine {
@@ -42,7 +44,7 @@ impl SelectedLeaderLaneMachine {
         if self.state.is_none() {
             let shared = self.node.get_lane(self.id).ok()?;
             let lane = Lane::new(self.node.clone(), shared, self.is_speculative);
-            self.state = Some(SelectedLeaderLane { lane, pusher: None });
+            self.state = Some(SelectedLeaderLane { lane, pusher: None, pending_bases: None });
         }
         let state = self.state.as_mut()?;
         let shared = state.lane.shared.clone();
@@ -60,6 +62,37 @@ impl SelectedLeaderLane {
         }
     }
 
+    /// Appends the successors of the grants if the generation's first block lacks them.
+    fn append_successors(&mut self, context: &mut Context, state_machine: &mut StateMachineGuard) {
+        let time = self.lane.shared.get_block_time(state_machine, context.now);
+        let (Some(pusher), Some(block)) =
+            (&mut self.pusher, state_machine.state.build_due_successors(time))
+        else {
+            return;
+        };
+        let block = Arc::new(HashedBlock::new(block));
+        match state_machine.with_upgraded(|state_machine| state_machine.append_block(block.clone()))
+        {
+            Ok(()) => pusher.record_block(context, state_machine, &block),
+            Err(error) => {
+                context.halt(format!("the successors of the grants are inadmissible: {error}"))
+            }
+        }
+    }
+
+    /// Starts the leader's duties once the successors, which are the lane's last block, are certified.
+    fn begin_generation(&mut self, context: &mut Context, state_machine: &mut StateMachineGuard) {
+        let is_certified =
+            |_: &mut _| self.lane.shared.get_certified_height() >= state_machine.last_height();
+        if let Some(pusher) = &self.pusher
+            && let Some(bases) = self.pending_bases.take_if(is_certified)
+        {
+            self.lane.begin_generation(context, state_machine, pusher.generation(), &bases);
+            // A leader whose replica cannot answer falls silent, and is replaced.
+            self.pusher.take_if(|_| self.lane.leader().is_none());
+        }
+    }
+
     /// The caller holds the state machine's lock, so no block is removed between a check and a commit.
     fn handle_cut_packet(&mut self, context: &mut Context, from: NodeId, packet: CutPacket) {
         let (Some(pusher), shared) = (&mut self.pusher, &self.lane.shared) else { return };
@@ -72,6 +105,7 @@ impl SelectedLeaderLane {
                     shared.set_certificate(certificate);
                 }
             }
+            CutPacket::Validated(answer) => pusher.handle_validation(context, from, answer),
             CutPacket::Instruction(instruction) => {
                 self.lane.distrust_units(&instruction.distrusted_units);
                 pusher.follow_instruction(context.now, instruction);
@@ -94,15 +128,19 @@ impl StorageJob for SelectedLeaderLaneMachine {
     }
 
     fn handle_completion(&mut self, context: &mut Context, completion: Completion) {
+        let node = self.node.clone();
         let Some((state, shared)) = self.get_lane() else { return };
         match completion {
             Completion::Append(caller, append) => state.lane.queue_append(context, caller, *append),
-            Completion::Leader(LeaderCommand::Start { generation, bases }) => {
+            Completion::Leader(LeaderCommand::Start { generation, bases, validators }) => {
                 let mut state_machine = shared.state_machine.upgradable_read();
                 state.check_fence(&state_machine);
                 if state_machine.leader_generation == Some(generation) {
-                    state.pusher = Some(Pusher::new(&state_machine));
-                    state.lane.begin_generation(context, &mut state_machine, generation, &bases);
+                    state.pusher =
+                        Some(Pusher::new(&state_machine, &node.identity, validators.as_deref()));
+                    state.pending_bases = Some(bases);
+                    state.append_successors(context, &mut state_machine);
+                    state.begin_generation(context, &mut state_machine);
                 }
             }
             Completion::Leader(LeaderCommand::Stop) => {
@@ -114,7 +152,7 @@ impl StorageJob for SelectedLeaderLaneMachine {
     }
 
     fn handle_disconnect(&mut self, _: &mut Context, peer: Peer) {
-        if let (Peer::Node(node), Some(SelectedLeaderLane { lane, pusher })) =
+        if let (Peer::Node(node), Some(SelectedLeaderLane { lane, pusher, .. })) =
             (peer, &mut self.state)
         {
             lane.handle_disconnect(node);
@@ -123,15 +161,24 @@ impl StorageJob for SelectedLeaderLaneMachine {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        let Some(state) = self.state.as_mut().filter(|state| state.lane.leader().is_some()) else {
+        let is_active = |state: &&mut SelectedLeaderLane| {
+            state.lane.leader().is_some() || state.pusher.is_some()
+        };
+        let Some(state) = self.state.as_mut().filter(is_active) else {
             return;
         };
         let shared = state.lane.shared.clone();
         let mut state_machine = shared.state_machine.upgradable_read();
         state.check_fence(&state_machine);
-        let SelectedLeaderLane { lane, pusher } = state;
-        lane.announce_commits(context, &mut state_machine);
+        state.begin_generation(context, &mut state_machine);
+        let SelectedLeaderLane { lane, pusher, pending_bases } = state;
+        if lane.leader().is_some() {
+            lane.announce_commits(context, &mut state_machine);
+        }
         let Some(pusher) = pusher else { return };
+        if pending_bases.is_some() {
+            return pusher.push_blocks(context, lane, &state_machine);
+        }
         pusher.record_commits(context, &state_machine);
         lane.run_leader(context, &state_machine);
         while lane.has_queued_records(&state_machine)
@@ -146,7 +193,7 @@ impl StorageJob for SelectedLeaderLaneMachine {
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        let SelectedLeaderLane { lane, pusher } = self.state.as_ref()?;
+        let SelectedLeaderLane { lane, pusher, .. } = self.state.as_ref()?;
         lane.get_deadline().into_iter().chain(pusher.as_ref().map(Pusher::get_deadline)).min()
     }
 

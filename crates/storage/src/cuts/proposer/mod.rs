@@ -14,8 +14,8 @@ use std::{
 
 use veract_packets::CutPacket;
 use veract_protocol::{
-    Block, Bytes, Cut, Generation, HashedBlock, Height, LaneHead, NodeId, Record, Result, SECOND,
-    Term, extend_closed_heights,
+    Block, Bytes, Cut, Generation, HashedBlock, Height, LaneHead, LaneValidators, NodeId, Record,
+    Result, SECOND, Term, extend_closed_heights,
 };
 use veract_replication::Replica;
 use veract_state_machine::Instant;
@@ -46,6 +46,10 @@ struct LaneBacklog {
     blocked_since: Option<Instant>,
     /// The last large block that each replica has reported.
     holdings: BTreeMap<NodeId, Height>,
+    /// Every block up to it is cut, or has two signatures.
+    validated_height: Height,
+    /// [`FollowedLane::replacement_count`] when the heights were last computed.
+    replacement_count: u64,
 }
 
 pub struct Proposer {
@@ -136,11 +140,13 @@ impl Proposer {
     pub fn list_targets(&self, lanes: &[FollowedLane]) -> Vec<Target> {
         let build_target = |monitor: &LeaderMonitor| {
             // A comparison of roots costs a dozen hashes per lane, so it waits for a tick.
-            let is_behind =
-                |head: &LaneHead| lanes[usize::from(head.lane.0)].last_height() < head.height;
+            let is_behind = |head: &LaneHead| monitor.received_height < head.height;
             let head = monitor.reported_head.filter(|head| self.has_ticked || is_behind(head))?;
+            let lane = &lanes[usize::from(head.lane.0)];
             Some(Target {
                 head,
+                lacks_signatures: monitor.received_height < lane.last_height().min(head.height)
+                    && !lane.has_active_leader(),
                 required_height: head.height,
                 committed_height: 0,
                 source: Some(monitor.leader.node),
@@ -158,7 +164,9 @@ impl Proposer {
         log: &mut CutLog,
         lanes: &mut [FollowedLane],
     ) {
-        self.extend_closed_cut(context.now, replica, lanes);
+        if let Some(cut) = log.last() {
+            self.extend_closed_cut(context.now, replica, cut, lanes);
+        }
         self.has_ticked = context.now >= self.supervisor.get_next_tick();
         if self.has_ticked {
             let is_certified = log.certified_generation() == self.supervisor.generation;
@@ -172,9 +180,15 @@ impl Proposer {
                 None => return,
             },
         };
-        let has_new_blocks = log.last().is_some()
-            && (base_heights != self.closed_heights || !self.archive_records.is_empty());
+        let has_new_blocks = log.last().is_some_and(|cut| {
+            cut.validators.is_named() || !lanes.iter().any(FollowedLane::is_opaque)
+        }) && (base_heights != self.closed_heights
+            || !self.archive_records.is_empty());
         let next = self.supervisor.find_next_generation(context, replica, log.last());
+        // Only a node that knows every grant can derive first blocks with successors.
+        let next = next.filter(|next| {
+            next.validators.is_named() || !lanes.iter().any(FollowedLane::is_opaque)
+        });
         if !has_new_blocks && next.is_none() {
             return;
         }
@@ -187,16 +201,20 @@ impl Proposer {
                 self.start_generation(context, log, lanes, &mut block, &base_heights, next)
             }
             (None, last) => {
-                let generation = &last.expect("new blocks follow a cut").generation;
-                build_cut(lanes, &self.closed_heights, generation.clone())
+                let Cut { generation, validators, .. } = last.expect("new blocks follow a cut");
+                build_cut(lanes, &self.closed_heights, generation.clone(), validators.clone())
             }
         };
         match cut {
             Ok(cut) => {
                 block.records = cut.to_records();
                 block.records.extend(self.archive_records.drain(..).map(Record::Archive));
-                log.record_own_cut(cut);
-                replica.propose(Arc::new(HashedBlock::new(block)));
+                if log.record_own_cut(lanes, cut) {
+                    replica.propose(Arc::new(HashedBlock::new(block)));
+                } else {
+                    self.backlogs.fill(LaneBacklog::default());
+                    self.closed_heights = base_heights;
+                }
             }
             Err(error) => context.halt(format!("cannot build a cut: {error}")),
         }
@@ -210,7 +228,7 @@ impl Proposer {
         lanes: &mut [FollowedLane],
         block: &mut Block,
         base_heights: &[Height],
-        NextGeneration { leaders, is_rollback }: NextGeneration,
+        NextGeneration { leaders, validators, is_rollback }: NextGeneration,
     ) -> Result<Cut> {
         let number = self.supervisor.generation.compute_next(self.term);
         let nodes = Vec::from_iter(leaders.iter().map(|leader| leader.node.0));
@@ -226,18 +244,47 @@ impl Proposer {
         let times = lanes.iter().map(|lane| lane.committed().time);
         block.metadata.time = times.fold(block.metadata.time, u64::max);
         for (lane, height) in lanes.iter_mut().zip(base_heights) {
-            log.start_generation(lane, *height, number, block.metadata.time)?;
+            log.start_generation(lane, *height, number, &validators, block.metadata.time)?;
         }
         self.closed_heights = base_heights.iter().map(|height| height + 1).collect();
         self.backlogs = vec![LaneBacklog::default(); lanes.len()];
         self.adoption = Adoption::default();
-        let cut = build_cut(lanes, &self.closed_heights, Generation { number, leaders })?;
+        let cut =
+            build_cut(lanes, &self.closed_heights, Generation { number, leaders }, validators)?;
         self.supervisor.begin_generation(context.now, &cut, block.metadata.height);
         Ok(cut)
     }
 
-    fn extend_closed_cut(&mut self, now: Instant, replica: &Replica, lanes: &[FollowedLane]) {
-        let mut limits = Vec::from_iter(lanes.iter().map(FollowedLane::last_height));
+    /// Finds the blocks above the `last` cut that may be cut if they are closed.
+    fn update_validated_heights(&mut self, last: &Cut, lanes: &[FollowedLane]) {
+        for ((backlog, lane), head) in self.backlogs.iter_mut().zip(lanes).zip(&last.heads) {
+            // A lying leader can build two blocks for one height, and a fetch then replaces the first.
+            if std::mem::replace(&mut backlog.replacement_count, lane.replacement_count)
+                != lane.replacement_count
+            {
+                (backlog.validated_height, self.closed_heights) = (0, last.list_heights());
+            }
+            let height = backlog.validated_height.max(head.height);
+            backlog.validated_height = match last.validators.get_lane(head.lane) {
+                Some(validators) => {
+                    lane.find_validated_height(last.generation.number, validators, height)
+                }
+
+                None => lane.last_height(),
+            };
+        }
+    }
+
+    fn extend_closed_cut(
+        &mut self,
+        now: Instant,
+        replica: &Replica,
+        last: &Cut,
+        lanes: &[FollowedLane],
+    ) {
+        self.update_validated_heights(last, lanes);
+        let mut limits =
+            Vec::from_iter(self.backlogs.iter().map(|backlog| backlog.validated_height));
         for (index, backlog) in self.backlogs.iter().enumerate() {
             let (lane, closed_height) = (&lanes[index], self.closed_heights[index]);
             let is_held = |height: Height| {
@@ -260,7 +307,7 @@ impl Proposer {
         extend_closed_heights(&LaneGraph(lanes), &mut self.closed_heights, &limits);
         for (index, backlog) in self.backlogs.iter_mut().enumerate() {
             let (closed_height, last_height) =
-                (self.closed_heights[index], lanes[index].last_height());
+                (self.closed_heights[index], backlog.validated_height);
             let since = backlog.blocked_since.filter(|_| closed_height == previous_heights[index]);
             backlog.blocked_since = (closed_height < last_height).then_some(since.unwrap_or(now));
             self.supervisor.set_received_height(index, last_height);
@@ -283,10 +330,19 @@ impl Proposer {
     }
 }
 
-fn build_cut(lanes: &[FollowedLane], heights: &[Height], generation: Generation) -> Result<Cut> {
+fn build_cut(
+    lanes: &[FollowedLane],
+    heights: &[Height],
+    generation: Generation,
+    validators: LaneValidators,
+) -> Result<Cut> {
     let read_head = |(lane, &height): (&FollowedLane, &Height)| {
         let root = lane.log.get_root(height).map_err(convert_store_error)?;
         Ok(LaneHead { lane: lane.id(), height, root })
     };
-    Ok(Cut { heads: lanes.iter().zip(heights).map(read_head).collect::<Result<_>>()?, generation })
+    Ok(Cut {
+        heads: lanes.iter().zip(heights).map(read_head).collect::<Result<_>>()?,
+        generation,
+        validators,
+    })
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
 use veract_protocol::{
-    Cut, GenerationNumber, Height, LaneHead, LaneId, LeaderInstance, NodeId, Term,
+    Cut, GenerationNumber, Height, LaneHead, LaneId, LaneValidators, LeaderInstance, NodeId, Term,
 };
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::{Address, Instant};
@@ -27,6 +27,8 @@ const TERM_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
 /// A generation that is due.
 pub struct NextGeneration {
     pub leaders: Vec<LeaderInstance>,
+    /// Each list has the leader of its lane, and at least one other node.
+    pub validators: LaneValidators,
     /// Whether it may void blocks.
     pub is_rollback: bool,
 }
@@ -200,7 +202,11 @@ impl Supervisor {
             }
         }
         let leaders = self.choose_leaders(context, replica, true)?;
-        Some(NextGeneration { leaders, is_rollback: self.is_rollback_due })
+        Some(NextGeneration {
+            leaders,
+            validators: LaneValidators::default(),
+            is_rollback: self.is_rollback_due,
+        })
     }
 
     fn list_leaders(&self) -> Vec<NodeId> {
