@@ -52,7 +52,6 @@ pub struct Node {
     pub(crate) disk_origin: DiskOrigin,
     pub(crate) certificate_querier: Option<Arc<CertificateQuerier>>,
     pub(crate) signal_thread: Option<SignalThread>,
-    node_runtimes: Vec<Handle>,
     client_runtime: Handle,
     _logger: Logger,
 }
@@ -68,11 +67,6 @@ impl Node {
         let logger = initialize_logging(&config.settings)?;
         config.pid_file.as_deref().map_or(Ok(()), lock_pid_file)?;
         let resources = Resources::acquire(&config.settings)?;
-        // A runtime polls none of its sockets while its only busy thread runs a round, so connections
-        // that share one delay each other. Hence many runtimes with one thread each.
-        let node_runtimes = (0..resources.node_connection_thread_count)
-            .map(|_| start_runtime("node-io", 1))
-            .collect::<Result<_, _>>()?;
         let client_runtime = start_runtime("client-io", resources.thread_count)?;
 
         let public_key = secret_key.public_key();
@@ -96,7 +90,6 @@ impl Node {
             disk_origin: DiskOrigin::Live,
             certificate_querier: None,
             signal_thread: None,
-            node_runtimes,
             client_runtime,
             _logger: logger,
         })
@@ -109,11 +102,10 @@ impl Node {
             registry: self.registry.clone(),
             thread_count: self.resources.thread_count,
             limits: self.resources.transport_limits.clone(),
-            node_runtimes: self.node_runtimes.clone(),
             client_runtime: self.client_runtime.clone(),
         };
         let store = self.sources.store.clone();
-        let host = Host::new(role, options);
+        let host = Host::new(role, options).map_err(NodeError::Runtime)?;
         host.set_accepts_offers(!self.disk_origin.has_data_loss_override());
         let _runtime_guard = self.client_runtime.enter();
         match self.certificate_querier.clone() {

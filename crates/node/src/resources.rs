@@ -12,19 +12,16 @@ use crate::NodeError;
 const CORE_OVERSUBSCRIPTION: usize = 4;
 /// Open-file limits to try in order. macOS refuses values far below its reported hard limit.
 const OPEN_FILE_LIMITS: [u64; 2] = [1 << 20, 10_240];
-/// The runtimes alone take about 70 descriptors, and a store keeps 128 segments open.
+/// The runtimes alone take about 20 descriptors, and a store keeps 128 segments open.
 const MIN_OPEN_FILE_LIMIT: usize = 512;
 /// Compute units, assumed to be one in this many colocated nodes, share half of the memory.
 const ROLE_COUNT: usize = 3;
 const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
-const MAX_NODE_CONNECTION_THREADS: usize = 16;
 const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
 
 pub(crate) struct Resources {
     /// Threads in each CPU-bound pool: 10 for 14 nodes on 32 cores, 2 for 25 nodes on 8.
     pub thread_count: usize,
-    /// Threads for connections to nodes. Each connection stays on one of them.
-    pub node_connection_thread_count: usize,
     pub compute_memory_bytes: usize,
     pub transport_limits: Limits,
     pub max_http_connections: usize,
@@ -53,7 +50,6 @@ impl Resources {
         let defaults = Limits::default();
         Ok(Self {
             thread_count,
-            node_connection_thread_count: (2 * thread_count).min(MAX_NODE_CONNECTION_THREADS),
             compute_memory_bytes: match settings.compute_memory_mib {
                 Some(mebibytes) => (mebibytes.get() as usize) << 20,
                 None => query_memory_bytes() / 2 / node_count.div_ceil(ROLE_COUNT),

@@ -12,6 +12,7 @@ use veract_state_machine::*;
 use veract_transport::{Connector, FrameReceiver, FrameSender, Limits};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(30);
+const SLOW_PREPARATION_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Default)]
 struct CommandRole {
@@ -33,8 +34,11 @@ struct CommandMachine {
     role: CommandRole,
     /// The flag selects the reply: "fired", or else `ignored_count`.
     timer: Option<(Instant, Address, bool)>,
-    /// A timer starts the round that blocks, so that it never runs on the thread of a connection.
+    /// A timer starts the round that blocks, so that it never runs on the thread of a client.
     block_time: Option<Instant>,
+    /// Its reply is the name of the thread that runs the round.
+    thread_timer: Option<(Instant, Address)>,
+    is_always_due: bool,
     ignored_count: usize,
 }
 
@@ -46,7 +50,14 @@ impl Role for CommandRole {
     }
 
     fn create_machine(&self, _: LaneId, _: &Registry, _: u64) -> Result<CommandMachine> {
-        Ok(CommandMachine { role: self.clone(), timer: None, block_time: None, ignored_count: 0 })
+        Ok(CommandMachine {
+            role: self.clone(),
+            timer: None,
+            block_time: None,
+            thread_timer: None,
+            is_always_due: false,
+            ignored_count: 0,
+        })
     }
 }
 
@@ -65,7 +76,11 @@ impl Machine for CommandMachine {
     type Completion = Address;
 
     fn prepare(_: &Registry, _: LaneId, _: Address, packet: Packet) -> Result<Bytes> {
-        Ok(extract_text(packet))
+        let text = extract_text(packet);
+        if text.starts_with(b"slow preparation") {
+            std::thread::sleep(SLOW_PREPARATION_TIME);
+        }
+        Ok(text)
     }
 
     fn handle_input(&mut self, context: &mut Context<Address>, from: Address, command: Bytes) {
@@ -76,6 +91,10 @@ impl Machine for CommandMachine {
                 self.timer = Some((context.now + 2 * MILLISECOND, from, command == "timer"))
             }
             b"block" => self.block_time = Some(context.now + 1),
+            b"block at once" => self.role.wait_for_release(),
+            b"thread" => context.send(from, build_packet(std::thread::current().name().unwrap())),
+            b"thread after timer" => self.thread_timer = Some((context.now + 300, from)),
+            b"spin" => self.is_always_due = true,
             b"slow" => {
                 std::thread::sleep(Duration::from_millis(2));
                 self.ignored_count += 1;
@@ -104,6 +123,9 @@ impl Machine for CommandMachine {
         if self.block_time.take_if(|time| *time <= context.now).is_some() {
             self.role.wait_for_release();
         }
+        if let Some((_, requester)) = self.thread_timer.take_if(|(time, _)| *time <= context.now) {
+            context.send(requester, build_packet(std::thread::current().name().unwrap()));
+        }
         if let Some((_, requester, is_plain)) =
             self.timer.take_if(|(deadline, ..)| *deadline <= context.now)
         {
@@ -113,7 +135,8 @@ impl Machine for CommandMachine {
     }
 
     fn get_deadline(&self) -> Option<Instant> {
-        self.block_time.or(self.timer.map(|(deadline, ..)| deadline))
+        let timers = self.timer.map(|timer| timer.0).or(self.thread_timer.map(|timer| timer.0));
+        self.is_always_due.then_some(0).or(self.block_time).or(timers)
     }
 
     fn get_status(&self) -> MachineStatus {
@@ -155,11 +178,10 @@ impl Fixture {
             registry: Registry::new(genesis).unwrap().into(),
             thread_count: 1,
             limits: Limits::default(),
-            node_runtimes: vec![Handle::current()],
             client_runtime: Handle::current(),
         };
         let role = CommandRole::default();
-        let host = Host::new(role.clone(), options);
+        let host = Host::new(role.clone(), options).unwrap();
         let address = host.endpoint().listen(([127, 0, 0, 1], 0).into()).unwrap().to_string();
         host.start_lanes();
         Self { role, host, address }
@@ -221,16 +243,28 @@ impl Connection {
         self.send_command(lane, command);
         self.receive_reply(TEST_TIMEOUT).await.expect("no reply")
     }
+
+    /// Repeats `command` until its reply is `expected`. A busy machine can make any round long.
+    async fn wait_for_reply(&mut self, lane: u16, command: &str, expected: &str) {
+        let repeat = async { while self.run_command(lane, command).await != expected {} };
+        let outcome = tokio::time::timeout(TEST_TIMEOUT, repeat).await;
+        outcome.unwrap_or_else(|_| panic!("no reply to {command:?} is {expected:?}"));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_wakeup_is_lost_between_connections_tasks_and_timers() {
     let fixture = Fixture::start();
     let mut tasks = tokio::task::JoinSet::new();
-    for (command, expected) in
-        [("count", "0"), ("sync", "done"), ("sync", "done"), ("timer", "fired")]
-    {
-        let mut connection = fixture.connect(None).await;
+    for (node_index, command, expected) in [
+        (None, "count", "0"),
+        (None, "sync", "done"),
+        (None, "sync", "done"),
+        (None, "timer", "fired"),
+        (Some(1), "count", "0"),
+        (Some(2), "sync", "done"),
+    ] {
+        let mut connection = fixture.connect(node_index).await;
         tasks.spawn(async move {
             for _ in 0..if command == "timer" { 200 } else { 2000 } {
                 assert_eq!(connection.run_command(0, command).await, expected);
@@ -338,4 +372,56 @@ async fn invalid_frame_closes_only_its_connection() {
         assert!(connection.sender.check_open().is_err());
     }
     assert_eq!(fixture.connect(None).await.run_command(0, "count").await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn short_rounds_and_timers_run_on_the_event_loop_and_long_rounds_on_their_own_thread() {
+    let fixture = Fixture::start();
+    let mut node = fixture.connect(Some(1)).await;
+    node.wait_for_reply(0, "thread", "event-loop").await;
+    node.wait_for_reply(0, "thread after timer", "event-loop").await;
+    (0..20).for_each(|_| node.send_command(0, "slow"));
+    assert_eq!(node.run_command(0, "thread").await, "lane-0");
+    node.wait_for_reply(0, "thread", "event-loop").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rounds_that_block_the_event_loop_delay_no_packet_or_timer_of_another_lane() {
+    let fixture = Fixture::start();
+    let mut node = fixture.connect(Some(1)).await;
+    for lane in 0..2 {
+        node.wait_for_reply(lane, "thread", "event-loop").await;
+    }
+    for lane in 0..2 {
+        fixture.role.has_blocked.store(false, Ordering::Relaxed);
+        node.send_command(lane, "block at once");
+        fixture.wait_until_blocked().await;
+        assert_eq!(node.run_command(2, "timer").await, "fired");
+    }
+    assert_eq!(fixture.connect(Some(2)).await.run_command(2, "timer").await, "fired");
+    fixture.release_blocked_work();
+    node.wait_for_reply(2, "thread", "event-loop").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn machine_that_is_always_due_does_not_starve_the_connections() {
+    let fixture = Fixture::start();
+    let mut node = fixture.connect(Some(1)).await;
+    node.wait_for_reply(0, "thread", "event-loop").await;
+    node.send_command(0, "spin");
+    for _ in 0..100 {
+        assert_eq!(node.run_command(1, "count").await, "0");
+    }
+    fixture.host.halt("the test has ended".to_owned());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn large_frame_delays_later_frames_of_its_own_connection_only() {
+    let fixture = Fixture::start();
+    let (mut sender, mut other) = (fixture.connect(Some(1)).await, fixture.connect(Some(2)).await);
+    sender.send_command(0, &format!("slow preparation{}", " ".repeat(100_000)));
+    sender.send_command(0, "count");
+    tokio::time::sleep(SLOW_PREPARATION_TIME / 10).await;
+    assert_eq!(other.run_command(0, "count").await, "0");
+    assert_eq!(sender.receive_reply(TEST_TIMEOUT).await.unwrap(), "1");
 }

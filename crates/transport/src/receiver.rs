@@ -11,6 +11,7 @@ use bytes::Bytes;
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::net::tcp::OwnedReadHalf;
+use tokio::runtime::Handle;
 use veract_protocol::NetworkId;
 use veract_protocol::limits::MAX_FRAME_BYTES;
 
@@ -57,7 +58,7 @@ impl FrameReceiver {
         reservation: Reservation,
     ) -> FrameSender {
         let sender = FrameSender::new(queue_limit, reservation);
-        sender.attach_session(self.session.clone());
+        sender.attach_session(self.session.clone(), Handle::current());
         sender
     }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::budget::Reservation;
@@ -37,6 +38,8 @@ struct State {
     queue: FrameQueue,
     /// `None` while an endpoint is still dialing.
     session: Option<Arc<Session>>,
+    /// Writes backlogs. It is set with `session`.
+    runtime: Option<Handle>,
     /// Whether a writer exists. It clears this only after it finds the queue empty.
     has_writer: bool,
     close_reason: Option<TransportError>,
@@ -56,6 +59,7 @@ impl FrameSender {
         let state = State {
             queue: FrameQueue::new(queue_limit, reservation),
             session: None,
+            runtime: None,
             has_writer: false,
             close_reason: None,
             sent_bytes: 0,
@@ -64,12 +68,12 @@ impl FrameSender {
     }
 
     /// Starts writing to `session`, or closes it if this sender is already closed.
-    pub(crate) fn attach_session(&self, session: Arc<Session>) {
+    pub(crate) fn attach_session(&self, session: Arc<Session>, runtime: Handle) {
         let mut state = self.0.state.lock();
         if let Some(reason) = &state.close_reason {
             session.close(reason.clone());
         }
-        state.session = Some(session);
+        (state.session, state.runtime) = (Some(session), Some(runtime));
         drop(state);
         self.flush();
     }
@@ -97,8 +101,8 @@ impl FrameSender {
         match self.write_inline(&session) {
             Ok(None) => {}
             Ok(Some(unwritten)) => {
-                let (sender, runtime) = (self.clone(), session.runtime.clone());
-                runtime.spawn(async move {
+                let (sender, runtime) = (self.clone(), self.0.state.lock().runtime.clone());
+                runtime.expect("a session is attached").spawn(async move {
                     if let Err(error) = sender.write_backlog(&session, unwritten).await {
                         sender.close_with(error.into());
                     }

@@ -8,7 +8,6 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::runtime::Handle;
 use tokio::sync::Notify;
 
 use crate::error::TransportError;
@@ -24,8 +23,6 @@ pub(crate) struct Session {
     close_reason: OnceLock<TransportError>,
     /// Signalled by each write.
     writes: Notify,
-    /// The runtime that polls the socket.
-    pub runtime: Handle,
 }
 
 impl Session {
@@ -39,7 +36,6 @@ impl Session {
             socket,
             close_reason: OnceLock::new(),
             writes: Notify::new(),
-            runtime: Handle::current(),
         };
         (Arc::new(session), read_half)
     }

@@ -80,7 +80,8 @@ impl TestNode {
             node,
             key: &key,
             limits,
-            node_runtimes: vec![Handle::current()],
+            node_runtime: Handle::current(),
+            worker_runtime: Handle::current(),
             client_runtime: Handle::current(),
         };
         let handler = RecordingHandler { registry: registry.clone(), events: event_sender };

@@ -52,7 +52,8 @@ impl DishonestUnit {
             node: node.id,
             key: &unit.identity.secret_key,
             limits: Limits::default(),
-            node_runtimes: vec![Handle::current()],
+            node_runtime: Handle::current(),
+            worker_runtime: Handle::current(),
             client_runtime: Handle::current(),
         };
         fixture.cluster.kill_node(&node.name).unwrap();

@@ -68,7 +68,8 @@ impl MockNetwork {
                 node: node.id,
                 key: &derive_key(&node.name),
                 limits: Limits::default(),
-                node_runtimes: vec![Handle::current()],
+                node_runtime: Handle::current(),
+                worker_runtime: Handle::current(),
                 client_runtime: Handle::current(),
             };
             let endpoint = Endpoint::new(

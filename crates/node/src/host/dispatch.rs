@@ -14,6 +14,7 @@ use veract_transport::{Contact, Handler, TransportError};
 
 use super::Host;
 use super::client_filter::{is_client_frame, is_registry_offer};
+use super::event_loop::has_time_for_frames;
 use super::inbox::Event;
 use super::lane::Lane;
 
@@ -42,6 +43,10 @@ impl<R: Role> Handler for Dispatcher<R> {
         Box::pin(self.dispatch_frames(source, frames))
     }
 
+    fn has_time_for_frames(&self, byte_count: usize) -> bool {
+        has_time_for_frames(byte_count)
+    }
+
     fn handle_datagrams(&self, frames: Vec<(NodeId, Bytes)>) {
         let mut pending = PendingLanes(Vec::new());
         for (node, frame) in frames {
@@ -56,7 +61,7 @@ impl<R: Role> Handler for Dispatcher<R> {
                 self.0.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
             }
         }
-        pending.run_or_wake();
+        pending.run_or_request_rounds();
     }
 
     fn build_first_frame(&self, node: NodeId) -> Option<Bytes> {
@@ -99,7 +104,7 @@ impl<R: Role> Dispatcher<R> {
                 continue;
             }
             if !pending.0.is_empty() && self.0.read_clock() >= dispatch_time {
-                pending.wake_threads();
+                pending.request_rounds();
                 dispatch_time = self.0.read_clock() + MAX_DISPATCH_DELAY;
             }
             let mut envelope = decode_within_budget(peer, &frame).await?;
@@ -112,7 +117,7 @@ impl<R: Role> Dispatcher<R> {
             })?;
             let mut permit = lane.capacity.try_reserve(peer, frame.len());
             if permit.is_none() {
-                pending.wake_threads();
+                pending.request_rounds();
                 // No budget covers a client's decoded packet while it waits.
                 let kept = Some(envelope).filter(|_| !matches!(peer, Peer::Client(_)));
                 permit = Some(lane.capacity.reserve(peer, frame.len()).await);
@@ -124,7 +129,10 @@ impl<R: Role> Dispatcher<R> {
             lane.accept_envelope(peer, envelope, permit);
             pending.insert(lane);
         }
-        pending.run_or_wake();
+        // A round on a worker would delay the frames of other nodes, without a standby.
+        if !matches!(peer, Peer::Node(_)) {
+            pending.run_or_request_rounds();
+        }
         Ok(())
     }
 }
@@ -150,7 +158,7 @@ fn decode_envelope(peer: Peer, frame: &[u8]) -> Result<Envelope, TransportError>
     decode(frame).map_err(|error| TransportError::MalformedFrame(error.to_string()))
 }
 
-/// Lanes with queued events that no thread has been told about. Dropping it wakes them.
+/// Lanes with queued events that no thread has been told about. Dropping it requests their rounds.
 struct PendingLanes<R: Role>(Vec<Arc<Lane<R>>>);
 
 impl<R: Role> PendingLanes<R> {
@@ -160,22 +168,22 @@ impl<R: Role> PendingLanes<R> {
         }
     }
 
-    fn wake_threads(&mut self) {
-        self.0.drain(..).for_each(|lane| lane.wake_thread());
+    fn request_rounds(&mut self) {
+        self.0.drain(..).for_each(|lane| lane.request_round());
     }
 
     /// Runs one lane on this thread, in parallel with the others on theirs.
-    fn run_or_wake(mut self) {
+    fn run_or_request_rounds(mut self) {
         if let Some(last_lane) = self.0.pop() {
-            self.wake_threads();
-            last_lane.run_or_wake();
+            self.request_rounds();
+            last_lane.run_or_request_round();
         }
     }
 }
 
 impl<R: Role> Drop for PendingLanes<R> {
     fn drop(&mut self) {
-        self.wake_threads();
+        self.request_rounds();
     }
 }
 

@@ -53,7 +53,7 @@ impl<R: Role> Lane<R> {
                 Effect::SendLocal(machine, message) => {
                     let lane = self.host.get_or_start_lane(machine);
                     lane.push_event(Event::Completion(message));
-                    lane.wake_thread();
+                    lane.request_round();
                 }
                 Effect::SelectLane(lane) => source_lane = lane,
                 Effect::Spawn(kind, task) => self.spawn_task(kind, task),
@@ -87,7 +87,7 @@ impl<R: Role> Lane<R> {
                 frames.push((peer, frame.clone()));
             } else if let Some(lane) = self.host.find_receiver(peer, &envelope) {
                 lane.accept_envelope(peer, envelope.clone(), None);
-                lane.wake_thread();
+                lane.request_round();
             }
         }
     }
@@ -101,7 +101,11 @@ impl<R: Role> Lane<R> {
         let run_task = move || {
             lane.push_event(Event::Completion(task()));
             // A round must not run at a lowered priority.
-            if get_nice_increment(kind) > 0 { lane.wake_thread() } else { lane.run_or_wake() }
+            if get_nice_increment(kind) > 0 {
+                lane.request_round()
+            } else {
+                lane.run_or_request_round()
+            }
         };
         self.host.pools.spawn_task(kind, Box::new(run_task));
     }

@@ -1,9 +1,8 @@
 //! Runs one machine in rounds: handle the queued events, flush, perform the effects.
 //!
 //! Waking a thread costs about as much as a short round, and a cascade has dozens of rounds in
-//! series. So the thread that delivers an event runs the round itself when the machine is idle and
-//! its rounds are short. The lane's own thread runs timers, long rounds and backlogs, which leaves
-//! connection threads free to prepare the next batch.
+//! series. So short rounds run on the event loop, or on the client's or worker's thread that delivers
+//! an event. The lane's own thread runs long rounds and backlogs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -14,12 +13,14 @@ use veract_config::LaneReport;
 use veract_protocol::LaneId;
 use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
+use super::event_loop::{MAX_INLINE_TIME, is_loop_thread};
 use super::inbox::{Event, Inbox, InboxCapacity};
 use super::round_statistics::RoundStatistics;
 use super::{Host, read_wall_clock, spawn_thread};
 
-/// Rounds move to the lane's thread while they average more microseconds than this.
-const MAX_INLINE_ROUND_TIME: u64 = 300;
+/// Threads other than the event loop have no standby, so they run only rounds that average at most
+/// this many microseconds.
+const MAX_BORROWED_ROUND_TIME: u64 = 300;
 /// A machine that stays inside one round for this long is reported as not ready.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -41,10 +42,16 @@ struct Schedule<M: Machine> {
     is_running: bool,
     /// When the machine next needs a flush; `Instant::MAX` for never.
     deadline: Instant,
-    /// When the sleeping lane thread wakes by itself.
-    wake_time: Instant,
+    /// Whether the lane's thread waits for `deadline`. Otherwise the event loop does.
+    is_thread_responsible: bool,
     /// Exponential moving average, in microseconds.
     average_round_time: u64,
+}
+
+impl<M: Machine> Schedule<M> {
+    fn get_due_time(&self) -> Instant {
+        if self.inbox.is_empty() { self.deadline } else { 0 }
+    }
 }
 
 /// What only the thread that runs a round uses.
@@ -65,7 +72,7 @@ impl<R: Role> Lane<R> {
             inbox: Inbox::new(),
             is_running: true,
             deadline: 0,
-            wake_time: 0,
+            is_thread_responsible: true,
             average_round_time: 0,
         });
         let (capacity, (wakeup, runner)) = (InboxCapacity::new(), Default::default());
@@ -79,29 +86,75 @@ impl<R: Role> Lane<R> {
         lane
     }
 
-    /// Queues `event`. The caller follows with [`Self::wake_thread`] or [`Self::run_or_wake`].
+    /// Queues `event`. The caller follows with [`Self::request_round`] or [`Self::run_or_request_round`].
     pub fn push_event(&self, event: Event<R::Machine>) {
         let now = self.host.read_clock();
         self.schedule.lock().inbox.push(now, event);
     }
 
-    /// Leaves the queued events to the lane's thread, or to the thread that is running a round.
-    pub fn wake_thread(&self) {
-        if !self.schedule.lock().is_running {
-            self.wakeup.notify_one();
+    /// Leaves the queued events to a later round: of the event loop if that is the caller, and
+    /// otherwise of the lane's thread.
+    pub fn request_round(&self) {
+        let schedule = self.schedule.lock();
+        if !schedule.is_running {
+            self.assign_next_round(schedule, is_loop_thread());
         }
     }
 
-    /// Runs one round on the calling thread if that is likely to be short.
-    pub fn run_or_wake(self: &Arc<Self>) {
+    /// Runs one round on the calling thread if that is likely to be short. The event loop first
+    /// reads its other connections.
+    pub fn run_or_request_round(self: &Arc<Self>) {
         let mut schedule = self.schedule.lock();
         if schedule.is_running || schedule.inbox.is_empty() {
             return;
         }
-        if schedule.average_round_time <= MAX_INLINE_ROUND_TIME {
+        if !is_loop_thread() && schedule.average_round_time <= MAX_BORROWED_ROUND_TIME {
             self.run_round(&mut schedule);
         }
-        if !schedule.inbox.is_empty() || schedule.deadline < schedule.wake_time {
+        let is_for_loop = is_loop_thread() || schedule.get_due_time() > self.host.read_clock();
+        self.assign_next_round(schedule, is_for_loop);
+    }
+
+    /// Runs the round for which the event loop has woken, unless another thread has done so.
+    pub fn run_due_round(self: &Arc<Self>) {
+        let mut schedule = self.schedule.lock();
+        self.host.event_loop.clear_due_time(self.id);
+        if schedule.is_running {
+            return;
+        }
+        if schedule.get_due_time() <= self.host.read_clock() {
+            self.run_round(&mut schedule);
+        }
+        self.assign_next_round(schedule, true);
+    }
+
+    /// Passes the round for which the event loop has woken to the lane's thread.
+    pub fn wake_thread(&self) {
+        let schedule = self.schedule.lock();
+        self.host.event_loop.clear_due_time(self.id);
+        if !schedule.is_running {
+            self.assign_next_round(schedule, false);
+        }
+    }
+
+    pub fn get_average_round_time(&self) -> u64 {
+        self.schedule.lock().average_round_time
+    }
+
+    /// Requires that no round is running.
+    fn assign_next_round(&self, mut schedule: ScheduleGuard<'_, R>, is_for_loop: bool) {
+        if self.host.is_halted() {
+            return;
+        }
+        schedule.is_thread_responsible = !is_for_loop;
+        if is_for_loop {
+            self.host.event_loop.set_due_time(
+                self.id,
+                schedule.get_due_time(),
+                self.host.read_clock(),
+            );
+        } else {
+            self.host.event_loop.clear_due_time(self.id);
             drop(schedule);
             self.wakeup.notify_one();
         }
@@ -140,16 +193,16 @@ impl<R: Role> Lane<R> {
         let mut schedule = self.schedule.lock();
         schedule.is_running = false;
         while !self.host.is_halted() {
-            let now = self.host.read_clock();
-            if !schedule.is_running && (!schedule.inbox.is_empty() || schedule.deadline <= now) {
-                self.run_round(&mut schedule);
-            } else if schedule.deadline <= now || schedule.deadline == Instant::MAX {
-                schedule.wake_time = Instant::MAX;
+            let (due_time, now) = (schedule.get_due_time(), self.host.read_clock());
+            if schedule.is_running || !schedule.is_thread_responsible || due_time == Instant::MAX {
                 self.wakeup.wait(&mut schedule);
+            } else if due_time <= now {
+                self.run_round(&mut schedule);
+            } else if schedule.average_round_time <= MAX_INLINE_TIME {
+                schedule.is_thread_responsible = false;
+                self.host.event_loop.set_due_time(self.id, due_time, now);
             } else {
-                schedule.wake_time = schedule.deadline;
-                let timeout = Duration::from_micros(schedule.deadline - now);
-                self.wakeup.wait_for(&mut schedule, timeout);
+                self.wakeup.wait_for(&mut schedule, Duration::from_micros(due_time - now));
             }
         }
     }

@@ -1,14 +1,16 @@
-//! Hosts any [`Role`]: one machine per lane, worker pools, and the node's connections.
+//! Hosts any [`Role`]: one machine per lane, an event loop, worker pools, and the node's connections.
 
 mod certificate_queries;
 mod client_filter;
 mod dispatch;
 mod effects;
+mod event_loop;
 mod inbox;
 mod lane;
 mod monitoring_requests;
 mod pool;
 mod round_statistics;
+mod timer;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -26,6 +28,7 @@ use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 
 pub(crate) use self::certificate_queries::CertificateQuerier;
 use self::dispatch::Dispatcher;
+use self::event_loop::EventLoop;
 use self::inbox::Event;
 use self::lane::Lane;
 use self::pool::Pools;
@@ -37,8 +40,6 @@ pub struct HostOptions {
     /// Threads in each CPU-bound pool.
     pub thread_count: usize,
     pub limits: Limits,
-    /// Each connection to a node runs on one of these. There must be at least one.
-    pub node_runtimes: Vec<Handle>,
     /// Runs connections of clients.
     pub client_runtime: Handle,
 }
@@ -50,6 +51,7 @@ pub struct Host<R: Role> {
     /// Only a later one replaces it.
     registry: watch::Sender<Arc<Registry>>,
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
+    event_loop: EventLoop,
     pools: Pools,
     /// Set by `new`. The endpoint's handler refers back to the host.
     endpoint: OnceLock<Arc<Endpoint>>,
@@ -77,14 +79,14 @@ pub(crate) struct Snapshot {
 
 impl<R: Role> Host<R> {
     /// Creates a host. The caller makes [`Self::endpoint`] listen, then calls [`Self::start_lanes`].
-    pub fn new(role: R, options: HostOptions) -> Arc<Self> {
-        let HostOptions { identity, registry, thread_count, limits, node_runtimes, client_runtime } =
-            options;
+    pub fn new(role: R, options: HostOptions) -> std::io::Result<Arc<Self>> {
+        let HostOptions { identity, registry, thread_count, limits, client_runtime } = options;
         let host = Arc::new(Self {
             role,
             node_id: identity.node_id,
             registry: watch::Sender::new(registry),
             lanes: RwLock::default(),
+            event_loop: EventLoop::new(thread_count)?,
             pools: Pools::new(thread_count),
             endpoint: OnceLock::new(),
             start_time: std::time::Instant::now(),
@@ -97,10 +99,18 @@ impl<R: Role> Host<R> {
             certificate_querier: OnceLock::new(),
         });
         let Identity { network_id, node_id: node, secret_key: ref key, .. } = identity;
-        let options =
-            EndpointOptions { network_id, node, key, limits, node_runtimes, client_runtime };
+        let options = EndpointOptions {
+            network_id,
+            node,
+            key,
+            limits,
+            node_runtime: host.event_loop.get_runtime(),
+            worker_runtime: host.event_loop.get_worker_runtime(),
+            client_runtime,
+        };
         host.endpoint.get_or_init(|| Endpoint::new(options, Arc::new(Dispatcher(host.clone()))));
-        host
+        host.start_event_loop();
+        Ok(host)
     }
 
     pub fn endpoint(&self) -> &Arc<Endpoint> {
@@ -211,7 +221,7 @@ impl<R: Role> Host<R> {
     fn notify_lanes(&self, create_event: impl Fn() -> Event<R::Machine>) {
         for lane in self.list_machines() {
             lane.push_event(create_event());
-            lane.wake_thread();
+            lane.request_round();
         }
     }
 

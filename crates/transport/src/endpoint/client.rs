@@ -139,7 +139,8 @@ mod tests {
                 client_frame_timeout: Duration::from_millis(100),
                 ..Limits::default()
             },
-            node_runtimes: vec![Handle::current()],
+            node_runtime: Handle::current(),
+            worker_runtime: Handle::current(),
             client_runtime: Handle::current(),
         };
         let endpoint = Endpoint::new(options, Arc::new(DiscardingHandler));

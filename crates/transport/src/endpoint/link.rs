@@ -4,6 +4,7 @@
 //! connection never follow its disconnect. When both nodes dial at once, the connection dialed by
 //! the lower node id is kept.
 
+use std::convert::Infallible;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -11,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use veract_protocol::NodeId;
 use veract_state_machine::Peer;
@@ -19,6 +21,7 @@ use super::{Endpoint, LinkHistory};
 use crate::budget::Reservation;
 use crate::error::{Refusal, TransportError};
 use crate::handshake::{Connection, Request};
+use crate::receiver::FrameReceiver;
 use crate::sender::FrameSender;
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
@@ -59,7 +62,7 @@ impl Link {
             requests: request_sender,
             history: Mutex::default(),
         });
-        let runtime = endpoint.get_runtime(peer).clone();
+        let runtime = endpoint.node_runtime.clone();
         let task =
             LinkTask { endpoint, peer, link: link.clone(), nonce: 0, backoff: Duration::ZERO };
         runtime.spawn(task.run(requests));
@@ -200,9 +203,10 @@ impl LinkTask {
             sender.enqueue_first(frame);
         }
         let session = receiver.session.clone();
-        sender.attach_session(session.clone());
+        sender.attach_session(session.clone(), self.endpoint.worker_runtime.clone());
+        let mut worker_task = JoinSet::new();
         let (error, replacement) = tokio::select! {
-            Err(error) = self.endpoint.read_frames(Peer::Node(self.peer), &mut receiver) => {
+            Err(error) = self.read_frames(&mut receiver, &mut worker_task) => {
                 (error, None)
             }
             error = session.detect_stalls() => (error, None),
@@ -212,12 +216,35 @@ impl LinkTask {
         };
         tracing::info!(peer = self.peer.0, %error, "node disconnected");
         sender.close_with(error);
+        // No frame may follow the report of the disconnect.
+        worker_task.shutdown().await;
         self.link.history.lock().replacement_count += u64::from(replacement.is_some());
         self.endpoint.counters.node_disconnects.fetch_add(1, Ordering::Relaxed);
         if start_time.elapsed() > MAX_BACKOFF {
             self.backoff = Duration::ZERO;
         }
         replacement
+    }
+
+    /// Delivers frames until the connection fails. `worker_task` holds at most one delivery.
+    async fn read_frames(
+        &self,
+        receiver: &mut FrameReceiver,
+        worker_task: &mut JoinSet<Result<(), TransportError>>,
+    ) -> Result<Infallible, TransportError> {
+        let source = Peer::Node(self.peer);
+        loop {
+            let frames = receiver.receive_batch().await?;
+            if self.endpoint.handler.has_time_for_frames(frames.iter().map(Bytes::len).sum()) {
+                self.endpoint.deliver_frames(source, frames).await?;
+                continue;
+            }
+            let endpoint = self.endpoint.clone();
+            let delivery = async move { endpoint.deliver_frames(source, frames).await };
+            worker_task.spawn_on(delivery, &self.endpoint.worker_runtime);
+            let outcome = worker_task.join_next().await.and_then(Result::ok);
+            outcome.unwrap_or(Err(TransportError::Closed))?;
+        }
     }
 }
 

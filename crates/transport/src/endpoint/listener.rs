@@ -44,7 +44,7 @@ impl Endpoint {
         handshake_slot: QuotaSlot,
     ) -> Result<(), TransportError> {
         let find_runtime =
-            |key: &PublicKey| Some(self.get_runtime(self.handler.find_node(key)?).clone());
+            |key: &PublicKey| self.handler.find_node(key).map(|_| self.node_runtime.clone());
         let request = tokio::select! {
             request = self.acceptor.read_request(stream, find_runtime) => request?,
             () = handshake_slot.wait_for_eviction() => return Err(TransportError::Evicted),

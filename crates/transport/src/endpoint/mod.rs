@@ -27,7 +27,6 @@ use crate::datagram::DatagramIdentity;
 use crate::error::TransportError;
 use crate::handshake::{Acceptor, Connector};
 use crate::quota::Quota;
-use crate::receiver::FrameReceiver;
 use crate::sender::FrameSender;
 
 /// Where a node listens, and the key that it must prove.
@@ -53,6 +52,11 @@ pub trait Handler: Send + Sync + 'static {
         source: Peer,
         frames: Vec<Bytes>,
     ) -> BoxFuture<'_, Result<(), TransportError>>;
+    /// Returns whether `node_runtime` handles a read with frames of `byte_count` bytes itself.
+    /// Otherwise `worker_runtime` does, while the other connections are read.
+    fn has_time_for_frames(&self, _byte_count: usize) -> bool {
+        true
+    }
     /// Takes the frames of datagrams, with their senders. They have no order relative to any other
     /// frame, and no backpressure: the handler drops what it has no room for.
     fn handle_datagrams(&self, _frames: Vec<(NodeId, Bytes)>) {}
@@ -107,10 +111,12 @@ pub struct EndpointOptions<'a> {
     pub node: NodeId,
     pub key: &'a SecretKey,
     pub limits: Limits,
-    /// Each connection to a node runs on one of these. There must be at least one.
-    pub node_runtimes: Vec<Handle>,
+    /// Reads the connections to nodes.
+    pub node_runtime: Handle,
+    /// Runs their long work: backlogs of writes, and the frames for which the handler has no time.
+    pub worker_runtime: Handle,
     /// Runs the listener, inbound handshakes and client connections. With its own threads,
-    /// anonymous peers cannot occupy those of `node_runtimes`.
+    /// anonymous peers cannot occupy the other runtimes.
     pub client_runtime: Handle,
 }
 
@@ -155,7 +161,8 @@ pub struct Endpoint {
     acceptor: Acceptor,
     datagram_identity: DatagramIdentity,
     udp: OnceLock<Arc<UdpEndpoint>>,
-    node_runtimes: Vec<Handle>,
+    node_runtime: Handle,
+    worker_runtime: Handle,
     client_runtime: Handle,
     links: RwLock<HashMap<NodeId, Arc<Link>>>,
     /// Clients, and the latest connection of the operator.
@@ -169,14 +176,22 @@ pub struct Endpoint {
 impl Endpoint {
     /// Creates an endpoint. It does not call `handler` before the first send or [`Self::listen`].
     pub fn new(options: EndpointOptions<'_>, handler: Arc<dyn Handler>) -> Arc<Self> {
-        let EndpointOptions { network_id, node, key, limits, node_runtimes, client_runtime } =
-            options;
+        let EndpointOptions {
+            network_id,
+            node,
+            key,
+            limits,
+            node_runtime,
+            worker_runtime,
+            client_runtime,
+        } = options;
         Arc::new(Self {
             node,
             handler,
             connector: Connector::authenticated(network_id, key),
             acceptor: Acceptor::new(network_id, key),
-            node_runtimes,
+            node_runtime,
+            worker_runtime,
             client_runtime,
             datagram_identity: DatagramIdentity::new(network_id, node, key),
             udp: OnceLock::new(),
@@ -267,20 +282,5 @@ impl Endpoint {
         self.counters.received_frames.fetch_add(frames.len() as u64, Ordering::Relaxed);
         self.counters.received_bytes.fetch_add(byte_count, Ordering::Relaxed);
         self.handler.handle_frames(source, frames).await
-    }
-
-    fn get_runtime(&self, node: NodeId) -> &Handle {
-        &self.node_runtimes[usize::from(node.0) % self.node_runtimes.len()]
-    }
-
-    /// Delivers frames from `source` until the connection fails.
-    async fn read_frames(
-        &self,
-        source: Peer,
-        receiver: &mut FrameReceiver,
-    ) -> Result<std::convert::Infallible, TransportError> {
-        loop {
-            self.deliver_frames(source, receiver.receive_batch().await?).await?;
-        }
     }
 }

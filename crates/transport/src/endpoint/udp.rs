@@ -99,7 +99,7 @@ impl Endpoint {
                 let is_sent = send_frame(Header::Request(token));
                 if is_sent {
                     let frame = Bytes::copy_from_slice(frame);
-                    self.get_runtime(node).spawn(self.clone().repeat_lost_probe(
+                    self.worker_runtime.spawn(self.clone().repeat_lost_probe(
                         node,
                         peer.clone(),
                         token,
@@ -144,8 +144,7 @@ impl Endpoint {
         let Some(contact) = self.handler.find_contact(node) else { return false };
         let mut route = peer.route.lock();
         if !std::mem::replace(&mut route.is_resolving, true) {
-            self.get_runtime(node)
-                .spawn(udp.clone().resolve_address(peer.clone(), contact.address));
+            self.worker_runtime.spawn(udp.clone().resolve_address(peer.clone(), contact.address));
         }
         let has_room = route.unsent.len() < MAX_UNSENT_DATAGRAMS;
         route.unsent.extend(has_room.then_some(datagram));
