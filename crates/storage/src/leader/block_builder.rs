@@ -2,7 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use veract_packets::{Packet, Response};
+use veract_packets::{Credit, Packet, Response};
 use veract_protocol::{
     Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
     Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
@@ -22,6 +22,12 @@ use crate::{Context, state_machine::LaneStateMachine, step::Caller};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
 const REGISTRY_NOTICE: u64 = 2 * SECOND;
+
+/// How long a block waits for the proposals of busy schedulers. Of two that propose at every interval,
+/// one follows the other within half of it.
+const MAX_GATHER_TIME: u64 = Credit::FULL.proposal_interval * 7 / 12;
+/// Of more schedulers, one is always late, and their proposals share blocks anyway.
+const MAX_GATHERED_SCHEDULER_COUNT: usize = 2;
 
 /// The responses that are due once a block is certified.
 pub type Responses = Vec<(Caller, Response)>;
@@ -61,6 +67,9 @@ impl Pending {
 pub struct BlockBuilder {
     pub credits: Credits,
     queue: FairQueue<Pending>,
+    /// When the records in `queue` stop waiting for further proposals.
+    gather_deadline: Option<Instant>,
+    is_gathering: bool,
     /// Registry versions, each with the time from which blocks require it.
     announcements: VecDeque<(Instant, RegistryVersion)>,
     required_version: RegistryVersion,
@@ -72,6 +81,8 @@ impl Default for BlockBuilder {
         Self {
             credits: Credits::default(),
             queue: FairQueue::new(2 * MAX_PROPOSAL_BYTES),
+            gather_deadline: None,
+            is_gathering: false,
             announcements: VecDeque::new(),
             required_version: 0,
             record_limiter: RecordLimiter::default(),
@@ -84,9 +95,26 @@ impl BlockBuilder {
         self.queue.is_empty()
     }
 
-    /// Whether a queued record is within its sender's credit.
+    /// Decides whether the queued records wait for a busy scheduler's next proposal. A block costs
+    /// dozens of packets and signatures, whatever its size (journal/proposal-gathering.md).
+    pub fn update_gathering(&mut self, now: Instant) {
+        let schedulers = self.credits.busy_schedulers();
+        let is_missing =
+            |scheduler: &NodeId| self.queue.get_head(&Peer::Node(*scheduler)).is_none();
+        self.is_gathering = !self.queue.is_empty()
+            && now < *self.gather_deadline.get_or_insert(now + MAX_GATHER_TIME)
+            && schedulers.len() <= MAX_GATHERED_SCHEDULER_COUNT
+            && schedulers.iter().any(is_missing);
+    }
+
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.gather_deadline.filter(|_| self.is_gathering)
+    }
+
+    /// Whether a queued record is within its sender's credit, and waits for no other.
     pub fn has_eligible_records(&self) -> bool {
-        self.queue.heads().any(|(_, pending)| pending.has_credit(&self.credits))
+        !self.is_gathering
+            && self.queue.heads().any(|(_, pending)| pending.has_credit(&self.credits))
     }
 
     pub fn queued_bytes(&self) -> usize {
@@ -175,6 +203,7 @@ impl BlockBuilder {
         {
             draft.add_pending(context, pending, &mut handle_refusal);
         }
+        self.gather_deadline.take_if(|_| self.queue.is_empty());
         let Draft { block, undo, responses, .. } = draft;
         if block.records.is_empty() && !is_required {
             state_machine.state.revert_block(&block, undo);

@@ -105,7 +105,9 @@ impl Leader {
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
-        let tick = (!self.is_suspended).then_some(self.clock.get_next_tick());
+        let tick =
+            self.clock.get_next_tick().min(self.builder.get_deadline().unwrap_or(Instant::MAX));
+        let tick = (!self.is_suspended).then_some(tick);
         let handover = self.handovers.has_due_parts().then_some(0);
         self.subscriptions.get_deadline().into_iter().chain(tick).chain(handover).min()
     }
@@ -471,6 +473,7 @@ impl Leader {
         block_time: Timestamp,
     ) {
         self.block_time = block_time;
+        self.builder.update_gathering(context.now);
         self.escalations.is_overloaded = self.builder.credits.is_overloaded();
         self.handovers.send_parts(context, state_machine);
         if context.registry.version() > self.announced_version {

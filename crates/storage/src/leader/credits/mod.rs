@@ -45,6 +45,9 @@ const ENFORCED_WINDOW_COUNT: u64 = 4;
 const MIN_BULK_ENTRY_BYTES: u64 = 4 << 10;
 /// With this much uncertified bulk traffic, a lag is put down to the lane's own pushes.
 const MAX_TENTATIVE_BULK_BYTES: u64 = 512 << 10;
+/// The entries per proposal of a busy scheduler. Those of a few serial cascades depend on the previous
+/// block, so they cannot arrive while it waits.
+const MIN_BUSY_BATCH_SIZE: u64 = 4;
 /// What one compute unit may append to a lane. Units split their cursors at 512 KiB.
 const UNIT_BYTES_PER_SECOND: u64 = 2 << 20;
 const MAX_UNIT_RECORD_BYTES: usize = 576 << 10;
@@ -65,6 +68,7 @@ struct Usage {
 }
 
 struct Samples {
+    scheduler: NodeId,
     proposal_count: u64,
     entry_count: u64,
     min_round_trip: u64,
@@ -108,6 +112,7 @@ pub struct Credits {
     /// Each grant's proposals since `period_start`.
     proposal_samples: BTreeMap<Hash, Samples>,
     period_start: Instant,
+    busy_schedulers: Vec<NodeId>,
     unit_buckets: BTreeMap<NodeId, TokenBucket>,
 }
 
@@ -134,6 +139,11 @@ impl Credits {
 
     pub fn inbound_delay(&self) -> u64 {
         self.inbound_delay
+    }
+
+    /// Returns the schedulers that have recently proposed batches at nearly every interval.
+    pub fn busy_schedulers(&self) -> &[NodeId] {
+        &self.busy_schedulers
     }
 
     fn get_lag(&self) -> u64 {
@@ -229,7 +239,12 @@ impl Credits {
             usage.bulk += charge.bulk;
             self.charges.push_back((block.height(), grant, charge));
             if let Record::Proposal(proposal) = record {
-                let empty = Samples { proposal_count: 0, entry_count: 0, min_round_trip: u64::MAX };
+                let empty = Samples {
+                    scheduler: proposal.header.scheduler,
+                    proposal_count: 0,
+                    entry_count: 0,
+                    min_round_trip: u64::MAX,
+                };
                 let samples = self.proposal_samples.entry(proposal.header.grant).or_insert(empty);
                 samples.proposal_count += 1;
                 samples.entry_count += entries.len() as u64;
@@ -316,6 +331,11 @@ impl Credits {
     fn end_period(&mut self, now: Instant, lane_count: u16) {
         let elapsed = now - std::mem::replace(&mut self.period_start, now);
         let samples = std::mem::take(&mut self.proposal_samples);
+        let busy = samples.values().filter(|samples| {
+            2 * samples.proposal_count * Credit::FULL.proposal_interval >= elapsed
+                && samples.entry_count >= MIN_BUSY_BATCH_SIZE * samples.proposal_count
+        });
+        self.busy_schedulers = busy.map(|samples| samples.scheduler).collect();
         let round_trip = find_median(samples.values().map(|samples| samples.min_round_trip));
         self.inbound_delay = round_trip.map_or(self.inbound_delay / 2, |round_trip| {
             self.base_round_trip.add_sample(now, round_trip);
