@@ -1,10 +1,13 @@
 //! Attested messages that wait for the committee's threshold and for their turn on their channel.
+//!
+//! A signature is verified only once a proposal needs it, together with the proposal's others
+//! (journal/deferred-verification.md). Until then the connection proves who sent it.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
 };
 
@@ -13,23 +16,56 @@ use smallvec::SmallVec;
 use veract_packets::LaneBase;
 use veract_protocol::{
     Attested, CascadeId, ChannelPosition, Evidence, GenerationNumber, Hash, Message, MessageId,
-    NodeId, Premise, PublicKey, SECOND,
+    NetworkId, NodeId, NodeRole, Premise, PublicKey, Registry, Result, SECOND, SignatureBatch,
+    admission::check_deliveries,
 };
 use veract_state_machine::{FairQueue, Instant};
 
-use crate::account::CreditAccount;
+use crate::{Context, account::CreditAccount};
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
 const RETENTION: u64 = 5 * SECOND;
+/// A false signature spoils the check of a whole proposal, so its signer is then ignored for this time.
+const FORGERY_PENALTY: u64 = SECOND;
 const MAX_BYTES_PER_SIGNER: usize = 64 << 20;
 
-/// One unit's batch, with a valid signature.
+/// One unit's batch. Its signer has sent it, or else its signature is verified.
 #[derive(Clone)]
-pub struct VerifiedDeliveries {
+pub struct Deliveries {
     pub attested: Attested<Message>,
     pub message_ids: Vec<Hash>,
+    signed: SignedDigest,
     /// The lane leader forwarded it and waits for it, so it bypasses the quota and the queue.
-    pub is_escalated: bool,
+    is_escalated: bool,
+}
+
+/// What a signature must prove.
+#[derive(Clone, Copy)]
+struct SignedDigest {
+    key: PublicKey,
+    history_id: NetworkId,
+    digest: Hash,
+}
+
+impl Deliveries {
+    pub fn new(
+        registry: &Registry,
+        attested: Attested<Message>,
+        is_escalated: bool,
+    ) -> Result<Self> {
+        let message_ids = check_deliveries(registry, &attested)?;
+        let (history_id, digest) = (registry.history_id(), attested.compute_digest(&message_ids)?);
+        let key = registry.get_key(attested.signer, NodeRole::Compute)?;
+        if is_escalated {
+            key.verify(history_id, digest, &attested.signature)?;
+        }
+        Ok(Self {
+            attested,
+            message_ids,
+            signed: SignedDigest { key, history_id, digest },
+            is_escalated,
+        })
+    }
 }
 
 /// A batch in the pool. It counts against its signer's quota while any of its messages waits.
@@ -37,9 +73,21 @@ struct Batch {
     number: u64,
     attested: Attested<Message>,
     message_ids: Vec<Hash>,
+    signed: SignedDigest,
+    is_verified: AtomicBool,
     received_at: Instant,
     byte_count: usize,
     signer_usage: Arc<AtomicUsize>,
+}
+
+fn are_signatures_valid(batches: &[Arc<Batch>]) -> bool {
+    let Some(first) = batches.first() else { return true };
+    let mut signatures = SignatureBatch::new(first.signed.history_id);
+    for batch in batches {
+        let SignedDigest { key, history_id, digest } = batch.signed;
+        signatures.push_in_history(history_id, key, digest, batch.attested.signature);
+    }
+    signatures.verify().is_ok()
 }
 
 impl Drop for Batch {
@@ -78,6 +126,10 @@ impl Attestation {
 
     fn signer(&self) -> NodeId {
         self.batch.attested.signer
+    }
+
+    fn is_verified(&self) -> bool {
+        self.batch.is_verified.load(Relaxed)
     }
 }
 
@@ -127,6 +179,9 @@ pub struct DeliveryPool {
     /// For each signer, the messages that it attested without a premise before another member did with
     /// one, since its own last premise.
     omitted_premise_counts: BTreeMap<NodeId, u64>,
+    /// The units that have sent a false signature, and until when only their escalations count.
+    ignored_signers: BTreeMap<NodeId, Instant>,
+    unreported_forgery_count: u64,
 }
 
 fn has_capacity(account: &CreditAccount, (owner, cascade): (PublicKey, CascadeId)) -> bool {
@@ -150,16 +205,17 @@ impl DeliveryPool {
             || self.cascade_queues.heads().any(|(key, _)| has_capacity(account, key))
     }
 
-    /// Adds the messages of a verified batch that are `is_needed`. Returns false if the signer is over quota.
+    /// Adds the messages of a batch that are `is_needed`. Returns false if the signer is over quota.
     pub fn insert_batch(
         &mut self,
         now: Instant,
         threshold: usize,
-        deliveries: VerifiedDeliveries,
+        deliveries: Deliveries,
         is_needed: impl Fn(&ChannelPosition) -> bool,
     ) -> bool {
-        let VerifiedDeliveries { attested, message_ids, is_escalated } = deliveries;
-        if self.filter.is_void(attested.premise) {
+        let Deliveries { attested, message_ids, signed, is_escalated } = deliveries;
+        let is_ignored = self.ignored_signers.get(&attested.signer).is_some_and(|end| now < *end);
+        if self.filter.is_void(attested.premise) || is_ignored && !is_escalated {
             return true;
         }
         // The next generation may undo the entries that have passed its positions.
@@ -178,6 +234,8 @@ impl DeliveryPool {
             number,
             attested,
             message_ids,
+            signed,
+            is_verified: is_escalated.into(),
             received_at: now,
             byte_count,
             signer_usage,
@@ -264,9 +322,80 @@ impl DeliveryPool {
         }
     }
 
-    /// Returns `threshold` attestations of one message at `position` by members of `committee`.
-    /// Their premises are equal, so one unit cannot make a proposal depend on a block that does not exist.
+    /// Verifies at once the signatures that the new candidates are likely to need.
+    pub fn verify_candidates(&mut self, now: Instant, threshold: usize) {
+        let mut selected = BTreeMap::new();
+        for attestations in
+            self.candidates.iter().filter_map(|position| self.positions.get(position))
+        {
+            let Some(spare_count) = attestations.len().checked_sub(threshold) else { continue };
+            let is_new = |item: &&Attestation| {
+                !item.is_verified() && !selected.contains_key(&item.batch.number)
+            };
+            let needed = SmallVec::<[_; 3]>::from_iter(
+                attestations.iter().rev().filter(is_new).skip(spare_count),
+            );
+            selected.extend(needed.into_iter().map(|item| (item.batch.number, item.batch.clone())));
+        }
+        self.verify_batches(now, &Vec::from_iter(selected.into_values()));
+    }
+
+    /// Returns whether all `batches` are valid. Otherwise the signer of each other one loses its
+    /// unverified attestations.
+    fn verify_batches(&mut self, now: Instant, batches: &[Arc<Batch>]) -> bool {
+        let are_all_valid = are_signatures_valid(batches);
+        let mut forgers = BTreeSet::new();
+        for batch in batches {
+            let signer = batch.attested.signer;
+            if are_all_valid
+                || !forgers.contains(&signer) && are_signatures_valid(std::slice::from_ref(batch))
+            {
+                batch.is_verified.store(true, Relaxed);
+            } else {
+                forgers.insert(signer);
+            }
+        }
+        if !are_all_valid {
+            self.unreported_forgery_count += forgers.len() as u64;
+            self.ignored_signers.extend(forgers.iter().map(|id| (*id, now + FORGERY_PENALTY)));
+            self.positions.retain(|_, attestations| {
+                attestations.retain(|item| item.is_verified() || !forgers.contains(&item.signer()));
+                !attestations.is_empty()
+            });
+        }
+        are_all_valid
+    }
+
+    pub fn report_forgeries(&mut self, context: &mut Context) {
+        if self.unreported_forgery_count > 0 {
+            context.count(
+                "scheduler_forged_attestations",
+                std::mem::take(&mut self.unreported_forgery_count),
+            );
+        }
+    }
+
+    /// Returns `threshold` verified attestations of one message at `position` by members of `committee`.
     pub fn find_quorum(
+        &mut self,
+        now: Instant,
+        position: &ChannelPosition,
+        committee: &[NodeId],
+        threshold: usize,
+    ) -> Option<Attestations> {
+        loop {
+            let quorum = self.find_matching_attestations(position, committee, threshold)?;
+            let unverified = quorum.iter().filter(|item| !item.is_verified());
+            if self.verify_batches(now, &Vec::from_iter(unverified.map(|item| item.batch.clone())))
+            {
+                return Some(quorum);
+            }
+        }
+    }
+
+    /// Prefers verified attestations. Their premises are equal, so one unit cannot make a proposal
+    /// depend on a block that does not exist.
+    fn find_matching_attestations(
         &self,
         position: &ChannelPosition,
         committee: &[NodeId],
@@ -275,9 +404,11 @@ impl DeliveryPool {
         let valid = self.positions.get(position)?.iter().filter(|item| {
             committee.contains(&item.signer()) && !self.filter.is_early(item.batch.attested.premise)
         });
-        valid.clone().find_map(|first| {
-            let matching = valid.clone().filter(|other| other.get_claim() == first.get_claim());
-            Some(matching.take(threshold).cloned().collect::<Attestations>())
+        let mut valid = SmallVec::<[_; 3]>::from_iter(valid);
+        valid.sort_by_key(|item| !item.is_verified());
+        valid.iter().find_map(|first| {
+            let matching = valid.iter().filter(|other| other.get_claim() == first.get_claim());
+            Some(matching.take(threshold).map(|item| (*item).clone()).collect::<Attestations>())
                 .filter(|quorum| quorum.len() == threshold)
         })
     }

@@ -4,15 +4,15 @@ use veract_packets::Packet;
 use veract_protocol::{
     Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
     Result,
-    admission::{verify_client_messages, verify_deliveries},
+    admission::verify_client_messages,
     ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
 };
 use veract_state_machine::{Address, Peer};
 
-use crate::delivery_pool::VerifiedDeliveries;
+use crate::delivery_pool::Deliveries;
 
-/// A packet whose sender's role and signatures are verified.
+/// A packet whose sender's role is verified, and so are its signatures, unless a variant says otherwise.
 pub enum Input {
     Submit {
         messages: Vec<(MessageId, Result<Message, Error>)>,
@@ -24,7 +24,8 @@ pub enum Input {
     Results(Attested<ExecutionResult>),
     /// From this scheduler, to which the units have sent them.
     ForwardedResults(NodeId, Vec<Attested<ExecutionResult>>),
-    Deliver(VerifiedDeliveries),
+    /// The pool verifies the signature if a proposal needs it.
+    Deliver(Deliveries),
     /// From a compute unit.
     Ping,
     /// Any packet from a storage node.
@@ -67,12 +68,7 @@ impl Input {
                 } else {
                     require_signer(deliveries.signer)?;
                 }
-                let message_ids = verify_deliveries(registry, &deliveries)?;
-                Self::Deliver(VerifiedDeliveries {
-                    attested: deliveries,
-                    message_ids,
-                    is_escalated,
-                })
+                Self::Deliver(Deliveries::new(registry, deliveries, is_escalated)?)
             }
             Packet::Ping if from.peer.require_role(registry, NodeRole::Compute).is_ok() => {
                 Self::Ping

@@ -17,7 +17,7 @@ use veract_state_machine::{
 
 use crate::{
     Context, Input,
-    delivery_pool::VerifiedDeliveries,
+    delivery_pool::Deliveries,
     registry_probe::RegistryProbe,
     relay::Relay,
     result_buffer::ResultBuffer,
@@ -339,7 +339,7 @@ impl LaneScheduler {
         }
     }
 
-    fn route_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
+    fn route_deliveries(&mut self, context: &mut Context, deliveries: Deliveries) {
         let Attested { signer, premise, .. } = &deliveries.attested;
         if premise.is_some() && self.distrusted_units.contains(signer) {
             return;

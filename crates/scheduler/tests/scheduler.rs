@@ -574,3 +574,61 @@ fn delivery_to_a_resumed_process_waits_until_the_leader_has_the_resumption() {
     let packets = report_version(&mut harness, version);
     assert!(!find_proposal(&packets).unwrap().entries[0].flags.contains(EntryFlags::PAUSED));
 }
+
+fn forge_signature((_, packet): &mut (Peer, Packet)) {
+    let Packet::Deliver(attested) = packet else { panic!("expected deliveries") };
+    attested.signature.0[32] ^= 1;
+}
+
+#[test]
+fn false_signature_enters_no_proposal_and_delays_no_delivery() {
+    for forger_index in 0..3 {
+        let mut harness = Harness::with_active_grant();
+        let mut attestations = harness.attest_deliveries(0..4, harness.process);
+        forge_signature(&mut attestations[forger_index]);
+        let packets = harness.run_round(attestations);
+        let proposal = find_proposal(&packets).expect("two attestations are valid");
+        assert_eq!(proposal.entries.len(), 4);
+        verify_proposal(&harness.network.registry, proposal).unwrap();
+    }
+}
+
+/// The first unit attests another message, so the check of the candidates omits the false signature.
+#[test]
+fn false_signature_completes_no_quorum_beside_a_different_message() {
+    let mut harness = Harness::with_active_grant();
+    let (neighbor, _) = harness.spawn_neighbor();
+    let mut attestations = harness.attest_deliveries(0..1, harness.process);
+    attestations[0] = harness.attest_deliveries(0..1, neighbor).swap_remove(0);
+    forge_signature(&mut attestations[2]);
+    assert!(find_proposal(&harness.run_round(attestations)).is_none());
+}
+
+#[test]
+fn forger_is_ignored_for_a_second() {
+    let mut harness = Harness::with_active_grant();
+    let valid = Vec::from_iter(harness.attest_deliveries(0..1, harness.process).drain(..2));
+    let mut forged = valid.clone();
+    forge_signature(&mut forged[1]);
+    assert!(find_proposal(&harness.run_round(forged)).is_none());
+    harness.now += SECOND - 1;
+    assert!(find_proposal(&harness.run_round(valid.clone())).is_none());
+    harness.now += 1;
+    assert!(find_proposal(&harness.run_round(valid)).is_some());
+}
+
+#[test]
+fn proposal_costs_one_check_without_the_third_attestation() {
+    let mut harness = Harness::with_active_grant();
+    let attestations =
+        [0..2, 2..4].map(|sources| harness.attest_deliveries(sources, harness.process));
+    work::take_work();
+    let packets = harness.run_round(attestations.concat());
+    let counts = work::take_work();
+    assert_eq!(find_proposal(&packets).unwrap().entries.len(), 4);
+    let get_count = |operation: work::Operation| counts[operation as usize];
+    assert_eq!(
+        (get_count(work::Operation::SignatureBatch), get_count(work::Operation::SignatureCheck)),
+        (1, 4)
+    );
+}

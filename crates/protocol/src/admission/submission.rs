@@ -1,8 +1,8 @@
 //! The admission rules for messages that have no slot yet.
 
 use crate::{
-    Attested, ClientMessage, Hash, Message, MessageId, Registry, Result, SECOND, SignatureBatch,
-    ensure,
+    Attestable, Attested, ClientMessage, Hash, Message, MessageId, Registry, Result, SECOND,
+    SignatureBatch, ensure,
     limits::{MAX_BATCH_ITEMS, MAX_TIMESTAMP_SKEW, check_limit},
 };
 
@@ -39,6 +39,12 @@ pub fn verify_client_messages(
 
 /// Checks the format and signature of one unit's deliveries and timers, and returns their message ids.
 pub fn verify_deliveries(registry: &Registry, deliveries: &Attested<Message>) -> Result<Vec<Hash>> {
+    let message_ids = check_deliveries(registry, deliveries)?;
+    deliveries.verify_hashes(registry, &message_ids).map(|()| message_ids)
+}
+
+/// Like [`verify_deliveries`], but leaves the signature and the proof for the caller to verify.
+pub fn check_deliveries(registry: &Registry, deliveries: &Attested<Message>) -> Result<Vec<Hash>> {
     check_limit("attested message count", deliveries.batch.leaf_count.into(), MAX_BATCH_ITEMS)?;
     for message in deliveries.batch.values() {
         ensure!(
@@ -49,5 +55,5 @@ pub fn verify_deliveries(registry: &Registry, deliveries: &Attested<Message>) ->
         );
         message.validate(registry.parameters().shard_count)?;
     }
-    deliveries.verify(registry)
+    Ok(Message::compute_leaves(deliveries.batch.values()))
 }

@@ -79,6 +79,7 @@ impl Sequencer {
             window,
             rejections,
         );
+        self.pool.verify_candidates(signed_at, registry.threshold());
         while draft.has_capacity(1)
             && let Some(position) = self
                 .pool
@@ -166,9 +167,12 @@ impl Sequencer {
         else {
             return;
         };
-        let Some(quorum) =
-            self.pool.find_quorum(&position, &committee.members, registry.threshold())
-        else {
+        let Some(quorum) = self.pool.find_quorum(
+            draft.signed_at,
+            &position,
+            &committee.members,
+            registry.threshold(),
+        ) else {
             // The next committee may have attested it.
             if view.registry_version < registry.version() {
                 self.early_timers.insert(position);

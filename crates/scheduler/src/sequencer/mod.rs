@@ -22,7 +22,7 @@ use veract_state_machine::{Address, FairQueue, Instant, Peer};
 
 use crate::{
     Context,
-    delivery_pool::{DeliveryPool, PremiseFilter, VerifiedDeliveries},
+    delivery_pool::{Deliveries, DeliveryPool, PremiseFilter},
     pipeline::Pipeline,
     window::{CascadeWindow, Flow},
 };
@@ -227,7 +227,7 @@ impl Sequencer {
         self.client_queue.push(flow, message.estimate_size(), submission)
     }
 
-    pub fn add_deliveries(&mut self, context: &mut Context, deliveries: VerifiedDeliveries) {
+    pub fn add_deliveries(&mut self, context: &mut Context, deliveries: Deliveries) {
         for (message, id) in deliveries.attested.batch.values().zip(&deliveries.message_ids) {
             if let Some(state) = self.shards.get(&message.target().shard()) {
                 state.prefetch_message(message, MessageId(id.0));
@@ -280,6 +280,7 @@ impl Sequencer {
                 self.pipeline.send_proposal(context, view.leader, pending);
             }
         }
+        self.pool.report_forgeries(context);
     }
 
     pub fn retry_early_timers(&mut self) {
