@@ -6,24 +6,10 @@ Two colluding compute units can give a false message the next sequence number of
 their conviction. A repair that sends it again must not repeat anything, and a conviction proves no message false: a unit can convict itself by
 signing a true message with an invented origin. `crates/models/src/corrections.rs` checks the rules for one channel. It shares no code with the product.
 
-## The rules
+## The first model
 
-**Bold** marks what the draft lacked.
-
-| Rule | Statement |
-| --- | --- |
-| Replay | After each conviction the new committee replays the sources. **It compares them with a target's log only once that lane has a certified block with the conviction's registry version.** |
-| Range | For each channel it durably records the first and last number that holds a message which the source did not send. **That includes numbers which the source has not reached.** |
-| Resending | **It trusts no cursor.** It resends from the start of the range, or from the channel's next number if that is lower. |
-| Confirmation | Within the range, units confirm a delivery by message id instead of by number, and send it as a *correction*. |
-| Admission | The log admits a correction only if its message id is absent from the whole log, **and the channel has reached its number. The mark of a correction is no part of the id.** |
-| Marks | A slot is marked as refuted only if the replay does not yield its message. Neither a fraud proof nor the range marks one. |
-
-With one, two or three colluders, no true message gets two slots, and no message is marked that its source had sent. Once the colluders are convicted, every true message
-gets a slot, and every false one is marked. Colluders may send corrections too, and a message that the source will send only later. That copy is marked if the replay precedes it, and
-still counts as the message's one slot.
-
-## Counterexamples to the draft
+After each conviction the new committee replayed the sources, durably recorded the range of numbers with false messages, resent from there, confirmed those deliveries by id, and stored marks.
+That was safe with up to 3,913,179 states, after these counterexamples to its draft:
 
 | Draft | Execution | Result |
 | --- | --- | --- |
@@ -32,25 +18,33 @@ still counts as the message's one slot.
 | A correction needs only an absent id. | Colluders send a true message as a correction before its number is due. The ordinary delivery follows. | It gets two slots. |
 | The replay follows the conviction. | The target's lane still has an older registry, and admits one more false message after the comparison. | It is not marked, and its true message is lost. |
 
-## Other removed rules
+It left out convictions one by one, rollbacks, and messages that only cursors hide. [Repeated requests](repair.md) cover those, and need no range, no wait for the lane's registry
+and no confirmation by id. The model now has their rules.
 
-Each is a test, and so is each row above.
+## The rules
 
-| Removed rule | Result |
+Each row is a test that finds the result without its rule.
+
+| Rule | Without it |
 | --- | --- |
-| The check of the id; the id omits the mark | A true message is repeated. |
-| Confirmation by id; the range's numbers above the source's; its durability | A true message is lost. |
-| A proof marks nothing | A unit that convicts itself gets a true message marked. |
-| The range marks nothing | A true message within it is marked. |
+| A correction's id has no ordinary slot. | A true message is repeated. |
+| A message has at most one correction. | The same |
+| The channel has reached a correction's number. | The same |
+| The leader forwards a correction only once the slot that displaces it is certified. | After a rollback, an honest scheduler proposes a repetition, and loses its grant. |
+| The auditor asks as long as a sent message lacks a slot. | A message whose number was taken before the source sent it is lost. |
+| A repair also delivers the messages whose numbers are free. | A message behind a false cursor is lost. |
+| Only the replay of its source refutes a disputed message. | A true message is marked. |
+
+With one, two or three colluders, no true message gets two slots, and none is marked once its source has sent it. From every state, the honest steps alone give every true message
+a slot, and mark every false one. Colluders may send corrections too, and a message that the source will send only later. That copy is refuted until then, and
+counts as the message's one slot.
 
 ## Not modelled
 
-- Detection. The convictions are one step, which leaves no colluding threshold. If they come one by one, each must restart the repair and replace the recorded ranges.
-- Colluders that withhold a message through cursors alone. They sign no false result, so something other than a conviction must start their repair.
-- Rollbacks, several channels, timers, spawns, checkpoints, and the cascades that follow from a false message.
+- Detection. Colluders are convicted one by one, at any time.
+- Several channels, timers, spawns, checkpoints, failovers, and the cascades that follow from a false message. The [simulator](../docs/simulator.md) has those.
 - The cost of the replay, and of a look-up in the whole log.
 
 ## Bounds
 
-Four messages and three slots of colluders are safe with one, two and three colluders: 140, 55,657 and 57,841 states, in a test. Six messages, four such slots and three
-colluders have 3,913,179 states, and take 22 s with four threads on a busy machine.
+Three messages and three slots of colluders are safe with one, two and three colluders: 105, 197,788 and 247,235 states, in a test.

@@ -76,7 +76,11 @@ pub struct ResultCollector {
     pub results: Vec<(ExecutionResult, Option<Parent>)>,
     /// If set, the slots' messages in this range are collected in `deliveries` instead.
     pub channel: Option<ChannelRange>,
+    /// If set, the slots' whole outboxes are collected in `deliveries` instead.
+    pub collects_outboxes: bool,
     pub deliveries: Vec<(MessageId, Delivery)>,
+    /// The last slot whose outbox is in `deliveries`, with `collects_outboxes`.
+    pub last_outbox_slot: Slot,
     /// The results of all slots, chosen or not.
     pub passed: ResultRun,
     /// The spawns of all slots, if the results wait for them.
@@ -90,6 +94,9 @@ impl ResultCollector {
     }
 
     fn add_slot(&mut self, applied: Applied, origin: Option<Parent>) {
+        if self.collects_outboxes {
+            return self.add_outbox(applied);
+        }
         let Some(range) = self.channel else { return self.add_result(applied.result, origin) };
         for (message_id, delivery) in applied.deliveries {
             if delivery.target.shard() == range.target_shard
@@ -99,6 +106,15 @@ impl ResultCollector {
                 self.byte_count += estimate_delivery_size(&delivery);
                 self.deliveries.push((message_id, delivery));
             }
+        }
+    }
+
+    fn add_outbox(&mut self, applied: Applied) {
+        if !self.is_full() {
+            let sizes = applied.deliveries.iter().map(|(_, sent)| estimate_delivery_size(sent));
+            self.byte_count += sizes.sum::<usize>();
+            self.last_outbox_slot = applied.result.slot;
+            self.deliveries.extend(applied.deliveries);
         }
     }
 

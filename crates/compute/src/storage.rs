@@ -163,9 +163,9 @@ pub async fn wait_for_registry(io: &Io) {
     }
 }
 
-/// Returns the control lane's leader, if the replica that answers knows one.
-pub async fn find_control_leader(io: &Io) -> Result<Option<NodeId>> {
-    let response = request_from_replicas(io, LaneId::CONTROL, Request::GetStatus).await?;
+/// Returns the leader of `lane`, if the replica that answers knows one.
+pub async fn find_lane_leader(io: &Io, lane: LaneId) -> Result<Option<NodeId>> {
+    let response = request_from_replicas(io, lane, Request::GetStatus).await?;
     unpack_response!(response, Response::Status(status) => status.leader)
 }
 

@@ -1,45 +1,38 @@
 //! The repair of one channel after compute units have colluded.
 //!
 //! The source sends messages with the sequence numbers 1, 2, 3, and the target's log admits only the
-//! next number. Members of the source's committee that collude sign any delivery, correction and
-//! cursor. Their attestations stay in the network for ever. After the convictions an honest
-//! committee replays the source, and may restart at any time. The target's log is final here, since
-//! [`crate::premises`] covers rollbacks.
+//! next number. Members of the source's committee that collude sign any delivery and cursor, until the
+//! target's lane has their convictions. A scheduler may propose any attested message, as a correction
+//! or not. Anyone may ask for a repair at any time, and the lane may void its uncertified slots.
 
 use stateright::{Model, Property};
 
 /// Name of the property that no true message has two slots.
 pub const NO_REPETITION: &str = "no true message is repeated";
-/// Name of the property that no slot is marked whose message the source had sent.
+/// Name of the property that no slot is marked whose message the source has sent.
 pub const NO_FALSE_MARK: &str = "no true message is marked as refuted";
 /// Name of the property that the repair gives each true message a slot, and marks each false one.
 pub const REPAIR_COMPLETES: &str = "the repair delivers all true messages and marks all false ones";
+/// Name of the property that an honest scheduler does not lose its grant by proposing what it is sent.
+pub const FORWARDING_IS_SAFE: &str = "no forwarded correction has an ordinary slot";
 
 /// A rule to remove from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
-    /// The log admits a correction whose message id it has.
-    NoIdCheck,
+    /// The log admits a correction whose message has an ordinary slot.
+    NoLookup,
+    /// The log admits a second correction of one message.
+    NoCorrectionChannel,
     /// The log admits a correction whose number the channel has not reached.
     EarlyCorrection,
-    /// The mark of a correction is part of its message id.
-    MarkChangesId,
-    /// The committee reads the target's log before that log refuses the convicted units.
-    NoFence,
-    /// Deliveries are confirmed by their number everywhere.
-    ConfirmByNumber,
-    /// The range has only numbers that the source has used.
-    RangeEndsAtSource,
-    /// Only the committee's memory holds the range.
-    RangeNotStored,
-    /// Messages of the range are not resent if an unconvicted member's cursor has passed them.
-    CursorSkipsRange,
-    /// Messages above the channel's last number are not resent if such a cursor has passed them.
-    CursorHidesMessages,
-    /// A fraud proof marks the message that the convicted unit has signed.
-    ProofMarksMessage,
-    /// Every slot with a number of the range is marked.
-    RangeMarksMessages,
+    /// The leader forwards a correction before the slot that displaces it is certified.
+    UncertifiedLookup,
+    /// The auditor asks only for the messages that were sent before the convictions.
+    SingleRequest,
+    /// A repair delivers only corrections, and leaves the other messages to the cursors.
+    CorrectionsOnly,
+    /// Every disputed message is marked, without a replay of its source.
+    DisputeMarksMessage,
 }
 
 /// The bounds of one check.
@@ -67,19 +60,7 @@ pub struct Delivery {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Slot {
     delivery: Delivery,
-    is_marked: bool,
-    /// History variable: the source had sent this message when it got the slot.
-    was_sent: bool,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-enum Phase {
-    #[default]
-    Collusion,
-    /// The registry has convictions that leave no colluding threshold.
-    Convicted,
-    /// The committee has compared the target's log with its replay.
-    Repairing,
+    has_colluding_attesters: bool,
 }
 
 /// One state of the channel.
@@ -87,33 +68,40 @@ enum Phase {
 pub struct State {
     sent_count: u8,
     slots: Vec<Slot>,
-    phase: Phase,
-    /// The target's lane has a certified block with the registry version of the convictions.
+    certified_count: usize,
+    convicted_count: u8,
+    /// The target's lane has the last conviction, and so refuses the colluders' attestations.
     is_fenced: bool,
-    /// The first and last number that holds a message which the source did not send.
-    range: Option<(u8, u8)>,
-    /// The cursor of the unconvicted member, and then of the new committee: the confirmed messages.
+    /// The value of `sent_count` at that time. It stays 0 unless a mutation needs it.
+    fenced_sent_count: u8,
+    /// The cursor that the committee continues from: the messages that it takes for delivered.
     confirmed_count: u8,
+    /// The numbers of the true messages that the leader has forwarded as corrections, as bits.
+    forwarded_mask: u32,
     collusion_count: u8,
 }
 
-impl State {
-    fn get_last_sequence(&self) -> u8 {
-        self.slots.iter().filter(|slot| !slot.delivery.is_correction).count() as u8
-    }
+fn count_ordinary(slots: &[Slot]) -> u8 {
+    slots.iter().filter(|slot| !slot.delivery.is_correction).count() as u8
+}
 
+impl State {
     fn count_true_slots(&self, sequence: u8) -> usize {
         let is_match = |slot: &&Slot| slot.delivery.is_true && slot.delivery.sequence == sequence;
         self.slots.iter().filter(is_match).count()
     }
 
-    fn is_in_range(&self, sequence: u8) -> bool {
-        self.range.is_some_and(|(first, last)| (first..=last).contains(&sequence))
+    fn has_slot(&self, delivery: Delivery) -> bool {
+        self.slots.iter().any(|slot| slot.delivery == delivery)
     }
 
     /// Returns whether a replay of the source yields `delivery`.
     fn is_sent(&self, delivery: Delivery) -> bool {
         delivery.is_true && delivery.sequence <= self.sent_count
+    }
+
+    fn is_forwarded(&self, sequence: u8) -> bool {
+        self.forwarded_mask >> sequence & 1 == 1
     }
 }
 
@@ -121,18 +109,18 @@ impl State {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
     Send,
-    /// The log gets an honest committee's delivery, which may have been signed long before.
-    Deliver(Delivery),
+    /// A scheduler proposes an honest committee's attestation, which may have been signed long before.
+    Propose(Delivery),
     Confirm,
     Collude(Delivery),
     ForgeCursor,
-    /// The proof may be of the true message `sequence`, which its signer gave an invented origin.
-    Convict {
-        sequence: Option<u8>,
-    },
+    /// One colluder is convicted, for a lie or on purpose.
+    Convict,
     Fence,
-    CompareLog,
-    RestartCommittee,
+    /// The leader looks up a true message that a committee has attested again.
+    Forward(u8),
+    Certify,
+    RollBack,
 }
 
 impl CorrectionModel {
@@ -140,86 +128,67 @@ impl CorrectionModel {
         self.mutation == Some(mutation)
     }
 
-    fn admit_delivery(&self, state: &mut State, delivery: Delivery) -> Option<()> {
-        let has_same_id = |slot: &Slot| {
-            let is_correction =
-                slot.delivery.is_correction || !self.has_mutation(Mutation::MarkChangesId);
-            Delivery { is_correction, ..slot.delivery } == delivery
-        };
+    fn admit_slot(&self, state: &mut State, slot: Slot) -> Option<()> {
+        let (delivery, last_sequence) = (slot.delivery, count_ordinary(&state.slots));
         let is_admissible = if delivery.is_correction {
-            (delivery.sequence <= state.get_last_sequence()
-                || self.has_mutation(Mutation::EarlyCorrection))
-                && (!state.slots.iter().any(has_same_id) || self.has_mutation(Mutation::NoIdCheck))
+            (delivery.sequence <= last_sequence || self.has_mutation(Mutation::EarlyCorrection))
+                && (!state.has_slot(delivery) || self.has_mutation(Mutation::NoCorrectionChannel))
+                && (!state.has_slot(Delivery { is_correction: false, ..delivery })
+                    || self.has_mutation(Mutation::NoLookup))
         } else {
-            delivery.sequence == state.get_last_sequence() + 1
+            delivery.sequence == last_sequence + 1
         };
-        let slot = Slot { delivery, is_marked: false, was_sent: state.is_sent(delivery) };
         is_admissible.then(|| state.slots.push(slot))
     }
 
-    fn compare_log(&self, state: &mut State) {
-        let is_limited = self.has_mutation(Mutation::RangeEndsAtSource);
-        let displaced = state.slots.iter().map(|slot| slot.delivery).filter(|delivery| {
-            !delivery.is_correction
-                && !state.is_sent(*delivery)
-                && (!is_limited || delivery.sequence <= state.sent_count)
-        });
-        let sequences = displaced.map(|delivery| delivery.sequence);
-        state.range = sequences.clone().min().zip(sequences.max());
-        for index in 0..state.slots.len() {
-            let delivery = state.slots[index].delivery;
-            state.slots[index].is_marked |= !state.is_sent(delivery)
-                || self.has_mutation(Mutation::RangeMarksMessages)
-                    && state.is_in_range(delivery.sequence);
-        }
-        if !self.has_mutation(Mutation::CursorHidesMessages) {
-            state.confirmed_count = state.confirmed_count.min(state.get_last_sequence());
-        }
-        if let Some((first, _)) = state.range
-            && !self.has_mutation(Mutation::CursorSkipsRange)
-        {
-            state.confirmed_count = state.confirmed_count.min(first - 1);
-        }
-        state.phase = Phase::Repairing;
+    /// Returns what a reader derives about `slot`.
+    fn is_marked(&self, state: &State, slot: &Slot) -> bool {
+        let is_disputed = slot.has_colluding_attesters && state.convicted_count >= 2;
+        is_disputed
+            && (!state.is_sent(slot.delivery) || self.has_mutation(Mutation::DisputeMarksMessage))
     }
 
-    /// Returns the step of honest members for their first unconfirmed message.
-    fn find_delivery_step(&self, state: &State) -> Option<Action> {
-        let sequence = state.confirmed_count + 1;
-        let is_correction =
-            state.is_in_range(sequence) && !self.has_mutation(Mutation::ConfirmByNumber);
-        let is_confirmed = if is_correction {
-            state.count_true_slots(sequence) > 0
-        } else {
-            sequence <= state.get_last_sequence()
+    /// Returns the steps of the honest committee, leader and scheduler, with an auditor's requests.
+    fn list_honest_steps(&self, state: &State) -> Vec<Action> {
+        let propose = |sequence, is_correction| {
+            Action::Propose(Delivery { sequence, is_true: true, is_correction })
         };
-        let delivery = Delivery { sequence, is_true: true, is_correction };
-        let step = if is_confirmed { Action::Confirm } else { Action::Deliver(delivery) };
-        (sequence <= state.sent_count).then_some(step)
+        let mut steps = vec![Action::Convict, Action::Fence, Action::Send, Action::Certify];
+        steps.push(Action::Confirm);
+        steps.extend(
+            (state.confirmed_count + 1..=state.sent_count).map(|next| propose(next, false)),
+        );
+        let last_requested = match self.has_mutation(Mutation::SingleRequest) {
+            true => state.fenced_sent_count,
+            false => state.sent_count,
+        };
+        for sequence in (1..=last_requested).filter(|next| state.count_true_slots(*next) == 0) {
+            steps.push(Action::Forward(sequence));
+            if state.is_forwarded(sequence) || !self.has_mutation(Mutation::CorrectionsOnly) {
+                steps.push(propose(sequence, state.is_forwarded(sequence)));
+            }
+        }
+        steps
     }
 
     /// Runs the repair and the source to their end, without further faults.
     fn can_repair(&self, state: &State) -> bool {
         let mut state = state.clone();
-        while let Some(next) = [Action::Fence, Action::CompareLog, Action::Send]
-            .into_iter()
-            .chain(self.find_delivery_step(&state))
+        while let Some(next) = (self.list_honest_steps(&state).into_iter())
             .find_map(|action| self.next_state(&state, action))
         {
             state = next;
         }
         (1..=self.max_sequence).all(|sequence| state.count_true_slots(sequence) > 0)
-            && state.slots.iter().all(|slot| slot.delivery.is_true || slot.is_marked)
+            && state.slots.iter().all(|slot| slot.delivery.is_true || self.is_marked(&state, slot))
     }
 
     fn list_collusions(&self, state: &State, actions: &mut Vec<Action>) {
-        if self.colluder_count == 3 && state.phase == Phase::Collusion {
-            actions.push(Action::ForgeCursor);
+        if self.colluder_count < 2 || state.is_fenced {
+            return;
         }
-        if self.colluder_count < 2
-            || state.is_fenced
-            || state.collusion_count == self.max_collusion_count
-        {
+        actions.push(Action::ForgeCursor);
+        if state.collusion_count == self.max_collusion_count {
             return;
         }
         for sequence in 1..=self.max_sequence {
@@ -241,50 +210,56 @@ impl Model for CorrectionModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend([Action::Send, Action::Fence, Action::CompareLog, Action::RestartCommittee]);
-        actions.extend(self.find_delivery_step(state));
+        actions.extend([Action::Send, Action::Confirm, Action::Convict, Action::Fence]);
+        actions.extend([Action::Certify, Action::RollBack]);
         self.list_collusions(state, actions);
-        for sequence in 1..=state.sent_count {
-            let delivery = Delivery { sequence, is_true: true, is_correction: false };
-            actions.push(Action::Deliver(delivery));
-            // A second copy would only repeat the counterexample.
-            if state.is_in_range(sequence) && state.count_true_slots(sequence) < 2 {
-                actions.push(Action::Deliver(Delivery { is_correction: true, ..delivery }));
-            }
-        }
-        if state.phase == Phase::Collusion {
-            let sequences = (1..=state.sent_count).map(Some).chain([None]);
-            actions.extend(sequences.map(|sequence| Action::Convict { sequence }));
+        // A second copy would only repeat the counterexample.
+        for sequence in (1..=state.sent_count).filter(|next| state.count_true_slots(*next) < 2) {
+            actions.push(Action::Forward(sequence));
+            actions.extend([false, true].map(|is_correction| {
+                Action::Propose(Delivery { sequence, is_true: true, is_correction })
+            }));
         }
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
+        let certified_sequence = count_ordinary(&state.slots[..state.certified_count]);
         match action {
             Action::Send => state.sent_count = self.max_sequence.min(state.sent_count + 1),
-            Action::Deliver(delivery) => self.admit_delivery(&mut state, delivery)?,
-            Action::Confirm => state.confirmed_count += 1,
+            Action::Propose(delivery) => {
+                self.admit_slot(&mut state, Slot { delivery, has_colluding_attesters: false })?
+            }
+            Action::Confirm => {
+                state.confirmed_count =
+                    state.confirmed_count.max(certified_sequence.min(state.sent_count))
+            }
             Action::Collude(delivery) => {
-                self.admit_delivery(&mut state, delivery)?;
+                self.admit_slot(&mut state, Slot { delivery, has_colluding_attesters: true })?;
                 state.collusion_count += 1;
             }
             Action::ForgeCursor => state.confirmed_count = state.sent_count,
-            Action::Convict { sequence } => {
-                state.phase = Phase::Convicted;
-                for slot in &mut state.slots {
-                    slot.is_marked |= self.has_mutation(Mutation::ProofMarksMessage)
-                        && Some(slot.delivery.sequence) == sequence;
+            Action::Convict => {
+                state.convicted_count = self.colluder_count.min(state.convicted_count + 1)
+            }
+            Action::Fence => {
+                (state.convicted_count == self.colluder_count && !state.is_fenced).then_some(())?;
+                state.is_fenced = true;
+                if self.has_mutation(Mutation::SingleRequest) {
+                    state.fenced_sent_count = state.sent_count;
                 }
             }
-            Action::Fence => state.is_fenced = state.phase >= Phase::Convicted,
-            Action::CompareLog => {
-                let is_final = state.is_fenced || self.has_mutation(Mutation::NoFence);
-                (state.phase == Phase::Convicted && is_final)
-                    .then(|| self.compare_log(&mut state))?
+            Action::Forward(sequence) => {
+                let last_sequence = match self.has_mutation(Mutation::UncertifiedLookup) {
+                    true => count_ordinary(&state.slots),
+                    false => certified_sequence,
+                };
+                let is_displaced =
+                    sequence <= last_sequence && state.count_true_slots(sequence) == 0;
+                state.forwarded_mask |= u32::from(is_displaced) << sequence;
             }
-            Action::RestartCommittee => {
-                state.range = state.range.filter(|_| !self.has_mutation(Mutation::RangeNotStored))
-            }
+            Action::Certify => state.certified_count = state.slots.len(),
+            Action::RollBack => state.slots.truncate(state.certified_count),
         }
         (state != *previous).then_some(state)
     }
@@ -294,20 +269,30 @@ impl Model for CorrectionModel {
             Property::always(NO_REPETITION, |model: &Self, state: &State| {
                 (1..=model.max_sequence).all(|sequence| state.count_true_slots(sequence) <= 1)
             }),
-            Property::always(NO_FALSE_MARK, |_, state: &State| {
-                !state.slots.iter().any(|slot| slot.is_marked && slot.was_sent)
+            Property::always(NO_FALSE_MARK, |model: &Self, state: &State| {
+                let mut slots = state.slots.iter();
+                !slots.any(|slot| model.is_marked(state, slot) && state.is_sent(slot.delivery))
             }),
             Property::always(REPAIR_COMPLETES, |model: &Self, state: &State| {
-                state.phase == Phase::Collusion || model.can_repair(state)
+                model.can_repair(state)
+            }),
+            Property::always(FORWARDING_IS_SAFE, |_, state: &State| {
+                !state.slots.iter().any(|Slot { delivery, .. }| {
+                    delivery.is_true
+                        && !delivery.is_correction
+                        && state.is_forwarded(delivery.sequence)
+                })
             }),
         ];
         if self.colluder_count > 1 {
             properties.push(Property::sometimes(
                 "an honest committee corrects a message",
-                |_, state: &State| {
+                |model: &Self, state: &State| {
                     state.collusion_count == 1
-                        && state.slots.iter().any(|slot| slot.is_marked && !slot.delivery.is_true)
-                        && state.slots.iter().any(|slot| slot.delivery.is_correction)
+                        && state.slots.iter().any(|slot| model.is_marked(state, slot))
+                        && (state.slots.iter()).any(|slot| {
+                            slot.delivery.is_correction && !slot.has_colluding_attesters
+                        })
                 },
             ));
         }

@@ -2,14 +2,14 @@
 
 use stateright::Checker;
 use veract_models::corrections::{
-    CorrectionModel, Mutation, NO_FALSE_MARK, NO_REPETITION, REPAIR_COMPLETES,
+    CorrectionModel, FORWARDING_IS_SAFE, Mutation, NO_FALSE_MARK, NO_REPETITION, REPAIR_COMPLETES,
 };
 use veract_models::{check_model, find_violation};
 
 const THREAD_COUNT: usize = 2;
 
 fn build_model(colluder_count: u8, mutation: Option<Mutation>) -> CorrectionModel {
-    CorrectionModel { max_sequence: 4, max_collusion_count: 3, colluder_count, mutation }
+    CorrectionModel { max_sequence: 3, max_collusion_count: 3, colluder_count, mutation }
 }
 
 #[test]
@@ -24,17 +24,13 @@ fn each_true_message_arrives_once_with_any_number_of_colluders() {
 #[test]
 fn removing_any_rule_repeats_loses_or_marks_a_true_message() {
     for (mutation, colluder_count, property) in [
-        (Mutation::NoIdCheck, 2, NO_REPETITION),
-        (Mutation::EarlyCorrection, 2, NO_REPETITION),
-        (Mutation::MarkChangesId, 2, NO_REPETITION),
-        (Mutation::NoFence, 2, REPAIR_COMPLETES),
-        (Mutation::ConfirmByNumber, 2, REPAIR_COMPLETES),
-        (Mutation::RangeEndsAtSource, 2, REPAIR_COMPLETES),
-        (Mutation::RangeNotStored, 2, REPAIR_COMPLETES),
-        (Mutation::CursorSkipsRange, 2, REPAIR_COMPLETES),
-        (Mutation::CursorHidesMessages, 3, REPAIR_COMPLETES),
-        (Mutation::ProofMarksMessage, 1, NO_FALSE_MARK),
-        (Mutation::RangeMarksMessages, 2, NO_FALSE_MARK),
+        (Mutation::NoLookup, 1, NO_REPETITION),
+        (Mutation::NoCorrectionChannel, 2, NO_REPETITION),
+        (Mutation::EarlyCorrection, 1, NO_REPETITION),
+        (Mutation::UncertifiedLookup, 2, FORWARDING_IS_SAFE),
+        (Mutation::SingleRequest, 2, REPAIR_COMPLETES),
+        (Mutation::CorrectionsOnly, 2, REPAIR_COMPLETES),
+        (Mutation::DisputeMarksMessage, 2, NO_FALSE_MARK),
     ] {
         let actions = find_violation(build_model(colluder_count, Some(mutation)), property);
         println!("{mutation:?}: {actions:?}");

@@ -215,6 +215,14 @@ pub enum Packet {
     },
     /// Between storage nodes, in the lane of cuts. The crate `veract-archive` reads it.
     Archive(Bytes),
+    /// Lane leader to scheduler: messages of a [`Request::SubmitRepairs`] that its log lacks.
+    Repair {
+        messages: Attested<Message>,
+        /// Other messages have taken their sequence numbers.
+        are_corrections: bool,
+        /// The leader waits for them, like for a forwarded `Deliver`.
+        is_escalated: bool,
+    },
 }
 
 /// The record of a scheduler that has ignored escalated messages.
@@ -260,6 +268,8 @@ pub const SCHEDULER_HEARTBEAT_INTERVAL: u64 = 50 * veract_protocol::MILLISECOND;
 pub const SUBSCRIPTION_LEASE: u64 = 2 * veract_protocol::SECOND;
 /// See [`Request::FindProcesses`].
 pub const PROCESS_PAGE_SIZE: usize = 1_024;
+/// The processes that a unit examines for one [`Request::RepairOutboxes`].
+pub const MAX_REPAIRED_PROCESSES: usize = 16;
 /// The queries in one [`Request::RunQueries`], and the payload of each.
 pub const MAX_BATCHED_QUERY_COUNT: usize = 128;
 pub const MAX_BATCHED_QUERY_BYTES: usize = 1 << 10;
@@ -416,6 +426,11 @@ pub enum Request {
     PatchObjects(
         #[borsh(deserialize_with = "deserialize_list::<MAX_PATCH_COUNT, _>")] Vec<ObjectPatch>,
     ),
+    /// To a member of the processes' committees: attest once more what these slots have sent and the
+    /// log lacks, and the pending timer after a last slot. `UnrepairedSlots`.
+    RepairOutboxes(Vec<(ProcessId, Slot)>),
+    /// Compute unit to the leader of the targets' lane, which forwards those that its log lacks. `Done`.
+    SubmitRepairs(Attested<Message>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -461,4 +476,9 @@ pub enum Response {
     CertifiedCheckpoint(Box<veract_protocol::CertifiedCheckpoint>),
     SlotDenial(Box<Signed<veract_protocol::SlotDenial>>),
     AreStored(Vec<bool>),
+    /// The requested slots that the unit has not examined, or of which the log has lacked a message.
+    UnrepairedSlots(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")]
+        Vec<(ProcessId, Slot)>,
+    ),
 }

@@ -4,7 +4,10 @@ use std::{io, ops::Deref};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp, hash_value};
+use crate::{
+    ChannelPosition, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
+    hash_value,
+};
 
 /// Returns the log hash of `process` at slot 0.
 pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Hash {
@@ -14,7 +17,7 @@ pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Ha
 /// What an entry's result depends on besides its message and time. A replay reads it from the log.
 ///
 /// The low byte holds the flags. With [`EntryFlags::VERSION_6`], a byte of marks and the shard count
-/// follow. No mark is defined, so decoding refuses each.
+/// follow. The only mark is [`EntryFlags::CORRECTION`], and decoding refuses any other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EntryFlags(u32);
 
@@ -34,11 +37,14 @@ impl EntryFlags {
     pub const VERSION_5: Self = Self(32);
     /// The slot follows the VM's current rules. Every entry has it, except in older logs.
     pub const VERSION_6: Self = Self(64);
+    /// The entry holds a delivery whose sequence number another message has taken. Execution ignores it.
+    pub const CORRECTION: Self = Self(1 << 8);
 
     /// The four flags from `SCALED_LIMITS` to `VERSION_5`. `VERSION_6` implies them, and excludes their bits.
     const LEGACY_BITS: u32 = 0b11_1100;
     /// The bits of the flags and marks that may accompany a shard count.
-    const CURRENT_BITS: u32 = Self::MODULE_MISSING.0 | Self::PAUSED.0 | Self::VERSION_6.0;
+    const CURRENT_BITS: u32 =
+        Self::MODULE_MISSING.0 | Self::PAUSED.0 | Self::VERSION_6.0 | Self::CORRECTION.0;
 
     /// Returns the flags of a new entry in a network with `shard_count` shards.
     pub fn new(shard_count: u16, is_module_missing: bool, is_paused: bool) -> Self {
@@ -49,6 +55,16 @@ impl EntryFlags {
                 | select(Self::PAUSED, is_paused)
                 | u32::from(shard_count) << u16::BITS,
         )
+    }
+
+    /// Returns these flags of version 6, with the mark of a correction if `is_correction`.
+    pub fn with_correction(self, is_correction: bool) -> Self {
+        assert!(self.contains(Self::VERSION_6), "an entry before version 6 has no marks");
+        Self(self.0 | (Self::CORRECTION.0 * u32::from(is_correction)))
+    }
+
+    pub fn is_correction(self) -> bool {
+        self.contains(Self::CORRECTION)
     }
 
     /// Whether these flags have or imply `flag`.
@@ -143,6 +159,11 @@ impl HashedEntry {
     /// The log hash at this slot. It is also the entry's leaf in its proposal.
     pub fn log_hash(&self) -> Hash {
         self.log_hash
+    }
+
+    /// Returns the position that this entry fills; `None` for a client message.
+    pub fn get_filled_position(&self) -> Option<ChannelPosition> {
+        self.message.get_filled_position(self.message_id, self.flags.is_correction())
     }
 
     pub fn into_entry(self) -> Entry {

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Assignment, Block, Entry, Error, Evidence, HashedEntry, NodeRole, ProcessId, Proposal,
+    Assignment, Block, Entry, Error, Evidence, HashedEntry, NodeId, NodeRole, ProcessId, Proposal,
     ProposalHeader, Registry, Result, Signature, SignatureBatch, Slot,
     admission::check_authorization, compute_initial_log_hash, ensure, merkle::Pruned,
     proposal::collect_log_hashes,
@@ -93,6 +93,23 @@ impl LogPage {
                 self.provenance.push(Provenance::new(proposal, &indexes));
             }
         }
+    }
+
+    /// Returns the units that have attested each entry, in ascending order, according to `provenance`.
+    pub fn list_attesters(&self) -> Vec<Vec<NodeId>> {
+        let mut attesters = Vec::new();
+        for run in &self.provenance {
+            let mut run_attesters = vec![Vec::new(); run.positions.items.len()];
+            for evidence in &run.evidence {
+                for index in evidence.batch.values() {
+                    let signers = run_attesters.get_mut(usize::from(*index));
+                    signers.into_iter().for_each(|signers| signers.push(evidence.signer));
+                }
+            }
+            attesters.append(&mut run_attesters);
+        }
+        attesters.iter_mut().for_each(|signers| signers.sort_unstable());
+        attesters
     }
 
     /// Returns the entries after checking that they are the certified log of `process` from

@@ -82,6 +82,22 @@ pub struct ChannelPosition {
     pub sequence: u64,
 }
 
+impl ChannelPosition {
+    /// No process is in this shard, because a shard count has 16 bits.
+    const CORRECTION_SHARD: ShardId = ShardId(u16::MAX);
+
+    /// Returns the position of the correction with `message_id`: the only one of a channel whose
+    /// source is derived from that id. So the state that admits a delivery once does so for a correction.
+    pub fn for_correction(target_shard: ShardId, message_id: MessageId) -> Self {
+        let source = ProcessId::new(Self::CORRECTION_SHARD, message_id.into());
+        Self { source, target_shard, is_timer: false, sequence: 1 }
+    }
+
+    pub fn is_correction(&self) -> bool {
+        self.source.shard() == Self::CORRECTION_SHARD
+    }
+}
+
 /// Anything that takes a slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Message {
@@ -121,6 +137,18 @@ impl Message {
             is_timer,
             sequence,
         })
+    }
+
+    /// Like [`Self::get_channel_position`], for a message with `message_id` that may be a correction.
+    pub fn get_filled_position(
+        &self,
+        message_id: MessageId,
+        is_correction: bool,
+    ) -> Option<ChannelPosition> {
+        match is_correction {
+            true => Some(ChannelPosition::for_correction(self.target().shard(), message_id)),
+            false => self.get_channel_position(),
+        }
     }
 
     /// The lowest timestamp that this message's entry may have: a timer's wake time, otherwise 0.

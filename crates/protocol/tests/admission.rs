@@ -83,6 +83,44 @@ fn channel_admits_only_its_next_sequence_number() {
 }
 
 #[test]
+fn correction_is_admitted_once_and_only_behind_its_channel() {
+    for (sequence, expected) in [(1, "is repeated"), (3, "its channel has not reached")] {
+        let (mut network, process) = start_process();
+        let build_other = |sequence| match build_delivery(process, sequence) {
+            Message::Delivery(other) => Message::Delivery(Delivery { outbox_index: 1, ..other }),
+            _ => unreachable!(),
+        };
+        network.append_messages(vec![build_delivery(process, 1)]);
+        network.append_correction(build_other(1));
+        network.append_messages(vec![build_delivery(process, 2)]);
+        network.append_correction(build_other(sequence));
+        assert!(refuse_last_block(&network, process).contains(expected));
+    }
+}
+
+#[test]
+fn reverted_correction_is_admissible_again() {
+    let (mut network, process) = start_process();
+    network.append_messages(vec![build_delivery(process, 1)]);
+    network.append_correction(build_delivery(process, 1));
+    let mut state = LaneState::new(&network.registry, LANE);
+    let (last, earlier) = network.lanes[&LANE].split_last().unwrap();
+    earlier.iter().for_each(|block| drop(state.apply_block(block).unwrap()));
+    let undo = state.apply_block(last).unwrap();
+    state.revert_block(last, undo);
+    assert_eq!(state.shards()[0].get_sequence(process), 1);
+    state.apply_block(last).unwrap();
+}
+
+#[test]
+fn client_message_is_no_correction() {
+    let (mut network, process) = start_process();
+    let message = sign_message(&mut network, process);
+    network.append_correction(message);
+    assert!(refuse_last_block(&network, process).contains("is no delivery"));
+}
+
+#[test]
 fn later_grant_fences_the_earlier_scheduler() {
     let (mut network, process) = start_process();
     let entry = network.build_entry(build_delivery(process, 1));
@@ -239,8 +277,9 @@ fn only_known_flags_and_marks_are_decoded() {
     for (bits, marks) in
         (64..=u8::MAX).flat_map(|bits| (0..=u8::MAX).map(move |marks| (bits, marks)))
     {
-        let expected =
-            (bits < 68 && marks == 0).then(|| EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0));
+        let expected = (bits < 68 && marks < 2).then(|| {
+            EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0).with_correction(marks == 1)
+        });
         assert_eq!(
             decode(&[bits, marks, 0x20, 0x03]).ok(),
             expected,

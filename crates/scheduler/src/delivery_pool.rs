@@ -16,8 +16,8 @@ use smallvec::SmallVec;
 use veract_packets::LaneBase;
 use veract_protocol::{
     Attested, CascadeId, ChannelPosition, Evidence, GenerationNumber, Hash, Message, MessageId,
-    NetworkId, NodeId, NodeRole, Premise, PublicKey, Registry, Result, SECOND, SignatureBatch,
-    admission::check_deliveries,
+    NetworkId, NodeId, NodeRole, Premise, ProcessId, PublicKey, Registry, Result, SECOND,
+    SignatureBatch, admission::check_deliveries,
 };
 use veract_state_machine::{FairQueue, Instant};
 
@@ -37,6 +37,8 @@ pub struct Deliveries {
     signed: SignedDigest,
     /// The lane leader forwarded it and waits for it, so it bypasses the quota and the queue.
     is_escalated: bool,
+    /// The lane leader has found that other messages have taken their sequence numbers.
+    pub are_corrections: bool,
 }
 
 /// What a signature must prove.
@@ -64,7 +66,18 @@ impl Deliveries {
             message_ids,
             signed: SignedDigest { key, history_id, digest },
             is_escalated,
+            are_corrections: false,
         })
+    }
+
+    /// Verifies the signature at once, since a storage node has sent it.
+    pub fn from_repair(
+        registry: &Registry,
+        attested: Attested<Message>,
+        are_corrections: bool,
+        is_escalated: bool,
+    ) -> Result<Self> {
+        Ok(Self { are_corrections, is_escalated, ..Self::new(registry, attested, true)? })
     }
 }
 
@@ -75,6 +88,7 @@ struct Batch {
     message_ids: Vec<Hash>,
     signed: SignedDigest,
     is_verified: AtomicBool,
+    are_corrections: bool,
     received_at: Instant,
     byte_count: usize,
     signer_usage: Arc<AtomicUsize>,
@@ -114,6 +128,10 @@ impl Attestation {
 
     pub fn received_at(&self) -> Instant {
         self.batch.received_at
+    }
+
+    fn get_position(&self) -> Option<ChannelPosition> {
+        self.message().get_filled_position(self.message_id(), self.batch.are_corrections)
     }
 
     fn get_premise(&self) -> &Option<Premise> {
@@ -213,7 +231,8 @@ impl DeliveryPool {
         deliveries: Deliveries,
         is_needed: impl Fn(&ChannelPosition) -> bool,
     ) -> bool {
-        let Deliveries { attested, message_ids, signed, is_escalated } = deliveries;
+        let Deliveries { attested, message_ids, signed, is_escalated, are_corrections } =
+            deliveries;
         let is_ignored = self.ignored_signers.get(&attested.signer).is_some_and(|end| now < *end);
         if self.filter.is_void(attested.premise) || is_ignored && !is_escalated {
             return true;
@@ -236,6 +255,7 @@ impl DeliveryPool {
             message_ids,
             signed,
             is_verified: is_escalated.into(),
+            are_corrections,
             received_at: now,
             byte_count,
             signer_usage,
@@ -244,9 +264,9 @@ impl DeliveryPool {
             return false;
         }
         for (item_index, message) in batch.attested.batch.values().enumerate() {
-            let Some(position) = message.get_channel_position().filter(&is_needed) else {
-                continue;
-            };
+            let message_id = MessageId(batch.message_ids[item_index].0);
+            let position = message.get_filled_position(message_id, are_corrections);
+            let Some(position) = position.filter(&is_needed) else { continue };
             let attestations = self.positions.entry(position).or_default();
             attestations.retain(|attestation| attestation.signer() != signer);
             if batch.attested.premise.is_some() {
@@ -267,7 +287,7 @@ impl DeliveryPool {
     /// Returns the attestations of undone entries to the pool, unless their signers have sent others.
     pub fn restore_attestations(&mut self, restored: Vec<Attestation>) {
         for attestation in restored {
-            let Some(position) = attestation.message().get_channel_position() else { continue };
+            let Some(position) = attestation.get_position() else { continue };
             let attestations = self.positions.entry(position).or_default();
             if attestations.iter().all(|other| other.signer() != attestation.signer()) {
                 attestations.push(attestation);
@@ -319,6 +339,14 @@ impl DeliveryPool {
     pub fn push_candidate(&mut self, position: ChannelPosition) {
         if self.positions.contains_key(&position) {
             self.candidates.push_back(position);
+        }
+    }
+
+    /// Returns the process whose committee attests the message at `position`.
+    pub fn find_source(&self, position: &ChannelPosition) -> Option<ProcessId> {
+        match position.is_correction() {
+            true => self.positions.get(position)?[0].message().source(),
+            false => Some(position.source),
         }
     }
 

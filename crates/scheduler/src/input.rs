@@ -70,6 +70,15 @@ impl Input {
                 }
                 Self::Deliver(Deliveries::new(registry, deliveries, is_escalated)?)
             }
+            Packet::Repair { messages, are_corrections, is_escalated } => {
+                from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::Deliver(Deliveries::from_repair(
+                    registry,
+                    messages,
+                    are_corrections,
+                    is_escalated,
+                )?)
+            }
             Packet::Ping if from.peer.require_role(registry, NodeRole::Compute).is_ok() => {
                 Self::Ping
             }

@@ -115,6 +115,9 @@ impl LaneScheduler {
             Input::ForwardedResults(forwarder, batches) => batches
                 .into_iter()
                 .for_each(|results| self.relay_results(context, forwarder, results)),
+            // A correction of a scheduled message would cost this scheduler its grant.
+            Input::Deliver(deliveries)
+                if deliveries.are_corrections && self.tracker.get_leader() != Some(from) => {}
             Input::Deliver(deliveries) => self.route_deliveries(context, deliveries),
             Input::Storage(replica, packet) => self.handle_storage_packet(context, replica, packet),
         }

@@ -3,10 +3,10 @@
 use rand::RngExt;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
-    Assignment, Attested, BlockId, Cursor, Entry, Evidence, ExecutionResult, GenerationNumber,
-    Hash, HashedEntry, Height, Identity, LaneId, Message, NodeId, NodeRole, Premise, ProcessId,
-    Proposal, ShardId, Signed, StateValue, decode, encode, limits::MAX_TIMESTAMP_SKEW,
-    testing::build_identity,
+    Assignment, Attested, BlockId, Body, Cursor, Entry, Evidence, ExecutionResult,
+    GenerationNumber, Hash, HashedEntry, Height, Identity, LaneId, Message, NodeId, NodeRole,
+    Premise, ProcessId, Proposal, ShardId, Signed, StateValue, decode, encode,
+    limits::MAX_TIMESTAMP_SKEW, testing::build_identity,
 };
 
 use crate::{Oracle, Random, World};
@@ -48,6 +48,16 @@ pub enum Lie {
     FloodAttestations,
     /// A unit is honest except in a [`Fault::ForgedCheckpoint`](crate::Fault::ForgedCheckpoint).
     ForgeCheckpoint,
+    /// A unit alters what stress processes send and the times of their timers, in the same way as its accomplices.
+    AlterMessages,
+    /// A unit delivers nothing and logs cursors without exceptions, but its results are true.
+    WithholdMessages,
+    /// A unit is honest except in the attestations that a test makes it sign.
+    InventMessages,
+    /// A scheduler gives a delivery a second slot as a correction, in the same proposal or a later one.
+    RepeatAsCorrection,
+    /// A scheduler marks a delivery as a correction before its channel has reached it.
+    CorrectEarly,
 }
 
 impl Lie {
@@ -89,6 +99,10 @@ impl Lie {
             Self::IgnoreStorage => "lie_ignore_storage",
             Self::FloodAttestations => "lie_flood_attestations",
             Self::ForgeCheckpoint => "lie_forge_checkpoint",
+            Self::AlterMessages => "lie_alter_messages",
+            Self::WithholdMessages => "lie_withhold_messages",
+            Self::InventMessages => "lie_invent_messages",
+            Self::RepeatAsCorrection | Self::CorrectEarly => "lie_false_correction",
         }
     }
 
@@ -97,7 +111,7 @@ impl Lie {
         matches!(
             (self, packet),
             (Self::IgnoreClients, Packet::Submit { .. })
-                | (Self::IgnoreDeliveries, Packet::Deliver(_))
+                | (Self::IgnoreDeliveries, Packet::Deliver(_) | Packet::Repair { .. })
                 | (Self::IgnoreStorage, Packet::Feed(_) | Packet::Response { .. })
         )
     }
@@ -143,7 +157,24 @@ impl<'a> ByzantineNode<'a> {
                 let Packet::Deliver(attested) = packet else { return None };
                 self.falsify_premise(attested)
             }
-            (Lie::FloodAttestations | Lie::ForgeCheckpoint, _) => return None,
+            (Lie::FloodAttestations | Lie::ForgeCheckpoint | Lie::InventMessages, _) => {
+                return None;
+            }
+            (Lie::AlterMessages, packet) => self.alter_messages(find_attested_messages(packet)?)?,
+            (Lie::WithholdMessages, Packet::Request { request, .. })
+                if matches!(**request, Request::AppendCursor(_)) =>
+            {
+                self.falsify_request(request)?
+            }
+            (Lie::WithholdMessages, packet) => {
+                find_attested_messages(packet)?;
+                *packet = Packet::Watch(Vec::new())
+            }
+            (Lie::RepeatAsCorrection | Lie::CorrectEarly, packet) => {
+                let Packet::Propose(proposal) = packet else { return None };
+                self.random.random_bool(0.5).then_some(())?;
+                *proposal = self.add_false_correction(Proposal::clone(proposal))?.into();
+            }
             (Lie::Equivocate, Packet::Assigned(assignment)) => self.falsify_assignment(assignment),
             (_, Packet::Propose(proposal)) if self.random.random_bool(PROPOSAL_LIE_PROBABILITY) => {
                 *proposal = self.falsify_proposal(Proposal::clone(proposal))?.into();
@@ -205,6 +236,56 @@ impl<'a> ByzantineNode<'a> {
         Some(proposal)
     }
 
+    fn alter_messages(&self, attested: &mut Attested<Message>) -> Option<()> {
+        let mut is_altered = false;
+        let alter_item = |(index, message): &(u16, Message)| {
+            let mut message = message.clone();
+            if message.source().is_some_and(|source| self.oracle.is_stress_process(source)) {
+                is_altered = true;
+                match &mut message {
+                    Message::Delivery(delivery) => {
+                        delivery.body = Body::from_payload("echo forged")
+                    }
+                    other => *other = forge_message(other.clone()),
+                }
+            }
+            (message.compute_id().into(), message, attested.get_origin(*index))
+        };
+        let items = Vec::from_iter(attested.batch.items.iter().map(alter_item));
+        *attested = Attested::sign_with_origins(&self.build_identity(), attested.premise, items);
+        is_altered.then_some(())
+    }
+
+    /// Returns `proposal` with a correction that has valid attestations.
+    fn add_false_correction(&mut self, proposal: Proposal) -> Option<Proposal> {
+        let Proposal { header, mut entries, mut evidence, .. } = proposal;
+        let last = entries.last()?.clone();
+        let is_delivery = |entry: &HashedEntry| matches!(entry.message, Message::Delivery(_));
+        let mut entry = Entry { flags: last.flags.with_correction(true), ..Entry::clone(&last) };
+        if self.lie == Lie::CorrectEarly {
+            entries.pop_if(|last| is_delivery(last) && !last.flags.is_correction())?;
+        } else {
+            (entry.slot, entry.previous) = (last.slot + 1, last.log_hash());
+            let certified = self.oracle.find_last_delivery(last.process());
+            let (source_entries, source_evidence, index) = match certified {
+                Some((earlier, index)) if self.random.random() => {
+                    (&earlier.entries, &earlier.evidence, index)
+                }
+                _ => (&entries, &evidence, is_delivery(&last).then_some(entries.len() - 1)?),
+            };
+            entry.message = source_entries[index].message.clone();
+            let get_leaf = |index: &u16| source_entries[usize::from(*index)].message_id().into();
+            let renumber =
+                |other: &u16| (usize::from(*other) == index).then_some(entries.len() as u16);
+            let repeated =
+                source_evidence.iter().filter_map(|item| item.filter_map(get_leaf, renumber));
+            let repeated = Vec::from_iter(repeated);
+            evidence.extend(repeated);
+        }
+        entries.push(HashedEntry::new(entry));
+        Some(Proposal::sign(&self.build_identity(), header, entries, evidence).0)
+    }
+
     fn falsify_premise(&self, attested: &mut Attested<Message>) {
         let block = BlockId { lane: LaneId(0), height: Height::MAX, hash: Hash::ZERO };
         let generation = attested.premise.map_or(0, |premise| premise.generation.0);
@@ -241,7 +322,7 @@ impl<'a> ByzantineNode<'a> {
                 signed.statement.state_root.0[0] ^= 1;
                 *signed = Signed::new(&self.build_identity(), signed.statement);
             }
-            (Lie::HideOutbox, Request::AppendCursor(signed)) => {
+            (Lie::HideOutbox | Lie::WithholdMessages, Request::AppendCursor(signed)) => {
                 *signed = Signed::new(
                     &self.build_identity(),
                     remove_pending_work_items(&signed.statement),
@@ -269,6 +350,18 @@ impl<'a> ByzantineNode<'a> {
             _ => return None,
         }
         Some(())
+    }
+}
+
+/// Returns the deliveries and timers that a unit attests in `packet`.
+pub(crate) fn find_attested_messages(packet: &mut Packet) -> Option<&mut Attested<Message>> {
+    match packet {
+        Packet::Deliver(attested) => Some(attested),
+        Packet::Request { request, .. } => match &mut **request {
+            Request::SubmitRepairs(attested) => Some(attested),
+            _ => None,
+        },
+        _ => None,
     }
 }
 

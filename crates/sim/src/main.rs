@@ -20,14 +20,14 @@ use std::{
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
 use veract_protocol::SECOND;
-use veract_sim::{Layout, Report, run_recovery_scenario, run_scenario};
+use veract_sim::{Layout, Report, run_recovery_scenario, run_repair_scenario, run_scenario};
 
 use crate::summary::Summary;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-/// One seed in this many also runs the scenario of `--recovery`.
+/// One seed in this many also runs the scenarios of `--recovery` and `--repair`.
 const RECOVERY_PERIOD: u64 = 10;
 
 /// Runs the production protocol code under seeded faults, and checks every promise.
@@ -57,6 +57,9 @@ struct Arguments {
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive"])]
     recovery: bool,
+    /// Runs only colluding compute units, whose false and withheld messages an auditor gets repaired.
+    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "recovery"])]
+    repair: bool,
     /// Also writes the outcome to this file, for `--merge`.
     #[arg(long, value_name = "FILE")]
     summary: Option<PathBuf>,
@@ -79,6 +82,9 @@ impl Arguments {
         if self.recovery {
             return catch_unwind(|| run_recovery_scenario(seed)).ok();
         }
+        if self.repair {
+            return catch_unwind(|| run_repair_scenario(seed)).ok();
+        }
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
         let layout = if self.three_regions { layout.with_three_regions() } else { layout };
@@ -93,7 +99,8 @@ impl Arguments {
             && !self.three_regions
             && !self.archive
         {
-            for (name, count) in catch_unwind(|| run_recovery_scenario(seed)).ok()?.counters {
+            let reports = catch_unwind(|| [run_recovery_scenario(seed), run_repair_scenario(seed)]);
+            for (name, count) in reports.ok()?.into_iter().flat_map(|report| report.counters) {
                 *report.counters.entry(name).or_default() += count;
             }
         }

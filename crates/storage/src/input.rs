@@ -230,6 +230,11 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
             check_limit("cursor size in bytes", cursor.statement.data.len(), MAX_PROPOSAL_BYTES)?;
             cursor.verify(registry)
         }
+        Request::SubmitRepairs(attested) => {
+            require_sender(peer, attested.signer)?;
+            ensure!(attested.premise.is_none(), Malformed, "a repair has a premise");
+            verify_deliveries(registry, attested).map(drop)
+        }
         Request::SubmitCheckpoint(checkpoint) => {
             require_sender(peer, checkpoint.signer)?;
             check_shards(registry, lane, &[checkpoint.statement.process.shard()])?;

@@ -99,7 +99,12 @@ impl Lane {
                 "the disk of the lane's leader is full"
             );
             let not_leader = || Error::NotLeader { leader: self.shared.get_leader_id() };
-            self.leader.as_mut().ok_or_else(not_leader)?.queue_append(context, caller, append)
+            self.leader.as_mut().ok_or_else(not_leader)?.queue_append(
+                context,
+                &self.shared,
+                caller,
+                append,
+            )
         };
         let result = queue_append();
         caller.report_error(context, result);

@@ -9,6 +9,7 @@ mod commits;
 mod completion;
 mod consistent_prefix;
 mod conviction_checker;
+mod corrections;
 mod cut_packets;
 mod cuts;
 mod deferred_steps;

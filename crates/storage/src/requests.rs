@@ -1,6 +1,7 @@
 //! Translates each request into the steps that answer it.
 
 mod channels;
+mod repairs;
 
 use std::sync::Arc;
 
@@ -158,6 +159,7 @@ pub fn plan_request(
         Request::GetCursors { unit, after_height } => read_response(move |reader| {
             reader.read_cursors(unit, after_height).map(Response::Cursors)
         }),
+        Request::SubmitRepairs(attested) => repairs::plan_repairs(attested, state)?,
         Request::SubmitCheckpoint(signed) => {
             state.defer_step(Step::Read(Box::new(move |reader| {
                 plan_checkpoint(&reader, &registry, signed)

@@ -20,6 +20,7 @@ use veract_protocol::{
 
 use self::opaque::OpaqueTail;
 use crate::{
+    corrections::check_corrections,
     reader::convert_store_error,
     registry_log::{LocatedRecord, RegistryLog},
 };
@@ -297,6 +298,8 @@ impl LaneStateMachine {
     pub fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<()> {
         // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
         if self.is_current {
+            // With an incomplete index this replica relies on the others, so that it can catch up.
+            check_corrections(&self.log, block.entries(), block.entries())?;
             let undo = self.state.apply_block(block.without_evidence())?;
             self.push_block(block.clone(), undo);
         }

@@ -124,7 +124,8 @@ impl<'a> StateReader<'a> {
         Ok(Step::AfterCertification(block, Box::new(step.into())))
     }
 
-    fn read_items<K, T>(
+    /// Returns the item that `look_up` finds for each of `keys`.
+    pub fn read_items<K, T>(
         &mut self,
         keys: &[K],
         look_up: impl Fn(&LaneStateMachine, Option<&TailChanges>, &K) -> Result<T>,

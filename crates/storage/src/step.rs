@@ -7,7 +7,7 @@ use veract_protocol::{
 };
 use veract_state_machine::{Address, Context, Peer};
 
-use crate::reader::Reader;
+use crate::{corrections::Repair, reader::Reader};
 
 /// Where the response to a request goes.
 #[derive(Clone, Copy, Debug)]
@@ -81,6 +81,8 @@ pub enum Append {
     Cursor(Signed<Cursor>),
     /// With the registry version in which its parent was found to count.
     Checkpoint(Signed<Checkpoint>, RegistryVersion),
+    /// Messages that it forwards to their schedulers.
+    Repairs(Vec<Repair>),
     /// A change, with the blob that it names.
     Registry(RegistryChange, Option<Bytes>),
     /// With the registry version of its confirmation, and the time of a spawn that its signer owns.

@@ -19,6 +19,7 @@ mod parallel_replay;
 mod process;
 mod proof;
 mod refute;
+mod refuted_messages;
 mod signed_results;
 mod source;
 #[cfg(feature = "testing")]
@@ -38,6 +39,7 @@ pub use evidence::{Evidence, Neighbor};
 pub use process::{FalseCheckpoint, Level, ProcessReport, ReplayOptions};
 pub use proof::*;
 pub use refute::Refutation;
+pub use refuted_messages::{RefutedMessage, RefutedMessages};
 pub use source::{DataSource, LogDetail};
 pub use veract_vm::Vm;
 pub use verifier::{ProgressCallback, Verifier};

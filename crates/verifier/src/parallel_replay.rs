@@ -125,7 +125,11 @@ impl<'a> ParallelReplay<'a> {
             roots.extend(run.observations.roots);
             channels.append_run(run.observations.channels)?;
             run = match run.end {
-                ControlFlow::Break(state) => return Ok((state, roots)),
+                ControlFlow::Break(state) => {
+                    let slots = self.start.slot() + 1..self.last_slot + 1;
+                    self.verifier.check_corrections(state.id(), slots, &channels.corrections)?;
+                    return Ok((state, roots));
+                }
                 ControlFlow::Continue(index) => {
                     runs[index].recv().expect("a restored boundary has a run")?
                 }

@@ -7,8 +7,8 @@ use veract_protocol::{CountedCheckpoint, Error::SlotBeyondHead, Hash, NodeId, Pr
 use veract_vm::Process;
 
 use crate::{
-    CodeHistory, Error, ProgressCallback, Result, TrustedState, Verifier, parallel::map_parallel,
-    parallel_replay::ParallelReplay, proof::list_checkpoint_signers,
+    CodeHistory, Error, ProgressCallback, RefutedMessages, Result, TrustedState, Verifier,
+    parallel::map_parallel, parallel_replay::ParallelReplay, proof::list_checkpoint_signers,
 };
 
 /// What the result of a replay depends on, besides the storage certificates.
@@ -63,6 +63,9 @@ pub struct ProcessReport {
     pub false_checkpoints: Vec<FalseCheckpoint>,
     #[serde(flatten)]
     pub code: CodeHistory,
+    /// From `first_slot` of the options, or else from slot 1. Only [`Verifier::verify_process`] sets it.
+    #[serde(flatten)]
+    pub refuted: Option<RefutedMessages>,
     #[serde(skip)]
     pub(crate) checkpoint_roots: CheckpointRoots,
 }
@@ -100,16 +103,20 @@ impl FalseCheckpoint {
 }
 
 impl Verifier<'_> {
-    /// Replays `process`, and checks every signature and checkpoint in the replayed slots.
+    /// Replays `process`, checks every signature and checkpoint in the replayed slots, and finds its
+    /// refuted messages.
     pub fn verify_process(
         &self,
         process: ProcessId,
         options: &ReplayOptions,
     ) -> Result<ProcessReport> {
-        Ok(self.replay_process(process, options)?.0)
+        let (report, _) = self.replay_process(process, options)?;
+        let slots = options.first_slot.unwrap_or(1).max(1)..=report.slot;
+        let refuted = Some(self.find_refuted_messages(process, slots, options.level)?);
+        Ok(ProcessReport { refuted, ..report })
     }
 
-    /// Like [`Verifier::verify_process`], and also returns the final state.
+    /// Like [`Verifier::verify_process`] without the refuted messages, and also returns the final state.
     pub fn replay_process(
         &self,
         process: ProcessId,
@@ -180,6 +187,7 @@ impl Verifier<'_> {
             checkpoint_count: checkpoints.len(),
             false_checkpoints,
             code: (&state).into(),
+            refuted: None,
             checkpoint_roots,
         };
         Ok((report, state))

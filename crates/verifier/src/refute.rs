@@ -61,7 +61,8 @@ impl Verifier<'_> {
         };
         if last_trusted_slot.is_some() {
             let options = ReplayOptions { slot: last_trusted_slot, ..Default::default() };
-            if let Some(first) = self.verify_process(process, &options)?.false_checkpoints.first() {
+            if let Some(first) = self.replay_process(process, &options)?.0.false_checkpoints.first()
+            {
                 return self.refute_statement(ComputeStatement::Checkpoint(first.counted.clone()));
             }
         }

@@ -179,7 +179,7 @@ impl<'a> Verifier<'a> {
     }
 
     /// Like [`Self::get_last_slot`], but a result below `slot` is not stale.
-    fn get_last_slot_from(&self, process: ProcessId, slot: Slot) -> Result<Slot> {
+    pub(crate) fn get_last_slot_from(&self, process: ProcessId, slot: Slot) -> Result<Slot> {
         let (last_slot, slot) = (self.get_last_slot(process)?, slot.max(1));
         if last_slot >= slot {
             return Ok(last_slot);

@@ -58,6 +58,7 @@ export {
   getSpawn,
   hashClientMessage,
   type HashedEntry,
+  isCorrection,
   isImmutable,
   type Message,
 } from "./protocol/message.js";

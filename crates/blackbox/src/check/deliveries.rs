@@ -73,6 +73,9 @@ fn check_channel_order(log: &ProcessLog, violations: &Violations) {
     let mut sequences = HashMap::default();
     for entry in &log.entries {
         let Message::Delivery(delivery) = &entry.message else { continue };
+        if entry.flags.is_correction() {
+            continue;
+        }
         let previous = sequences.insert(delivery.source, delivery.sequence).unwrap_or(0);
         require!(
             violations,

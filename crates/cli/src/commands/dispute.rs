@@ -1,16 +1,17 @@
 //! `veract dispute`: bundles, raw states and fraud proofs.
 
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::anyhow;
 use serde_json::json;
-use veract_client::{Client, ProofReceipt};
+use veract_client::{Client, ErrorKind, ProofReceipt};
 use veract_protocol::{
     Hash, MembershipChange, MessageId, NodeId, NodeRole, ProcessId, Registry, Slot,
 };
 use veract_verifier::{
     DEFAULT_MAX_FUEL, Divergence, Investigation, Level, Proof, ReplayOptions, Verdict, Verifier,
-    Vm, abridge_proof, verify_unpublished_proof,
+    Vm, abridge_proof, find_accused_slot, verify_unpublished_proof,
 };
 
 use super::block_on;
@@ -25,6 +26,9 @@ use crate::verification::{
     ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_receipt, format_trust,
     read_proof_file,
 };
+
+/// The repair after a submission ends once it has made no progress for this long.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(5);
 
 const EXAMPLES: &str = "Examples:
   veract dispute export PROCESS --slot 1200 --out bid.bundle
@@ -62,6 +66,13 @@ enum Command {
         as_administrator: bool,
         #[command(flatten)]
         administrator: AdministratorArguments,
+    },
+    /// Deliver the messages of a process that colluders have displaced or withheld; an auditor does so by itself
+    Repair {
+        process: ProcessId,
+        /// The first slot whose messages may be missing
+        #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+        from: Slot,
     },
     /// List the published fraud proofs
     List,
@@ -133,9 +144,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             Command::Refute { message, out } => refute_message(client, message, &out, output).await,
             Command::Submit { file, as_administrator: true, administrator } => {
                 let administrator = Administrator::connect(&administrator, options).await?;
-                record_conviction(&administrator, &file, output).await
+                record_conviction(&administrator, &file, output).await?;
+                repair_accused_process(client, &file, output).await
             }
-            Command::Submit { file, .. } => submit_proof(client, &file, output).await,
+            Command::Submit { file, .. } => {
+                submit_proof(client, &file, output).await?;
+                repair_accused_process(client, &file, output).await
+            }
+            Command::Repair { process, from } => {
+                repair_process(client, process, from, output).await
+            }
             Command::List => list_proofs(client, output).await,
             Command::Fetch { proof, out } => fetch_proof(client, proof, &out, output).await,
         }
@@ -352,6 +370,35 @@ async fn record_conviction(
     let command = administrator.sign_change(MembershipChange::Convict(conviction))?;
     let registry_version = administrator.apply_command(command).await?;
     print_receipt(ProofReceipt { proof: Some(proof), registry_version }, output)
+}
+
+/// Repairs the process of a submitted proof from the accused slot on. The conviction stands in any case.
+async fn repair_accused_process(client: &Client, path: &Path, output: Output) -> CommandResult {
+    let accused = find_accused_slot(&read_proof_file(path)?, client.registry().network_id());
+    let Some((process, slot)) = accused else { return Ok(()) };
+    let repair = client.with_timeout(REPAIR_TIMEOUT).repair_process(process, slot.max(1)).await;
+    if let Err(error) = repair
+        && error.kind() == ErrorKind::Unavailable
+    {
+        output.print_progress(format_args!(
+            "{error}; an auditor or `veract dispute repair {process} --from {slot}` completes it"
+        ));
+    }
+    Ok(())
+}
+
+async fn repair_process(
+    client: &Client,
+    process: ProcessId,
+    from: Slot,
+    output: Output,
+) -> CommandResult {
+    let last_slot = client.repair_process(process, from).await?;
+    output.print_result(
+        &json!({ "process": process, "first_slot": from, "last_slot": last_slot }),
+        || format!("the committee reports a slot for every message of slots {from} to {last_slot}"),
+    );
+    Ok(())
 }
 
 fn print_receipt(receipt: ProofReceipt, output: Output) -> CommandResult {

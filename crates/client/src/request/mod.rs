@@ -22,6 +22,7 @@ mod policy;
 mod position;
 mod process_feed;
 mod query_batch;
+mod repair;
 mod replicas;
 mod results;
 mod search;

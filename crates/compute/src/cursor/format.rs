@@ -124,6 +124,15 @@ impl CursorReader {
         }
     }
 
+    /// Returns the cursors. None is above the block of its record, so no false one makes a recovery
+    /// wait for blocks that do not exist.
+    pub fn into_cursors(mut self) -> BTreeMap<ShardId, ShardCursor> {
+        for cursor in self.shards.values_mut() {
+            cursor.height = cursor.height.min(self.last_height);
+        }
+        self.shards
+    }
+
     /// Keeps only the heights, so that a long-lived reader does not grow with what a unit lists.
     pub fn discard_pending_work_items(&mut self) {
         self.shards.values_mut().for_each(|cursor| cursor.pending_work_items.clear());

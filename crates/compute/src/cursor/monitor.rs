@@ -91,7 +91,7 @@ impl PeerMonitor {
 }
 
 async fn send_reports(io: &Io, reports: &[(ShardId, NodeId)]) -> Result<()> {
-    let Some(leader) = storage::find_control_leader(io).await? else { return Ok(()) };
+    let Some(leader) = storage::find_lane_leader(io, LaneId::CONTROL).await? else { return Ok(()) };
     for &(shard, unit) in reports {
         tracing::warn!(%shard, %unit, "committee member makes no progress");
         io.send_packet(

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::try_join_all;
 use veract_packets::{PROCESS_PAGE_SIZE, Request, Response};
 use veract_protocol::{
-    Committee, Error, Hash, Height, NodeId, NodeStatus, ProcessId, Registry, Result, ShardId, Slot,
-    ensure, limits::MAX_BATCH_ITEMS,
+    Committee, Error, Hash, Height, NodeId, ProcessId, Registry, Result, ShardId, Slot, ensure,
+    limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::TaskKind;
 
@@ -129,14 +129,11 @@ async fn fetch_merges(
                 .flat_map(|committee| &committee.members),
         );
     }
-    units.retain(|unit| {
-        registry.get_node(*unit).is_ok_and(|node| node.status != NodeStatus::Convicted)
-    });
     let fetched =
         try_join_all(units.iter().map(|unit| fetch_cursors(io, *unit, CursorReader::default())))
             .await?;
     let mut cursors: BTreeMap<_, _> =
-        units.into_iter().zip(fetched.into_iter().map(|reader| reader.shards)).collect();
+        units.into_iter().zip(fetched.into_iter().map(CursorReader::into_cursors)).collect();
     let merges =
         shards.iter().map(|shard| (*shard, select_cursors(&registry, *shard, &cursors))).collect();
     Ok((merges, cursors.remove(&io.identity.node_id).unwrap_or_default()))
@@ -149,21 +146,36 @@ fn get_recent_committees(registry: &Registry, shard: ShardId) -> &[Committee] {
 
 /// Chooses the committee whose threshold of cursors reaches highest. Cursors of different
 /// committees never count together, because each committee may have a dishonest member.
+///
+/// A committee that convictions have left without a threshold counts only until a later one has
+/// logged its cursors. Its other members then suffice, or else the convicted ones: the alternative
+/// is to execute the shard's whole history, and an auditor's repair delivers what they hide.
 fn select_cursors(
     registry: &Registry,
     shard: ShardId,
     cursors: &BTreeMap<NodeId, UnitCursors>,
 ) -> CursorMerge {
-    let list_cursors = |committee: &Committee| {
+    let (mut candidates, mut has_credible_cursors) = (Vec::new(), false);
+    for committee in get_recent_committees(registry, shard).iter().rev() {
+        let mut members = committee.members.clone();
+        members.retain(|unit| !registry.is_convicted(*unit));
+        let is_credible = members.len() >= registry.threshold();
+        if members.is_empty() {
+            members.clone_from(&committee.members);
+        }
+        let threshold = registry.threshold().min(members.len());
         let mut found: Vec<_> =
-            committee.members.iter().filter_map(|unit| cursors.get(unit)?.get(&shard)).collect();
+            members.iter().filter_map(|unit| cursors.get(unit)?.get(&shard)).collect();
         found.sort_by_key(|cursor| std::cmp::Reverse(cursor.height));
-        found
-    };
-    let candidates = get_recent_committees(registry, shard).iter().map(list_cursors);
-    let best = candidates
-        .max_by_key(|found| found.get(registry.threshold() - 1).map(|cursor| cursor.height));
-    CursorMerge::new(best.into_iter().flatten().cloned().collect(), registry.threshold())
+        if is_credible || !has_credible_cursors {
+            has_credible_cursors |= is_credible && found.len() >= threshold;
+            candidates.push((found, threshold.max(1)));
+        }
+    }
+    let best = (candidates.into_iter().rev())
+        .max_by_key(|(found, threshold)| found.get(threshold - 1).map(|cursor| cursor.height));
+    let (found, threshold) = best.unwrap_or((Vec::new(), registry.threshold()));
+    CursorMerge::new(found.into_iter().cloned().collect(), threshold)
 }
 
 /// Adds the records that `unit` has logged above `reader.last_height` to `reader`.

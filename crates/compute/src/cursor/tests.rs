@@ -147,3 +147,12 @@ fn endless_update_is_abandoned() {
         assert_eq!(reader.partial_update.is_empty(), index == 32);
     }
 }
+
+#[test]
+fn cursor_is_no_higher_than_the_block_of_its_record() {
+    let mut reader = CursorReader::default();
+    let mut position = SeriesPosition { series: 1, index: 0 };
+    reader.add_record(&build_records(&mut position, Height::MAX, Vec::new())[0]);
+    reader.last_height = 7;
+    assert_eq!(reader.into_cursors()[&SHARD].height, 7);
+}

@@ -12,10 +12,12 @@ mod timers;
 mod window;
 mod withheld_results;
 
+pub use batches::Leaf;
 pub use channel::PendingDelivery;
 pub use outbox::Outbox;
 pub use poller::Poll;
 pub use results::ResultSender;
+pub use spawn_order::SpawnOrder;
 pub use timers::build_timer_hint;
 use veract_protocol::{
     Delivery, ExecutionResult, Identity, Message, Registry,

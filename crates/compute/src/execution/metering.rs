@@ -441,7 +441,7 @@ async fn send_report(
     }
     readings.sort_by_key(|reading| std::cmp::Reverse(reading.total));
     readings.truncate(MAX_BATCH_ITEMS);
-    if let Some(leader) = storage::find_control_leader(io).await? {
+    if let Some(leader) = storage::find_lane_leader(io, veract_protocol::LaneId::CONTROL).await? {
         io.send_packet(Address::for_node(leader, LaneId::CONTROL), Packet::ReportUsage(readings));
     }
     Ok(())

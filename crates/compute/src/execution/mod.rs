@@ -187,6 +187,11 @@ impl Executor {
         (record.next_slot..=record.head_slot).contains(&slot).then_some(status)
     }
 
+    /// Whether this unit follows `process`, and has yet to execute `slot`.
+    pub fn is_slot_pending(&self, process: ProcessId, slot: Slot) -> bool {
+        self.keys.get(&process).is_some_and(|key| slot >= self.records[*key].next_slot)
+    }
+
     /// Returns when a held process is released or usage is reported.
     pub fn get_policy_deadline(&self) -> Option<Instant> {
         let meters = [self.meters.get_deadline(), self.meters.remote_timers.get_deadline()];

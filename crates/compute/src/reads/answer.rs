@@ -79,6 +79,9 @@ pub async fn execute_plan(
             snapshots.push(replay.snapshot);
             ReadOutcome::Deliveries(replay.collector.deliveries, origin)
         }
+        ReadPlan::Repairs(plan) => {
+            ReadOutcome::Answered(plan.execute(io, &mut progress).await.into())
+        }
         ReadPlan::Results { cached, mut replays } => {
             let response = answer_results(io, kind, cached, &mut replays).await;
             progress.extend(replays.iter().map(Replay::get_progress));

@@ -8,6 +8,7 @@ mod feed;
 mod plan;
 mod query_batch;
 mod recent;
+mod repair;
 mod replayed;
 mod snapshots;
 mod unfinished;
@@ -74,6 +75,7 @@ impl Read {
         match self.request {
             // The VM has no fuel budget for dry runs.
             ReadRequest::State { question: Question::DryRun { .. }, .. } => ReadClass::Expensive,
+            ReadRequest::Repairs(_) => ReadClass::Expensive,
             _ => ReadClass::Cheap,
         }
     }

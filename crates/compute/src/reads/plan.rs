@@ -11,7 +11,7 @@ use veract_state_machine::TaskKind;
 
 use super::{
     active::ReplaySpan, answers::AnswerCache, query_batch::BatchedQuery, recent::RecentSlots,
-    replayed::ReplayedResults, snapshots::SnapshotCache,
+    repair::RepairPlan, replayed::ReplayedResults, snapshots::SnapshotCache,
 };
 use crate::{
     execution::{BacklogStatus, Executor},
@@ -49,6 +49,8 @@ pub enum ReadRequest {
     Results(BTreeSet<(ProcessId, Slot)>),
     /// Messages for which another member lacks a second attestation.
     Deliveries(ChannelRange),
+    /// Slots of which the log may lack messages.
+    Repairs(BTreeSet<(ProcessId, Slot)>),
 }
 
 impl ReadRequest {
@@ -63,6 +65,13 @@ impl ReadRequest {
                 "process {process} is not in lane {lane}"
             );
             Ok(())
+        };
+        let check_slots = |slots: Vec<(ProcessId, Slot)>| {
+            check_limit("requested result count", slots.len(), MAX_BATCH_ITEMS)?;
+            ensure!(!slots.is_empty(), Malformed, "no results are requested");
+            ensure!(slots.iter().all(|(_, slot)| *slot > 0), Malformed, "slot 0 has no result");
+            slots.iter().try_for_each(|(process, _)| check_process(*process))?;
+            Ok(BTreeSet::from_iter(slots))
         };
         let (process, slot, question) = match request {
             Request::ReadState { process, slot, query } => {
@@ -83,13 +92,8 @@ impl ReadRequest {
                 }
                 return Ok(Self::Queries(queries));
             }
-            Request::GetResults(slots) => {
-                check_limit("requested result count", slots.len(), MAX_BATCH_ITEMS)?;
-                ensure!(!slots.is_empty(), Malformed, "no results are requested");
-                ensure!(slots.iter().all(|(_, slot)| *slot > 0), Malformed, "slot 0 has no result");
-                slots.iter().try_for_each(|(process, _)| check_process(*process))?;
-                return Ok(Self::Results(slots.into_iter().collect()));
-            }
+            Request::GetResults(slots) => return check_slots(slots).map(Self::Results),
+            Request::RepairOutboxes(slots) => return check_slots(slots).map(Self::Repairs),
             _ => {
                 return Err(Error::Malformed(
                     "a compute unit serves only states, dry runs and results".to_owned(),
@@ -114,7 +118,9 @@ impl ReadRequest {
             Self::Queries(queries) => {
                 queries.iter().map(|item| size_of_val(item) + item.2.len()).sum()
             }
-            Self::Results(slots) => slots.len() * size_of::<(ProcessId, Slot)>(),
+            Self::Results(slots) | Self::Repairs(slots) => {
+                slots.len() * size_of::<(ProcessId, Slot)>()
+            }
         };
         REQUEST_OVERHEAD_BYTES + content_bytes
     }
@@ -134,6 +140,7 @@ pub enum ReadPlan {
     },
     /// `None` if this unit has executed the slots, or is about to.
     Deliveries(Option<Box<Replay>>),
+    Repairs(RepairPlan),
 }
 
 impl ReadPlan {
@@ -165,7 +172,9 @@ impl ReadPlan {
         match self {
             Self::State { slot, .. } => vec![*slot],
             Self::Deliveries(Some(replay)) => vec![get_slot(replay)],
-            Self::Results { replays, .. } => replays.iter().map(get_slot).collect(),
+            Self::Results { replays, .. } | Self::Repairs(RepairPlan { replays, .. }) => {
+                replays.iter().map(get_slot).collect()
+            }
             Self::Queries(_) | Self::Deliveries(None) => Vec::new(),
         }
     }
@@ -175,7 +184,7 @@ impl ReadPlan {
             Self::State { replay, .. } | Self::Deliveries(Some(replay)) => {
                 std::slice::from_mut(replay)
             }
-            Self::Results { replays, .. } => replays,
+            Self::Results { replays, .. } | Self::Repairs(RepairPlan { replays, .. }) => replays,
             Self::Queries(_) | Self::Deliveries(None) => &mut [],
         }
     }
@@ -186,6 +195,7 @@ impl ReadPlan {
             Self::Queries(_) => false,
             Self::Results { replays, .. } => !replays.is_empty(),
             Self::Deliveries(replay) => replay.is_some(),
+            Self::Repairs(_) => true,
         }
     }
 }
@@ -209,6 +219,11 @@ impl ReadSources<'_> {
             }
             ReadRequest::Queries(queries) => ReadPlan::Queries(self.plan_queries(queries)),
             ReadRequest::Results(slots) => self.plan_results(slots),
+            ReadRequest::Repairs(slots) => {
+                ReadPlan::Repairs(RepairPlan::new(slots, self.executor, |process, base, last| {
+                    self.plan_replay(process, base, last)
+                }))
+            }
             ReadRequest::Deliveries(range) => {
                 ReadPlan::Deliveries(self.plan_deliveries(*range).map(Box::new))
             }

@@ -76,6 +76,11 @@ pub fn check_authorization(
             Inadmissible,
             "is_module_missing of message {message_id} contradicts registry version {version}"
         );
+        ensure!(
+            !entry.flags.is_correction() || matches!(entry.message, Message::Delivery(_)),
+            Inadmissible,
+            "correction {message_id} is no delivery"
+        );
         if let Message::Client(message) = &entry.message {
             batch.push(message.sender, message_id.into(), message.signature);
         } else {

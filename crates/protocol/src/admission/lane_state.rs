@@ -9,8 +9,8 @@ use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
 };
 use crate::{
-    Block, BlockMetadata, Error, GenerationNumber, Grant, Hash, HashedEntry, LaneId, Message,
-    Parameters, ProcessId, Proposal, Record, Registry, Result, ShardId, Term, Timestamp, ensure,
+    Block, BlockMetadata, Error, GenerationNumber, Grant, Hash, HashedEntry, LaneId, Parameters,
+    ProcessId, Proposal, Record, Registry, Result, ShardId, Term, Timestamp, ensure,
     work::{Operation, record_work},
 };
 
@@ -253,11 +253,14 @@ impl LaneState {
         match record {
             Record::Proposal(proposal) => {
                 self.admit_proposal(proposal, &mut undo.heads)?;
-                for entry in &proposal.entries {
-                    if let Message::Delivery(delivery) = &entry.message {
-                        let shard = delivery.target.shard();
-                        undo.deliveries.push((delivery.source, shard, delivery.sequence));
-                    }
+                let positions =
+                    proposal.entries.iter().filter_map(HashedEntry::get_filled_position);
+                for position in positions.filter(|position| !position.is_timer) {
+                    undo.deliveries.push((
+                        position.source,
+                        position.target_shard,
+                        position.sequence,
+                    ));
                 }
             }
             Record::Grant(grant) => undo.grants.push(self.admit_grant(grant)?),

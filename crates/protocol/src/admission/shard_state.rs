@@ -10,7 +10,7 @@ use super::{
     partitioned_map::{MapCopy, PartitionedMap},
 };
 use crate::{
-    ChannelPosition, Controller, Error, Hash, HashedEntry, Message, MessageId, NetworkId,
+    ChannelPosition, Controller, Delivery, Error, Hash, HashedEntry, Message, MessageId, NetworkId,
     ProcessId, PublicKey, Result, SECOND, Slot, Timestamp, compute_initial_log_hash, ensure,
     limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit},
 };
@@ -359,9 +359,31 @@ impl ShardState {
         Ok(head)
     }
 
+    /// Like [`Self::check_message`], for a correction. This state cannot tell which message has taken
+    /// the delivery's sequence number, so storage also looks `message_id` up in the log.
+    pub fn check_correction(&self, message: &Message, message_id: MessageId) -> Result<Head> {
+        let Message::Delivery(Delivery { source, sequence, target, .. }) = *message else {
+            return Err(Error::Inadmissible(format!("correction {message_id} is no delivery")));
+        };
+        ensure!(
+            sequence <= self.get_sequence(source),
+            Inadmissible,
+            "correction {message_id} has sequence {sequence}, which its channel has not reached"
+        );
+        ensure!(
+            !self.has_passed(&ChannelPosition::for_correction(target.shard(), message_id)),
+            Inadmissible,
+            "correction {message_id} is repeated"
+        );
+        Ok(self.get_head(target))
+    }
+
     /// Checks `entry` for a block with `block_time`, appends it, and returns the head that it replaced.
     pub fn admit_entry(&mut self, entry: &HashedEntry, block_time: Timestamp) -> Result<Head> {
-        let head = self.check_message(&entry.message, entry.message_id(), block_time, 0)?;
+        let head = match entry.flags.is_correction() {
+            true => self.check_correction(&entry.message, entry.message_id())?,
+            false => self.check_message(&entry.message, entry.message_id(), block_time, 0)?,
+        };
         let (process, slot, timestamp) = (entry.process(), entry.slot, entry.timestamp);
         ensure!(
             slot == head.slot + 1,
@@ -391,7 +413,10 @@ impl ShardState {
                 self.new_message_count += 1;
                 self.insert_client_message(entry.message_id(), (entry.slot, message.expires_at))
             }
-            Message::Delivery(delivery) => self.set_sequence(delivery.source, delivery.sequence),
+            Message::Delivery(_) => {
+                let position = entry.get_filled_position().expect("a delivery has a position");
+                self.set_sequence(position.source, position.sequence)
+            }
             Message::Timer(timer) => head.timer_slot = timer.source_slot,
         }
         self.controllers.append_entry(entry);
@@ -411,8 +436,9 @@ impl ShardState {
     pub fn revert_entry(&mut self, entry: &HashedEntry, previous_head: Head) {
         match &entry.message {
             Message::Client(_) => _ = self.client_messages.remove(&entry.message_id()),
-            Message::Delivery(delivery) => {
-                self.set_sequence(delivery.source, delivery.sequence - 1)
+            Message::Delivery(_) => {
+                let position = entry.get_filled_position().expect("a delivery has a position");
+                self.set_sequence(position.source, position.sequence - 1)
             }
             Message::Timer(_) => {}
         }

@@ -1,6 +1,7 @@
 //! The registry: nodes, their work, modules and convictions, derived from genesis and the control lane.
 
 mod change;
+mod disputes;
 mod groups;
 mod latest_certificates;
 mod placement;

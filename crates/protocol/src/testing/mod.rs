@@ -188,6 +188,18 @@ impl TestNetwork {
 
     /// Binds `message` to its target's next slot, without checking it.
     pub fn build_entry(&mut self, message: Message) -> HashedEntry {
+        self.build_marked_entry(message, false)
+    }
+
+    /// Schedules `message` as a correction, without checking it.
+    pub fn append_correction(&mut self, message: Message) -> HashedEntry {
+        let entry = self.build_marked_entry(message, true);
+        let proposal = self.build_proposal(vec![entry.clone()]);
+        self.append_proposal(proposal);
+        entry
+    }
+
+    fn build_marked_entry(&mut self, message: Message, is_correction: bool) -> HashedEntry {
         let head = self.heads.get_head(message.target());
         let is_module_missing =
             check_module(&self.registry, self.registry.version(), &message).unwrap_or(false);
@@ -195,6 +207,7 @@ impl TestNetwork {
             true => build_version_5_flags(&message, is_module_missing, false),
             false => {
                 EntryFlags::new(self.registry.parameters().shard_count, is_module_missing, false)
+                    .with_correction(is_correction)
             }
         };
         let entry = HashedEntry::new(Entry {

@@ -141,9 +141,9 @@ impl Sequencer {
             let cascade = message.get_cascade(message_id);
             let checked =
                 self.check_policy(registry, view, draft.signed_at, client, &message, message_id);
-            match checked
-                .and_then(|()| self.append_message(registry, view, draft, message, message_id))
-            {
+            match checked.and_then(|()| {
+                self.append_message(registry, view, draft, message, message_id, false)
+            }) {
                 Ok(entry_index) => {
                     window.open_cascade(draft.signed_at, flow, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
@@ -162,9 +162,8 @@ impl Sequencer {
         draft: &mut Draft,
         position: ChannelPosition,
     ) {
-        let Ok(committee) =
-            registry.get_committee_at(position.source.shard(), view.registry_version)
-        else {
+        let Some(source) = self.pool.find_source(&position) else { return };
+        let Ok(committee) = registry.get_committee_at(source.shard(), view.registry_version) else {
             return;
         };
         let Some(quorum) = self.pool.find_quorum(
@@ -194,7 +193,14 @@ impl Sequencer {
             }
             self.unknown_module_arrivals.remove(&message_id);
         }
-        let appended = self.append_message(registry, view, draft, message.clone(), message_id);
+        let appended = self.append_message(
+            registry,
+            view,
+            draft,
+            message.clone(),
+            message_id,
+            position.is_correction(),
+        );
         if let Err(Error::StaleRegistry(_)) = appended {
             // Like an early timer, it is admissible once the lane has caught up.
             self.early_timers.insert(position);
@@ -216,11 +222,15 @@ impl Sequencer {
         draft: &mut Draft,
         message: Message,
         message_id: MessageId,
+        is_correction: bool,
     ) -> Result<u16> {
         self.check_pages(&message)?;
         let shard = message.target().shard();
         let state = self.shards.get_mut(&shard).ok_or(Error::NotHolder(shard))?;
-        let head = state.check_message(&message, message_id, view.time, EXPIRY_MARGIN)?;
+        let head = match is_correction {
+            true => state.check_correction(&message, message_id)?,
+            false => state.check_message(&message, message_id, view.time, EXPIRY_MARGIN)?,
+        };
         if let Some(module) = message.module()
             && !registry.has_module_at(module, view.registry_version)
             && registry.has_module(module)
@@ -239,7 +249,8 @@ impl Sequencer {
             ));
         }
         let shard_count = registry.parameters().shard_count;
-        let flags = veract_protocol::EntryFlags::new(shard_count, is_module_missing, is_paused);
+        let flags = veract_protocol::EntryFlags::new(shard_count, is_module_missing, is_paused)
+            .with_correction(is_correction);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
         let cascade = message.source().map(|_| message.get_cascade(message_id));

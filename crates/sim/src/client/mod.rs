@@ -1,5 +1,6 @@
 //! Simulated clients. They resend the same bytes until they hold a verified assignment.
 
+mod auditor;
 mod probes;
 mod responses;
 
@@ -34,6 +35,8 @@ pub struct Client {
     pub assignments: BTreeMap<MessageId, Slot>,
     /// Whether the client turns a false statement into a fraud proof.
     pub submits_fraud_proofs: bool,
+    /// Whether it convicts colluders and asks for repairs. Without colluders that would hide lost messages.
+    pub is_auditing: bool,
     /// Whether the client watches every cascade, and retries as late as the client library.
     pub(crate) is_watching: bool,
     pub probes: probes::Probes,
@@ -237,6 +240,9 @@ impl World {
         self.repeat_probes();
         self.send_gate_overrides();
         self.advance_collusion();
+        if self.client.is_auditing {
+            self.run_auditor();
+        }
         if let Some(leader) =
             self.client.statuses.get(&LaneId::CONTROL).and_then(|status| status.leader)
         {

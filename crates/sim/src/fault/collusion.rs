@@ -1,10 +1,11 @@
-//! Two members of a committee make a false checkpoint count, until a watcher refutes it. They
-//! also attest a premise that does not exist.
+//! What members of a committee sign together: a false checkpoint, which counts until a watcher refutes
+//! it, a premise that does not exist, invented messages, and statements that convict them on purpose.
 
 use veract_packets::{Packet, Request};
 use veract_protocol::{
     Attested, BlockId, Body, CascadeId, Delivery, GenerationNumber, Hash, Height, LaneId, Message,
-    NodeId, NodeRole, NodeStatus, Premise, ProcessId, Signed, testing::build_identity,
+    MessageId, NodeId, NodeRole, NodeStatus, Premise, ProcessId, Signed, Slot, StateAnswer,
+    StateValue, testing::build_identity,
 };
 use veract_state_machine::Address;
 use veract_verifier::{ComputeStatement, Refutation};
@@ -55,6 +56,62 @@ impl World {
             let [from, to] = [*unit, scheduler].map(|node| Address::for_node(node, lane));
             self.send_packet(from, to, Packet::Deliver(attested));
         }
+    }
+
+    /// Lets `units` attest `count` messages from `source_slot` of `source` to `target`, with the next
+    /// sequence numbers of their channel.
+    pub fn invent_messages(
+        &mut self,
+        units: &[NodeId],
+        (source, source_slot): (ProcessId, Slot),
+        target: ProcessId,
+        count: u64,
+    ) {
+        let last_sequence = self.oracle.get_last_sequence(source, target.shard());
+        let build_message = |offset| {
+            Message::Delivery(Delivery {
+                source,
+                source_slot,
+                outbox_index: 0,
+                target,
+                sequence: last_sequence + offset,
+                cascade: CascadeId::from_shard(source.shard(), MessageId([0; _])),
+                body: Body::from_payload("echo invented"),
+            })
+        };
+        self.submit_as_repairs(units, (1..=count).map(build_message).collect());
+    }
+
+    /// Lets `units` submit `messages` for one lane to its leader, which forwards those without a slot.
+    pub fn submit_as_repairs(&mut self, units: &[NodeId], messages: Vec<Message>) {
+        let registry = self.oracle.registry().clone();
+        let lane = registry.get_lane(messages[0].target().shard());
+        let Some(leader) = self.find_leader(lane) else { return };
+        self.oracle.permit_forgeries(messages.iter());
+        for unit in units {
+            self.get_node_mut(*unit).lie.get_or_insert(Lie::InventMessages);
+            let leaves = messages.iter().map(|item| (item.compute_id().into(), item.clone(), None));
+            let attested =
+                Attested::sign_with_origins(&build_identity(&registry, *unit), None, leaves);
+            // No request of the unit's own machine has this id.
+            let packet =
+                Packet::Request { id: u64::MAX, request: Request::SubmitRepairs(attested).into() };
+            let [from, to] = [*unit, leader].map(|node| Address::for_node(node, lane));
+            self.send_packet(from, to, packet);
+        }
+    }
+
+    /// Lets `unit` sign a false state root of `process`, and submit the proof against itself.
+    pub fn convict_on_purpose(&mut self, unit: NodeId, process: ProcessId) {
+        self.get_node_mut(unit).lie.get_or_insert(Lie::InventMessages);
+        let log_hash = self.oracle.get_entry(process, 1).expect("the process exists").log_hash();
+        let value = StateValue::Root(Hash::ZERO);
+        let answer = StateAnswer { process, slot: 1, log_hash, parent: None, value };
+        let statement = Signed::new(&build_identity(self.oracle.registry(), unit), answer).into();
+        let Refutation { file, .. } = (self.oracle)
+            .run_verifier(|verifier| verifier.refute_statement(statement))
+            .unwrap_or_else(|error| panic!("fraud: no proof against node {unit}: {error}"));
+        self.client.queue_control_request(Request::SubmitFraudProof(file.into()));
     }
 
     /// Submits the forged checkpoint while its fault lasts, and afterwards the fraud proof.

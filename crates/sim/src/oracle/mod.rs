@@ -1,6 +1,7 @@
 //! The true history, rebuilt from certified blocks without the production admission rules.
 
 mod commits;
+mod false_messages;
 mod feed_pages;
 mod forgery;
 mod origins;
@@ -18,7 +19,7 @@ use std::{
 use veract_log_store::LaneLog;
 use veract_protocol::{
     Attested, BlockId, CountedCheckpoint, Delivery, ExecutionResult, Grant, Hash, HashedBlock,
-    HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId,
+    HashedEntry, Height, LaneCertificate, LaneId, Message, MessageId, NodeId, ProcessId, Proposal,
     ProposalLink, Record, Registry, RegistryChange, ShardId, Slot, get_term_epoch,
     limits::MAX_TIMESTAMP_SKEW,
 };
@@ -26,7 +27,7 @@ use veract_verifier::{Verifier, testing::MemorySource};
 use veract_vm::Vm;
 
 pub(crate) use self::refusals::CertifiedFacts;
-use self::{forgery::Forgery, process::ProcessHistory};
+use self::{false_messages::FalseMessages, forgery::Forgery, process::ProcessHistory};
 
 #[derive(Default)]
 struct LaneHistory {
@@ -58,6 +59,7 @@ pub struct Oracle {
     /// The attestations whose premise is not certified.
     conditional_attestations: BTreeMap<BlockId, Vec<Attested<Message>>>,
     forgery: Option<Forgery>,
+    false_messages: FalseMessages,
     /// The result batches that a test has injected in their signers' names.
     injected_results: Vec<Attested<ExecutionResult>>,
 }
@@ -89,6 +91,7 @@ impl Oracle {
             proposal_links: BTreeMap::new(),
             conditional_attestations: BTreeMap::new(),
             forgery: None,
+            false_messages: FalseMessages::default(),
             injected_results: Vec::new(),
         }
     }
@@ -225,7 +228,7 @@ impl Oracle {
                             grant == Some(&proposal.header.grant),
                             "P1: certified under a replaced grant: {entry:?}"
                         );
-                        self.add_entry(block, entry);
+                        self.add_entry(block, proposal, entry);
                     }
                 }
                 Record::Grant(grant) => {
@@ -268,9 +271,12 @@ impl Oracle {
         history.checkpoints.push(counted.clone());
     }
 
-    fn add_entry(&mut self, block: &HashedBlock, entry: &HashedEntry) {
+    fn add_entry(&mut self, block: &HashedBlock, proposal: &Proposal, entry: &HashedEntry) {
         let (message_id, process) = (entry.message_id(), entry.process());
-        assert!(self.genuine_messages.contains(&message_id), "P4: nobody sent {entry:?}");
+        let is_genuine = self.genuine_messages.contains(&message_id);
+        if !is_genuine {
+            self.false_messages.add_entry(proposal, entry);
+        }
         assert!(
             self.slots.insert(message_id, entry.slot).is_none(),
             "P4: scheduled twice: {entry:?}"
@@ -281,11 +287,16 @@ impl Oracle {
             "P2: timestamp is invalid at block time {}: {entry:?}",
             block.metadata.time
         );
-        if let Message::Delivery(Delivery { source, sequence, .. }) = entry.message {
+        if let Message::Delivery(Delivery { source, sequence, .. }) = entry.message
+            && is_genuine
+        {
             let position = (source, process.shard(), sequence);
-            let earlier_count =
-                self.unscheduled.range((source, process.shard(), 0)..position).count();
-            assert!(earlier_count == 0, "P4: out of channel order: {entry:?}");
+            let mut earlier = self.unscheduled.range((source, process.shard(), 0)..position);
+            let is_ordered = match entry.flags.is_correction() {
+                true => self.false_messages.is_displaced(&position),
+                false => earlier.all(|(other, _)| self.false_messages.is_displaced(other)),
+            };
+            assert!(is_ordered, "P4: out of channel order: {entry:?}");
             self.unscheduled.remove(&position);
         }
         let history = self

@@ -41,6 +41,7 @@ impl Oracle {
                 }
             }
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
+            Packet::Repair { messages, .. } => self.check_relayed(messages),
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),
@@ -49,6 +50,9 @@ impl Oracle {
                 self.check_message_origins(messages).and_then(|()| self.check_deliveries(messages))
             }
             Packet::Request { request, .. } => match &**request {
+                Request::SubmitRepairs(messages) => self
+                    .check_message_origins(messages)
+                    .and_then(|()| self.check_deliveries(messages)),
                 Request::SubmitCheckpoint(signed) => {
                     self.check_checkpoint(&signed.statement, version)
                 }

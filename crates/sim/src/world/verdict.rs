@@ -52,6 +52,7 @@ impl World {
     fn find_unsettled_work(&self) -> Option<String> {
         (self.client.describe_pending_work())
             .or_else(|| self.oracle.describe_unscheduled_message())
+            .or_else(|| Some(format!("{} has no proof", self.oracle.find_unpunished_forgery()?)))
             .or_else(|| Some(format!("{:?} is not revoked", self.oracle.find_unrevoked_forgery()?)))
     }
 
@@ -120,9 +121,13 @@ impl World {
             report.is_complete
                 && report.violation_count == 0
                 && report.in_flight_count == 0
+                && report.refuted_count <= self.oracle.count_false_slots()
                 && report.slot_count == self.oracle.count_slots(),
             "audit: {report:?}"
         );
+        self.oracle.check_marks();
+        self.add_count("sim_false_slots", self.oracle.count_false_slots());
+        self.add_count("sim_corrections", self.oracle.count_corrections() as u64);
         self.add_count("sim_lost_premises", self.oracle.count_uncertified_premises());
         self.add_count("sim_audited_slots", report.slot_count);
         self.add_count("sim_audited_deliveries", report.delivery_count);

@@ -2,6 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use veract_log_store::LaneLog;
 use veract_packets::{Credit, Packet, Response};
 use veract_protocol::{
     Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
@@ -18,7 +19,12 @@ use super::{
     credits::Credits,
     recovery::{get_added_module, is_recovery_due, list_recovery_changes, list_surviving_uploads},
 };
-use crate::{Context, state_machine::LaneStateMachine, step::Caller};
+use crate::{
+    Context,
+    corrections::{build_index_error, check_corrections},
+    state_machine::LaneStateMachine,
+    step::Caller,
+};
 
 /// Time that schedulers have to adopt a registry version before the lane requires it.
 const REGISTRY_NOTICE: u64 = 2 * SECOND;
@@ -175,6 +181,7 @@ impl BlockBuilder {
         let registry = state_machine.registry_log.registry().clone();
         let mut draft = Draft {
             state: &mut state_machine.state,
+            log: &state_machine.log,
             registry,
             record_limiter: &mut self.record_limiter,
             block,
@@ -229,6 +236,8 @@ impl BlockBuilder {
 /// A block under construction, whose records are applied to `state`.
 struct Draft<'a> {
     state: &'a mut LaneState,
+    /// It has the earlier blocks.
+    log: &'a LaneLog,
     /// In the control lane, the registry after the records so far.
     registry: Arc<Registry>,
     record_limiter: &'a mut RecordLimiter,
@@ -318,6 +327,11 @@ impl Draft<'_> {
         check_flags(registry, &proposal, |process| {
             self.state.get_shard(process.shard()).ok()?.get_head(process).owner
         })?;
+        let earlier = self.block.proposals().flat_map(|(_, earlier)| &earlier.entries);
+        if !check_corrections(self.log, earlier.chain(&proposal.entries), proposal.entries.iter())?
+        {
+            return Err(build_index_error());
+        }
         self.add_record(Record::Proposal(proposal))
     }
 

@@ -1,12 +1,15 @@
 //! Messages that their senders report as ignored. The leader forwards them, and replaces a scheduler
 //! that leaves one out although it stays admissible.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use veract_packets::Packet;
 use veract_protocol::{
-    Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry, SECOND, ShardId,
-    Timestamp,
+    Attestable, Attested, Hash, MILLISECOND, Message, MessageId, NodeId, Proposal, Registry,
+    SECOND, ShardId, Timestamp,
     admission::{EXPIRY_MARGIN, LaneState, check_module},
     limits::MAX_TIMESTAMP_SKEW,
     policy::ClientLimiter,
@@ -14,7 +17,7 @@ use veract_protocol::{
 use veract_state_machine::{Address, Peer};
 
 use super::escalation_queue::EscalationQueue;
-use crate::{Context, clock::Uptime, state_machine::LaneStateMachine};
+use crate::{Context, clock::Uptime, corrections::Repair, state_machine::LaneStateMachine};
 
 /// Time that a scheduler has to order an escalated message.
 const DEADLINE: u64 = 3 * SECOND;
@@ -45,6 +48,8 @@ const LARGE_MESSAGE_BYTES: usize = 16 << 10;
 struct Escalation {
     sender: Peer,
     message: Message,
+    /// Whether the leader has found that another message has taken its sequence number.
+    is_correction: bool,
     attestations: BTreeMap<NodeId, Attested<Message>>,
     created_at: Uptime,
     has_requested_attestations: bool,
@@ -121,6 +126,7 @@ impl Escalations {
         now: Uptime,
         attested: &Attested<Message>,
         message_ids: &[Hash],
+        are_corrections: bool,
     ) {
         let indexed = attested.to_item_indexes();
         for (index, message) in attested.batch.values().enumerate() {
@@ -135,8 +141,33 @@ impl Escalations {
                     |other| (*other == index).then(|| message.clone()),
                 );
                 escalation.attestations.extend(single.map(|single| (attested.signer, single)));
+                escalation.is_correction |= are_corrections;
             }
         }
+    }
+
+    /// Sends `repair` to the holders of its targets, and tracks its first message.
+    pub fn forward_repair(
+        &mut self,
+        context: &mut Context,
+        state: &LaneState,
+        now: Uptime,
+        Repair { messages, are_corrections }: Repair,
+    ) {
+        let shards = BTreeSet::from_iter(messages.batch.values().map(|item| item.target().shard()));
+        let grants = state.grants().values().map(|active| &active.grant);
+        let holders =
+            grants.filter(|grant| grant.shards.iter().any(|shard| shards.contains(shard)));
+        let holders = BTreeSet::from_iter(holders.map(|grant| grant.scheduler));
+        let mut is_first = true;
+        let select_first = |message: &Message| mem::take(&mut is_first).then(|| message.clone());
+        if let Some(first) = messages.filter_map(Message::compute_leaf, select_first) {
+            let message_ids = Message::compute_leaves(first.batch.values());
+            self.add_deliveries(now, &first, &message_ids, are_corrections);
+        }
+        context.count("storage_forwarded_repairs", messages.batch.items.len() as u64);
+        let packet = Packet::Repair { messages, are_corrections, is_escalated: false };
+        context.broadcast(Vec::from_iter(holders), packet);
     }
 
     pub fn record_attesters(&mut self, proposal: &Proposal) {
@@ -219,10 +250,10 @@ impl Escalations {
         let mut unresponsive = BTreeSet::new();
         self.escalations.retain(|message_id, escalation| {
             if now >= escalation.created_at + RETENTION
-                || !is_admissible(
+                || !escalation.is_admissible(
                     &context.registry,
                     &state_machine.state,
-                    (*message_id, &escalation.message),
+                    *message_id,
                     block_time,
                 )
             {
@@ -328,6 +359,7 @@ impl Escalations {
         Some(self.escalations.entry(message_id).or_insert_with(|| Escalation {
             sender,
             message: message.clone(),
+            is_correction: false,
             attestations: BTreeMap::new(),
             created_at: now,
             has_requested_attestations: false,
@@ -364,6 +396,20 @@ fn is_admissible(
 }
 
 impl Escalation {
+    fn is_admissible(
+        &self,
+        registry: &Registry,
+        state: &LaneState,
+        message_id: MessageId,
+        block_time: Timestamp,
+    ) -> bool {
+        match self.is_correction {
+            true => (state.get_shard(self.message.target().shard()))
+                .is_ok_and(|shard| shard.check_correction(&self.message, message_id).is_ok()),
+            false => is_admissible(registry, state, (message_id, &self.message), block_time),
+        }
+    }
+
     fn is_authorized(&self, registry: &Registry) -> bool {
         self.message.source().is_none_or(|source| {
             let committee = registry.get_committee(source.shard()).iter();
@@ -420,9 +466,13 @@ impl Escalation {
                     Packet::Submit { messages: vec![(**message).clone()], watch: false },
                 );
             }
-            self.attestations
-                .values()
-                .for_each(|attested| context.send(scheduler, Packet::Deliver(attested.clone())));
+            for messages in self.attestations.values().cloned() {
+                let packet = match self.is_correction {
+                    true => Packet::Repair { messages, are_corrections: true, is_escalated: true },
+                    false => Packet::Deliver(messages),
+                };
+                context.send(scheduler, packet);
+            }
         }
         (self.elapsed >= DEADLINE).then_some(holder)
     }

@@ -43,6 +43,7 @@ use crate::{
     input::LeaderInput,
     penalties::Penalties,
     reader::Reader,
+    shared_lane::SharedLane,
     state_machine::LaneStateMachine,
     step::{Append, Caller},
 };
@@ -299,7 +300,7 @@ impl Leader {
                 )
             }
             LeaderInput::EscalateDeliveries(attested, message_ids) => {
-                self.escalations.add_deliveries(self.clock.uptime(), &attested, &message_ids)
+                self.escalations.add_deliveries(self.clock.uptime(), &attested, &message_ids, false)
             }
             LeaderInput::UnitReport(unit, report) => self.control.handle_unit_report(
                 &context.registry,
@@ -340,19 +341,28 @@ impl Leader {
     pub fn queue_append(
         &mut self,
         context: &mut Context,
+        shared: &SharedLane,
         caller: Caller,
         append: Append,
     ) -> Result<()> {
         let unit_record = match &append {
             Append::Cursor(signed) => Some((signed.signer, get_encoded_size(signed))),
             Append::Checkpoint(signed, _) => Some((signed.signer, get_encoded_size(signed))),
-            Append::Registry(..) | Append::Policy(..) => None,
+            Append::Registry(..) | Append::Policy(..) | Append::Repairs(_) => None,
         };
         if let Some((unit, size)) = unit_record {
             let credits = &mut self.builder.credits;
             credits.charge_unit(&context.registry, context.now, (unit, self.lane), size)?;
         }
         let pending = match append {
+            Append::Repairs(repairs) => {
+                let (now, state) = (self.clock.uptime(), &shared.state_machine.read().state);
+                for repair in repairs {
+                    self.escalations.forward_repair(context, state, now, repair);
+                }
+                caller.send_response(context, Ok(Response::Done));
+                return Ok(());
+            }
             Append::Cursor(cursor) => {
                 Pending::Record(Record::Cursor(cursor), Some((caller, Response::Done.into())))
             }

@@ -85,6 +85,32 @@ fn entry_that_no_scheduler_signed_is_never_certified() {
     }
 }
 
+#[test]
+fn correction_of_a_scheduled_message_is_never_certified() {
+    for (replication_factor, is_repeated) in
+        [(None, false), (None, true), (Some(3), false), (Some(3), true)]
+    {
+        let (mut network, proposal) = build_network(replication_factor);
+        let process = proposal.entries[0].process();
+        network.append_proposal(proposal);
+        let build_delivery = |payload: &str| {
+            Message::Delivery(Delivery {
+                source: process,
+                source_slot: 1,
+                outbox_index: 0,
+                target: process,
+                sequence: 1,
+                cascade: CascadeId([0; 16]),
+                body: Body::from_payload(payload.as_bytes().to_vec()),
+            })
+        };
+        network.append_messages(vec![build_delivery("first")]);
+        let honest = network.clone();
+        network.append_correction(build_delivery(if is_repeated { "first" } else { "second" }));
+        assert_eq!(is_last_block_certified(&honest, &network, LANE), !is_repeated);
+    }
+}
+
 /// The admission rules accept every case, so only the check of the chain can refuse one.
 #[test]
 fn altered_proposal_before_a_validly_signed_one_is_never_certified() {

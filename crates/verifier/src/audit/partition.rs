@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, hash_map};
 use foldhash::HashMap;
 use veract_protocol::{
     Attestable, Body, CountedCheckpoint, Hash, HashedBlock, HashedEntry, Message, MessageId,
-    ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
+    NodeId, ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
     policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
@@ -15,7 +15,7 @@ use super::{
     backlog::{Queue, Traffic, estimate_slot_bytes, is_late},
 };
 use crate::{
-    Error, FalseCheckpoint, Level, Result, Verifier, execution::create_empty_state,
+    Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, execution::create_empty_state,
     process::CheckpointRoots,
 };
 
@@ -196,7 +196,7 @@ impl<'a> Partition<'a> {
                 .is_some_and(|(set, _)| set == *timer || set.source_slot > timer.source_slot)
         {
             let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
-            self.report.add_violation(Violation::at_slot(Promise::P4, source, source_slot, cause));
+            report_false_message(self.verifier, entry, cause, &mut self.report)?;
         }
         let policy = self.registry.policy();
         if let (Message::Timer(timer), Some((_, set_time))) = (&entry.message, audited.last_timer)
@@ -264,11 +264,19 @@ impl<'a> Partition<'a> {
         }
     }
 
-    /// An id occurs at most once on each side: it covers the channel sequence number, which replay
-    /// allocates once and admission accepts once. So a second occurrence is the other side.
+    /// Replay yields an id once, since it covers the channel sequence number. A correction that repeats
+    /// a message stays unmatched, and so is reported.
     fn match_message(&mut self, message_id: MessageId, unmatched: Unmatched) {
         match self.unmatched.entry(message_id) {
             hash_map::Entry::Vacant(vacant) => _ = vacant.insert(unmatched),
+            hash_map::Entry::Occupied(occupied)
+                if let (Side::Scheduled { .. }, Side::Scheduled { slot }) =
+                    (occupied.get().side, unmatched.side) =>
+            {
+                let cause = format!("message {message_id} is repeated");
+                let violation = Violation::at_slot(Promise::P2, unmatched.target, slot, cause);
+                self.report.add_violation(violation);
+            }
             hash_map::Entry::Occupied(occupied) => {
                 let other = occupied.remove();
                 self.restricted_bodies.remove(&message_id);
@@ -329,6 +337,34 @@ impl<'a> Partition<'a> {
         }
         Ok(())
     }
+}
+
+/// Adds the false delivery or timer of `entry` to `report`, as a violation unless the convictions cover it.
+pub(super) fn report_false_message(
+    verifier: &Verifier,
+    entry: &HashedEntry,
+    cause: String,
+    report: &mut AuditReport,
+) -> Result<()> {
+    let registry = verifier.get_registry();
+    let are_convicted = |units: &[NodeId]| units.iter().all(|unit| registry.is_convicted(*unit));
+    // After a revocation the attesters may be honest, or further colluders.
+    let has_new_culprit = |disputed: RefutedMessage| {
+        !are_convicted(&disputed.attesters)
+            && (verifier.refute_message(disputed.message_id))
+                .is_ok_and(|refutation| !are_convicted(&refutation.verdict.culprits))
+    };
+    let disputed = verifier.list_disputed(entry.process(), std::slice::from_ref(entry))?.pop();
+    match disputed.is_none_or(has_new_culprit) {
+        true => report.add_violation(Violation::at_slot(
+            Promise::P4,
+            entry.process(),
+            entry.slot,
+            cause,
+        )),
+        false => report.refuted_count += 1,
+    }
+    Ok(())
 }
 
 /// Applies `entry`, or counts its process in `report` if it needs a module that cannot be compiled.

@@ -69,6 +69,8 @@ pub struct AuditReport {
     pub in_flight_count: u64,
     /// Outbox messages and due timers without a slot that a rule or their owner's backlog may still hold.
     pub held_count: u64,
+    /// False deliveries and timers whose culprits are convicted. They are no violations.
+    pub refuted_count: u64,
     /// Unrevoked checkpoints that were compared with replay.
     pub checkpoint_count: u64,
     /// Answers of committee members that were compared with replay.
@@ -91,6 +93,7 @@ impl AuditReport {
         self.delivery_count += other.delivery_count;
         self.in_flight_count += other.in_flight_count;
         self.held_count += other.held_count;
+        self.refuted_count += other.refuted_count;
         self.checkpoint_count += other.checkpoint_count;
         self.answer_count += other.answer_count;
         self.violation_count += other.violation_count;

@@ -10,7 +10,7 @@ use veract_protocol::{Action, Body, MessageId, ProcessId, Slot, Timestamp, polic
 use super::{
     AuditOptions, Promise, Violation,
     backlog::{Backlogs, Wait},
-    partition::{AuditedProcess, Partition, Side, Unmatched},
+    partition::{AuditedProcess, Partition, Side, Unmatched, report_false_message},
     policy_history::PolicyHistory,
 };
 use crate::{LogDetail::Entries, Result, execution::create_empty_state};
@@ -193,7 +193,7 @@ impl Partition<'_> {
                     let cause = format!(
                         "false delivery: replay of process {source} slot {source_slot} does not send message {message_id}"
                     );
-                    self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
+                    self.report_unmatched_slot((target, slot), cause)?;
                 }
                 Side::Sent if !has_expired && (is_held || is_overdue) => {
                     self.report.held_count += 1
@@ -218,6 +218,33 @@ impl Partition<'_> {
             }
         }
         Ok(bodies)
+    }
+
+    /// Reports the delivery in `slot` of `target`, which no replayed outbox has matched.
+    fn report_unmatched_slot(
+        &mut self,
+        (target, slot): (ProcessId, Slot),
+        cause: String,
+    ) -> Result<()> {
+        if !self.registry.has_disputes() {
+            self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
+            return Ok(());
+        }
+        let entry = self.verifier.read_entry(target, slot)?;
+        // No conviction excuses the second slot of a true message.
+        if entry.flags.is_correction() {
+            let corrections = BTreeSet::from([entry.message_id()]);
+            match self.verifier.check_corrections(target, 1..slot + 1, &corrections) {
+                Err(crate::Error::Invalid(error)) => {
+                    let violation =
+                        Violation::at_slot(Promise::P2, target, slot, error.to_string());
+                    self.report.add_violation(violation);
+                    return Ok(());
+                }
+                result => result?,
+            }
+        }
+        report_false_message(self.verifier, &entry, cause, &mut self.report)
     }
 
     /// Whether the policy may be holding the outbox and the timer of `process`.

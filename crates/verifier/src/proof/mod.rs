@@ -24,8 +24,8 @@ pub use self::{
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
     publication::{
-        abridge_proof, restore_proof, verify_fraud_proof, verify_published_proof,
-        verify_unpublished_proof,
+        abridge_proof, find_accused_slot, restore_proof, verify_fraud_proof,
+        verify_published_proof, verify_unpublished_proof,
     },
     segment::Segment,
     start::{BundleStart, TrustedState},

@@ -5,13 +5,13 @@
 //! supplies the registry's records from version 1 on, and needs no verification.
 
 use veract_protocol::{
-    self as protocol, Bytes, Conviction, Genesis, Hash, NetworkId, Record, Registry,
-    RegistryRecord, RegistryUpdate, ensure, hash_object,
+    self as protocol, Bytes, Conviction, Genesis, Hash, NetworkId, ProcessId, Record, Registry,
+    RegistryRecord, RegistryUpdate, Slot, ensure, hash_object,
     limits::{MAX_BATCH_ITEMS, MAX_BLOB_BYTES, check_limit},
 };
 use veract_vm::Vm;
 
-use super::{Context, MAX_EXPANDED_BYTES, Proof, ProofFile};
+use super::{Context, FraudProof, MAX_EXPANDED_BYTES, Proof, ProofFile};
 
 /// The last records stay in an abridged file, for a replica that has not committed them yet.
 const KEPT_RECORD_COUNT: usize = MAX_BATCH_ITEMS;
@@ -127,6 +127,20 @@ pub fn verify_unpublished_proof(
         .map_err(|error| file.explain_refusal(registry, error))?;
     file.check_revocation(registry, &conviction, MAX_EXPANDED_BYTES)?;
     Ok(conviction)
+}
+
+/// Returns the process and slot of the compute statement that the fraud proof file `bytes` accuses.
+/// It verifies nothing.
+pub fn find_accused_slot(bytes: &[u8], network_id: NetworkId) -> Option<(ProcessId, Slot)> {
+    let Proof::Fraud(proof) = ProofFile::decode(bytes, network_id).ok()?.proof else { return None };
+    let (FraudProof::FalseLogHash { statement, .. }
+    | FraudProof::FalseExecution { statement, .. }
+    | FraudProof::FalseOrigin { statement, .. }
+    | FraudProof::FalseSlot { statement, .. }) = *proof
+    else {
+        return None;
+    };
+    statement.get_subject().ok().map(|subject| (subject.process, subject.slot))
 }
 
 /// Returns the blob that publishes the fraud proof file `bytes`. It is the file itself if that fits.

@@ -6,6 +6,7 @@ mod bundle;
 mod cascade;
 mod cascade_bundle;
 mod compute_fraud;
+mod corrections;
 mod cuts;
 mod dispute;
 mod false_slots;

@@ -105,6 +105,10 @@ impl Network {
     pub fn schedule_message(&mut self, message: Message) -> HashedEntry {
         self.chain.time += MILLISECOND;
         let entry = self.chain.append_messages(vec![message]).entries().next().unwrap().clone();
+        self.execute_entry(entry)
+    }
+
+    pub fn execute_entry(&mut self, entry: HashedEntry) -> HashedEntry {
         let empty_state = Process::new(
             self.registry().network_id(),
             self.registry().parameters().shard_count,

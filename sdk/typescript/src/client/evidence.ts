@@ -36,6 +36,22 @@ export async function readEntries(
   return entries;
 }
 
+/** Yields the pages from `from` to `to`, which the log has reached. */
+export async function* readLogPages(
+  client: Client,
+  process: Hex,
+  from: bigint,
+  to: bigint,
+): AsyncGenerator<HashedEntry[], void> {
+  while (from <= to) {
+    const { entries } = await client.readLog(process, { from, to });
+    if (entries.length === 0)
+      throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
+    from += BigInt(entries.length);
+    yield entries;
+  }
+}
+
 /** Returns the entry in the source slot of a delivery, which claims to have sent it. */
 async function readSourceEntry(client: Client, source: Hex, slot: bigint): Promise<HashedEntry> {
   try {

@@ -3,7 +3,7 @@
 import { ensure, ensureEqual, UnavailableError, VerificationError } from "../errors.js";
 import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
-import { type HashedEntry, hashTimer, type Timer } from "../protocol/message.js";
+import { type HashedEntry, hashTimer, isCorrection, type Timer } from "../protocol/message.js";
 import { RESTORE_REMEDY } from "../protocol/registry.js";
 import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
@@ -20,7 +20,7 @@ import { Process } from "../vm/process.js";
 import type { AttestedResult, Cascade } from "./cascade.js";
 import type { Client } from "./client.js";
 import { isProcessPaused } from "./control.js";
-import { listAncestors } from "./evidence.js";
+import { listAncestors, readLogPages } from "./evidence.js";
 
 /** Each costs one request while any process is paused. */
 const MAX_EXAMINED_SENDER_COUNT = 20;
@@ -42,14 +42,32 @@ export interface VerifiedCascade extends ReplayedCascade {
 }
 
 /** Refuses a repeated or reordered delivery. `lastSequences` is keyed by source. */
-function checkDeliveryOrder(lastSequences: Map<Hex, bigint>, { message, slot }: HashedEntry): void {
-  if (message.kind !== "delivery") return;
+function checkDeliveryOrder(lastSequences: Map<Hex, bigint>, entry: HashedEntry): void {
+  const { message, slot } = entry;
+  if (message.kind !== "delivery" || isCorrection(entry)) return;
   const { source, sequence } = message;
   ensure(
     sequence > (lastSequences.get(source) ?? 0n),
     () => `delivery ${sequence} from ${source} at slot ${slot} is repeated or out of order`,
   );
   lastSequences.set(source, sequence);
+}
+
+/** Refuses a log up to `to` in which a message of `correctionIds` has two slots. */
+async function checkCorrections(
+  client: Client,
+  process: Hex,
+  to: bigint,
+  correctionIds: Set<Hex>,
+): Promise<void> {
+  if (correctionIds.size === 0) return;
+  const seenIds = new Set<Hex>();
+  for await (const entries of readLogPages(client, process, 1n, to)) {
+    for (const { messageId, slot } of entries) {
+      ensure(!seenIds.has(messageId), () => `slot ${slot} repeats message ${messageId}`);
+      if (correctionIds.has(messageId)) seenIds.add(messageId);
+    }
+  }
 }
 
 async function replayFromStart(
@@ -67,6 +85,7 @@ async function replayFromStart(
     id,
   );
   const lastSequences = new Map<Hex, bigint>();
+  const correctionIds = new Set<Hex>();
   const onProgress = () =>
     options.onProgress?.({
       phase: "replay",
@@ -77,10 +96,12 @@ async function replayFromStart(
     const from = process.position.slot + 1n;
     const { entries } = await client.readLog(id, { from, to: slot, provenance: true });
     for (const entry of entries) checkDeliveryOrder(lastSequences, entry);
+    for (const { messageId } of entries.filter(isCorrection)) correctionIds.add(messageId);
     const result = await replayEntries(process, entries, { ...options, onProgress });
     if (!result)
       throw new UnavailableError(`the gateway returned no entry for slot ${from} of ${id}`);
-    if (result.slot === slot)
+    if (result.slot === slot) {
+      await checkCorrections(client, id, slot, correctionIds);
       return {
         level: "full",
         process: id,
@@ -92,6 +113,7 @@ async function replayFromStart(
         trustedState: null,
         ...process.getCodeHistory(),
       };
+    }
   }
 }
 

@@ -30,6 +30,7 @@ import {
   type HashedEntry,
   hashEntry,
   hashLogStart,
+  isCorrection,
 } from "./message.js";
 import type { CheckContext } from "./signatures.js";
 import { checkAttestation, defineAttested } from "./statements.js";
@@ -157,6 +158,10 @@ function checkAuthorization(
       "module-missing flag",
       isModuleMissing,
       module !== undefined && !registry.hasModule(module, version),
+    );
+    ensure(
+      !isCorrection(entry) || message.kind === "delivery",
+      () => `the correction at slot ${slot} is no delivery`,
     );
     if (message.kind === "client") {
       ensure(!isModuleMissing, () => `the client message at slot ${slot} names a missing module`);

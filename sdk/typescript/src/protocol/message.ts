@@ -64,7 +64,7 @@ const creatorCodec = defineUnion({
   delivery: defineStruct(originFields),
 });
 /**
- * The bits of an entry's `flags`. With `version6`, bits 8 to 15 are marks, of which none is defined,
+ * The bits of an entry's `flags`. With `version6`, bits 8 to 15 are marks, of which only `correction` is defined,
  * and the bits from 16 on are the shard count.
  */
 export const EntryFlag = {
@@ -75,6 +75,7 @@ export const EntryFlag = {
   arrivalOrder: 16,
   version5: 32,
   version6: 64,
+  correction: 256,
 } as const;
 /** The flags from `scaledLimits` to `version5`. `version6` implies them, and excludes their bits. */
 const LEGACY_BITS = 0b11_1100;
@@ -83,6 +84,11 @@ const CURRENT_BITS = EntryFlag.moduleMissing | EntryFlag.paused | EntryFlag.vers
 /** Whether `flags` have or imply `flag`. */
 export function hasFlag(flags: number, flag: number): boolean {
   return ((flags & EntryFlag.version6 ? flags | LEGACY_BITS : flags) & flag) !== 0;
+}
+
+/** Whether the entry holds a true delivery whose sequence number a false one has taken. */
+export function isCorrection({ flags }: { flags: number }): boolean {
+  return (flags & EntryFlag.correction) !== 0;
 }
 
 /** Returns the version of the VM's rules, from 3 to 6. Those of version 3 also serve the earlier ones. */
@@ -103,10 +109,10 @@ export const entryFlagsCodec: Codec<number> = {
     if (flags < EntryFlag.version6) return flags;
     const marks = u8.read(reader);
     ensure(
-      (flags & ~CURRENT_BITS) === 0 && marks === 0,
+      (flags & ~CURRENT_BITS) === 0 && marks <= 1,
       () => `an entry has the unknown flags ${flags} or marks ${marks}`,
     );
-    return flags + u16.read(reader) * 2 ** 16;
+    return flags + marks * 2 ** 8 + u16.read(reader) * 2 ** 16;
   },
   write: (writer, flags) => (flags & EntryFlag.version6 ? u32 : u8).write(writer, flags),
 };

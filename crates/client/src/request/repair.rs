@@ -1,0 +1,129 @@
+//! Asks committees to deliver what colluding units have displaced or withheld.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, stream};
+use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
+use veract_protocol::{Error, ProcessId, Slot, limits::MAX_BATCH_ITEMS};
+
+use super::Requester;
+use crate::timing::Backoff;
+use crate::{ClientError, Result};
+
+/// The requests in flight, each of which goes to a whole committee.
+const MAX_CONCURRENT_REQUESTS: usize = 32;
+/// A member that is down must not delay the requests behind it for longer.
+const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+
+type SourceSlot = (ProcessId, Slot);
+
+/// Divides the ascending `slots` into requests, each for a few processes of one shard.
+fn split_requests(slots: BTreeSet<SourceSlot>) -> Vec<Vec<SourceSlot>> {
+    let (mut requests, mut process_count) = (Vec::<Vec<SourceSlot>>::new(), 0);
+    for (process, slot) in slots {
+        let previous = requests.last().and_then(|request| request.last()).map(|last| last.0);
+        process_count += usize::from(previous != Some(process));
+        match requests.last_mut() {
+            Some(request)
+                if request[0].0.shard() == process.shard()
+                    && request.len() < MAX_BATCH_ITEMS
+                    && process_count <= MAX_REPAIRED_PROCESSES =>
+            {
+                request.push((process, slot))
+            }
+            _ => {
+                requests.push(vec![(process, slot)]);
+                process_count = 1;
+            }
+        }
+    }
+    requests
+}
+
+impl Requester {
+    /// Asks the committees once to attest what `slots` have sent and the log lacks, and the pending timer
+    /// after a process's last slot. No message can get a second slot by that. Returns the slots that no
+    /// threshold of a committee has reported as complete, which include those that this call has repaired.
+    pub async fn request_repair(&self, slots: &[SourceSlot]) -> Result<Vec<SourceSlot>> {
+        let registry = self.refresh_registry().await?;
+        slots.iter().try_for_each(|(process, _)| self.get_process_lane(*process).map(drop))?;
+        let ask_committee = |mut slots: Vec<SourceSlot>| {
+            let registry = registry.clone();
+            async move {
+                let shard = slots[0].0.shard();
+                let ask_member = |member| {
+                    let request = Request::RepairOutboxes(slots.clone());
+                    let (requester, lane) = (self.clone(), registry.get_lane(shard));
+                    // The request continues once the threshold has answered.
+                    tokio::spawn(async move { requester.request_node(member, lane, request).await })
+                };
+                let members = registry.get_committee(shard).iter().copied();
+                let pending = stream::FuturesUnordered::from_iter(members.map(ask_member));
+                let answers = pending.take_until(tokio::time::sleep(MEMBER_TIMEOUT));
+                let answers = answers.filter_map(|response| {
+                    std::future::ready(match response {
+                        Ok(Ok(Response::UnrepairedSlots(slots))) => {
+                            Some(BTreeSet::from_iter(slots))
+                        }
+                        _ => None,
+                    })
+                });
+                let answers: Vec<_> = answers.take(registry.threshold()).collect().await;
+                if answers.len() == registry.threshold() {
+                    slots.retain(|slot| answers.iter().any(|answer| answer.contains(slot)));
+                }
+                slots
+            }
+        };
+        let requests = stream::iter(split_requests(slots.iter().copied().collect()));
+        Ok(requests.map(ask_committee).buffered(MAX_CONCURRENT_REQUESTS).concat().await)
+    }
+
+    /// Repairs `process` from `first_slot` to its last slot, which it returns. It fails once no slot has
+    /// become complete within the client's timeout.
+    pub async fn repair_process(&self, process: ProcessId, first_slot: Slot) -> Result<Slot> {
+        let last_slot = self.pin_slot(process, None).await?;
+        if first_slot > last_slot {
+            return Err(ClientError::Rejected(Error::SlotBeyondHead {
+                slot: first_slot,
+                last_slot,
+            }));
+        }
+        let mut unrequested = (first_slot..=last_slot).map(|slot| (process, slot));
+        let (mut slots, mut progressed_at) = (Vec::new(), Instant::now());
+        loop {
+            slots.extend(unrequested.by_ref().take(MAX_BATCH_ITEMS - slots.len()));
+            let Some(&(_, first_slot)) = slots.first() else { return Ok(last_slot) };
+            if progressed_at.elapsed() >= self.timeout() {
+                let cause =
+                    format!("the repair of process {process} has not passed slot {first_slot}");
+                return Err(ClientError::Timeout { timeout: self.timeout(), cause });
+            }
+            let remaining = self.request_repair(&slots).await?;
+            match remaining.len() < slots.len() {
+                true => progressed_at = Instant::now(),
+                false => {
+                    tokio::time::sleep(Backoff::Recovery.get_delay(progressed_at.elapsed())).await
+                }
+            }
+            slots = remaining;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::{Hash, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn requests_have_one_shard_and_respect_both_limits() {
+        let build_id = |shard, index: u8| ProcessId::new(ShardId(shard), Hash([index; 32]));
+        let many_processes = (0..17).map(|index| (build_id(0, index), 1));
+        let many_slots = (1..=5_000).map(|slot| (build_id(1, 0), slot));
+        let requests = split_requests(many_processes.chain(many_slots).collect());
+        assert_eq!(Vec::from_iter(requests.iter().map(Vec::len)), [16, 1, 4_096, 904]);
+    }
+}

@@ -1,0 +1,197 @@
+//! Attests again the messages that colluding units have displaced or withheld.
+//!
+//! Anyone may name the slots, and an auditor does until the log has their messages. The unit trusts
+//! nothing in the request and remembers nothing of it: it replays the slots, and attests only what they
+//! have sent. The leader of the target's lane decides which of those messages are corrections.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use futures::future::join_all;
+use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
+use veract_protocol::{
+    Attested, Delivery, Error, LaneId, Message, MessageId, Parent, ProcessId, Result, Slot, ensure,
+    limits::MAX_BATCH_ITEMS,
+};
+use veract_state_machine::TaskKind;
+
+use crate::{
+    delivery::{Leaf, SpawnOrder, split_batches},
+    execution::Executor,
+    replay::{Replay, ReplayProgress, Snapshot},
+    replay_permit::ReplayPermit,
+    storage::{self, REQUEST_TIMEOUT, unpack_response},
+    tasks::Io,
+};
+
+/// One request replays at most this many slots of a process after the first that it names.
+const MAX_SLOT_SPAN: u64 = 16_384;
+
+type SlotSet = BTreeSet<(ProcessId, Slot)>;
+
+pub struct RepairPlan {
+    requested: SlotSet,
+    pub replays: Vec<Replay>,
+}
+
+/// The replayed messages of one process.
+struct ReplayedOutbox {
+    deliveries: Vec<(MessageId, Delivery)>,
+    origin: Option<Parent>,
+}
+
+impl RepairPlan {
+    /// Leaves out the slots that `executor` has not finished. It delivers their messages itself, under
+    /// the policy and after their spawns. `plan_replay` takes a process, a base slot and a last slot.
+    pub fn new(
+        requested: &SlotSet,
+        executor: &Executor,
+        plan_replay: impl Fn(ProcessId, Slot, Slot) -> Replay,
+    ) -> Self {
+        let mut selected = BTreeMap::<_, BTreeSet<Slot>>::new();
+        for &(process, slot) in requested {
+            if executor.is_slot_pending(process, slot)
+                || executor.outbox.has_unconfirmed_spawn(process, slot)
+            {
+                continue;
+            }
+            let slots = selected.entry(process).or_default();
+            if slots.first().is_none_or(|first| slot - first <= MAX_SLOT_SPAN) {
+                slots.insert(slot);
+            }
+        }
+        let build_replay = |(process, slots): (ProcessId, BTreeSet<Slot>)| {
+            let mut replay = plan_replay(process, slots.first()? - 1, *slots.last()?);
+            (replay.collector.slots, replay.collector.collects_outboxes) = (slots, true);
+            Some(replay)
+        };
+        let replays = selected.into_iter().take(MAX_REPAIRED_PROCESSES).filter_map(build_replay);
+        Self { requested: requested.clone(), replays: replays.collect() }
+    }
+
+    /// Returns the response, and adds to `progress` where each replay that it starts has ended.
+    pub async fn execute(self, io: &Io, progress: &mut Vec<ReplayProgress>) -> Result<Response> {
+        let Self { requested: mut unrepaired, replays } = self;
+        check_membership(io, &unrepaired)?;
+        let (mut outboxes, mut leaves) = (Vec::new(), Vec::new());
+        for mut replay in replays {
+            let last_slot = *replay.collector.slots.last().expect("a planned replay has a slot");
+            let mut permit = ReplayPermit::new(None);
+            // The slots that a failed replay does not reach stay unrepaired.
+            _ = replay.advance_with_permit(io, last_slot, last_slot, &mut permit).await;
+            progress.push(replay.get_progress());
+            let Replay { snapshot, collector, .. } = replay;
+            let (process, owner) = (snapshot.state.id(), snapshot.state.owner());
+            let registry = io.registry();
+            if !registry.policy().is_paused(process, owner) {
+                let mut deliveries = collector.deliveries;
+                let held = deliveries.iter().find(|(_, sent)| {
+                    owner.is_some_and(|owner| registry.policy().is_output_held(&owner, &sent.body))
+                });
+                let last_slot =
+                    held.map_or(collector.last_outbox_slot, |(_, sent)| sent.source_slot - 1);
+                deliveries.retain(|(_, sent)| sent.source_slot <= last_slot);
+                unrepaired.retain(|&(other, slot)| {
+                    other != process || slot > last_slot || !collector.slots.contains(&slot)
+                });
+                outboxes.push(ReplayedOutbox { deliveries, origin: snapshot.parent });
+                leaves.extend(find_current_timer(io, &snapshot).await?);
+            }
+            // The read holds each state until it ends.
+            if permit.has_memory() {
+                break;
+            }
+        }
+        let scheduled = find_scheduled(io, &outboxes).await;
+        for ReplayedOutbox { mut deliveries, origin } in outboxes {
+            deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));
+            unrepaired.extend(deliveries.iter().map(|(_, sent)| (sent.source, sent.source_slot)));
+            deliveries.truncate(count_independent(&deliveries));
+            let build_leaf =
+                |(id, sent): (MessageId, _)| (id.into(), Message::Delivery(sent), origin);
+            leaves.extend(deliveries.into_iter().map(build_leaf));
+        }
+        let lanes = group_by_lane(io, leaves, |(_, message, _)| message.target());
+        join_all(lanes.into_iter().map(|(lane, leaves)| submit_repairs(io, lane, leaves))).await;
+        Ok(Response::UnrepairedSlots(unrepaired.into_iter().collect()))
+    }
+}
+
+/// Returns the timer of `snapshot`, if the log has no later slot that could have replaced it.
+async fn find_current_timer(io: &Io, snapshot: &Snapshot) -> Result<Option<Leaf>> {
+    let Some(timer) = snapshot.state.timer() else { return Ok(None) };
+    let request = Request::GetHeads(vec![timer.process]);
+    let response = storage::request_from_replicas(io, io.lane, request).await?;
+    let heads = unpack_response!(response, Response::Heads(heads) => heads)?;
+    let is_current = heads.first().is_some_and(|head| head.slot == snapshot.slot());
+    let message = Message::Timer(timer);
+    Ok(is_current.then(|| (message.compute_id().into(), message, snapshot.parent)))
+}
+
+fn group_by_lane<T>(
+    io: &Io,
+    items: impl IntoIterator<Item = T>,
+    get_target: impl Fn(&T) -> ProcessId,
+) -> BTreeMap<LaneId, Vec<T>> {
+    let (registry, mut lanes) = (io.registry(), BTreeMap::<_, Vec<_>>::new());
+    for item in items {
+        lanes.entry(registry.get_lane(get_target(&item).shard())).or_default().push(item);
+    }
+    lanes
+}
+
+/// Returns the ids of the messages of `outboxes` that storage shows with a slot. A lane that does not
+/// answer shows none, and does not delay the messages into the others.
+async fn find_scheduled(io: &Io, outboxes: &[ReplayedOutbox]) -> BTreeSet<MessageId> {
+    let deliveries = outboxes.iter().flat_map(|outbox| &outbox.deliveries);
+    let lanes = group_by_lane(io, deliveries.map(|(id, sent)| (sent.target, *id)), |key| key.0);
+    let mut lookups = Vec::new();
+    for (lane, keys) in &lanes {
+        lookups.extend(keys.chunks(MAX_BATCH_ITEMS).map(|keys| look_up_messages(io, *lane, keys)));
+    }
+    join_all(lookups).await.into_iter().flatten().flatten().collect()
+}
+
+async fn look_up_messages(
+    io: &Io,
+    lane: LaneId,
+    keys: &[(ProcessId, MessageId)],
+) -> Result<Vec<MessageId>> {
+    let (replica, request) =
+        (storage::select_replica(io, lane)?, Request::FindSlots(keys.to_vec()));
+    let response = storage::request_from_node(io, lane, replica, request, REQUEST_TIMEOUT).await?;
+    let slots = unpack_response!(response, Response::Slots(slots) => slots)?;
+    Ok(keys.iter().zip(slots).filter_map(|((_, id), slot)| slot.map(|_| *id)).collect())
+}
+
+/// Returns how many of one source's missing `deliveries` precede the first that may carry the id of a
+/// child whose spawn is missing too.
+fn count_independent(deliveries: &[(MessageId, Delivery)]) -> usize {
+    Vec::from_iter(1..=deliveries.len()).partition_point(|count| {
+        SpawnOrder::default().is_outbox_independent(deliveries[..*count].iter().map(|item| &item.1))
+    })
+}
+
+async fn submit_repairs(io: &Io, lane: LaneId, leaves: Vec<Leaf>) -> Result<()> {
+    let leader =
+        storage::find_lane_leader(io, lane).await?.ok_or(Error::NotLeader { leader: None })?;
+    for batch in split_batches(leaves, |(_, message, _)| message.estimate_size()) {
+        io.count("compute_repaired_messages", batch.len() as u64);
+        let sign_batch = |io: &Io| Attested::sign_with_origins(&io.identity, None, batch);
+        let request = Request::SubmitRepairs(io.run_on_worker(TaskKind::Read, sign_batch).await);
+        storage::request_from_node(io, lane, leader, request, REQUEST_TIMEOUT).await?;
+    }
+    Ok(())
+}
+
+/// Refuses a request about a process of whose committee this unit is no member.
+fn check_membership(io: &Io, slots: &SlotSet) -> Result<()> {
+    let registry = io.registry();
+    slots.iter().try_for_each(|(process, _)| {
+        ensure!(
+            registry.get_committee(process.shard()).contains(&io.identity.node_id),
+            Unavailable,
+            "this unit is not in the committee of process {process}"
+        );
+        Ok(())
+    })
+}

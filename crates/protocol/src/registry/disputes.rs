@@ -1,0 +1,49 @@
+//! Which scheduled messages the convictions have left without a credible attestation.
+//!
+//! A **disputed** message need not be false: a unit can convict itself after attesting true ones.
+//! Only the replay of its source **refutes** it.
+
+use super::{NodeStatus, Registry};
+use crate::{Message, NodeId, ProcessId, Slot};
+
+impl Registry {
+    /// Whether any message may be disputed.
+    pub fn has_disputes(&self) -> bool {
+        let convictions = || self.convictions.iter().map(|(_, conviction)| conviction);
+        convictions().any(|conviction| conviction.revoked_checkpoint.is_some())
+            || self.has_convicted_threshold(self.nodes.iter().map(|node| node.id))
+    }
+
+    /// Whether `message` is disputed, if `attesters` have attested it.
+    pub fn is_disputed(&self, message: &Message, attesters: &[NodeId]) -> bool {
+        let (source, slot) = match message {
+            Message::Client(_) => return false,
+            Message::Delivery(delivery) => (delivery.source, delivery.source_slot),
+            // A false state can have a timer of any slot.
+            Message::Timer(timer) => (timer.process, Slot::MAX),
+        };
+        self.follows_revocation(source, slot)
+            || self.has_convicted_threshold(attesters.iter().copied())
+    }
+
+    /// Whether `message` is disputed for any attesters that could have authorized it.
+    pub fn may_be_disputed(&self, message: &Message) -> bool {
+        let Some(source) = message.source() else { return false };
+        let mut committees = self.get_committees(source.shard()).iter();
+        committees.any(|committee| self.is_disputed(message, &committee.members))
+    }
+
+    /// Honest units that restore a false checkpoint attest what follows from it.
+    fn follows_revocation(&self, process: ProcessId, slot: Slot) -> bool {
+        let mut revocations = self.convictions.iter().filter_map(|item| item.1.revoked_checkpoint);
+        revocations.any(|revoked| revoked.0 == process && revoked.1 < slot)
+    }
+
+    fn has_convicted_threshold(&self, units: impl Iterator<Item = NodeId>) -> bool {
+        units.filter(|unit| self.is_convicted(*unit)).count() >= self.threshold()
+    }
+
+    pub fn is_convicted(&self, node: NodeId) -> bool {
+        self.get_node(node).is_ok_and(|node| node.status == NodeStatus::Convicted)
+    }
+}

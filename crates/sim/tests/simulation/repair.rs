@@ -1,0 +1,215 @@
+//! Colluders forge, invent and withhold messages. The oracle requires that each true message gets one
+//! slot, and that exactly the false ones are marked.
+
+use veract_examples::STRESS;
+use veract_protocol::{MILLISECOND, Message, NodeId, NodeRole, ProcessId, SECOND};
+use veract_sim::{Fault, Layout, Lie, run_repair_scenario};
+
+use crate::support::Simulation;
+
+const REPAIR_TIMEOUT: u64 = 10 * SECOND;
+
+/// Returns a simulation, the committee of its process, and a target in another lane.
+fn start_simulation(seed: u64) -> (Simulation, Vec<NodeId>, ProcessId) {
+    let simulation =
+        Simulation::with_layout(seed, Layout { compute_count: 7, ..Layout::default() });
+    let (committee, target) = (simulation.get_committee(), simulation.find_remote_process());
+    (simulation, committee, target)
+}
+
+fn set_lies(simulation: &mut Simulation, units: &[NodeId], lie: Lie) {
+    units.iter().for_each(|unit| simulation.world.set_lie(*unit, lie));
+}
+
+/// Runs `command`, and leaves time for the cursors that cover it.
+fn run_command(simulation: &mut Simulation, command: &str) {
+    simulation.assign_command(command, 5 * SECOND);
+    simulation.world.run_for(3 * SECOND);
+}
+
+fn wait_for_convictions(simulation: &mut Simulation, units: &[NodeId]) {
+    simulation.world.wait_until("the convictions", REPAIR_TIMEOUT, |world| {
+        units.iter().all(|unit| world.oracle.registry().is_convicted(*unit))
+    });
+}
+
+fn wait_for_repair(simulation: &mut Simulation) {
+    simulation.world.client.is_auditing = true;
+    simulation.world.wait_until("the repair", REPAIR_TIMEOUT, |world| {
+        world.oracle.count_unscheduled_deliveries() == 0
+    });
+}
+
+fn get_last_message(simulation: &Simulation, process: ProcessId) -> Message {
+    let oracle = &simulation.world.oracle;
+    oracle.get_entry(process, oracle.get_last_slot(process)).unwrap().message.clone()
+}
+
+#[test]
+fn altered_messages_are_corrected_once_and_marked() {
+    for colluder_count in [2, 3] {
+        let (mut simulation, committee, target) = start_simulation(1);
+        run_command(&mut simulation, &format!("fanout 2 {target} echo"));
+        set_lies(&mut simulation, &committee[..colluder_count], Lie::AlterMessages);
+        run_command(&mut simulation, &format!("fanout 5 {target} echo"));
+        assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 5);
+        wait_for_repair(&mut simulation);
+        simulation.heal_and_verify();
+        let oracle = &simulation.world.oracle;
+        assert!(oracle.count_false_slots() >= 5);
+        assert_eq!(oracle.count_corrections(), 5);
+    }
+}
+
+#[test]
+fn messages_and_timers_that_a_whole_committee_has_hidden_arrive_without_a_replay_of_the_shard() {
+    let (mut simulation, committee, target) = start_simulation(2);
+    simulation.run_hot_load(SECOND);
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    run_command(&mut simulation, &format!("fanout 5 {target} echo; timer 1000 send {target} echo"));
+    let executed_count = simulation.world.get_count("compute_executed_slots");
+    committee
+        .iter()
+        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    wait_for_convictions(&mut simulation, &committee);
+    simulation.world.run_for(3 * SECOND);
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 5);
+    assert!(simulation.world.get_count("compute_executed_slots") < executed_count + 100);
+
+    let last_slot = simulation.world.oracle.get_last_slot(target);
+    simulation.world.client.is_auditing = true;
+    simulation.world.wait_until("the repair", REPAIR_TIMEOUT, |world| {
+        world.oracle.get_last_slot(target) == last_slot + 6
+    });
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.count_corrections(), 0);
+}
+
+#[test]
+fn cursor_of_the_unconvicted_member_delivers_withheld_messages_without_an_auditor() {
+    let (mut simulation, committee, target) = start_simulation(3);
+    set_lies(&mut simulation, &committee[..2], Lie::WithholdMessages);
+    run_command(&mut simulation, &format!("fanout 5 {target} echo"));
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 5);
+    committee[..2]
+        .iter()
+        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn messages_that_an_idle_process_sends_after_invented_ones_arrive_as_corrections() {
+    let (mut simulation, committee, target) = start_simulation(4);
+    simulation.world.invent_messages(&committee[..2], (simulation.process, 1), target, 4);
+    simulation.world.client.is_auditing = true;
+    wait_for_convictions(&mut simulation, &committee[..2]);
+    simulation
+        .world
+        .inject_fault(Fault::Kill(simulation.world.list_nodes(NodeRole::Compute)), SECOND);
+    simulation.assign_command(&format!("fanout 6 {target} echo"), SECOND);
+    wait_for_repair(&mut simulation);
+    simulation.heal_and_verify();
+    let oracle = &simulation.world.oracle;
+    assert_eq!((oracle.count_false_slots(), oracle.count_corrections()), (4, 4));
+}
+
+#[test]
+fn units_that_convict_themselves_get_no_true_message_repeated_or_marked() {
+    let (mut simulation, committee, target) = start_simulation(5);
+    run_command(&mut simulation, &format!("fanout 3 {target} echo"));
+    let (process, last_slot) = (simulation.process, simulation.world.oracle.get_last_slot(target));
+    simulation.world.submit_as_repairs(&committee, vec![get_last_message(&simulation, target)]);
+    simulation.world.run_for(SECOND);
+    for unit in &committee {
+        simulation.world.convict_on_purpose(*unit, process);
+        wait_for_convictions(&mut simulation, &[*unit]);
+        simulation.world.request_repair([(process, 1), (process, 2)]);
+    }
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.get_last_slot(target), last_slot);
+    // A forwarded repetition would cost an honest scheduler its grant.
+    assert_eq!(simulation.world.get_count("storage_forwarded_repairs"), 0);
+}
+
+#[test]
+fn scheduler_gets_no_message_a_second_slot_by_marking_it_as_a_correction() {
+    for lie in [Lie::RepeatAsCorrection, Lie::CorrectEarly] {
+        let (mut simulation, _, target) = start_simulation(6);
+        run_command(&mut simulation, &format!("send {target} echo"));
+        let scheduler = simulation.world.oracle.get_grant(target.shard()).unwrap().scheduler;
+        simulation.world.set_lie(scheduler, lie);
+        (0..10).for_each(|_| run_command(&mut simulation, &format!("send {target} echo")));
+        simulation.heal_and_verify();
+        assert!(simulation.world.get_count("storage_proposals_refused") > 0);
+        assert_eq!(simulation.world.oracle.count_corrections(), 0);
+    }
+}
+
+#[test]
+fn scheduler_that_ignores_corrections_is_replaced() {
+    let (mut simulation, committee, target) = start_simulation(9);
+    set_lies(&mut simulation, &committee[..2], Lie::AlterMessages);
+    run_command(&mut simulation, &format!("send {target} echo"));
+    let scheduler = simulation.world.oracle.get_grant(target.shard()).unwrap().scheduler;
+    simulation.world.set_lie(scheduler, Lie::IgnoreDeliveries);
+    wait_for_repair(&mut simulation);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn correction_that_a_rollback_has_voided_gets_one_slot() {
+    let (mut simulation, committee, target) = start_simulation(10);
+    set_lies(&mut simulation, &committee[..2], Lie::AlterMessages);
+    run_command(&mut simulation, &format!("fanout 5 {target} echo"));
+    committee[..2]
+        .iter()
+        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    wait_for_convictions(&mut simulation, &committee[..2]);
+    let world = &mut simulation.world;
+    world.run_for(3 * SECOND);
+    world.request_repair([(simulation.process, 2)]);
+    world.wait_until("the forwarding", SECOND, |world| {
+        world.get_count("storage_forwarded_repairs") > 0
+    });
+    let lane = world.oracle.registry().get_lane(target.shard());
+    let leader = world.find_leader(lane).unwrap();
+    let loss = world.start_fault(Fault::ReplicationLoss(leader, lane));
+    world.run_for(100 * MILLISECOND);
+    world.inject_fault(Fault::PowerLoss(vec![leader]), 5 * SECOND);
+    world.end_fault(loss);
+    wait_for_repair(&mut simulation);
+    assert!(simulation.world.get_count("scheduler_proposals_undone") > 0);
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.count_corrections(), 5);
+}
+
+#[test]
+fn repaired_message_waits_for_the_repaired_spawn_whose_child_it_may_name() {
+    let (mut simulation, committee, target) = start_simulation(11);
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    let (module, shard) = (STRESS.hash(), simulation.process.shard());
+    run_command(&mut simulation, &format!("spawn {module} {shard} echo; send {target} echo"));
+    committee
+        .iter()
+        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    wait_for_convictions(&mut simulation, &committee);
+    let (process, last_slot) = (simulation.process, simulation.world.oracle.get_last_slot(target));
+    for remaining_count in [1, 0] {
+        simulation.world.run_for(3 * SECOND);
+        simulation.world.request_repair([(process, 2)]);
+        simulation.world.run_for(SECOND);
+        assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), remaining_count);
+        assert_eq!(
+            simulation.world.oracle.get_last_slot(target),
+            last_slot + 1 - remaining_count as u64
+        );
+    }
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn random_collusion_under_failovers_and_rollbacks_is_repaired() {
+    let reports = [0, 1, 2, 3].map(|seed| std::thread::spawn(move || run_repair_scenario(seed)));
+    let counts = reports.map(|report| report.join().unwrap().counters["sim_corrections"]);
+    assert!(counts.iter().sum::<u64>() > 0);
+}

@@ -1,0 +1,215 @@
+//! Finds the messages in a log that their sources never sent.
+//!
+//! The network stores no marks, which colluders could sign too. Each reader derives them: the registry
+//! and an entry's attestations tell whether it is disputed, and the replay of its source decides.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::{Range, RangeInclusive},
+};
+
+use serde::Serialize;
+use veract_protocol::{
+    self as protocol, CascadeId, HashedEntry, Message, MessageId, NodeId, ProcessId, Slot, ensure,
+};
+use veract_vm::Process;
+
+use crate::{
+    Error, Level, LogDetail, Result, Verifier,
+    parallel::{map_parallel, stream_pages},
+};
+
+/// A scheduled delivery or timer that the replay of its source does not yield.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RefutedMessage {
+    pub slot: Slot,
+    pub message_id: MessageId,
+    /// The cascade that it names, to which all messages that followed from it belong.
+    pub cascade: CascadeId,
+    /// The process and slot that it names as its sender.
+    pub source: ProcessId,
+    pub source_slot: Slot,
+    pub attesters: Vec<NodeId>,
+}
+
+impl RefutedMessage {
+    /// Describes `entry`, unless it is a client's message.
+    fn from_entry(entry: &HashedEntry, attesters: Vec<NodeId>) -> Option<Self> {
+        let (source, source_slot) = match &entry.message {
+            Message::Client(_) => return None,
+            Message::Delivery(delivery) => (delivery.source, delivery.source_slot),
+            Message::Timer(timer) => (timer.process, timer.source_slot),
+        };
+        let (slot, message_id) = (entry.slot, entry.message_id());
+        let cascade = entry.message.get_cascade(message_id);
+        Some(Self { slot, message_id, cascade, source, source_slot, attesters })
+    }
+}
+
+/// The refuted messages of one log, in slot order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct RefutedMessages {
+    pub refuted_slots: Vec<Slot>,
+    pub refuted_messages: Vec<RefutedMessage>,
+}
+
+impl From<Vec<RefutedMessage>> for RefutedMessages {
+    fn from(refuted_messages: Vec<RefutedMessage>) -> Self {
+        let refuted_slots = refuted_messages.iter().map(|message| message.slot).collect();
+        Self { refuted_slots, refuted_messages }
+    }
+}
+
+impl Verifier<'_> {
+    /// Returns the refuted messages in the certified `slots` of `process`. It reads nothing unless the
+    /// registry has disputes. At the level `Segment`, a verdict trusts a checkpoint of the source.
+    pub fn find_refuted_messages(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        level: Level,
+    ) -> Result<RefutedMessages> {
+        if !self.get_registry().has_disputes() {
+            return Ok(RefutedMessages::default());
+        }
+        let mut sources = BTreeMap::<_, Vec<_>>::new();
+        std::thread::scope(|scope| {
+            let read_page = |slots| self.read_entries(process, slots, LogDetail::Entries);
+            let slots = *slots.start()..slots.end().saturating_add(1);
+            stream_pages(scope, self.thread_count, slots, read_page).try_for_each(|page| {
+                for disputed in self.list_disputed(process, &page?)? {
+                    sources.entry(disputed.source).or_default().push(disputed);
+                }
+                Ok::<_, Error>(())
+            })
+        })?;
+        let judge_source = |(source, disputed)| {
+            let (refuted, is_trusting) = self.select_unsent(source, disputed, Level::Segment)?;
+            match level == Level::Full && is_trusting && !refuted.is_empty() {
+                true => Ok(self.select_unsent(source, refuted, Level::Full)?.0),
+                false => Ok(refuted),
+            }
+        };
+        let refuted = map_parallel(self.thread_count, sources.into_iter(), judge_source);
+        let mut refuted = refuted.into_iter().collect::<Result<Vec<_>>>()?.concat();
+        refuted.sort_unstable_by_key(|message| message.slot);
+        Ok(refuted.into())
+    }
+
+    /// Returns the disputed messages among the consecutive `entries` of `process`.
+    pub(crate) fn list_disputed(
+        &self,
+        process: ProcessId,
+        entries: &[HashedEntry],
+    ) -> Result<Vec<RefutedMessage>> {
+        let registry = self.get_registry();
+        let mut candidates =
+            entries.iter().filter(|entry| registry.may_be_disputed(&entry.message));
+        let Some(first) = candidates.next() else { return Ok(Vec::new()) };
+        let mut slots = first.slot..candidates.next_back().unwrap_or(first).slot + 1;
+        let mut disputed = Vec::new();
+        while !slots.is_empty() {
+            for (entry, attesters) in self.read_attested_entries(process, &slots)? {
+                if slots.contains(&entry.slot) && registry.is_disputed(&entry.message, &attesters) {
+                    disputed.extend(RefutedMessage::from_entry(&entry, attesters));
+                }
+                slots.start += 1;
+            }
+        }
+        Ok(disputed)
+    }
+
+    /// Returns a non-empty prefix of `slots`, each entry with its checked attesters.
+    fn read_attested_entries(
+        &self,
+        process: ProcessId,
+        slots: &Range<Slot>,
+    ) -> Result<Vec<(HashedEntry, Vec<NodeId>)>> {
+        self.with_registry(|registry| {
+            let page = self.fetch_page(process, slots, LogDetail::Provenance)?;
+            let attesters = page.list_attesters();
+            let entries = page.verify(registry, process, slots.start, true)?;
+            ensure!(!entries.is_empty(), InvalidProof, "the log ends before slot {}", slots.start);
+            Ok(entries.into_iter().zip(attesters).collect())
+        })
+    }
+
+    /// Returns those of `disputed` that the replay of `source` does not yield, and whether that replay
+    /// has started from a checkpoint.
+    fn select_unsent(
+        &self,
+        source: ProcessId,
+        mut disputed: Vec<RefutedMessage>,
+        level: Level,
+    ) -> Result<(Vec<RefutedMessage>, bool)> {
+        let mut slots = BTreeSet::from_iter(disputed.iter().map(|message| message.source_slot));
+        let last_slot = self.confirm_last_slot(source, slots.last().copied().unwrap_or(0))?;
+        slots.retain(|slot| (1..=last_slot).contains(slot));
+        let mut unsent_ids = BTreeSet::from_iter(disputed.iter().map(|message| message.message_id));
+        let mut is_trusting = false;
+        // A gap beyond this is cheaper to skip by a checkpoint than to replay.
+        let max_gap = match level {
+            Level::Segment => self.get_registry().parameters().checkpoint_slots,
+            Level::Full => Slot::MAX,
+        };
+        for run in Vec::from_iter(slots).chunk_by(|left, right| right - left <= max_gap) {
+            let (mut state, trusted) = self.load_state(source, run[0] - 1, level)?;
+            is_trusting |= trusted.is_some();
+            let replay_entry = |state: &mut Process, entry: &HashedEntry| {
+                let outbox = self.apply_entry(state, entry)?.result.outbox;
+                let timer = state.timer().map(|timer| Message::Timer(timer).compute_id());
+                Ok::<_, Error>(outbox.into_iter().map(|(_, id)| id).chain(timer))
+            };
+            self.read_until(
+                &mut state,
+                run[run.len() - 1],
+                LogDetail::Entries,
+                1,
+                |state, page| {
+                    for entry in page {
+                        replay_entry(state, entry)?.for_each(|id| _ = unsent_ids.remove(&id));
+                    }
+                    Ok(())
+                },
+            )?;
+        }
+        disputed.retain(|message| unsent_ids.contains(&message.message_id));
+        Ok((disputed, is_trusting))
+    }
+
+    /// Returns the last slot of `process`. If it precedes `slot`, a storage majority has confirmed that.
+    fn confirm_last_slot(&self, process: ProcessId, slot: Slot) -> Result<Slot> {
+        match self.get_last_slot_from(process, slot) {
+            Err(Error::Source(protocol::Error::SlotBeyondHead { last_slot, .. })) => Ok(last_slot),
+            Err(Error::Source(protocol::Error::UnknownProcess(_))) => Ok(0),
+            result => result,
+        }
+    }
+
+    /// Checks that no message of `corrections` has another slot in `slots` of `process`.
+    pub(crate) fn check_corrections(
+        &self,
+        process: ProcessId,
+        slots: Range<Slot>,
+        corrections: &BTreeSet<MessageId>,
+    ) -> Result<()> {
+        if corrections.is_empty() {
+            return Ok(());
+        }
+        let mut seen_ids = BTreeSet::new();
+        let mut check_entry = |entry: &HashedEntry| {
+            let (message_id, slot) = (entry.message_id(), entry.slot);
+            ensure!(
+                !corrections.contains(&message_id) || seen_ids.insert(message_id),
+                Inadmissible,
+                "slot {slot} repeats message {message_id}"
+            );
+            Ok(())
+        };
+        std::thread::scope(|scope| {
+            let read_page = |slots| self.read_entries(process, slots, LogDetail::Entries);
+            stream_pages(scope, self.thread_count, slots, read_page)
+                .try_for_each(|page| page?.iter().try_for_each(&mut check_entry))
+        })
+    }
+}
