@@ -143,3 +143,38 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} lacks fragments of the archive, and repairs none"
           remedy: Check its disk space, and that it reaches the other storage nodes.
+      - alert: VeractNotAudited
+        # The nodes repeat what any auditor tells them. The next rules read your own auditors instead.
+        expr: min by (job) (veract_network_audit_lag_seconds) > 60
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: No auditor keeps up with some lanes, so colluding compute units go unnoticed
+          remedy: Start `veract audit --follow`, or read its log.
+      - alert: VeractAuditorBehind
+        expr: veract_auditor_lag_seconds > 60 or up{job="veract-auditor"} == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The auditor {{ $labels.instance }} is down or over a minute behind"
+          remedy: Read its log. If it is only busy, divide the lanes among more auditors.
+      - alert: VeractFraudUnpublished
+        expr: veract_auditor_unpublished_proofs > 0
+        for: 10s
+        labels: { severity: critical }
+        annotations:
+          summary: "The auditor {{ $labels.instance }} has found a fraud whose proof the network does not accept"
+          remedy: Its log names the file. Run `veract dispute submit FILE --as-administrator`.
+      - alert: VeractDeliveriesMissing
+        expr: max_over_time(veract_auditor_missing_deliveries[1m]) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The auditor {{ $labels.instance }} finds messages or timers that do not arrive"
+          remedy: Its log names a sender. Unless its owner has a bulk backlog, remove the members of its committee.
+      - alert: VeractSlotsUnaudited
+        expr: increase(veract_auditor_skipped_slots_total[15m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "The auditor {{ $labels.instance }} cannot replay some processes"
+          remedy: Its log names them and the cause.

@@ -9,3 +9,7 @@ scrape_configs:
   - job_name: veract
     file_sd_configs:
       - files: [targets.json]
+  # The auditors' addresses, in the same form: [{ "targets": ["a1.example:7399"] }]
+  - job_name: veract-auditor
+    file_sd_configs:
+      - files: [auditors.json]

@@ -14,7 +14,7 @@ build_directory=$(realpath "${2:-${CARGO_TARGET_DIR:-$repository/target}/debug}"
 PATH="$build_directory:$PATH"
 mkdir "$1"
 cd "$1"
-export VERACT_NETWORK=network.toml VERACT_KEY=client.key
+export VERACT_NETWORK=network.toml VERACT_KEY=client.key VERACT_NO_AUDITOR=1
 
 # Sends SIGKILL to the named nodes at once, and gives them time to release their ports.
 kill_nodes() {

@@ -290,3 +290,38 @@ tests:
             exp_annotations:
               summary: "a lacks fragments of the archive, and repairs none"
               remedy: Check its disk space, and that it reaches the other storage nodes.
+
+  - name: a stopped auditor, and one with a proof above the size limit
+    interval: 1m
+    input_series:
+      - series: 'veract_network_audit_lag_seconds{job="veract", instance="a"}'
+        values: 1x5 +Inf +Inf +Inf +Inf +Inf +Inf +Inf
+      - series: 'up{job="veract-auditor", instance="x"}'
+        values: 1x5 0x7
+      - series: 'veract_auditor_unpublished_proofs{job="veract-auditor", instance="y"}'
+        values: 0x5 1x7
+    alert_rule_test:
+      - alertname: VeractNotAudited
+        eval_time: 8m
+        exp_alerts: []
+      - alertname: VeractNotAudited
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: No auditor keeps up with some lanes, so colluding compute units go unnoticed
+              remedy: Start `veract audit --follow`, or read its log.
+      - alertname: VeractAuditorBehind
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: { job: veract-auditor, severity: warning, instance: x }
+            exp_annotations:
+              summary: The auditor x is down or over a minute behind
+              remedy: Read its log. If it is only busy, divide the lanes among more auditors.
+      - alertname: VeractFraudUnpublished
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: { job: veract-auditor, severity: critical, instance: y }
+            exp_annotations:
+              summary: The auditor y has found a fraud whose proof the network does not accept
+              remedy: Its log names the file. Run `veract dispute submit FILE --as-administrator`.

@@ -2,6 +2,7 @@
 
 import type { Client, Health, Problem } from "@veract/sdk";
 import { type Content, renderBadge, renderNotice, type Tone } from "./dom.js";
+import { formatCount, formatTime } from "./format.js";
 
 const TONES: Record<Problem["severity"], Tone> = {
   outage: "failure",
@@ -22,6 +23,19 @@ export function renderHealthBadge(
   if (isHealthy && !hasAllLeaders) return renderBadge("warning", "a lane has no leader");
   if (isHealthy) return ttlMs > 0 ? renderBadge("success", "healthy") : renderExpiredBadge();
   return canSettle ? renderBadge("warning", "degraded") : renderBadge("failure", "outage");
+}
+
+export function describeAudit({ audit }: Health): string {
+  if (!audit) return "No auditor runs, so compute units that collude go unnoticed";
+  const findings = [
+    [audit.unauditedLaneCount, "lanes without an auditor"],
+    [audit.unpublishedProofCount, "unpublished fraud proofs"],
+    [audit.missingDeliveryCount, "missing messages or timers"],
+  ] as const;
+  return [
+    audit.auditedTime ? `Through ${formatTime(audit.auditedTime)}` : "No block is audited yet",
+    ...findings.flatMap(([count, text]) => (count ? [`${text}: ${formatCount(count)}`] : [])),
+  ].join("; ");
 }
 
 export function renderProblem({ severity, cause, remedy }: Problem): HTMLElement {

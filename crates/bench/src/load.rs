@@ -100,6 +100,11 @@ impl<'a> Run<'a> {
                 message_count,
             )?,
         };
+        if let (Some(cluster), None, false) =
+            (&network.cluster, &environment.network_file, options.no_auditor)
+        {
+            cluster.start_auditor()?;
+        }
         let identity =
             RunIdentity::new(options.seed, start_time, network.client.registry().parameters());
         Ok(Self { environment, options, network, identity, setup_start: Instant::now() })
@@ -204,6 +209,14 @@ impl<'a> Run<'a> {
             let cpu_time = after.cpu_time.saturating_sub(before.cpu_time);
             report.cpu_us_per_message = Some(cpu_time.as_micros() as f64 / message_count);
             report.node_memory_bytes = Some(after.memory_bytes);
+            if let Some(((start_time, _), (end_time, memory_bytes))) =
+                before.auditor.zip(after.auditor)
+            {
+                let cpu_time = end_time.saturating_sub(start_time);
+                report.auditor_cpu_us_per_message =
+                    Some(cpu_time.as_micros() as f64 / message_count);
+                report.auditor_memory_bytes = Some(memory_bytes);
+            }
         }
         let disks = disks_before.into_iter().zip(self.network.measure_disks());
         let stored_bytes = disks.map(|(before, after)| after.saturating_sub(before)).max();

@@ -32,6 +32,8 @@ pub struct Network {
 pub struct Usage {
     pub cpu_time: Duration,
     pub memory_bytes: u64,
+    /// The same two of its auditor, if that runs.
+    pub auditor: Option<(Duration, u64)>,
 }
 
 impl Network {
@@ -98,7 +100,13 @@ impl Network {
 
     pub fn measure_usage(&self) -> Option<Usage> {
         let cluster = self.cluster.as_ref()?;
-        Some(Usage { cpu_time: cluster.get_cpu_time(), memory_bytes: cluster.get_memory_bytes() })
+        let auditor = cluster.get_auditor_state();
+        let auditor = auditor.pid.map(|_| (auditor.get_cpu_time(), auditor.get_memory_bytes()));
+        Some(Usage {
+            cpu_time: cluster.get_cpu_time(),
+            memory_bytes: cluster.get_memory_bytes(),
+            auditor,
+        })
     }
 
     /// Returns the bytes allocated by each storage node of a local cluster.

@@ -50,6 +50,9 @@ pub struct LoadOptions {
     /// Do not audit the logs and invariants afterwards; the report says so
     #[arg(long)]
     pub skip_audit: bool,
+    /// Run no continuous auditor beside the temporary cluster
+    #[arg(long)]
+    pub no_auditor: bool,
     /// Parent directory of the temporary cluster [default: the system's temporary directory]
     #[arg(long = "dir", value_name = "DIRECTORY")]
     pub directory: Option<PathBuf>,

@@ -36,6 +36,9 @@ pub struct LoadReport {
     pub cpu_us_per_message: Option<f64>,
     pub stored_bytes_per_message: Option<f64>,
     pub node_memory_bytes: Option<u64>,
+    /// Those of the local cluster's auditor, which the nodes' figures exclude. `None` if it does not run.
+    pub auditor_cpu_us_per_message: Option<f64>,
+    pub auditor_memory_bytes: Option<u64>,
     pub fault: Option<Fault>,
     pub fault_node: Option<String>,
     pub fault_period: Option<FaultReport>,
@@ -238,6 +241,11 @@ impl fmt::Display for LoadReport {
         rows.extend(
             self.node_memory_bytes.map(|bytes| ("node memory", format!("{} MiB", bytes >> 20))),
         );
+        rows.extend(self.auditor_cpu_us_per_message.zip(self.auditor_memory_bytes).map(
+            |(cpu_us, bytes)| {
+                ("auditor", format!("{cpu_us:.1} µs of CPU per message, {} MiB", bytes >> 20))
+            },
+        ));
         if let Some(period) = &self.fault_period {
             rows.extend(period.list_rows());
             let latencies =

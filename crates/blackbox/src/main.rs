@@ -7,14 +7,17 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Parser;
+use veract_auditor::{AuditorOptions, Event, run_auditor};
 use veract_blackbox::dishonest::{Behavior, run_dishonest_node};
 use veract_blackbox::load::{Load, LoadOptions};
 use veract_blackbox::local::alerts::list_all_faults;
+use veract_blackbox::local::collusion::COLLUSION_UNIT_COUNT;
 use veract_blackbox::local::{DISCARDED_SPECULATION_COUNTER, FaultInjector, FaultPlan};
 use veract_blackbox::report::Report;
 use veract_blackbox::run::{
     ExternalFaults, connect_client, evaluate_run, record_external_run, record_local_run,
 };
+use veract_cluster::Layout;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -31,6 +34,11 @@ enum Command {
     Alerts(AlertArguments),
     /// Run one node, like `veract node`
     Node(NodeArguments),
+    /// Make members of one committee lie together, and measure how soon the auditor convicts them
+    Collusion(CollusionArguments),
+    /// The auditor of a cluster whose nodes run this program, with the arguments of `veract audit`
+    #[command(hide = true)]
+    Audit(AuditArguments),
 }
 
 #[derive(clap::Args)]
@@ -84,6 +92,34 @@ struct AlertArguments {
 }
 
 #[derive(clap::Args)]
+struct CollusionArguments {
+    #[arg(long)]
+    behavior: Behavior,
+    /// The members of the committee that lie
+    #[arg(long = "colluders", default_value_t = 2, value_name = "N")]
+    colluder_count: usize,
+    /// Run no load, so that only one message shows the lie, and no client can convict
+    #[arg(long)]
+    idle: bool,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+#[derive(clap::Args)]
+struct AuditArguments {
+    #[arg(long, required = true)]
+    follow: bool,
+    #[arg(long)]
+    network: PathBuf,
+    #[arg(long)]
+    state_directory: PathBuf,
+    #[arg(long)]
+    pid_file: PathBuf,
+    #[arg(long, required = true)]
+    exit_on_stdin_close: bool,
+}
+
+#[derive(clap::Args)]
 struct NodeArguments {
     /// The node's configuration
     #[arg(long, value_name = "FILE")]
@@ -91,6 +127,9 @@ struct NodeArguments {
     /// Deviate from the protocol [default: an honest node]
     #[arg(long)]
     behavior: Option<Behavior>,
+    /// Stay honest until this file exists
+    #[arg(long, requires = "behavior", value_name = "FILE")]
+    start_file: Option<PathBuf>,
     /// Exit when standard input closes, so that a temporary cluster ends with its parent
     #[arg(long, hide = true)]
     exit_on_stdin_close: bool,
@@ -102,6 +141,8 @@ fn main() -> ExitCode {
         Command::External(arguments) => print_report(run_external(arguments)),
         Command::Alerts(arguments) => measure_alerts(arguments),
         Command::Node(arguments) => run_node(arguments).map(|()| ExitCode::SUCCESS),
+        Command::Collusion(arguments) => measure_collusion(arguments),
+        Command::Audit(arguments) => run_audit(arguments),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
@@ -131,8 +172,13 @@ fn measure_alerts(
         {
             continue;
         }
-        let mut injector =
-            FaultInjector::start(&executable, &own_executable, &std::env::temp_dir(), load.seed)?;
+        let mut injector = FaultInjector::start(
+            &executable,
+            &own_executable,
+            &std::env::temp_dir(),
+            &Layout::default(),
+            load.seed,
+        )?;
         let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
         let _load = runtime.block_on(Load::start(&client, load))?;
         let report = injector.measure_alerts(&executable, fault)?;
@@ -142,6 +188,36 @@ fn measure_alerts(
         }
     }
     Ok(exit_code)
+}
+
+fn measure_collusion(arguments: CollusionArguments) -> Result<ExitCode> {
+    let CollusionArguments { behavior, colluder_count, idle, load } = arguments;
+    let (executable, runtime) = (std::env::current_exe()?, tokio::runtime::Runtime::new()?);
+    let layout = Layout { compute_count: COLLUSION_UNIT_COUNT, ..Layout::default() };
+    let mut injector =
+        FaultInjector::start(&executable, &executable, &std::env::temp_dir(), &layout, load.seed)?;
+    let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
+    let _load = (!idle).then(|| runtime.block_on(Load::start(&client, load))).transpose()?;
+    let _context = runtime.enter();
+    let report = injector.run_collusion(&client, behavior, colluder_count)?;
+    println!("{}", serde_json::to_string(&report)?);
+    Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn run_audit(
+    AuditArguments { network, state_directory, pid_file, .. }: AuditArguments,
+) -> Result<ExitCode> {
+    exit_on_stdin_close();
+    veract_node::lock_pid_file(&pid_file)?;
+    let print_event = |event: Event| match event {
+        Event::Status(_) => {}
+        Event::Warning(text) => eprintln!("warning: {text}"),
+        Event::Fraud { verdict, receipt, .. } => {
+            eprintln!("convicts {:?}: {verdict:?} {receipt:?}", verdict.culprits)
+        }
+    };
+    let Err(error) = run_auditor(&AuditorOptions::new(network, state_directory), &print_event);
+    Err(error.into())
 }
 
 async fn run_local(arguments: LocalArguments) -> Result<Report> {
@@ -155,8 +231,13 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
     } = arguments;
     let own_executable = std::env::current_exe()?;
     let executable = executable.as_ref().unwrap_or(&own_executable);
-    let mut injector =
-        FaultInjector::start(executable, &own_executable, &std::env::temp_dir(), load.seed)?;
+    let mut injector = FaultInjector::start(
+        executable,
+        &own_executable,
+        &std::env::temp_dir(),
+        &Layout::default(),
+        load.seed,
+    )?;
     let interval = Duration::from_secs(fault_interval.into());
     let plan = if leader_faults {
         FaultPlan::generate_leader_faults(fault_count, interval)
@@ -175,6 +256,7 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
 
 fn copy_node_logs(injector: &FaultInjector, directory: &Path) -> io::Result<()> {
     std::fs::create_dir_all(directory)?;
+    std::fs::copy(injector.cluster.get_auditor_state().log_file, directory.join("auditor.log"))?;
     injector.cluster.nodes().into_iter().try_for_each(|node| {
         std::fs::copy(node.log_file, directory.join(format!("{}.log", node.name))).map(drop)
     })
@@ -187,15 +269,19 @@ async fn run_external(arguments: ExternalArguments) -> Result<Report> {
     evaluate_run(&history, Some(&client).filter(|_| !arguments.skip_audit)).await
 }
 
+fn exit_on_stdin_close() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(0);
+    });
+}
+
 fn run_node(arguments: NodeArguments) -> Result<()> {
     if arguments.exit_on_stdin_close {
-        std::thread::spawn(|| {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            std::process::exit(0);
-        });
+        exit_on_stdin_close();
     }
     match arguments.behavior {
-        Some(behavior) => run_dishonest_node(&arguments.config, behavior),
+        Some(behavior) => run_dishonest_node(&arguments.config, behavior, arguments.start_file),
         None => Ok(veract_node::run_node(&arguments.config, veract_node::SignalThread::start()?)?),
     }
 }

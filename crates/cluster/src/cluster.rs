@@ -15,25 +15,26 @@ use veract_config::{
 use veract_protocol::{NodeDescriptor, NodeRole, Registry};
 
 use crate::layout::build_loopback_groups;
+use crate::node::describe_exit;
 use crate::temporary::TemporaryDirectory;
 use crate::{ClusterError, Layout, LocalNode, NodeState, Result, fetch_report, fetch_reports};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STOP_TIMEOUT: Duration = Duration::from_secs(5);
-const KILL_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const KILL_TIMEOUT: Duration = Duration::from_secs(30);
 const PORT_RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A handle to a cluster. Only a temporary cluster stops when its handle is dropped.
 pub struct Cluster {
     /// The `veract` binary.
-    executable: PathBuf,
+    pub(crate) executable: PathBuf,
     directory: NetworkDirectory,
     registry: Registry,
     nodes: Mutex<Vec<LocalNode>>,
     /// The names of removed and convicted nodes.
     removed_nodes: HashSet<String>,
     /// The processes that this handle started, by node name.
-    children: Mutex<HashMap<String, Child>>,
+    pub(crate) children: Mutex<HashMap<String, Child>>,
     /// Nodes that are not expected to be ready: removed ones, and those stopped or paused here.
     inactive_nodes: Mutex<HashSet<String>>,
     /// Nodes that already ran when they were to be started. A killed process holds its pid file until
@@ -160,7 +161,7 @@ impl Cluster {
         if self.is_running(&node) {
             self.adopted_nodes.lock().insert(node.name);
         } else {
-            let child = node.spawn_process(&self.executable, self.temporary_directory.is_some())?;
+            let child = node.spawn_process(&self.executable, self.is_temporary())?;
             self.children.lock().insert(node.name, child);
         }
         Ok(())
@@ -236,7 +237,7 @@ impl Cluster {
                 }
                 if let Some(exited_node) = nodes.iter().find(|node| !self.is_running(node)) {
                     if !self.adopted_nodes.lock().remove(&exited_node.name) {
-                        return Err(exited_node.describe_exit());
+                        return Err(describe_exit(&exited_node.name, &exited_node.log_file));
                     }
                     self.check_ports_free(std::slice::from_ref(exited_node))?;
                     self.start_node(&exited_node.name)?;
@@ -269,6 +270,10 @@ impl Cluster {
             NodeState { node, pid, ready: unready_reason.is_none(), unready_reason }
         });
         states.collect()
+    }
+
+    pub(crate) fn is_temporary(&self) -> bool {
+        self.temporary_directory.is_some()
     }
 
     fn is_removed(&self, node: &LocalNode) -> bool {
@@ -326,9 +331,9 @@ impl Cluster {
 
 impl Drop for Cluster {
     fn drop(&mut self) {
-        if self.temporary_directory.is_some() {
+        if self.is_temporary() {
             // A node that survives this still exits when its standard input closes.
-            let _ = self.kill_all_nodes();
+            let _ = (self.stop_auditor(), self.kill_all_nodes());
         }
     }
 }

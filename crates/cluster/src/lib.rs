@@ -3,6 +3,7 @@
 //! The directory is the only state, so any process can open a cluster that another one started.
 //! All calls block.
 
+mod auditor;
 mod cluster;
 mod error;
 mod layout;
@@ -12,6 +13,7 @@ mod probe;
 mod temporary;
 mod usage;
 
+pub use auditor::{AUDITOR_NAME, AuditorState};
 pub use cluster::Cluster;
 pub use error::{ClusterError, Result};
 pub use layout::Layout;

@@ -53,7 +53,7 @@ pub struct NodeState {
 }
 
 /// JSON cannot hold a name that is not UTF-8, so such bytes become replacement characters.
-fn serialize_path<S: serde::Serializer>(
+pub(crate) fn serialize_path<S: serde::Serializer>(
     path: &Path,
     serializer: S,
 ) -> std::result::Result<S::Ok, S::Error> {
@@ -158,17 +158,17 @@ impl LocalNode {
         }
         Ok(command.spawn().map_err(ConfigError::from_io("execute", executable))?)
     }
+}
 
-    /// Returns the error for a node that should be running and is not.
-    pub(crate) fn describe_exit(&self) -> ClusterError {
-        let mut tail = Vec::new();
-        let _ = File::open(&self.log_file).and_then(|mut file| {
-            file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
-            file.read_to_end(&mut tail)
-        });
-        let last_line = String::from_utf8_lossy(&tail).lines().last().unwrap_or("no output").into();
-        ClusterError::Exited { name: self.name.clone(), last_line, log_file: self.log_file.clone() }
-    }
+/// Returns the error for a process that should be running and is not.
+pub(crate) fn describe_exit(name: &str, log_file: &Path) -> ClusterError {
+    let mut tail = Vec::new();
+    let _ = File::open(log_file).and_then(|mut file| {
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
+        file.read_to_end(&mut tail)
+    });
+    let last_line = String::from_utf8_lossy(&tail).lines().last().unwrap_or("no output").into();
+    ClusterError::Exited { name: name.to_owned(), last_line, log_file: log_file.to_owned() }
 }
 
 /// Removes `..` components without requiring that `path` exists.

@@ -12,25 +12,28 @@ use crate::{Cluster, LocalNode, Result};
 impl LocalNode {
     /// Returns the user and system time of the node's current process; zero if there is none.
     pub fn get_cpu_time(&self) -> Duration {
-        Duration::from_millis(self.measure_process(Process::accumulated_cpu_time))
+        Duration::from_millis(measure_process(self.find_pid(), Process::accumulated_cpu_time))
     }
 
     /// Returns the resident memory of the node's process; zero if there is none.
     pub fn get_memory_bytes(&self) -> u64 {
-        self.measure_process(Process::memory)
+        measure_process(self.find_pid(), Process::memory)
     }
 
     pub(crate) fn is_paused(&self) -> bool {
-        self.measure_process(|process| process.status() == ProcessStatus::Stop)
+        measure_process(self.find_pid(), |process| process.status() == ProcessStatus::Stop)
     }
+}
 
-    fn measure_process<T: Default>(&self, measure: impl FnOnce(&Process) -> T) -> T {
-        let Some(pid) = self.find_pid().map(Pid::from_u32) else { return T::default() };
-        let Ok(mut system) = System::new() else { return T::default() };
-        let fields = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, fields);
-        system.process(pid).map(measure).unwrap_or_default()
-    }
+pub(crate) fn measure_process<T: Default>(
+    pid: Option<u32>,
+    measure: impl FnOnce(&Process) -> T,
+) -> T {
+    let Some(pid) = pid.map(Pid::from_u32) else { return T::default() };
+    let Ok(mut system) = System::new() else { return T::default() };
+    let fields = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, fields);
+    system.process(pid).map(measure).unwrap_or_default()
 }
 
 impl Cluster {

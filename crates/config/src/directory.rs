@@ -7,6 +7,7 @@
 //! nodes/NAME/node.key
 //! nodes/NAME/sites.command   on storage nodes, if the inventory has sites or a validator count
 //! nodes/NAME/network.registry   on storage nodes, after a membership change
+//! auditors/NAME.env     for each auditor of the inventory
 //! data/NAME/            default data directory
 //! ```
 
@@ -64,7 +65,7 @@ impl NetworkDirectory {
         inventory: &Inventory,
         key: Option<&SecretKey>,
     ) -> Result<Registry> {
-        let nodes = inventory.plan_nodes()?;
+        let (nodes, auditors) = (inventory.plan_nodes()?, inventory.plan_auditors()?);
         let administrator_key = key.cloned().unwrap_or_else(SecretKey::generate);
         let descriptors: Vec<_> = nodes.iter().map(|node| node.descriptor.clone()).collect();
         let administrator = inventory.administrator.unwrap_or(administrator_key.public_key());
@@ -92,6 +93,7 @@ impl NetworkDirectory {
             create_key_file(&self.administrator_key_file(), &administrator_key)?;
         }
         self.create_all_node_files(&nodes, inventory)?;
+        auditors.iter().try_for_each(|auditor| self.create_auditor_file(auditor))?;
         if !commands.is_empty() {
             for node in registry.nodes().iter().filter(|node| node.role == NodeRole::Storage) {
                 write_initial_commands(&self.node_config_file(&node.name), &commands)?;

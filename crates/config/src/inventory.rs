@@ -37,6 +37,9 @@ pub struct Inventory {
     /// Copied to every node's configuration.
     #[serde(default)]
     pub settings: Settings,
+    /// The hosts of the auditors, which divide the lanes among them.
+    #[serde(default)]
+    pub auditors: Vec<String>,
     pub nodes: Vec<NodeGroup>,
 }
 
@@ -232,7 +235,7 @@ impl Planner {
 
 /// Returns `host` as it appears in a URL, and the address to listen on: loopback for a loopback
 /// host, and every interface otherwise. A name may resolve to either family, and `[::]` covers both.
-fn parse_host(host: &str) -> Result<(String, IpAddr)> {
+pub(crate) fn parse_host(host: &str) -> Result<(String, IpAddr)> {
     let host = host.trim().to_ascii_lowercase();
     Ok(match host.trim_matches(['[', ']']).parse() {
         Ok(IpAddr::V4(ip)) => {

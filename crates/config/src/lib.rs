@@ -1,6 +1,7 @@
 //! The formats that operators handle: key files, the genesis file, node configurations, the
 //! inventory from which all three are generated, and the status that a node reports.
 
+mod auditors;
 mod backup_record;
 mod directory;
 mod error;
@@ -15,6 +16,7 @@ mod node_defaults;
 mod report;
 mod sizing;
 
+pub use auditors::PlannedAuditor;
 pub use backup_record::BackupRecord;
 pub use directory::NetworkDirectory;
 pub use error::{ConfigError, Result};

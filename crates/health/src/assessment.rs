@@ -4,6 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
+use crate::AuditSummary;
+
 /// Further names in one text, and further problems of one kind, are only counted.
 const MAX_LISTED_ITEMS: usize = 6;
 
@@ -103,6 +105,9 @@ pub struct Assessment {
     pub answering_node_count: usize,
     /// The most severe first.
     pub problems: Vec<Problem>,
+    /// `None` if no auditor runs.
+    #[serde(default)]
+    pub audit: Option<AuditSummary>,
 }
 
 impl Assessment {
@@ -123,6 +128,7 @@ impl Assessment {
             blocked_shard_count,
             answering_node_count,
             problems: groups.flat_map(shorten_group).collect(),
+            audit: None,
         }
     }
 

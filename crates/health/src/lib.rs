@@ -7,6 +7,7 @@
 mod archive_rules;
 mod assessment;
 mod assessor;
+mod audit_summary;
 mod conduct_rules;
 mod counters;
 mod latency_rules;
@@ -21,6 +22,7 @@ mod status_scan;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
+pub use audit_summary::AuditSummary;
 pub use counters::DISTURBANCE_COUNTERS;
 pub use node_rules::list_local_problems;
 pub use observation::{

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use veract_config::NodeReport;
+use veract_packets::AuditorReport;
 use veract_protocol::{Height, LaneId, NodeId, ProcessId, RegistryVersion};
 
 /// A healthy disk under any load completes a write or fsync sooner.
@@ -43,6 +44,9 @@ pub struct Observation {
     pub registry_file_error: Option<String>,
     /// `None` except on a storage node.
     pub object_repair: Option<ObjectRepair>,
+    /// What auditors have reported to this node in the last seconds.
+    #[serde(default)]
+    pub auditors: Vec<AuditorReport>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -168,6 +172,7 @@ impl Observation {
             accusations,
             registry_file_error: None,
             object_repair: None,
+            auditors: Vec::new(),
         }
     }
 }

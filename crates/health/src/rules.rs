@@ -2,8 +2,8 @@
 
 use crate::ProblemKind::{Demoted, NoCommittee, NoScheduler, NodeDown};
 use crate::{
-    Assessment, StatusScan, archive_rules, conduct_rules, latency_rules, node_rules, policy_rules,
-    settlement_rules, site_rules,
+    Assessment, StatusScan, archive_rules, audit_summary, conduct_rules, latency_rules, node_rules,
+    policy_rules, settlement_rules, site_rules,
 };
 
 impl StatusScan {
@@ -24,6 +24,8 @@ impl StatusScan {
         problems.extend(policy_rules::list_problems(&self.registry));
         problems.extend(archive_rules::list_problems(self));
         problems.extend(site_rules::describe_outdated_placement(&self.registry));
-        Assessment::new(problems, shard_count, blocked_shard_count, self.list_answers().count())
+        let answer_count = self.list_answers().count();
+        let assessment = Assessment::new(problems, shard_count, blocked_shard_count, answer_count);
+        Assessment { audit: audit_summary::summarize_audit(self), ..assessment }
     }
 }

@@ -30,6 +30,7 @@ pub use host::{Host, HostOptions};
 pub use log_positions::{is_log_behind, read_log_positions};
 pub use node::Node;
 pub use operator::accept_data_loss;
+pub use pid_file::lock_pid_file;
 pub use refill_markers::REFILL_MARKER_NAME;
 pub use roles::run_node;
 pub use stop_signals::SignalThread;

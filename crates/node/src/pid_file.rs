@@ -18,7 +18,7 @@ const MAX_CONTENT_BYTES: u64 = 64;
 
 /// Locks `path` until the process exits. The process must not open `path` again, because
 /// closing any descriptor of a file releases the lock.
-pub(crate) fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
+pub fn lock_pid_file(path: &Path) -> Result<(), NodeError> {
     let lock = || {
         path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let mut file =

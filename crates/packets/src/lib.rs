@@ -1,5 +1,6 @@
 //! What nodes and clients send each other. Any packet may be lost, so senders retry.
 
+mod audit;
 mod credit;
 mod cuts;
 mod result_feed;
@@ -7,6 +8,7 @@ mod units;
 
 use std::sync::Arc;
 
+pub use audit::AuditorReport;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
@@ -431,6 +433,8 @@ pub enum Request {
     RepairOutboxes(Vec<(ProcessId, Slot)>),
     /// Compute unit to the leader of the targets' lane, which forwards those that its log lacks. `Done`.
     SubmitRepairs(Attested<Message>),
+    /// To any node. `Done`: its `Observation` repeats the report for a few seconds.
+    ReportAudit(AuditorReport),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

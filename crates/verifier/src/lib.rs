@@ -27,7 +27,7 @@ pub mod testing;
 mod verifier;
 mod watcher;
 
-pub use audit::{AuditOptions, AuditReport, FinalState, Promise, UncompilableModule, Violation};
+pub use audit::*;
 pub use cascade::{CascadeReport, MAX_CASCADE_MESSAGES, VerifiedMessage};
 pub use code_history::CodeHistory;
 pub use cursor::{Cursor, HistoryChange, LogDivergence};

@@ -5,14 +5,14 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 use veract_protocol::{
     self as protocol, BlockId, BlockProof, Claim, CountedCheckpoint, Denial, DenialQuorum,
-    ExecutionResult, Hash, MessageId, NodeId, NodeStatus, Parent, ProcessId, ProposalSlice, Signed,
-    Slot, StateAnswer, StateValue,
+    ExecutionResult, Hash, MessageId, NodeId, Parent, ProcessId, ProposalSlice, Signed, Slot,
+    StateAnswer, StateValue,
 };
 use veract_vm::Process;
 
 use crate::{
     Basis, ComputeStatement, Cosigned, Error, FraudProof, FraudVerdict, Level, LogDetail, Proof,
-    ReplayOptions, Result, Subject, Verifier, check_start,
+    ReplayOptions, Result, Subject, Verifier, are_all_convicted, check_start,
     error::build_invalid_proof,
     execution::{create_empty_state, get_checkpoint_state},
 };
@@ -180,7 +180,24 @@ impl Verifier<'_> {
     ///
     /// A proof covers the units that name one origin. Those that are not convicted yet come first.
     pub fn refute_message(&self, message_id: MessageId) -> Result<Refutation> {
-        let assignment = self.require_message(message_id, None)?;
+        let (mut statements, registry) =
+            (self.read_attestations(message_id, None)?, self.refresh_registry()?);
+        statements.sort_by_key(|statement| are_all_convicted(&registry, &statement.list_signers()));
+        let mut refutation =
+            Err(build_invalid_proof("a client message is not a compute statement"));
+        for statement in statements {
+            refutation = refutation.or_else(|_| self.refute_statement(statement));
+        }
+        refutation
+    }
+
+    /// Returns the attestations that the log holds for `message_id`, as one statement per origin.
+    pub(crate) fn read_attestations(
+        &self,
+        message_id: MessageId,
+        target: Option<ProcessId>,
+    ) -> Result<Vec<ComputeStatement>> {
+        let assignment = self.require_message(message_id, target)?;
         let entry = &assignment.slice.entries.items[0].1;
         let slots = entry.slot..entry.slot.saturating_add(1);
         let page = self.fetch_page(entry.process(), &slots, LogDetail::Provenance)?;
@@ -196,17 +213,7 @@ impl Verifier<'_> {
             .collect();
         attestations.sort_by_key(|attestation| attestation.signer);
         let cosigned = Cosigned { value: entry.message.clone(), attestations };
-        let (mut statements, registry) =
-            (ComputeStatement::split_by_origin(cosigned), self.refresh_registry()?);
-        let is_convicted =
-            |unit| registry.get_node(unit).is_ok_and(|node| node.status == NodeStatus::Convicted);
-        statements.sort_by_key(|statement| statement.list_signers().into_iter().all(is_convicted));
-        let mut refutation =
-            Err(build_invalid_proof("a client message is not a compute statement"));
-        for statement in statements {
-            refutation = refutation.or_else(|_| self.refute_statement(statement));
-        }
-        refutation
+        Ok(ComputeStatement::split_by_origin(cosigned))
     }
 
     /// Returns the signed answer of `unit` about the slot of `state`, if it differs from `state`.

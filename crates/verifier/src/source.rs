@@ -125,4 +125,18 @@ pub trait DataSource: Sync {
         process: ProcessId,
         slots: &[Slot],
     ) -> Result<Attested<ExecutionResult>>;
+
+    /// Like [`Self::read_results`], for processes of one lane. A remote source overrides this with
+    /// one request.
+    fn read_lane_results(
+        &self,
+        unit: NodeId,
+        slots: &[(ProcessId, Slot)],
+    ) -> Result<Attested<ExecutionResult>> {
+        let mut answers =
+            slots.iter().map(|(process, slot)| self.read_results(unit, *process, &[*slot]));
+        let no_answer =
+            || veract_protocol::Error::Unavailable(format!("compute unit {unit} gave no result"));
+        answers.find_map(Result::ok).ok_or_else(no_answer)
+    }
 }

@@ -14,6 +14,7 @@ import {
 } from "../dom.js";
 import { formatCount, formatNodes, formatTime, renderProcessLink } from "../format.js";
 import {
+  describeAudit,
   renderExpiredBadge,
   renderHealthBadge,
   renderNodeCondition,
@@ -139,9 +140,10 @@ async function loadOverview(
           ? `${formatCount(report.registry_version)}, not verified`
           : formatCount(version),
       Committees: `${parameters.committeeThreshold} of ${parameters.committeeSize} compute units sign each result`,
+      Audited: describeAudit(health),
     }),
     renderNote(
-      "Compare the network id with one that you trust. Health, lanes and recent processes are this node's report, and have no proof.",
+      "Compare the network id with one that you trust. Health, the audit, lanes and recent processes are this node's report, and have no proof.",
     ),
   ];
   const lanes = dropDeadHolders(report, health);

@@ -7,7 +7,7 @@ export type { ConnectOptions } from "./client/connection.js";
 export { type Cursor, formatCursor, HistoryChangedError, type Start } from "./client/cursor.js";
 export { findFirstEntry, readEntries, readEvidence } from "./client/evidence.js";
 export { verifyProofFileOnline } from "./client/file-history.js";
-export type { Health, Problem } from "./client/health.js";
+export type { AuditSummary, Health, Problem } from "./client/health.js";
 export { readInterface } from "./client/interface.js";
 export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
 export type { ResultFilter, ResultRange, ResultSubscription } from "./client/results.js";

@@ -3,8 +3,8 @@
 use rand::RngExt;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
-    Assignment, Attested, Entry, ExecutionResult, HashedEntry, Message, NodeRole, Proposal, Signed,
-    StateValue,
+    Assignment, Attestable, Attested, Delivery, Entry, ExecutionResult, HashedEntry, Message,
+    NodeRole, Proposal, Signed, StateValue, limits::MAX_BATCH_ITEMS,
 };
 
 use super::Deviation;
@@ -29,6 +29,12 @@ pub enum Behavior {
     HideOutbox,
     /// A compute unit attests the messages of uncertified blocks without a premise
     OmitPremises,
+    /// A compute unit attests messages with another payload, and true results
+    AlterMessages,
+    /// A compute unit also attests a copy of each message from a process that does not exist
+    InventMessages,
+    /// A compute unit attests true results and delivers nothing
+    WithholdMessages,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,8 +57,11 @@ impl From<&Packet> for InputKind {
 impl Behavior {
     pub fn get_role(self) -> NodeRole {
         match self {
-            Self::FalseExecution | Self::HideOutbox | Self::OmitPremises => NodeRole::Compute,
-            _ => NodeRole::Scheduler,
+            Self::Equivocate
+            | Self::InvalidProposals
+            | Self::IgnoreClients
+            | Self::IgnoreDeliveries => NodeRole::Scheduler,
+            _ => NodeRole::Compute,
         }
     }
 
@@ -70,7 +79,8 @@ impl Behavior {
     }
 
     pub(super) fn withholds_packet(self, packet: &Packet) -> bool {
-        self == Self::HideOutbox && matches!(packet, Packet::Deliver(_))
+        matches!(self, Self::HideOutbox | Self::WithholdMessages)
+            && matches!(packet, Packet::Deliver(_))
     }
 }
 
@@ -88,6 +98,9 @@ impl Deviation {
                 let mut messages = Vec::from_iter(attested.batch.values().cloned());
                 messages.iter_mut().for_each(forge_message);
                 *attested = Attested::sign(&self.identity, messages);
+            }
+            (Behavior::AlterMessages | Behavior::InventMessages, Packet::Deliver(attested)) => {
+                self.falsify_messages(attested)
             }
             (Behavior::OmitPremises, Packet::Deliver(attested)) if attested.premise.is_some() => {
                 *attested =
@@ -110,6 +123,22 @@ impl Deviation {
             _ => return false,
         }
         true
+    }
+
+    /// Keeps the premise and the origins. Colluders derive equal messages, so their attestations meet.
+    fn falsify_messages(&self, attested: &mut Attested<Message>) {
+        let mut items = Vec::new();
+        for (index, mut message) in attested.batch.items.iter().cloned() {
+            match self.behavior {
+                Behavior::AlterMessages => forge_message(&mut message),
+                _ => items.extend(invent_message(&message).map(|invented| (invented, None))),
+            }
+            items.push((message, attested.get_origin(index)));
+        }
+        items.truncate(MAX_BATCH_ITEMS);
+        let items =
+            items.into_iter().map(|(message, origin)| (message.compute_leaf(), message, origin));
+        *attested = Attested::sign_with_origins(&self.identity, attested.premise, items);
     }
 
     /// Signs the first entry again with another timestamp, under the same grant.
@@ -165,6 +194,16 @@ impl Deviation {
         }
         true
     }
+}
+
+/// Returns the first message of a process in the shard of the sender of `message`, which has no log.
+fn invent_message(message: &Message) -> Option<Message> {
+    let Message::Delivery(delivery) = message else { return None };
+    let mut source = delivery.source;
+    source.0[8..].copy_from_slice(&message.compute_id().0[..16]);
+    let invented =
+        Delivery { source, source_slot: 1, outbox_index: 0, sequence: 1, ..delivery.clone() };
+    delivery.body.spawn().is_none().then_some(Message::Delivery(invented))
 }
 
 fn forge_message(message: &mut Message) {

@@ -2,8 +2,10 @@
 
 mod behavior;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 pub use behavior::Behavior;
@@ -20,14 +22,33 @@ use crate::Random;
 
 /// The counter, in a node's `/status`, of the packets that it ignored, withheld or falsified.
 pub const DEVIATION_COUNTER: &str = "dishonest_packets";
+pub(crate) const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Runs the node of `config_file` with `behavior` until it is signalled or halts.
-pub fn run_dishonest_node(config_file: &Path, behavior: Behavior) -> Result<()> {
+/// Runs the node of `config_file` with `behavior` until it is signalled or halts. With a `start_file`,
+/// it is honest until that exists.
+pub fn run_dishonest_node(
+    config_file: &Path,
+    behavior: Behavior,
+    start_file: Option<PathBuf>,
+) -> Result<()> {
     let node = Node::open(config_file)?;
     let (role, expected_role) = (node.descriptor.role, behavior.get_role());
     ensure!(role == expected_role, "{behavior:?} needs a {expected_role} node, not a {role} node");
     let identity = node.identity.clone();
-    let deviation = Arc::new(Deviation { behavior, identity: identity.clone() });
+    let deviation = Arc::new(Deviation {
+        behavior,
+        identity: identity.clone(),
+        is_active: start_file.is_none().into(),
+    });
+    if let Some(start_file) = start_file {
+        let deviation = deviation.clone();
+        std::thread::spawn(move || {
+            while !start_file.exists() {
+                std::thread::sleep(START_POLL_INTERVAL);
+            }
+            deviation.is_active.store(true, Ordering::Relaxed);
+        });
+    }
     if role == NodeRole::Scheduler {
         node.serve(DishonestRole { inner: SchedulerRole::new(identity), deviation })?;
     } else {
@@ -41,6 +62,7 @@ pub fn run_dishonest_node(config_file: &Path, behavior: Behavior) -> Result<()> 
 struct Deviation {
     behavior: Behavior,
     identity: Identity,
+    is_active: AtomicBool,
 }
 
 struct DishonestRole<R> {
@@ -84,6 +106,9 @@ impl<M: Machine> DishonestMachine<M> {
     ) {
         let first_index = context.effects.len();
         call(&mut self.inner, context);
+        if !self.deviation.is_active.load(Ordering::Relaxed) {
+            return;
+        }
         let mut falsified_count = 0;
         for effect in &mut context.effects[first_index..] {
             let (Effect::Send(_, packet) | Effect::Broadcast(_, packet)) = effect else { continue };
@@ -118,7 +143,9 @@ impl<M: Machine> Machine for DishonestMachine<M> {
         from: Address,
         (kind, input): Self::Input,
     ) {
-        if self.deviation.behavior.ignores_input(kind) {
+        if self.deviation.behavior.ignores_input(kind)
+            && self.deviation.is_active.load(Ordering::Relaxed)
+        {
             return context.count(DEVIATION_COUNTER, 1);
         }
         self.intercept_call(context, |inner, context| inner.handle_input(context, from, input));

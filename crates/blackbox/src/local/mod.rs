@@ -1,6 +1,7 @@
 //! A temporary standard cluster, and the injection of faults into it. All calls block.
 
 pub mod alerts;
+pub mod collusion;
 pub mod disks;
 mod plan;
 
@@ -60,16 +61,19 @@ impl Drop for DishonestNode {
 }
 
 impl FaultInjector {
-    /// Starts the standard cluster under `parent_directory`, with honest nodes from `executable`.
+    /// Starts a cluster and its auditor under `parent_directory`, with honest nodes from `executable`.
     pub fn start(
         executable: &Path,
         dishonest_executable: &Path,
         parent_directory: &Path,
+        layout: &Layout,
         seed: u64,
     ) -> Result<Self> {
+        let cluster = Cluster::start_temporary(executable, parent_directory, layout)?;
+        cluster.start_auditor()?;
         Ok(Self {
             dishonest_nodes: Vec::new(),
-            cluster: Cluster::start_temporary(executable, parent_directory, &Layout::default())?,
+            cluster,
             dishonest_executable: dishonest_executable.to_owned(),
             random: Random::seed_from_u64(seed),
             outages: Vec::new(),
@@ -222,10 +226,24 @@ impl FaultInjector {
                 self.start_all_nodes()
             }
             Fault::Dishonest(behavior) => {
+                // The clients must convict a lone liar by themselves.
+                let is_provable =
+                    behavior.get_role() == NodeRole::Compute && behavior.is_provable();
+                ensure!(self.cluster.stop_auditor()?, "the auditor exited by itself");
                 self.kill_nodes(nodes)?;
-                self.start_dishonest_node(&nodes[0].name, behavior)?;
+                self.start_dishonest_node(&nodes[0].name, behavior, None)?;
                 sleep(duration);
-                Ok(())
+                if is_provable {
+                    let (client, name) = (
+                        veract_client::Client::new(self.cluster.registry().clone()),
+                        &nodes[0].name,
+                    );
+                    wait_until(
+                        || is_convicted(&client, name),
+                        &format!("clients to convict {name}"),
+                    )?;
+                }
+                Ok(self.cluster.start_auditor()?)
             }
             Fault::MajorityDown => {
                 self.kill_nodes(nodes)?;
@@ -298,17 +316,23 @@ impl FaultInjector {
     fn start_all_nodes(&mut self) -> Result<()> {
         let honest_nodes = self.list_honest_nodes(None);
         for node in std::mem::take(&mut self.dishonest_nodes) {
-            self.start_dishonest_node(&node.name, node.behavior)?;
+            self.start_dishonest_node(&node.name, node.behavior, None)?;
         }
         self.start_nodes(&honest_nodes)
     }
 
-    fn start_dishonest_node(&mut self, name: &str, behavior: Behavior) -> Result<()> {
+    fn start_dishonest_node(
+        &mut self,
+        name: &str,
+        behavior: Behavior,
+        start_file: Option<&Path>,
+    ) -> Result<()> {
         let node = self.cluster.find_node(name)?;
         let value = behavior.to_possible_value().expect("no behavior is hidden");
         let child = Command::new(&self.dishonest_executable)
             .args(["node", "--exit-on-stdin-close", "--behavior", value.get_name(), "--config"])
             .arg(&node.config)
+            .args(start_file.iter().flat_map(|file| ["--start-file".as_ref(), file.as_os_str()]))
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(OpenOptions::new().append(true).open(&node.log_file)?)
@@ -322,13 +346,6 @@ impl FaultInjector {
     fn wait_until_deviating(&self, node: &DishonestNode) -> Result<()> {
         let http_url = self.cluster.find_node(&node.name)?.http_url;
         let client = veract_client::Client::new(self.cluster.registry().clone());
-        let runtime = tokio::runtime::Handle::current();
-        let is_convicted = || {
-            let registry = runtime.block_on(client.refresh_registry());
-            registry.is_ok_and(|registry| {
-                registry.find_node_by_name(&node.name).is_some_and(|node| !node.can_connect())
-            })
-        };
         let has_deviated = || {
             let report = veract_cluster::fetch_report(&http_url, client.registry().network_id());
             report.is_ok_and(|report| {
@@ -336,8 +353,18 @@ impl FaultInjector {
                 lanes.any(|lane| lane.counters.contains_key(crate::dishonest::DEVIATION_COUNTER))
             })
         };
-        wait_until(|| has_deviated() || is_convicted(), &format!("{} to deviate", node.name))
+        wait_until(
+            || has_deviated() || is_convicted(&client, &node.name),
+            &format!("{} to deviate", node.name),
+        )
     }
+}
+
+fn is_convicted(client: &veract_client::Client, name: &str) -> bool {
+    let registry = tokio::runtime::Handle::current().block_on(client.refresh_registry());
+    registry.is_ok_and(|registry| {
+        registry.find_node_by_name(name).is_some_and(|node| !node.can_connect())
+    })
 }
 
 /// Fails for a node that exited by itself, which a restart would otherwise hide.

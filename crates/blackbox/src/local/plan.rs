@@ -81,8 +81,9 @@ impl FaultPlan {
         let mut random = Random::seed_from_u64(seed);
         let mut faults = Vec::from_iter([Scheduler, Compute].into_iter().filter_map(|role| {
             let behaviors = Behavior::value_variants().iter().copied();
+            // The others need a colluder, or failing leaders, to have any effect.
             let behaviors = behaviors.filter(|&behavior| {
-                behavior.get_role() == role && behavior != Behavior::OmitPremises
+                behavior.get_role() == role && (role == Scheduler || behavior.is_provable())
             });
             behaviors.choose(&mut random).map(Fault::Dishonest)
         }));

@@ -1,4 +1,4 @@
-//! `veract audit`: the whole network once, or chosen processes continuously.
+//! `veract audit`: the whole network once or continuously, or chosen processes continuously.
 
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -11,7 +11,7 @@ use veract_verifier::{
     AuditOptions, AuditReport, Error, Refutation, Verifier, Watcher, WatcherUpdate,
 };
 
-use super::block_on;
+use super::{audit_network, block_on};
 use crate::connection::connect_verifying_client;
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
@@ -23,36 +23,48 @@ const POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 const EXAMPLES: &str = "Examples:
   veract audit --json
+  veract audit --follow --state-directory auditor
   veract audit --follow PROCESS PROCESS --proof-directory proofs";
 
-/// Check P1 to P4 over every process from public data, or watch chosen processes
+/// Check P1 to P4 over every process from public data, or follow the network and prove fraud
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
-    /// Replay these processes as they grow, and submit a fraud proof for each false statement
-    #[arg(long, num_args = 1.., value_name = "PROCESS")]
-    follow: Vec<ProcessId>,
-    /// Where --follow saves its fraud proofs
-    #[arg(long, requires = "follow", default_value = ".", value_name = "DIRECTORY")]
-    proof_directory: PathBuf,
+    /// Replay the whole network, or these processes, as it grows, and submit a fraud proof for each false statement
+    #[arg(long, num_args = 0.., value_name = "PROCESS")]
+    follow: Option<Vec<ProcessId>>,
+    /// Where --follow saves its fraud proofs [default: proofs in the state directory; with processes, .]
+    #[arg(long, requires = "follow", value_name = "DIRECTORY")]
+    proof_directory: Option<PathBuf>,
+    #[command(flatten)]
+    auditor: audit_network::Arguments,
     /// The age at which an undelivered message counts as missing, besides the time that a rule or backlog holds it
     #[arg(long, conflicts_with = "follow", default_value_t = 30, value_name = "SECONDS")]
     delivery_timeout: u32,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
+    let Arguments { follow, proof_directory, auditor, delivery_timeout } = arguments;
+    if follow.as_ref().is_some_and(Vec::is_empty) {
+        return audit_network::run(auditor, proof_directory, options);
+    } else if auditor != Default::default() {
+        return Err(Failure::invalid_input(anyhow!(
+            "--state-directory, --partition, --memory-budget and --listen need --follow without processes"
+        )));
+    }
     block_on(async {
         let client = connect_verifying_client(options).await?;
-        if arguments.follow.is_empty() {
-            audit_network(&client, u64::from(arguments.delivery_timeout) * SECOND, options.output)
-                .await
-        } else {
-            follow_processes(&client, arguments, options.output).await
+        match follow {
+            None => audit_once(&client, u64::from(delivery_timeout) * SECOND, options.output).await,
+            Some(processes) => {
+                let proof_directory = proof_directory.unwrap_or_else(|| ".".into());
+                follow_processes(&client, processes, proof_directory, options.output).await
+            }
         }
     })
 }
 
-async fn audit_network(client: &Client, delivery_timeout: u64, output: Output) -> CommandResult {
+async fn audit_once(client: &Client, delivery_timeout: u64, output: Output) -> CommandResult {
     let print_progress = build_progress_printer(output, "blocks");
     let time = client.fetch_network_time().await?;
     let audit = client.run_verifier(move |verifier| {
@@ -96,8 +108,12 @@ fn format_report(report: &AuditReport) -> String {
     lines.join("\n")
 }
 
-async fn follow_processes(client: &Client, arguments: Arguments, output: Output) -> CommandResult {
-    let Arguments { follow: processes, proof_directory, .. } = arguments;
+async fn follow_processes(
+    client: &Client,
+    processes: Vec<ProcessId>,
+    proof_directory: PathBuf,
+    output: Output,
+) -> CommandResult {
     if !proof_directory.is_dir() {
         return Err(Failure::invalid_input(anyhow!(
             "{} is not a directory",

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::Serialize;
-use veract_cluster::{Cluster, Layout, NodeState};
+use veract_cluster::{AUDITOR_NAME, AuditorState, Cluster, Layout, NodeState};
 use veract_config::NodeConfig;
 use veract_protocol::{NetworkId, NodeRole};
 
@@ -30,15 +30,15 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Create the cluster if needed, start the nodes that are down, and wait until all are ready
+    /// Create the cluster if needed, start the nodes that are down and an auditor, and wait until all are ready
     Up(LayoutArguments),
     /// Show each node's process, files and readiness
     Status,
-    /// Stop all nodes and keep their data
+    /// Stop all nodes and the auditor, and keep their data
     Down,
     /// Restart nodes one at a time, waiting for each to catch up
     Restart {
-        /// Nodes to restart [default: all that are running]
+        /// Nodes to restart, or `auditor` [default: all that are running]
         names: Vec<String>,
     },
 }
@@ -65,6 +65,9 @@ struct LayoutArguments {
     /// this long. The cluster keeps the value, and a running node applies it when it restarts [default: never]
     #[arg(long, value_name = "SECONDS")]
     archive_delay: Option<u32>,
+    /// Run no auditor, which convicts compute units that collude, and stop the one that runs
+    #[arg(long, env = "VERACT_NO_AUDITOR", value_parser = clap::builder::FalseyValueParser::new())]
+    no_auditor: bool,
     /// Storage nodes that decode, check and serve each lane. It also changes an existing cluster
     /// [default: every storage node]
     #[arg(long, value_name = "N", value_parser = build_count_parser(), conflicts_with = "replication_factor")]
@@ -89,6 +92,7 @@ struct Status {
     network_id: NetworkId,
     ready: bool,
     nodes: Vec<NodeState>,
+    auditor: AuditorState,
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
@@ -113,7 +117,14 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
                     settings.archive_delay_seconds = layout.archive_delay
                 })?;
             }
+            // One that has outlived all nodes may be of an earlier release.
+            if layout.no_auditor || list_running_nodes(&cluster).is_empty() {
+                cluster.stop_auditor()?;
+            }
             cluster.start_all_nodes()?;
+            if !layout.no_auditor {
+                cluster.start_auditor()?;
+            }
             cluster.wait_until_ready(timeout)?;
             if let Some(count) = layout.validator_count {
                 let options = GlobalOptions { network: Some(cluster.network_file()), output };
@@ -132,6 +143,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Command::Status => print_status(&cluster, output),
         Command::Down => {
             let stopped = list_running_nodes(&cluster);
+            cluster.stop_auditor()?;
             cluster.stop_nodes(&cluster.nodes())?;
             output.print_result(&serde_json::json!({ "stopped": stopped }), || {
                 format!(
@@ -142,8 +154,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             });
         }
         Command::Restart { names } => {
-            let names = if names.is_empty() { list_running_nodes(&cluster) } else { names };
+            let restarts_auditor = names.iter().any(|name| name == AUDITOR_NAME)
+                || names.is_empty() && cluster.get_auditor_state().pid.is_some();
+            let mut names = if names.is_empty() { list_running_nodes(&cluster) } else { names };
+            names.retain(|name| name != AUDITOR_NAME);
             restart_nodes(&cluster, &names, timeout, output)?;
+            if restarts_auditor {
+                output.print_progress("Restarting the auditor");
+                cluster.stop_auditor()?;
+                cluster.start_auditor()?;
+            }
             print_status(&cluster, output);
         }
     }
@@ -205,6 +225,7 @@ fn print_status(cluster: &Cluster, output: Output) {
         network_id: cluster.registry().network_id(),
         ready: nodes.iter().all(|state| state.ready),
         nodes,
+        auditor: cluster.get_auditor_state(),
     };
     let format_row = |state: &NodeState| {
         [
@@ -215,9 +236,14 @@ fn print_status(cluster: &Cluster, output: Output) {
         ]
     };
     output.print_result(&status, || {
-        format_table(
-            ["NODE", "PID", "HTTP", "STATE"],
-            &Vec::from_iter(status.nodes.iter().map(format_row)),
+        let rows = Vec::from_iter(status.nodes.iter().map(format_row));
+        let auditor = status
+            .auditor
+            .pid
+            .map_or("does not run".to_owned(), |pid| format!("runs as process {pid}"));
+        format!(
+            "{}\n\nThe auditor {auditor}.",
+            format_table(["NODE", "PID", "HTTP", "STATE"], &rows)
         )
     });
 }

@@ -2,6 +2,7 @@
 //! `run(Arguments, &GlobalOptions) -> CommandResult`.
 
 mod audit;
+mod audit_network;
 mod backup;
 mod bench;
 mod build;

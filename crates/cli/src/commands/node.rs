@@ -31,20 +31,28 @@ pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
     // Each later thread inherits the signal mask.
     let signal_thread = SignalThread::start().map_err(NodeError::Runtime)?;
     if arguments.exit_on_stdin_close {
-        std::thread::spawn(|| {
-            let _ = io::copy(&mut io::stdin(), &mut io::sink());
-            std::process::exit(0);
-        });
+        exit_on_stdin_close();
     }
     if arguments.exit_on_pid_file_removal
         && let Some(pid_file) = NodeConfig::read(&arguments.config)?.pid_file
     {
-        std::thread::spawn(move || {
-            wait_for_removal(&pid_file);
-            std::process::exit(0);
-        });
+        exit_on_file_removal(pid_file);
     }
     Ok(veract_node::run_node(&arguments.config, signal_thread)?)
+}
+
+pub fn exit_on_stdin_close() {
+    std::thread::spawn(|| {
+        let _ = io::copy(&mut io::stdin(), &mut io::sink());
+        std::process::exit(0);
+    });
+}
+
+pub fn exit_on_file_removal(path: PathBuf) {
+    std::thread::spawn(move || {
+        wait_for_removal(&path);
+        std::process::exit(0);
+    });
 }
 
 /// Returns when the file that is, or first appears, at `path` is no longer there.

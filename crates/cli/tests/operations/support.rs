@@ -45,7 +45,9 @@ impl ClusterDirectory {
 
 impl Drop for ClusterDirectory {
     fn drop(&mut self) {
-        let _ = self.open_cluster().and_then(|cluster| cluster.kill_all_nodes());
+        let _ = self
+            .open_cluster()
+            .and_then(|cluster| cluster.stop_auditor().and(cluster.kill_all_nodes()));
     }
 }
 
@@ -53,6 +55,8 @@ impl Drop for ClusterDirectory {
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments.split(' ')).current_dir(directory).env("VERACT_NETWORK", "network.toml");
+    // Tests that dispute by hand need their culprits unconvicted, and the others no auditor's load.
+    command.env("VERACT_NO_AUDITOR", "1");
     command
 }
 

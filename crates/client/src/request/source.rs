@@ -296,7 +296,16 @@ impl DataSource for NetworkSource {
         process: ProcessId,
         slots: &[Slot],
     ) -> Result<Attested<ExecutionResult>> {
-        let request = Request::GetResults(slots.iter().map(|slot| (process, *slot)).collect());
-        expect_response!(self.request_unit(unit, process, request)?, Results)
+        self.read_lane_results(unit, &Vec::from_iter(slots.iter().map(|slot| (process, *slot))))
+    }
+
+    fn read_lane_results(
+        &self,
+        unit: NodeId,
+        slots: &[(ProcessId, Slot)],
+    ) -> Result<Attested<ExecutionResult>> {
+        ensure!(!slots.is_empty(), Malformed, "no results are requested");
+        let request = Request::GetResults(slots.to_vec());
+        expect_response!(self.request_unit(unit, slots[0].0, request)?, Results)
     }
 }

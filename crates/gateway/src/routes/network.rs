@@ -8,7 +8,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::Client;
-use veract_health::{Assessment, Assessor, Problem, TimedAssessment};
+use veract_health::{Assessment, Assessor, AuditSummary, Problem, TimedAssessment};
 use veract_packets::LaneStatus;
 use veract_protocol::{Genesis, LaneId, NetworkId, Node, NodeId, Registry, ShardId};
 
@@ -140,14 +140,19 @@ pub(super) struct HealthResponse {
     /// `nodes`, `cause` and `remedy`.
     #[schema(value_type = Vec<Object>)]
     problems: Vec<Problem>,
+    /// What the auditors report, or null if none runs: `audited_time`, `lag_ms`, `auditor_count`,
+    /// `unaudited_lane_count`, `unpublished_proof_count` and `missing_delivery_count`.
+    #[schema(value_type = Option<Object>)]
+    audit: Option<AuditSummary>,
     /// The milliseconds for which this is current. With 0, the next status scan is late, as when nodes are silent.
     ttl_ms: u32,
 }
 
 impl From<TimedAssessment> for HealthResponse {
     fn from(TimedAssessment { assessment, ttl_ms }: TimedAssessment) -> Self {
-        let Assessment { healthy, can_settle, blocked_shard_count, problems, .. } = assessment;
-        Self { healthy, can_settle, blocked_shard_count, problems, ttl_ms }
+        let Assessment { healthy, can_settle, blocked_shard_count, problems, audit, .. } =
+            assessment;
+        Self { healthy, can_settle, blocked_shard_count, problems, audit, ttl_ms }
     }
 }
 

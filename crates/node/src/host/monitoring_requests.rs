@@ -14,6 +14,8 @@ use super::Host;
 
 /// Two lane ids, the packet's tag, the request id and the request's tag.
 const FRAME_BYTES: usize = 14;
+/// The same with an `AuditorReport`.
+const REPORT_FRAME_BYTES: usize = FRAME_BYTES + 28;
 const MAX_PENDING_REQUESTS: usize = 4_096;
 
 type Handler = Box<dyn Fn(Request) -> BoxFuture<'static, Result<Response>> + Send + Sync>;
@@ -25,7 +27,7 @@ pub(super) struct MonitoringServer {
 }
 
 impl<R: Role> Host<R> {
-    /// Makes `handler` answer `GetObservation` and `GetAssessment`, on the current runtime.
+    /// Makes `handler` answer `GetObservation`, `GetAssessment` and `ReportAudit`, on the current runtime.
     pub(crate) fn serve_monitoring(&self, handler: Handler) {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
         self.monitoring.get_or_init(|| MonitoringServer {
@@ -37,7 +39,11 @@ impl<R: Role> Host<R> {
 
     /// Starts to answer `frame` if it is such a request, and returns whether it is.
     pub(super) fn accept_monitoring_frame(self: &Arc<Self>, peer: Peer, frame: &Bytes) -> bool {
-        let Some(server) = self.monitoring.get().filter(|_| frame.len() == FRAME_BYTES) else {
+        let Some(server) = self
+            .monitoring
+            .get()
+            .filter(|_| matches!(frame.len(), FRAME_BYTES | REPORT_FRAME_BYTES))
+        else {
             return false;
         };
         let Ok(Envelope { source_lane, target_lane, packet: Packet::Request { id, request } }) =
@@ -45,7 +51,10 @@ impl<R: Role> Host<R> {
         else {
             return false;
         };
-        if !matches!(*request, Request::GetObservation | Request::GetAssessment) {
+        if !matches!(
+            *request,
+            Request::GetObservation | Request::GetAssessment | Request::ReportAudit(_)
+        ) {
             return false;
         }
         let host = self.clone();

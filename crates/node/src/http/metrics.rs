@@ -68,6 +68,10 @@ impl Families {
         self.add_gauge("network_healthy", "", u8::from(assessment.healthy));
         self.add_gauge("network_can_settle", "", u8::from(assessment.can_settle));
         self.add_gauge("network_blocked_shards", "", assessment.blocked_shard_count);
+        let audit = assessment.audit.filter(|audit| audit.unaudited_lane_count == 0);
+        let audit_lag =
+            audit.map_or("+Inf".to_owned(), |audit| (audit.lag_ms as f64 / 1e3).to_string());
+        self.add_gauge("network_audit_lag_seconds", "", audit_lag);
         let mut label_sets = BTreeSet::new();
         for problem in state.problems.iter().chain(&assessment.problems) {
             let nodes = problem.nodes.iter().take(MAX_NODES_PER_PROBLEM).map(String::as_str);

@@ -1,5 +1,6 @@
 //! A node's view of itself and of the network, for operators.
 
+mod auditors;
 mod conduct;
 mod disks;
 mod history;
@@ -27,6 +28,7 @@ use veract_state_machine::Role;
 use veract_storage::Archive;
 use veract_transport::Endpoint;
 
+use self::auditors::AuditorTracker;
 use self::conduct::ConductTracker;
 use self::disks::observe_disks;
 use self::history::History;
@@ -120,6 +122,7 @@ pub(crate) struct Monitor {
     history: Mutex<History>,
     latencies: Mutex<LatencyTracker>,
     conduct: Mutex<ConductTracker>,
+    auditors: Mutex<AuditorTracker>,
     stall_meter: StallMeter,
     process_stalls: Arc<StallTracker>,
     is_duplicate: AtomicBool,
@@ -171,6 +174,7 @@ impl Monitor {
             history: Mutex::default(),
             latencies: Mutex::default(),
             conduct: Mutex::default(),
+            auditors: Mutex::default(),
             stall_meter: StallMeter::start(),
             process_stalls,
             is_duplicate: AtomicBool::new(false),
@@ -233,6 +237,7 @@ impl Monitor {
             moved_lanes: history.list_moved_lanes(&snapshot),
             latencies: self.latencies.lock().list_latencies(),
             stalled_percent: self.stall_meter.get_stalled_percent(),
+            auditors: self.auditors.lock().list_reports(),
             accusations: self.conduct.lock().list_accusations(),
             registry_file_error: self.registry_file_error.lock().clone(),
             object_repair: self.storage.as_ref().map(|_| self.object_repair.lock().clone()),
@@ -259,6 +264,9 @@ impl Monitor {
 
     async fn answer_request(self: Arc<Self>, request: Request) -> Result<Response> {
         let json = match request {
+            Request::ReportAudit(report) => {
+                return self.auditors.lock().record_report(report).map(|()| Response::Done);
+            }
             Request::GetAssessment if self.assessor.is_status_scanner() => {
                 serde_json::to_vec(&self.assessor.get_timed_assessment().await)
             }

@@ -22,7 +22,14 @@ use crate::{
 /// The encoded size of the blocks in one round.
 const ROUND_BYTES: usize = 32 << 20;
 
-/// A block whose certificate and signatures are valid.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BlockChecks {
+    Certificate,
+    /// Also the signatures in its records.
+    Signatures,
+}
+
+/// A block that has passed its [`BlockChecks`].
 pub(super) struct CheckedBlock {
     pub block: HashedBlock,
     /// The height and root of the certificate that proved this block.
@@ -33,6 +40,7 @@ fn read_checked_blocks(
     verifier: &Verifier,
     lane: LaneId,
     heights: Range<Height>,
+    checks: BlockChecks,
 ) -> Result<Vec<CheckedBlock>> {
     verifier.with_registry(|registry| {
         let range = verifier
@@ -41,9 +49,11 @@ fn read_checked_blocks(
             .map_err(Error::Source)?;
         let head = range.proof.certificate.head();
         let blocks = range.verify(registry, lane, heights.start)?;
-        let mut batch = SignatureBatch::new(registry.network_id());
-        blocks.iter().try_for_each(|block| check_records(registry, block, &mut batch))?;
-        batch.verify()?;
+        if checks == BlockChecks::Signatures {
+            let mut batch = SignatureBatch::new(registry.network_id());
+            blocks.iter().try_for_each(|block| check_records(registry, block, &mut batch))?;
+            batch.verify()?;
+        }
         Ok(blocks
             .into_iter()
             .map(|block| CheckedBlock { block, certified_root: (head.height, head.root) })
@@ -88,17 +98,21 @@ impl<'scope> BlockMerger<'scope> {
     pub fn start(
         scope: &'scope Scope<'scope, '_>,
         verifier: &'scope Verifier,
-        heights: &[(LaneId, Height)],
+        ranges: impl ExactSizeIterator<Item = (LaneId, Range<Height>)>,
+        checks: BlockChecks,
     ) -> Self {
         // Lanes are uneven, so each gets more than an equal share of the threads.
-        let thread_count =
-            (4 * verifier.thread_count).div_ceil(heights.len()).max(2).min(verifier.thread_count);
-        let start_reader = |&(lane, height): &(LaneId, Height)| {
-            let read_page = move |heights| read_checked_blocks(verifier, lane, heights);
-            let pages = stream_pages(scope, thread_count, 1..height.saturating_add(1), read_page);
-            LaneReader { lane, pages, buffer: VecDeque::new(), next_height: 1 }
+        let thread_count = (4 * verifier.thread_count)
+            .div_ceil(ranges.len().max(1))
+            .max(2)
+            .min(verifier.thread_count);
+        let start_reader = |(lane, range): (LaneId, Range<Height>)| {
+            let read_page = move |heights| read_checked_blocks(verifier, lane, heights, checks);
+            let next_height = range.start;
+            let pages = stream_pages(scope, thread_count, range, read_page);
+            LaneReader { lane, pages, buffer: VecDeque::new(), next_height }
         };
-        Self(heights.iter().map(start_reader).collect())
+        Self(ranges.map(start_reader).collect())
     }
 
     /// Returns the next blocks of each lane. All lists are empty at the end.

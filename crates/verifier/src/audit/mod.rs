@@ -5,6 +5,7 @@
 //! of merged blocks goes to the lanes' admission checks, then to the partitions that replay it.
 
 mod backlog;
+mod follower;
 mod lane;
 mod partition;
 mod policy_history;
@@ -18,10 +19,11 @@ use veract_protocol::{
 };
 use veract_vm::Process;
 
+pub use self::follower::*;
 pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 use self::{
     backlog::Traffic,
-    lane::{BlockMerger, LaneAudit},
+    lane::{BlockChecks, BlockMerger, LaneAudit},
     partition::{AuditedProcess, Partition, distribute_work},
     policy_history::PolicyHistory,
     settlement::Deadlines,
@@ -96,7 +98,7 @@ impl Verifier<'_> {
         let confirmation = self.source.confirm_registry_version();
         let registry = self.refresh_registry_to(*confirmation.as_ref().unwrap_or(&0))?;
         let mut partitions: Vec<_> = (0..self.thread_count * PARTITIONS_PER_THREAD)
-            .map(|_| Partition::new(self, registry.clone()))
+            .map(|_| Partition::new(registry.clone()))
             .collect();
         let mut report = AuditReport::default();
         let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);
@@ -110,7 +112,7 @@ impl Verifier<'_> {
             }
             let backlogs =
                 traffic.into_backlogs(registry.policy(), registry.parameters().shard_count);
-            let deadlines = Deadlines { options, history, backlogs };
+            let deadlines = Deadlines { verifier: self, options, history, backlogs };
             let finish_partition = |partition: &mut Partition| {
                 let initial_count = partition.report.violation_count;
                 partition.check_settlement(&deadlines)?;
@@ -145,7 +147,8 @@ impl Verifier<'_> {
         let total_count =
             heights.iter().fold(0, |sum: u64, (_, height)| sum.saturating_add(*height));
         thread::scope(|scope| {
-            let mut merger = BlockMerger::start(scope, self, heights);
+            let ranges = heights.iter().map(|(lane, height)| (*lane, 1..height.saturating_add(1)));
+            let mut merger = BlockMerger::start(scope, self, ranges, BlockChecks::Signatures);
             let (mut admitted, mut replayed) = (Vec::new(), Vec::new());
             loop {
                 // One round is admitted, and one freed, while the round between them is replayed.
@@ -197,7 +200,7 @@ impl Verifier<'_> {
         let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
         tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
         map_parallel(self.thread_count, tasks.into_iter(), |(partition, items)| {
-            partition.apply_work(items)
+            partition.apply_work(self, items)
         })
         .into_iter()
         .collect()

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet, hash_map};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
-    Attestable, Body, CountedCheckpoint, Hash, HashedBlock, HashedEntry, Message, MessageId,
-    NodeId, ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
+    Attestable, Body, CountedCheckpoint, Delivery, Hash, HashedBlock, HashedEntry, Message,
+    MessageId, NodeId, ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
     policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
@@ -19,12 +20,29 @@ use crate::{
     process::CheckpointRoots,
 };
 
+#[derive(Clone, Copy)]
 pub(super) enum WorkItem<'a> {
     /// An entry of one of the partition's processes.
     Execute(&'a HashedEntry),
     /// A delivery whose source is one of the partition's processes.
-    MatchDelivery(&'a HashedEntry),
+    MatchDelivery(&'a HashedEntry, &'a Delivery),
     Compare(&'a CountedCheckpoint),
+}
+
+impl WorkItem<'_> {
+    /// The process whose replay this item needs.
+    pub fn process(self) -> ProcessId {
+        match self {
+            Self::Execute(entry) => entry.process(),
+            Self::MatchDelivery(_, delivery) => delivery.source,
+            Self::Compare(counted) => counted.checkpoint.process,
+        }
+    }
+}
+
+pub(super) fn get_partition_index(process: ProcessId, partition_count: usize) -> usize {
+    let ProcessId([.., low, high]) = process;
+    usize::from(u16::from_le_bytes([low, high])) % partition_count
 }
 
 /// Returns the work that `blocks` give each partition, in log order.
@@ -33,22 +51,20 @@ pub(super) fn distribute_work(
     partition_count: usize,
 ) -> Vec<Vec<WorkItem<'_>>> {
     let mut work: Vec<_> = (0..partition_count).map(|_| Vec::new()).collect();
-    let mut add_item = |ProcessId([.., low, high]), item| {
-        work[usize::from(u16::from_le_bytes([low, high])) % partition_count].push(item);
+    let mut add_item = |item| {
+        work[get_partition_index(WorkItem::process(item), partition_count)].push(item);
     };
     for record in blocks.iter().flat_map(|block| &block.records) {
         match record {
             Record::Proposal(proposal) => {
                 for entry in &proposal.entries {
-                    add_item(entry.process(), WorkItem::Execute(entry));
+                    add_item(WorkItem::Execute(entry));
                     if let Message::Delivery(delivery) = &entry.message {
-                        add_item(delivery.source, WorkItem::MatchDelivery(entry));
+                        add_item(WorkItem::MatchDelivery(entry, delivery));
                     }
                 }
             }
-            Record::Checkpoint(counted) => {
-                add_item(counted.checkpoint.process, WorkItem::Compare(counted))
-            }
+            Record::Checkpoint(counted) => add_item(WorkItem::Compare(counted)),
             _ => {}
         }
     }
@@ -56,7 +72,7 @@ pub(super) fn distribute_work(
 }
 
 /// A process message that has been seen on one side only.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) struct Unmatched {
     pub source: ProcessId,
     pub source_slot: Slot,
@@ -66,12 +82,13 @@ pub(super) struct Unmatched {
     pub side: Side,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Side {
     Sent,
     Scheduled { slot: Slot },
 }
 
+#[derive(Clone)]
 pub(super) struct AuditedProcess {
     pub state: Process,
     /// The hash of the last slot's result.
@@ -82,10 +99,21 @@ pub(super) struct AuditedProcess {
     pub last_timer: Option<(Timer, Timestamp)>,
     /// The first slot that may belong to a throttled runaway. The later ones wait behind it.
     first_runaway_slot: Slot,
-    checkpoint_roots: CheckpointRoots,
+    pub checkpoint_roots: CheckpointRoots,
 }
 
 impl AuditedProcess {
+    pub fn new(state: Process) -> Self {
+        Self {
+            last_leaf: Hash::ZERO,
+            owner: state.owner(),
+            last_timer: state.timer().map(|timer| (timer, state.timestamp())),
+            first_runaway_slot: Slot::MAX,
+            checkpoint_roots: CheckpointRoots::new(),
+            state,
+        }
+    }
+
     /// Iterates over the queues in which `slot` may wait under `policy`.
     pub fn list_queues(&self, policy: &Policy, slot: Slot) -> impl Iterator<Item = Queue> + use<> {
         let queues = self.owner.map(|owner| {
@@ -127,8 +155,7 @@ impl AuditedProcess {
     }
 }
 
-pub(super) struct Partition<'a> {
-    pub verifier: &'a Verifier<'a>,
+pub(super) struct Partition {
     pub registry: Registry,
     pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
     pub unmatched: HashMap<MessageId, Unmatched>,
@@ -140,55 +167,59 @@ pub(super) struct Partition<'a> {
     pub traffic: Traffic,
 }
 
-impl<'a> Partition<'a> {
-    pub fn new(verifier: &'a Verifier<'a>, registry: Registry) -> Self {
+impl Partition {
+    pub fn new(registry: Registry) -> Self {
         let (processes, unmatched, unreplayed, report, restricted_bodies, traffic) =
             Default::default();
-        Self {
-            verifier,
-            registry,
-            processes,
-            unmatched,
-            unreplayed,
-            report,
-            restricted_bodies,
-            traffic,
-        }
+        Self { registry, processes, unmatched, unreplayed, report, restricted_bodies, traffic }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {
         self.processes.values().map(|audited| &audited.state)
     }
 
-    pub fn apply_work(&mut self, items: Vec<WorkItem>) -> Result<()> {
+    pub fn apply_work(&mut self, verifier: &Verifier, items: Vec<WorkItem>) -> Result<()> {
         for item in items {
-            match item {
-                WorkItem::Execute(entry) => self.execute_entry(entry)?,
-                WorkItem::MatchDelivery(entry) => self.match_delivery(entry),
-                WorkItem::Compare(counted) => self.compare_checkpoint(counted)?,
+            match (self.apply_item(verifier, item)?, item) {
+                (Some(Violation { cause, .. }), WorkItem::Execute(entry)) => {
+                    report_false_message(verifier, entry, cause, &mut self.report)?
+                }
+                (Some(violation), _) => self.report.add_violation(violation),
+                (None, _) => {}
             }
         }
         self.report.process_count = (self.processes.len() + self.unreplayed.len()) as u64;
         Ok(())
     }
 
-    fn execute_entry(&mut self, entry: &HashedEntry) -> Result<()> {
+    /// Returns the violation of a false timer or checkpoint. A false delivery stays in `unmatched`.
+    pub fn apply_item(&mut self, verifier: &Verifier, item: WorkItem) -> Result<Option<Violation>> {
+        match item {
+            WorkItem::Execute(entry) => self.execute_entry(verifier, entry),
+            WorkItem::MatchDelivery(entry, &Delivery { source, source_slot, target, .. }) => {
+                let (timestamp, side) = (entry.timestamp, Side::Scheduled { slot: entry.slot });
+                let unmatched = Unmatched { source, source_slot, target, timestamp, side };
+                self.match_message(entry.message_id(), unmatched);
+                Ok(None)
+            }
+            WorkItem::Compare(counted) => self.compare_checkpoint(verifier, counted),
+        }
+    }
+
+    fn execute_entry(
+        &mut self,
+        verifier: &Verifier,
+        entry: &HashedEntry,
+    ) -> Result<Option<Violation>> {
         let (source, source_slot) = (entry.process(), entry.slot);
         if self.unreplayed.contains(&source) {
-            return Ok(());
+            return Ok(None);
         }
         let audited = self.processes.entry(source).or_insert_with(|| {
-            let state = create_empty_state(&self.registry, source);
-            Box::new(AuditedProcess {
-                state,
-                last_leaf: Hash::ZERO,
-                owner: None,
-                last_timer: None,
-                first_runaway_slot: Slot::MAX,
-                checkpoint_roots: CheckpointRoots::new(),
-            })
+            Box::new(AuditedProcess::new(create_empty_state(&self.registry, source)))
         });
         audited.owner = audited.owner.or(entry.message.spawn().map(|spawn| spawn.owner));
+        let mut violation = None;
         // A timer that a later one replaced may still be delivered. It changes nothing.
         if let Message::Timer(timer) = &entry.message
             && !audited
@@ -196,7 +227,7 @@ impl<'a> Partition<'a> {
                 .is_some_and(|(set, _)| set == *timer || set.source_slot > timer.source_slot)
         {
             let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
-            report_false_message(self.verifier, entry, cause, &mut self.report)?;
+            violation = Some(Violation::at_slot(Promise::P4, source, source_slot, cause));
         }
         let policy = self.registry.policy();
         if let (Message::Timer(timer), Some((_, set_time))) = (&entry.message, audited.last_timer)
@@ -208,11 +239,11 @@ impl<'a> Partition<'a> {
             }
         }
         let Some(applied) =
-            apply_if_compilable(self.verifier, &mut audited.state, entry, &mut self.report)?
+            apply_if_compilable(verifier, &mut audited.state, entry, &mut self.report)?
         else {
             self.processes.remove(&source);
             self.unreplayed.insert(source);
-            return Ok(());
+            return Ok(violation);
         };
         audited.last_leaf = applied.result.compute_leaf();
         if let Some(timer) = audited.state.timer().filter(|timer| timer.source_slot == source_slot)
@@ -244,24 +275,7 @@ impl<'a> Partition<'a> {
                 },
             );
         }
-        Ok(())
-    }
-
-    fn match_delivery(&mut self, entry: &HashedEntry) {
-        if let Message::Delivery(delivery) = &entry.message {
-            let (source, source_slot, target) =
-                (delivery.source, delivery.source_slot, delivery.target);
-            self.match_message(
-                entry.message_id(),
-                Unmatched {
-                    source,
-                    source_slot,
-                    target,
-                    timestamp: entry.timestamp,
-                    side: Side::Scheduled { slot: entry.slot },
-                },
-            );
-        }
+        Ok(violation)
     }
 
     /// Replay yields an id once, since it covers the channel sequence number. A correction that repeats
@@ -299,27 +313,26 @@ impl<'a> Partition<'a> {
         }
     }
 
-    fn compare_checkpoint(&mut self, counted: &CountedCheckpoint) -> Result<()> {
+    fn compare_checkpoint(
+        &mut self,
+        verifier: &Verifier,
+        counted: &CountedCheckpoint,
+    ) -> Result<Option<Violation>> {
         if self.registry.is_revoked(counted)
             || self.unreplayed.contains(&counted.checkpoint.process)
         {
-            return Ok(());
+            return Ok(None);
         }
         self.report.checkpoint_count += 1;
         let (process, slot) = (counted.checkpoint.process, counted.checkpoint.slot);
         let Some(audited) =
             self.processes.get(&process).filter(|audited| slot <= audited.state.slot())
         else {
-            self.report.add_violation(Violation::at_slot(
-                Promise::P3,
-                process,
-                slot,
-                "a checkpoint precedes its slot".into(),
-            ));
-            return Ok(());
+            let cause = "a checkpoint precedes its slot".into();
+            return Ok(Some(Violation::at_slot(Promise::P3, process, slot, cause)));
         };
         let replay_unscheduled_slot = || {
-            let (state, _) = self.verifier.load_state(process, slot, Level::Full)?;
+            let (state, _) = verifier.load_state(process, slot, Level::Full)?;
             Ok::<_, Error>((state.log_hash(), state.get_state_root()))
         };
         let (log_hash, state_root) = audited
@@ -333,9 +346,9 @@ impl<'a> Partition<'a> {
             let cause = format!(
                 "checkpoint with state root {signed_state_root} differs from replay, which gives {state_root}"
             );
-            self.report.add_violation(Violation::at_slot(Promise::P3, process, slot, cause));
+            return Ok(Some(Violation::at_slot(Promise::P3, process, slot, cause)));
         }
-        Ok(())
+        Ok(None)
     }
 }
 

@@ -13,7 +13,7 @@ use super::{
     partition::{AuditedProcess, Partition, Side, Unmatched, report_false_message},
     policy_history::PolicyHistory,
 };
-use crate::{LogDetail::Entries, Result, execution::create_empty_state};
+use crate::{LogDetail::Entries, Result, Verifier, execution::create_empty_state};
 
 impl AuditOptions<'_> {
     fn is_overdue(&self, timestamp: Timestamp) -> bool {
@@ -23,6 +23,7 @@ impl AuditOptions<'_> {
 
 /// Decides when an outbox message or a timer is missing.
 pub(super) struct Deadlines<'a> {
+    pub verifier: &'a Verifier<'a>,
     pub options: &'a AuditOptions<'a>,
     pub history: PolicyHistory,
     pub backlogs: Backlogs,
@@ -88,7 +89,7 @@ struct LaterOutboxes {
     message_ids: BTreeSet<MessageId>,
 }
 
-impl Partition<'_> {
+impl Partition {
     pub fn check_settlement(&mut self, deadlines: &Deadlines) -> Result<()> {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
@@ -105,12 +106,12 @@ impl Partition<'_> {
 
     /// Returns the last slot of `process`, and whether a majority of the replicas has confirmed that
     /// it precedes `slot`. One replica may lag.
-    fn read_head(&self, process: ProcessId, slot: Slot) -> Result<(Slot, bool)> {
-        let last_slot = self.verifier.get_last_slot(process)?;
+    fn read_head(verifier: &Verifier, process: ProcessId, slot: Slot) -> Result<(Slot, bool)> {
+        let last_slot = verifier.get_last_slot(process)?;
         if last_slot >= slot {
             return Ok((last_slot, false));
         }
-        match self.verifier.source.confirm_slot(process, slot, last_slot) {
+        match verifier.source.confirm_slot(process, slot, last_slot) {
             Ok(last_slot) => Ok((last_slot, false)),
             Err(veract_protocol::Error::SlotBeyondHead { last_slot, .. }) => Ok((last_slot, true)),
             Err(veract_protocol::Error::UnknownProcess(_)) => Ok((0, true)),
@@ -120,7 +121,11 @@ impl Partition<'_> {
 
     /// Returns what the common source of `messages` sends after its last audited slot, as far as
     /// `messages` name such slots.
-    fn replay_later_outboxes(&self, messages: &[(Unmatched, MessageId)]) -> Result<LaterOutboxes> {
+    fn replay_later_outboxes(
+        &self,
+        verifier: &Verifier,
+        messages: &[(Unmatched, MessageId)],
+    ) -> Result<LaterOutboxes> {
         let Unmatched { source, source_slot, .. } = messages[messages.len() - 1].0;
         let audited = self.processes.get(&source);
         let mut state = audited.map_or_else(
@@ -131,12 +136,12 @@ impl Partition<'_> {
         let mut is_head_confirmed = false;
         if source_slot > state.slot() {
             let last_slot;
-            (last_slot, is_head_confirmed) = self.read_head(source, source_slot)?;
+            (last_slot, is_head_confirmed) = Self::read_head(verifier, source, source_slot)?;
             let last_slot = source_slot.min(last_slot);
-            self.verifier.read_until(&mut state, last_slot, Entries, 1, |state, entries| {
+            verifier.read_until(&mut state, last_slot, Entries, 1, |state, entries| {
                 for entry in entries {
                     outbox.extend(
-                        self.verifier
+                        verifier
                             .apply_entry(state, entry)?
                             .result
                             .outbox
@@ -158,7 +163,7 @@ impl Partition<'_> {
         deadlines: &Deadlines,
     ) -> Result<Vec<Body>> {
         let LaterOutboxes { replayed_slot, message_ids, is_head_confirmed } =
-            self.replay_later_outboxes(messages)?;
+            self.replay_later_outboxes(deadlines.verifier, messages)?;
         let is_held = self.is_held(messages[0].0.source);
         // The first source slot with a missing delivery to each shard. Channels deliver in order, so
         // the backlog behind it needs no look-ups.
@@ -193,7 +198,7 @@ impl Partition<'_> {
                     let cause = format!(
                         "false delivery: replay of process {source} slot {source_slot} does not send message {message_id}"
                     );
-                    self.report_unmatched_slot((target, slot), cause)?;
+                    self.report_unmatched_slot(deadlines.verifier, (target, slot), cause)?;
                 }
                 Side::Sent if !has_expired && (is_held || is_overdue) => {
                     self.report.held_count += 1
@@ -201,7 +206,10 @@ impl Partition<'_> {
                 Side::Sent
                     if has_expired
                         && (is_blocked
-                            || self.verifier.find_message(message_id, Some(target))?.is_none()) =>
+                            || deadlines
+                                .verifier
+                                .find_message(message_id, Some(target))?
+                                .is_none()) =>
                 {
                     stalled_slots.entry(target.shard()).or_insert(source_slot);
                     let cause = format!(
@@ -223,6 +231,7 @@ impl Partition<'_> {
     /// Reports the delivery in `slot` of `target`, which no replayed outbox has matched.
     fn report_unmatched_slot(
         &mut self,
+        verifier: &Verifier,
         (target, slot): (ProcessId, Slot),
         cause: String,
     ) -> Result<()> {
@@ -230,11 +239,11 @@ impl Partition<'_> {
             self.report.add_violation(Violation::at_slot(Promise::P4, target, slot, cause));
             return Ok(());
         }
-        let entry = self.verifier.read_entry(target, slot)?;
+        let entry = verifier.read_entry(target, slot)?;
         // No conviction excuses the second slot of a true message.
         if entry.flags.is_correction() {
             let corrections = BTreeSet::from([entry.message_id()]);
-            match self.verifier.check_corrections(target, 1..slot + 1, &corrections) {
+            match verifier.check_corrections(target, 1..slot + 1, &corrections) {
                 Err(crate::Error::Invalid(error)) => {
                     let violation =
                         Violation::at_slot(Promise::P2, target, slot, error.to_string());
@@ -244,7 +253,7 @@ impl Partition<'_> {
                 result => result?,
             }
         }
-        report_false_message(self.verifier, &entry, cause, &mut self.report)
+        report_false_message(verifier, &entry, cause, &mut self.report)
     }
 
     /// Whether the policy may be holding the outbox and the timer of `process`.
@@ -258,7 +267,7 @@ impl Partition<'_> {
         deadlines: &Deadlines,
         bodies: &BTreeMap<ProcessId, Vec<Body>>,
     ) -> Result<()> {
-        let options = deadlines.options;
+        let Deadlines { options, verifier, .. } = *deadlines;
         for (process, audited) in &self.processes {
             let last_timer = audited.last_timer.filter(|_| audited.state.timer().is_some());
             let Some((timer, set_time)) = last_timer else { continue };
@@ -268,7 +277,8 @@ impl Partition<'_> {
             if !deadlines.has_expired(audited, audited.state.slot(), due_time, bodies) {
                 let is_held = timer.wake_time <= options.now && self.is_held(*process);
                 self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
-            } else if self.read_head(*process, audited.state.slot() + 1)?.0 <= audited.state.slot()
+            } else if Self::read_head(verifier, *process, audited.state.slot() + 1)?.0
+                <= audited.state.slot()
             {
                 let cause = format!(
                     "missing delivery: the timer for time {} has not fired",

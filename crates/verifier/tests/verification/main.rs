@@ -11,6 +11,7 @@ mod cuts;
 mod dispute;
 mod false_slots;
 mod file_vectors;
+mod follower;
 mod known_issues;
 mod modules;
 mod mutated_files;

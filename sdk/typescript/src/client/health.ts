@@ -18,12 +18,27 @@ export interface Problem {
   remedy: string;
 }
 
+/** What the auditors report. Anyone can send such a report. */
+export interface AuditSummary {
+  /** Every block that was certified before this time, in microseconds, is replayed. 0 before the first. */
+  auditedTime: number;
+  lagMs: number;
+  /** The lanes that no auditor replays. */
+  unauditedLaneCount: number;
+  /** Frauds whose proof the network has not accepted. */
+  unpublishedProofCount: number;
+  /** Messages and timers that have not arrived, although no rule holds them. */
+  missingDeliveryCount: number;
+}
+
 export interface Health {
   /** Whether every node works, and a message to any shard can settle. */
   isHealthy: boolean;
   canSettle: boolean;
   /** The most severe first. */
   problems: Problem[];
+  /** `undefined` if no auditor runs. */
+  audit: AuditSummary | undefined;
   /** The milliseconds for which this is current. With 0, the next certificate query is late, as when nodes are silent. */
   ttlMs: number;
 }
@@ -42,6 +57,18 @@ function convertProblem(json: unknown): Problem {
   return { severity, kind, nodes: nodes.map(convertText), cause, remedy };
 }
 
+function convertAudit(json: unknown): AuditSummary | undefined {
+  if (json === null || json === undefined) return undefined;
+  const readField = (name: string) => readNumber(getField(json, name)) || 0;
+  return {
+    auditedTime: readField("audited_time"),
+    lagMs: readField("lag_ms"),
+    unauditedLaneCount: readField("unaudited_lane_count"),
+    unpublishedProofCount: readField("unpublished_proof_count"),
+    missingDeliveryCount: readField("missing_delivery_count"),
+  };
+}
+
 export async function fetchHealth(gateway: Gateway): Promise<Health> {
   const json = await gateway.fetchJson({ path: "health" });
   const problems = getField(json, "problems");
@@ -50,6 +77,7 @@ export async function fetchHealth(gateway: Gateway): Promise<Health> {
     isHealthy: getField(json, "healthy") === true,
     canSettle: getField(json, "can_settle") === true,
     problems: problems.map(convertProblem),
+    audit: convertAudit(getField(json, "audit")),
     ttlMs: readNumber(getField(json, "ttl_ms")) || 0,
   };
 }

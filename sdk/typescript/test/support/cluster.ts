@@ -13,6 +13,9 @@ const EXECUTABLE =
   process.env.VERACT_EXECUTABLE ?? join(REPOSITORY_DIRECTORY, "target/debug/veract");
 const SMALL_LAYOUT = ["--schedulers", "2", "--compute", "4", "--storage", "3"];
 
+// Tests that dispute by hand need their culprits unconvicted, and the others no auditor's load.
+process.env.VERACT_NO_AUDITOR = "1";
+
 interface NodeStatus {
   name: string;
   pid: number;

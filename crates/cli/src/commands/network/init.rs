@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use serde_json::json;
-use veract_config::{Inventory, NetworkDirectory, read_key_file};
+use veract_config::{Inventory, NetworkDirectory, PlannedAuditor, read_key_file};
 use veract_protocol::LaneId;
 
 use crate::failure::CommandResult;
@@ -13,6 +13,7 @@ const RECOMMENDED_REPLICA_COUNT: usize = 5;
 
 const INVENTORY_EXAMPLE: &str = r#"Example inventory:
   admission = "closed"   # the default; "open" lets every key upload and spawn
+  auditors = ["a1.example"]
 
   [[nodes]]
   role = "storage"
@@ -60,6 +61,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             "The network is closed: `veract policy admit KEY` lets a key upload and spawn.",
         );
     }
+    let auditors = inventory.plan_auditors()?;
+    if auditors.is_empty() {
+        options.output.print_progress(
+            "warning: the inventory has no auditors, so colluding compute units go unnoticed unless \
+             somebody runs `veract audit --follow`",
+        );
+    }
     let (network_id, parameters) = (registry.network_id(), registry.parameters());
     let network_file = directory.network_file().display().to_string();
     let result = json!({
@@ -68,15 +76,24 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         "parameters": parameters,
         "closed": registry.policy().is_closed(),
         "nodes": registry.nodes(),
+        "auditors": auditors,
     });
     options.output.print_result(&result, || {
+        let describe_auditor = |PlannedAuditor { name, host, .. }: &PlannedAuditor| {
+            let file = directory.auditors_directory().join(format!("{name}.env"));
+            format!(
+                "\nGive {host} the file {}, and start veract-auditor@{name} there.",
+                file.display()
+            )
+        };
         format!(
             "Created network {network_id}: {} nodes, {} lanes, {} shards.\n\
-             Publish {network_file}, and give each host its own directories from {}.",
+             Publish {network_file}, and give each host its own directories from {}.{}",
             registry.nodes().len(),
             parameters.lane_count,
             parameters.shard_count,
             directory.nodes_directory().display(),
+            String::from_iter(auditors.iter().map(describe_auditor)),
         )
     });
     Ok(())

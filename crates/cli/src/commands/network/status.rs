@@ -8,7 +8,8 @@ use serde::Serialize;
 use veract_client::Client;
 use veract_config::{ArchiveReport, LaneReport, NodeReport, format_lane, read_registry};
 use veract_health::{
-    Assessment, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan, is_version_mismatch,
+    Assessment, AuditSummary, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan,
+    is_version_mismatch,
 };
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion, Term,
@@ -16,7 +17,7 @@ use veract_protocol::{
 use veract_state_machine::LATENCY_BUCKET_BOUNDS;
 use veract_state_machine::ReplicaCondition;
 
-use crate::commands::block_on;
+use crate::commands::{audit_network::format_audited_time, block_on};
 use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::format_table;
@@ -102,6 +103,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
     options.output.print_result(&summary, || {
         let mut parts = vec![format_nodes(&summary.nodes), format_lanes(&summary.lanes)];
         parts.extend(summary.archive.map(format_archive));
+        parts.push(format_audit(summary.assessment.audit));
         parts.extend(format_disturbances(&summary.disturbances));
         parts.push(format_health(&summary));
         parts.join("\n\n")
@@ -153,6 +155,32 @@ fn format_archive(archive: ArchiveReport) -> String {
          {missing_fragment_count} fragments to repair.{}",
         spare.unwrap_or_default()
     )
+}
+
+fn format_audit(audit: Option<AuditSummary>) -> String {
+    let Some(audit) = audit else {
+        return "Audit: no auditor runs, so colluding compute units go unnoticed. Start `veract audit --follow`.".to_owned();
+    };
+    let mut lines =
+        vec![format!("Audit: {}.", format_audited_time(audit.audited_time, audit.lag_ms))];
+    let findings = [
+        (audit.unaudited_lane_count, "lanes have no auditor. Start one for each --partition."),
+        (
+            audit.unpublished_proof_count as usize,
+            "fraud proofs are not published. The auditor's log names the files for `veract dispute submit --as-administrator`.",
+        ),
+        (
+            audit.missing_delivery_count as usize,
+            "messages or timers are missing. The auditor's log names the first.",
+        ),
+    ];
+    lines.extend(
+        findings
+            .iter()
+            .filter(|(count, _)| *count > 0)
+            .map(|(count, text)| format!("{count} {text}")),
+    );
+    lines.join("\n")
 }
 
 fn format_disturbances(counts: &BTreeMap<&str, u64>) -> Option<String> {

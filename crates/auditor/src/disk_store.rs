@@ -1,0 +1,152 @@
+//! The follower's store, in an LSM tree whose blocks and batches have checksums.
+
+use std::error::Error as _;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use parking_lot::RwLock;
+use veract_verifier::{AuditStore, StoreChange, StoreError};
+
+const CACHE_BYTES: u64 = 64 << 20;
+/// A start replays the journals. This is the least that the engine accepts.
+const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+/// A store that has ended this many processes in a row while they opened it is damaged.
+const MAX_OPEN_ATTEMPTS: usize = 3;
+/// An LZ4 block expands by less than this.
+const MAX_COMPRESSION_RATIO: usize = 256;
+
+pub(crate) struct DiskStore {
+    directory: PathBuf,
+    /// `None` if the engine could not be opened again after a failed write.
+    engine: RwLock<Option<(Keyspace, Database)>>,
+}
+
+fn convert_io_error(error: &io::Error) -> StoreError {
+    match error.kind() {
+        ErrorKind::StorageFull
+        | ErrorKind::QuotaExceeded
+        | ErrorKind::FileTooLarge
+        | ErrorKind::PermissionDenied
+        | ErrorKind::ReadOnlyFilesystem
+        | ErrorKind::OutOfMemory => StoreError::Unavailable(error.to_string()),
+        // ENFILE and EMFILE have no kind.
+        _ if matches!(error.raw_os_error(), Some(23 | 24)) => {
+            StoreError::Unavailable(error.to_string())
+        }
+        _ => StoreError::Damaged(error.to_string()),
+    }
+}
+
+fn convert_error(error: fjall::Error) -> StoreError {
+    let mut causes = std::iter::successors(error.source(), |cause| (*cause).source());
+    match (causes.find_map(|cause| cause.downcast_ref()), &error) {
+        (Some(cause), _) => convert_io_error(cause),
+        (None, fjall::Error::Poisoned | fjall::Error::Locked) => {
+            StoreError::Unavailable(error.to_string())
+        }
+        (None, _) => StoreError::Damaged(error.to_string()),
+    }
+}
+
+fn open_engine(directory: &Path) -> Result<(Keyspace, Database), StoreError> {
+    let open = || {
+        let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(2);
+        let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
+        Ok((database.keyspace("audit", KeyspaceCreateOptions::default)?, database))
+    };
+    let panic = || StoreError::Damaged("the engine has panicked".into());
+    std::panic::catch_unwind(open).map_err(|_| panic())?.map_err(convert_error)
+}
+
+fn decompress_value(bytes: &[u8]) -> Result<Vec<u8>, StoreError> {
+    let decompress = || {
+        let (size, block) = lz4_flex::block::uncompressed_size(bytes).ok()?;
+        lz4_flex::block::decompress(block, size.min(block.len() * MAX_COMPRESSION_RATIO)).ok()
+    };
+    decompress().ok_or_else(|| StoreError::Damaged("a value cannot be decompressed".into()))
+}
+
+impl DiskStore {
+    pub fn open(directory: &Path) -> Result<Self, StoreError> {
+        // A release build aborts on a panic, so the attempts are counted in a file.
+        let attempts_file = directory.with_extension("attempts");
+        let attempt_count =
+            fs::metadata(&attempts_file).map_or(0, |metadata| metadata.len() as usize);
+        if attempt_count >= MAX_OPEN_ATTEMPTS {
+            return Err(StoreError::Damaged(format!(
+                "{attempt_count} attempts to open it have crashed"
+            )));
+        }
+        _ = fs::write(&attempts_file, vec![b'.'; attempt_count + 1]);
+        let engine = open_engine(directory);
+        _ = fs::remove_file(attempts_file);
+        Ok(Self { directory: directory.to_owned(), engine: RwLock::new(Some(engine?)) })
+    }
+
+    /// Deletes the store in `directory`, which must be closed.
+    pub fn delete(directory: &Path) -> io::Result<()> {
+        for path in [directory, &directory.with_extension("attempts")] {
+            match fs::remove_file(path).or_else(|_| fs::remove_dir_all(path)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                outcome => outcome?,
+            }
+        }
+        Ok(())
+    }
+
+    fn get_engine(&self) -> Result<(Keyspace, Database), StoreError> {
+        self.engine
+            .read()
+            .clone()
+            .ok_or_else(|| StoreError::Unavailable("a write has failed".into()))
+    }
+}
+
+impl AuditStore for DiskStore {
+    fn get_value(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        let value = self.get_engine()?.0.get(key).map_err(convert_error)?;
+        value.map(|bytes| decompress_value(&bytes)).transpose()
+    }
+
+    fn scan_rows(
+        &self,
+        first_key: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        for row in self.get_engine()?.0.range(first_key..) {
+            let (key, value) = row.into_inner().map_err(convert_error)?;
+            if !visit(&key, &decompress_value(&value)?) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn write_changes(
+        &self,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> Result<(), StoreError> {
+        let (keyspace, database) = self.get_engine()?;
+        // An fsync would delay those of the nodes on this disk, and a lost batch costs only time.
+        let mut batch = database.batch().durability(Some(PersistMode::Buffer));
+        for (key, value) in changes {
+            match value {
+                // The batch stays in memory, and most of a small state is zeros.
+                Some(value) => batch.insert(
+                    &keyspace,
+                    key,
+                    &lz4_flex::block::compress_prepend_size(&value)[..],
+                ),
+                None => batch.remove(&keyspace, key),
+            }
+        }
+        batch.commit().map_err(convert_error).inspect_err(|_| {
+            // The engine refuses every write after a failed one.
+            let mut engine = self.engine.write();
+            drop((engine.take(), keyspace, database));
+            *engine = open_engine(&self.directory).ok();
+        })
+    }
+}

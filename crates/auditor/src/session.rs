@@ -1,0 +1,111 @@
+//! The work on one connection to the network, until something fails.
+
+use std::convert::Infallible;
+use std::thread::{self, ScopedJoinHandle};
+use std::time::{Duration, Instant};
+
+use veract_client::{Client, NetworkSource};
+use veract_verifier::{
+    FollowError, Follower, Probe, ProbeOutcome, Resolution, Suspect, Verifier, Vm,
+};
+
+use crate::service::Service;
+
+/// Each poll reads what the lanes have certified since the last.
+pub(crate) const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// More threads shorten a catch-up little, and each reads blocks ahead.
+const MAX_THREAD_COUNT: usize = 8;
+const MAX_INVESTIGATION_COUNT: usize = 8;
+
+fn join_task<T>(task: ScopedJoinHandle<T>) -> T {
+    task.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+impl Service<'_> {
+    /// Probes and investigations run beside the polls, so a silent unit delays no replay.
+    pub fn run_session(
+        &self,
+        client: &Client,
+        vm: &Vm,
+        follower: &mut Follower,
+    ) -> Result<Infallible, FollowError> {
+        let source = NetworkSource::new(veract_client::Requester::clone(client));
+        let mut verifier = Verifier::new(client.registry().genesis().clone(), vm, &source)?;
+        verifier.set_thread_count(
+            thread::available_parallelism().map_or(1, usize::from).min(MAX_THREAD_COUNT),
+        );
+        let verifier = &verifier;
+        thread::scope(|scope| {
+            let mut investigations = Vec::<(Suspect, ScopedJoinHandle<Resolution>)>::new();
+            let (mut probe, mut next_probe) = (None, Instant::now());
+            loop {
+                let start_time = Instant::now();
+                let outcome = follower.poll(verifier, client.get_network_time());
+                if let Err(error @ (FollowError::Store(_) | FollowError::HistoryLost(_))) = outcome
+                {
+                    return Err(error);
+                }
+                let registry = verifier.get_registry();
+                // A session that keeps failing, as with one lane down, must still convict.
+                let is_last = outcome.is_err();
+                if probe.is_none() && start_time >= next_probe {
+                    let plan = follower.plan_probe(&registry, client.get_network_time())?;
+                    probe = Some(scope.spawn(move || self.run_probe(client, verifier, plan)));
+                    next_probe = start_time + PROBE_INTERVAL;
+                }
+                if let Some(task) = probe.take_if(|task| is_last || task.is_finished()) {
+                    follower.apply_probe(&mut join_task(task));
+                }
+                for suspect in follower.suspects.select_due().take(MAX_INVESTIGATION_COUNT) {
+                    if investigations.len() < MAX_INVESTIGATION_COUNT
+                        && investigations.iter().all(|(other, _)| other != suspect)
+                    {
+                        let copy = suspect.clone();
+                        let task =
+                            scope.spawn(move || self.settle_suspect(client, verifier, &copy));
+                        investigations.push((suspect.clone(), task));
+                    }
+                }
+                for (suspect, task) in
+                    investigations.extract_if(.., |(_, task)| is_last || task.is_finished())
+                {
+                    let resolution = join_task(task);
+                    self.shared.status.lock().unprovable_count +=
+                        u64::from(resolution == Resolution::Unprovable);
+                    follower.suspects.resolve_suspect(&registry, &suspect, resolution);
+                }
+                self.update_status(follower);
+                if outcome? {
+                    thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
+                }
+            }
+        })
+    }
+
+    fn run_probe(&self, _client: &Client, verifier: &Verifier, plan: Probe) -> ProbeOutcome {
+        let outcome = verifier.run_probe(plan);
+        let previous_count = {
+            let mut status = self.shared.status.lock();
+            status.compared_result_count += outcome.compared_count;
+            std::mem::replace(&mut status.missing_delivery_count, outcome.missing.len())
+        };
+        if let (0, Some(first)) = (previous_count, outcome.missing.first()) {
+            self.warn(format_args!(
+                "{} messages or timers are missing, the first of process {} slot {}",
+                outcome.missing.len(),
+                first.source,
+                first.source_slot
+            ));
+        }
+        outcome
+    }
+
+    pub fn update_status(&self, follower: &mut Follower) {
+        follower.take_warnings().into_iter().for_each(|warning| self.warn(warning));
+        let mut status = self.shared.status.lock();
+        status.progress = follower.get_progress();
+        status.suspect_count = follower.suspects.count();
+        status.unpublished_proof_count = follower.suspects.count_unpublished();
+    }
+}

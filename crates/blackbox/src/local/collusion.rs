@@ -1,0 +1,105 @@
+//! Members of one committee lie together, and the auditor must convict exactly those.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use serde::Serialize;
+use veract_client::{Client, get_wall_time};
+use veract_examples::STRESS;
+use veract_protocol::{MILLISECOND, NodeStatus, SecretKey};
+
+use super::{FaultInjector, READY_TIMEOUT, wait_until};
+use crate::dishonest::Behavior;
+
+/// Three convictions leave a committee and a substitute.
+pub const COLLUSION_UNIT_COUNT: usize = 7;
+const CONVICTION_TIMEOUT: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+#[derive(Debug, Serialize)]
+pub struct CollusionReport {
+    /// Whether exactly the colluders were convicted, within 10 s.
+    pub passed: bool,
+    pub colluders: Vec<String>,
+    pub convicted_nodes: Vec<String>,
+    /// From the start of the collusion to the last conviction of a colluder.
+    pub conviction_ms: Option<u64>,
+}
+
+impl FaultInjector {
+    /// Restarts `count` members of a new process's committee with `behavior`. Once they are back in it, they
+    /// start to lie, and the process gets one message that sends another. No client reads its results.
+    pub fn run_collusion(
+        &mut self,
+        client: &Client,
+        behavior: Behavior,
+        count: usize,
+    ) -> Result<CollusionReport> {
+        let (runtime, key) = (tokio::runtime::Handle::current(), SecretKey::generate());
+        let module = runtime.block_on(client.upload_module(STRESS.bytes))?;
+        let process = runtime.block_on(client.spawn(&key, module, None, ""))?;
+        let registry = self.cluster.registry().clone();
+        let members =
+            registry.get_committee(process.shard()).get(..count).context("too many colluders")?;
+        let names = members.iter().map(|id| Ok(registry.get_node(*id)?.name.clone()));
+        let colluders = names.collect::<Result<Vec<_>>>()?;
+        let start_file = self.cluster.directory().0.join("collusion");
+        for name in &colluders {
+            self.cluster.kill_node(name)?;
+            self.start_dishonest_node(name, behavior, Some(&start_file))?;
+            let http_url = self.cluster.find_node(name)?.http_url;
+            let is_ready = || {
+                veract_cluster::fetch_report(&http_url, registry.network_id())
+                    .is_ok_and(|report| report.ready)
+            };
+            wait_until(is_ready, &format!("{name} to start"))?;
+        }
+        let are_members = || {
+            let registry = runtime.block_on(client.refresh_registry());
+            registry.is_ok_and(|registry| {
+                members.iter().all(|id| registry.get_committee(process.shard()).contains(id))
+            })
+        };
+        wait_until(are_members, "the colluders to rejoin their committee")?;
+        self.wait_until_audited(client)?;
+        std::fs::write(&start_file, "")?;
+        let start_time = Instant::now();
+        std::thread::sleep(2 * crate::dishonest::START_POLL_INTERVAL);
+        runtime.block_on(client.send(&key, process, "send self echo paid"))?;
+        let list_convicted = || {
+            let registry = runtime.block_on(client.refresh_registry())?;
+            let convicted =
+                registry.nodes().iter().filter(|node| node.status == NodeStatus::Convicted);
+            anyhow::Ok(Vec::from_iter(convicted.map(|node| node.name.clone())))
+        };
+        let mut conviction_ms = None;
+        while conviction_ms.is_none() && start_time.elapsed() < CONVICTION_TIMEOUT {
+            std::thread::sleep(POLL_INTERVAL);
+            let convicted = list_convicted()?;
+            let is_complete = colluders.iter().all(|name| convicted.contains(name));
+            conviction_ms = is_complete.then(|| start_time.elapsed().as_millis() as u64);
+        }
+        // The substitutes sign too.
+        self.wait_until_audited(client)?;
+        let convicted_nodes = list_convicted()?;
+        let passed = conviction_ms.is_some() && convicted_nodes.len() == count;
+        Ok(CollusionReport { passed, colluders, convicted_nodes, conviction_ms })
+    }
+
+    /// Waits until the auditor has replayed every block so far.
+    pub fn wait_until_audited(&self, client: &Client) -> Result<()> {
+        let (runtime, time) = (tokio::runtime::Handle::current(), get_wall_time() + MILLISECOND);
+        let is_audited = || {
+            let audit = runtime.block_on(veract_health::fetch_assessment(client)).audit;
+            audit.is_some_and(|audit| audit.audited_time >= time)
+        };
+        wait_until(is_audited, "the auditor").with_context(|| {
+            let log = std::fs::read_to_string(self.cluster.get_auditor_state().log_file)
+                .unwrap_or_default();
+            format!(
+                "its last line within {READY_TIMEOUT:?}: {}",
+                log.lines().last().unwrap_or("none")
+            )
+        })
+    }
+}

@@ -1,0 +1,360 @@
+//! The audit that never ends: it replays the lanes as they grow, and finds what compute units have
+//! signed falsely. It trusts the certificates, so it checks no other signature and no admission rule.
+//!
+//! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes, and investigates
+//! its [`Suspects`], which stay in the store until they are resolved.
+
+mod cache;
+mod position;
+mod probe;
+mod saving;
+mod store;
+mod suspects;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Instant;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use serde::Serialize;
+use veract_protocol::{
+    Hash, HashedBlock, Height, LaneId, LaneShare, MessageId, NetworkId, NodeId, ProcessId,
+    Registry, Timestamp,
+};
+
+use self::{
+    cache::CachedPartition,
+    position::Position,
+    saving::PendingSave,
+    store::{MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
+};
+pub use self::{
+    probe::{Probe, ProbeOutcome},
+    store::{AuditStore, StoreChange, StoreError, Undelivered},
+    suspects::{Resolution, Suspect, Suspects},
+};
+use super::{
+    lane::{BlockChecks, BlockMerger},
+    partition::{Side, Unmatched, distribute_work, get_partition_index},
+};
+use crate::{Error, Verifier, error::build_invalid_proof, parallel::map_parallel};
+
+const PARTITION_COUNT: usize = 32;
+/// A poll returns after this many rounds of blocks, so that the caller can act on its findings.
+const MAX_ROUNDS_PER_POLL: usize = 8;
+/// The first byte of the saved position.
+const SAVE_FORMAT_VERSION: u8 = 1;
+
+#[derive(Clone, Copy, Debug)]
+pub struct FollowerOptions {
+    /// The lanes whose processes it replays. It reads every lane, for the messages that they send.
+    pub share: LaneShare,
+    /// The bytes of states and unmatched messages above which it saves and evicts them.
+    pub memory_budget: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum FollowError {
+    /// The next poll continues, if necessary with a new verifier.
+    #[error(transparent)]
+    Network(#[from] Error),
+    /// The follower must be opened again.
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    /// The store describes blocks that the network no longer has.
+    #[error("the network has lost audited blocks: {0}")]
+    HistoryLost(String),
+    #[error("it holds the audit of partition {share} of network {network_id}")]
+    ForeignStore { network_id: NetworkId, share: LaneShare },
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct SavedFollower {
+    position: Position,
+    unmatched: Vec<(MessageId, Unmatched)>,
+    suspects: Vec<Suspect>,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct FollowerProgress {
+    /// Every block that was certified before this time has been replayed. 0 before the first.
+    pub audited_time: Timestamp,
+    /// The last replayed block of each lane.
+    pub heights: BTreeMap<LaneId, Height>,
+    pub slot_count: u64,
+    /// The slots of processes that this host could not replay at the time.
+    pub skipped_slot_count: u64,
+    pub resident_bytes: usize,
+}
+
+pub struct Follower {
+    pub suspects: Suspects,
+    store: Arc<dyn AuditStore>,
+    options: FollowerOptions,
+    position: Position,
+    partitions: Vec<CachedPartition>,
+    /// The signers of the unmatched deliveries that this follower has read.
+    signers: HashMap<MessageId, Vec<NodeId>>,
+    /// The rows of delivered messages and replaced timers. The next save removes them.
+    delivered_keys: BTreeSet<Vec<u8>>,
+    /// Messages that had a slot at some time, which the replay may not have reached.
+    confirmations: Vec<(Timestamp, Undelivered)>,
+    /// Where the next probe continues its scans of the store.
+    next_message_key: Vec<u8>,
+    next_timer_key: Vec<u8>,
+    pending_save: Option<PendingSave>,
+    next_save: Instant,
+    /// Whether it has read a block since the last save started.
+    is_dirty: bool,
+    loaded_modules: BTreeSet<Hash>,
+    /// The modules of the states in the last save.
+    used_modules: BTreeSet<Hash>,
+    warnings: Vec<String>,
+}
+
+impl Follower {
+    /// Resumes from `store`, or starts at the first blocks if that is empty. It loads no state.
+    pub fn open(
+        store: Arc<dyn AuditStore>,
+        registry: &Registry,
+        options: FollowerOptions,
+    ) -> Result<Self, FollowError> {
+        let (network_id, share) = (registry.network_id(), options.share);
+        let SavedFollower { position, unmatched, suspects } =
+            match store.get_value(POSITION_KEY)?.as_deref() {
+                Some([SAVE_FORMAT_VERSION, bytes @ ..]) => decode_value(bytes)?,
+                Some(_) => return Err(StoreError::Damaged("unknown format version".into()).into()),
+                None => {
+                    let (lanes, slot_count, skipped_slot_count, unmatched, suspects) =
+                        Default::default();
+                    let position =
+                        Position { network_id, share, lanes, slot_count, skipped_slot_count };
+                    SavedFollower { position, unmatched, suspects }
+                }
+            };
+        if (position.network_id, position.share) != (network_id, share) {
+            let Position { network_id, share, .. } = position;
+            return Err(FollowError::ForeignStore { network_id, share });
+        }
+        let mut follower = Self {
+            suspects: Suspects::default(),
+            store,
+            options,
+            position,
+            partitions: (0..PARTITION_COUNT)
+                .map(|_| CachedPartition::new(registry.clone()))
+                .collect(),
+            signers: HashMap::default(),
+            delivered_keys: BTreeSet::new(),
+            confirmations: Vec::new(),
+            next_message_key: vec![MESSAGE_TAG],
+            next_timer_key: vec![TIMER_TAG],
+            pending_save: None,
+            next_save: Instant::now(),
+            is_dirty: false,
+            loaded_modules: BTreeSet::new(),
+            used_modules: BTreeSet::new(),
+            warnings: Vec::new(),
+        };
+        for (message_id, message) in unmatched {
+            follower.get_partition(message.source).partition.unmatched.insert(message_id, message);
+        }
+        suspects.into_iter().for_each(|suspect| follower.suspects.insert_suspect(suspect));
+        Ok(follower)
+    }
+
+    pub fn get_progress(&self) -> FollowerProgress {
+        let Position { lanes, slot_count, skipped_slot_count, .. } = &self.position;
+        FollowerProgress {
+            audited_time: lanes.values().map(|lane| lane.audited_time).min().unwrap_or(0),
+            heights: lanes.iter().map(|(lane, position)| (*lane, position.height)).collect(),
+            slot_count: *slot_count,
+            skipped_slot_count: *skipped_slot_count,
+            resident_bytes: self.count_resident_bytes(),
+        }
+    }
+
+    pub fn take_warnings(&mut self) -> Vec<String> {
+        if let count @ 1.. = std::mem::take(&mut self.suspects.dropped_count) {
+            self.warnings
+                .push(format!("{count} false messages exceed the queue, and are not investigated"));
+        }
+        let warnings = self.partitions.iter_mut().flat_map(|cached| cached.warnings.drain(..));
+        warnings.chain(self.warnings.drain(..)).collect()
+    }
+
+    /// Replays new blocks, and returns whether it has reached the heights that the lanes had at
+    /// `now`, the network's time before this call. A lane that fails does not delay the others.
+    pub fn poll(&mut self, verifier: &Verifier, now: Timestamp) -> Result<bool, FollowError> {
+        let registry = verifier.refresh_registry()?;
+        for lane in registry.parameters().lanes() {
+            self.position.lanes.entry(lane).or_default();
+        }
+        let plans =
+            map_parallel(verifier.thread_count, self.position.lanes.iter(), |(lane, position)| {
+                Ok((*lane, position.plan_read(verifier, *lane)?))
+            });
+        let (mut ranges, mut failure) = (Vec::new(), None);
+        for plan in plans {
+            match plan {
+                Ok(range) => ranges.push(range),
+                Err(error @ FollowError::Network(_)) => failure = Some(error),
+                Err(error) => return Err(error),
+            }
+        }
+        let is_complete = self.replay_ranges(verifier, &ranges, now)?;
+        failure.map_or(Ok(is_complete), Err)
+    }
+
+    fn replay_ranges(
+        &mut self,
+        verifier: &Verifier,
+        ranges: &[(LaneId, Range<Height>)],
+        now: Timestamp,
+    ) -> Result<bool, FollowError> {
+        let epoch = verifier.get_registry().recovery_epoch();
+        std::thread::scope(|scope| {
+            let mut merger = BlockMerger::start(
+                scope,
+                verifier,
+                ranges.iter().cloned(),
+                BlockChecks::Certificate,
+            );
+            for _ in 0..MAX_ROUNDS_PER_POLL {
+                let round = merger.read_round()?;
+                let round =
+                    round.map_err(|violation| build_invalid_proof(violation.to_string()))?;
+                let (mut lanes, mut blocks, mut is_complete) =
+                    (self.position.lanes.clone(), Vec::new(), true);
+                for ((lane, range), checked_blocks) in ranges.iter().zip(round) {
+                    let position = lanes.get_mut(lane).expect("every lane has a position");
+                    for checked in checked_blocks {
+                        let is_new = position.append_block(&checked.block, epoch)?;
+                        blocks.extend(is_new.then_some(checked.block));
+                    }
+                    if position.height + 1 >= range.end {
+                        position.audited_time = now;
+                    } else {
+                        is_complete = false;
+                    }
+                }
+                self.replay_blocks(verifier, &blocks)?;
+                self.position.lanes = lanes;
+                self.collect_suspects(&verifier.get_registry(), &blocks)?;
+                self.maintain_store(verifier.vm)?;
+                if is_complete {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
+    }
+
+    /// After a failure this follower is the one that was last saved.
+    fn replay_blocks(
+        &mut self,
+        verifier: &Verifier,
+        blocks: &[HashedBlock],
+    ) -> Result<(), FollowError> {
+        let (registry, store, share) =
+            (verifier.get_registry(), self.store.clone(), self.options.share);
+        let mut tasks = Vec::new();
+        for (cached, mut items) in
+            self.partitions.iter_mut().zip(distribute_work(blocks, PARTITION_COUNT))
+        {
+            items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
+            cached.partition.registry = registry.clone();
+            tasks.extend((!items.is_empty()).then_some((cached, items)));
+        }
+        tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
+        let outcomes = map_parallel(verifier.thread_count, tasks.into_iter(), |(cached, items)| {
+            cached.apply_work(verifier, &*store, items)
+        });
+        if let Some(error) = outcomes.into_iter().find_map(Result::err) {
+            self.finish_save()?;
+            *self = Self::open(store, &registry, self.options)?;
+            return Err(error);
+        }
+        for cached in &mut self.partitions {
+            self.position.slot_count += std::mem::take(&mut cached.partition.report.slot_count);
+            self.position.skipped_slot_count += std::mem::take(&mut cached.skipped_slot_count);
+        }
+        self.is_dirty |= !blocks.is_empty();
+        Ok(())
+    }
+
+    /// A delivery is a suspect once its source has passed its slot, or has had the time to reach it.
+    fn collect_suspects(
+        &mut self,
+        registry: &Registry,
+        blocks: &[HashedBlock],
+    ) -> Result<(), StoreError> {
+        let (mut suspects, mut signers) = (Vec::new(), HashMap::default());
+        for CachedPartition { partition, suspects: found, .. } in &mut self.partitions {
+            suspects.append(found);
+            let is_decided = |message_id: &MessageId, message: &mut Unmatched| {
+                let Unmatched { source, source_slot, timestamp, side, .. } = *message;
+                side != Side::Sent && {
+                    signers
+                        .insert(*message_id, self.signers.remove(message_id).unwrap_or_default());
+                    partition
+                        .processes
+                        .get(&source)
+                        .is_some_and(|found| found.state.slot() >= source_slot)
+                        || self.position.is_overdue(registry, source, timestamp)
+                }
+            };
+            for (message_id, message) in partition.unmatched.extract_if(is_decided) {
+                let Unmatched { source, source_slot, target, .. } = message;
+                let key = build_message_key(source, source_slot, message_id);
+                if self.store.get_value(&key)?.is_some() {
+                    self.delivered_keys.insert(key);
+                } else if !partition.unreplayed.contains(&source) {
+                    suspects.push(Suspect::from_message(message_id, source, source_slot, target));
+                }
+            }
+        }
+        for suspect in &suspects {
+            if let Suspect::Message { message_id, .. } = suspect {
+                signers.entry(*message_id).or_default();
+            }
+        }
+        find_signers(blocks, &mut signers);
+        for mut suspect in suspects {
+            if let Suspect::Message { message_id, signers: found, .. } = &mut suspect {
+                *found = signers.remove(message_id).unwrap_or_default();
+                found.sort_unstable();
+            }
+            self.suspects.insert_suspect(suspect);
+        }
+        self.signers = signers;
+        self.suspects.remove_settled(registry);
+        self.apply_confirmations(registry);
+        Ok(())
+    }
+
+    fn get_partition(&mut self, process: ProcessId) -> &mut CachedPartition {
+        &mut self.partitions[get_partition_index(process, PARTITION_COUNT)]
+    }
+}
+
+/// Adds to each message in `signers` the units whose attestations of it are in `blocks`.
+fn find_signers(blocks: &[HashedBlock], signers: &mut HashMap<MessageId, Vec<NodeId>>) {
+    let blocks = if signers.is_empty() { &[] } else { blocks };
+    for (_, proposal) in blocks.iter().flat_map(|block| block.proposals()) {
+        for evidence in &proposal.evidence {
+            let entries = evidence
+                .batch
+                .values()
+                .filter_map(|index| proposal.entries.get(usize::from(*index)));
+            for entry in entries {
+                signers
+                    .get_mut(&entry.message_id())
+                    .into_iter()
+                    .for_each(|found| found.push(evidence.signer));
+            }
+        }
+    }
+}

@@ -1,0 +1,288 @@
+//! Asks the committees for what no log holds: results, which may be false or hide an outbox.
+
+use std::collections::BTreeMap;
+
+use veract_protocol::{
+    Attestable, ExecutionResult, Hash, LaneId, MessageId, NodeId, ProcessId, Registry, SECOND,
+    Slot, Timestamp,
+};
+
+use super::{
+    Follower,
+    cache::{CachedPartition, Sample},
+    store::{MESSAGE_TAG, StoreError, TIMER_TAG, Undelivered, build_message_key, decode_value},
+    suspects::Suspect,
+};
+use crate::{
+    AuditOptions, Cosigned, Verifier,
+    audit::partition::{Side, Unmatched, get_partition_index},
+    parallel::map_parallel,
+};
+
+/// The overdue messages and timers that one probe takes from the memory, and from each table.
+const MAX_OVERDUE_COUNT: usize = 16_384;
+/// A unit may have to replay an older slot.
+const MAX_SAMPLE_AGE: u64 = 3 * SECOND;
+/// From this age on, storage is asked whether an overdue message has a slot after all.
+const LOOKUP_AGE: u64 = 10 * SECOND;
+/// The overdue slots of one source whose outboxes one probe compares, and those of all sources.
+const MAX_SLOTS_PER_SOURCE: usize = 4;
+const MAX_OUTBOX_COUNT: usize = 256;
+/// A unit answers only what it has cached, or else replays a few processes.
+const MAX_OUTBOX_REQUESTS: usize = 3;
+/// A silent unit occupies one until its timeout.
+const REQUEST_THREADS_PER_CORE: usize = 4;
+
+pub struct Probe {
+    time: Timestamp,
+    samples: Vec<Sample>,
+    /// In ascending order. No rule holds them.
+    overdue: Vec<Undelivered>,
+}
+
+#[derive(Default)]
+pub struct ProbeOutcome {
+    time: Timestamp,
+    false_results: Vec<Suspect>,
+    /// Messages that had their slot before their source sent them.
+    delivered: Vec<Undelivered>,
+    /// The slots with an overdue message or timer, in ascending order.
+    pub overdue_slots: Vec<(ProcessId, Slot)>,
+    /// Those of the overdue messages and timers that have waited for the delivery timeout.
+    pub missing: Vec<Undelivered>,
+    pub compared_count: u64,
+}
+
+enum Expectation {
+    Leaf(Hash),
+    Outbox(Vec<(ProcessId, MessageId)>),
+}
+
+type Expectations = BTreeMap<(ProcessId, Slot), Expectation>;
+
+impl Expectation {
+    fn is_met(&self, result: &ExecutionResult) -> bool {
+        match self {
+            Self::Leaf(leaf) => *leaf == result.compute_leaf(),
+            Self::Outbox(messages) => messages.iter().all(|sent| result.outbox.contains(sent)),
+        }
+    }
+}
+
+impl CachedPartition {
+    pub fn describe_message(&self, message_id: MessageId, sent: &Unmatched) -> Undelivered {
+        Undelivered {
+            source: sent.source,
+            source_slot: sent.source_slot,
+            message: Some((sent.target, message_id)),
+            due_time: sent.timestamp,
+            owner: self.partition.processes.get(&sent.source).and_then(|audited| audited.owner),
+        }
+    }
+}
+
+fn is_held(registry: &Registry, Undelivered { source, owner, .. }: &Undelivered) -> bool {
+    match owner {
+        Some(owner) => registry.policy().describe_hold(*source, *owner).is_some(),
+        None => registry.policy().is_paused(*source, None),
+    }
+}
+
+impl Follower {
+    /// Takes the sample of the slots since the last call, and lists the overdue messages and timers.
+    pub fn plan_probe(&mut self, registry: &Registry, now: Timestamp) -> Result<Probe, StoreError> {
+        let mut samples =
+            Vec::from_iter(self.partitions.iter_mut().flat_map(CachedPartition::take_samples));
+        samples.retain(|sample| sample.timestamp + MAX_SAMPLE_AGE > now);
+        let mut overdue = self.scan_saved_messages(registry)?;
+        let is_overdue =
+            |item: &Undelivered| self.position.is_overdue(registry, item.target(), item.due_time);
+        let resident = self.partitions.iter().flat_map(|cached| {
+            let messages = (cached.partition.unmatched.iter())
+                .filter(|(_, message)| message.side == Side::Sent)
+                .filter(|(_, sent)| self.position.is_overdue(registry, sent.target, sent.timestamp))
+                .map(|(message_id, sent)| cached.describe_message(*message_id, sent));
+            messages.chain(cached.timers.values().copied().filter(is_overdue))
+        });
+        overdue.extend(resident.filter(|item| !is_held(registry, item)).take(MAX_OVERDUE_COUNT));
+        let mut next_key = vec![TIMER_TAG];
+        let is_evicted = |timer: &Undelivered| {
+            let cached = &self.partitions[get_partition_index(timer.source, self.partitions.len())];
+            !cached.residents.contains_key(&timer.source)
+        };
+        let mut row_count = 0;
+        self.store.scan_rows(&self.next_timer_key, &mut |key, value| {
+            let timer = (key[0] == TIMER_TAG).then(|| decode_value::<Undelivered>(value).ok());
+            let Some(timer) = timer.flatten().filter(|timer| timer.due_time < now) else {
+                return false;
+            };
+            let is_listed = is_evicted(&timer) && is_overdue(&timer) && !is_held(registry, &timer);
+            overdue.extend(is_listed.then_some(timer));
+            row_count += 1;
+            if row_count == MAX_OVERDUE_COUNT {
+                next_key = key.to_vec();
+            }
+            row_count < MAX_OVERDUE_COUNT
+        })?;
+        self.next_timer_key = next_key;
+        overdue.sort_unstable();
+        overdue.dedup();
+        Ok(Probe { time: now, samples, overdue })
+    }
+
+    /// Continues the cyclic scan of the messages that have left the memory.
+    fn scan_saved_messages(&mut self, registry: &Registry) -> Result<Vec<Undelivered>, StoreError> {
+        let (mut overdue, mut row_count) = (Vec::new(), 0);
+        let mut next_key = Some(std::mem::replace(&mut self.next_message_key, vec![MESSAGE_TAG]));
+        while let Some(first_key) = next_key.take() {
+            if row_count >= MAX_OVERDUE_COUNT {
+                self.next_message_key = first_key;
+                break;
+            }
+            self.store.scan_rows(&first_key, &mut |key, value| {
+                let message =
+                    (key[0] == MESSAGE_TAG).then(|| decode_value::<Undelivered>(value).ok());
+                let Some(message) = message.flatten() else { return false };
+                row_count += 1;
+                if is_held(registry, &message) {
+                    next_key =
+                        Some(build_message_key(message.source, Slot::MAX, MessageId([0; 32])));
+                } else {
+                    overdue.extend((!self.delivered_keys.contains(key)).then_some(message));
+                    next_key = (row_count >= MAX_OVERDUE_COUNT).then(|| [key, &[0]].concat());
+                }
+                next_key.is_none()
+            })?;
+        }
+        Ok(overdue)
+    }
+
+    pub fn apply_probe(&mut self, outcome: &mut ProbeOutcome) {
+        outcome.false_results.drain(..).for_each(|suspect| self.suspects.insert_suspect(suspect));
+        self.confirmations
+            .extend(outcome.delivered.drain(..).map(|message| (outcome.time, message)));
+    }
+
+    /// Forgets the messages that a probe has found, once their slots cannot be ahead in their lanes.
+    pub(super) fn apply_confirmations(&mut self, registry: &Registry) {
+        let is_passed = |(time, message): &mut (Timestamp, Undelivered)| {
+            self.position.is_overdue(registry, message.target(), *time)
+        };
+        for (_, message) in Vec::from_iter(self.confirmations.extract_if(.., is_passed)) {
+            let unmatched = &mut self.get_partition(message.source).partition.unmatched;
+            if message.message.is_none_or(|(_, message_id)| unmatched.remove(&message_id).is_none())
+            {
+                self.delivered_keys.insert(message.build_key());
+            }
+        }
+    }
+}
+
+impl Verifier<'_> {
+    /// A unit that gives no valid answer has signed nothing false, so this never fails.
+    pub fn run_probe(&self, Probe { time, samples, mut overdue }: Probe) -> ProbeOutcome {
+        let delivered = self.take_delivered(&mut overdue, time);
+        let mut overdue_slots =
+            Vec::from_iter(overdue.iter().map(|item| (item.source, item.source_slot)));
+        overdue_slots.dedup();
+        let leaves = samples
+            .iter()
+            .map(|sample| ((sample.process, sample.slot), Expectation::Leaf(sample.leaf)));
+        let (registry, mut tasks) = (self.get_registry(), Vec::new());
+        let expectations =
+            [(leaves.collect(), 1), (select_outboxes(&overdue, time), MAX_OUTBOX_REQUESTS)];
+        for (expectations, request_count) in &expectations {
+            let mut requests = BTreeMap::<(NodeId, LaneId), Vec<_>>::new();
+            for &(process, slot) in Expectations::keys(expectations) {
+                let lane = registry.get_lane(process.shard());
+                for unit in registry.get_committee(process.shard()) {
+                    requests.entry((*unit, lane)).or_default().push((process, slot));
+                }
+            }
+            tasks.extend(
+                requests
+                    .into_iter()
+                    .map(|((unit, _), slots)| (unit, slots, expectations, *request_count)),
+            );
+        }
+        let thread_count =
+            if self.thread_count == 1 { 1 } else { self.thread_count * REQUEST_THREADS_PER_CORE };
+        let findings =
+            map_parallel(thread_count, tasks.into_iter(), |(unit, slots, expectations, count)| {
+                self.compare_results(unit, slots, expectations, count)
+            });
+        let delivery_timeout = AuditOptions::new(time).delivery_timeout;
+        overdue.retain(|item| item.due_time + delivery_timeout <= time);
+        ProbeOutcome {
+            time,
+            compared_count: findings.iter().map(|(count, _)| count).sum(),
+            false_results: findings.into_iter().filter_map(|(_, suspect)| suspect).collect(),
+            delivered,
+            overdue_slots,
+            missing: overdue,
+        }
+    }
+
+    /// Removes and returns the old messages that have a certified slot.
+    fn take_delivered(&self, overdue: &mut Vec<Undelivered>, now: Timestamp) -> Vec<Undelivered> {
+        let old = overdue.iter().filter(|item| item.due_time + LOOKUP_AGE <= now);
+        let messages = Vec::from_iter(old.filter_map(|item| item.message));
+        let slots = self.source.find_slots(&messages).unwrap_or_default();
+        let found = messages.into_iter().zip(slots).filter(|(_, slot)| slot.is_some());
+        let found = BTreeMap::from_iter(found);
+        overdue
+            .extract_if(.., |item| item.message.is_some_and(|message| found.contains_key(&message)))
+            .collect()
+    }
+
+    /// Returns the number of results that `unit` has signed, and the first false one.
+    fn compare_results(
+        &self,
+        unit: NodeId,
+        mut slots: Vec<(ProcessId, Slot)>,
+        expectations: &Expectations,
+        request_count: usize,
+    ) -> (u64, Option<Suspect>) {
+        let mut compared_count = 0;
+        for _ in 0..request_count {
+            let Ok(batch) = self.source.read_lane_results(unit, &slots) else { break };
+            if batch.signer != unit || batch.verify(&self.get_registry()).is_err() {
+                break;
+            }
+            compared_count += batch.batch.items.len() as u64;
+            let is_false = |result: &ExecutionResult| {
+                expectations
+                    .get(&(result.process, result.slot))
+                    .is_some_and(|found| !found.is_met(result))
+            };
+            if let Some(result) = Cosigned::from_batch(&batch, is_false) {
+                return (compared_count, Some(Suspect::Result(result)));
+            }
+            slots.retain(|key| {
+                batch.batch.values().all(|result| (result.process, result.slot) != *key)
+            });
+            if slots.is_empty() {
+                break;
+            }
+        }
+        (compared_count, None)
+    }
+}
+
+/// Selects the first slots of some sources. `seed` varies the sources from probe to probe.
+fn select_outboxes(overdue: &[Undelivered], seed: u64) -> Expectations {
+    let mut sources = Vec::from_iter(overdue.chunk_by(|left, right| left.source == right.source));
+    let offset = seed as usize % sources.len().max(1);
+    sources.rotate_left(offset);
+    let slots = sources.into_iter().flat_map(|items| {
+        items
+            .chunk_by(|left, right| left.source_slot == right.source_slot)
+            .take(MAX_SLOTS_PER_SOURCE)
+    });
+    let build_expectation = |items: &[Undelivered]| {
+        let messages = Vec::from_iter(items.iter().filter_map(|item| item.message));
+        let key = (items[0].source, items[0].source_slot);
+        (!messages.is_empty()).then_some((key, Expectation::Outbox(messages)))
+    };
+    slots.filter_map(build_expectation).take(MAX_OUTBOX_COUNT).collect()
+}

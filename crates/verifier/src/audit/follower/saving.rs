@@ -1,0 +1,176 @@
+//! Saves a follower in the background, and keeps its states within the memory budget.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use veract_protocol::{MessageId, encode};
+use veract_vm::Vm;
+
+use super::{
+    Follower, SAVE_FORMAT_VERSION, SavedFollower,
+    store::{
+        POSITION_KEY, StoreError, Undelivered, build_state_key, build_timer_key, encode_process,
+    },
+};
+use crate::audit::partition::Side;
+
+/// A restart repeats the blocks of one interval. Within these bounds, saves take a tenth of the time.
+const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(20);
+const SAVE_INTERVAL_FACTOR: u32 = 10;
+/// The memory of one unmatched message, with the slack of its table.
+const UNMATCHED_BYTES: usize = 256;
+
+pub(super) struct PendingSave {
+    task: JoinHandle<Result<Duration, StoreError>>,
+    /// The overdue messages that it writes. They leave the memory once it has ended.
+    spilled: Vec<(MessageId, Undelivered)>,
+    removed_keys: BTreeSet<Vec<u8>>,
+}
+
+impl Follower {
+    /// Ends or starts a save if one is due, and evicts states above the memory budget.
+    pub(super) fn maintain_store(&mut self, vm: &Vm) -> Result<(), StoreError> {
+        if self.count_resident_bytes() > self.options.memory_budget {
+            self.save()?;
+            self.evict_states(vm);
+        } else if self.pending_save.as_ref().is_some_and(|save| save.task.is_finished()) {
+            match self.finish_save() {
+                // The audit continues in memory.
+                Err(error @ StoreError::Unavailable(_)) => self.warnings.push(error.to_string()),
+                outcome => outcome?,
+            }
+            self.unload_modules(vm);
+        } else if self.pending_save.is_none() && self.is_dirty && Instant::now() >= self.next_save {
+            self.start_save();
+        }
+        Ok(())
+    }
+
+    /// Writes the position and the changed states, and waits for that.
+    pub fn save(&mut self) -> Result<(), StoreError> {
+        self.finish_save()?;
+        self.start_save();
+        self.finish_save()
+    }
+
+    pub(super) fn count_resident_bytes(&self) -> usize {
+        (self.partitions.iter())
+            .map(|cached| {
+                cached.resident_bytes + cached.partition.unmatched.len() * UNMATCHED_BYTES
+            })
+            .sum()
+    }
+
+    fn start_save(&mut self) {
+        let (mut states, mut unmatched, mut spilled) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut removed_keys, mut changes) =
+            (std::mem::take(&mut self.delivered_keys), BTreeMap::new());
+        for cached in &mut self.partitions {
+            for (process, residency) in
+                cached.residents.iter_mut().filter(|(_, found)| found.is_dirty)
+            {
+                let (audited, timer) =
+                    (&cached.partition.processes[process], cached.timers.get(process));
+                let due_time = timer.map(|timer| timer.due_time);
+                let replaced = residency.saved_due_time.filter(|saved| Some(*saved) != due_time);
+                removed_keys.extend(replaced.map(|saved| build_timer_key(saved, *process)));
+                changes.extend(timer.map(|timer| (timer.build_key(), Some(encode(timer)))));
+                (residency.is_dirty, residency.saved_due_time) = (false, due_time);
+                self.used_modules.extend(audited.state.module());
+                states.push((**audited).clone());
+            }
+            for (message_id, message) in &cached.partition.unmatched {
+                let registry = &cached.partition.registry;
+                if message.side == Side::Sent
+                    && self.position.is_overdue(registry, message.target, message.timestamp)
+                {
+                    let undelivered = cached.describe_message(*message_id, message);
+                    changes.insert(undelivered.build_key(), Some(encode(&undelivered)));
+                    spilled.push((*message_id, undelivered));
+                } else {
+                    unmatched.push((*message_id, *message));
+                }
+            }
+            // The cause may have passed.
+            cached.partition.unreplayed.clear();
+        }
+        removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
+        let (position, suspects) = (self.position.clone(), self.suspects.list_all());
+        let saved = (SAVE_FORMAT_VERSION, SavedFollower { position, unmatched, suspects });
+        let (store, start_time) = (self.store.clone(), Instant::now());
+        let task = thread::spawn(move || {
+            changes.insert(POSITION_KEY.to_vec(), Some(encode(&saved)));
+            let states = states.into_iter().map(|audited| {
+                (build_state_key(audited.state.id()), Some(encode_process(audited)))
+            });
+            store.write_changes(&mut states.chain(changes)).map(|()| start_time.elapsed())
+        });
+        (self.pending_save, self.is_dirty) =
+            (Some(PendingSave { task, spilled, removed_keys }), false);
+    }
+
+    pub(super) fn finish_save(&mut self) -> Result<(), StoreError> {
+        let Some(PendingSave { task, spilled, removed_keys }) = self.pending_save.take() else {
+            return Ok(());
+        };
+        let duration = task.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
+        let duration = duration.inspect_err(|_| {
+            let residents =
+                self.partitions.iter_mut().flat_map(|cached| cached.residents.values_mut());
+            residents.for_each(|residency| residency.is_dirty = true);
+            self.delivered_keys.extend(removed_keys);
+            (self.is_dirty, self.next_save) = (true, Instant::now() + MAX_SAVE_INTERVAL);
+        })?;
+        let interval =
+            (duration * SAVE_INTERVAL_FACTOR).clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL);
+        self.next_save = Instant::now() + interval.saturating_sub(duration);
+        for (message_id, undelivered) in spilled {
+            let unmatched = &mut self.get_partition(undelivered.source).partition.unmatched;
+            if unmatched.remove(&message_id).is_none() {
+                self.delivered_keys.insert(undelivered.build_key());
+            }
+        }
+        self.partitions.iter_mut().for_each(|cached| cached.partition.unmatched.shrink_to(1 << 10));
+        Ok(())
+    }
+
+    /// Drops the least recently used states down to half the budget. All of them must be saved.
+    fn evict_states(&mut self, vm: &Vm) {
+        let states = self.partitions.iter().flat_map(|cached| cached.partition.list_states());
+        let mut ages = Vec::from_iter(states.map(|state| (state.timestamp(), state.id())));
+        ages.sort_unstable();
+        let mut excess = self.count_resident_bytes().saturating_sub(self.options.memory_budget / 2);
+        for (_, process) in ages {
+            if excess == 0 {
+                break;
+            }
+            let cached = self.get_partition(process);
+            let initial_bytes = cached.resident_bytes;
+            cached.evict_process(process);
+            excess = excess.saturating_sub(initial_bytes - cached.resident_bytes);
+        }
+        self.unload_modules(vm);
+    }
+
+    /// Unloads the modules that no state of the last save has used, if the compiled ones exceed a
+    /// quarter of the budget.
+    fn unload_modules(&mut self, vm: &Vm) {
+        let used_modules = std::mem::take(&mut self.used_modules);
+        self.loaded_modules.extend(&used_modules);
+        let byte_count: usize =
+            self.loaded_modules.iter().map(|hash| vm.get_module_bytes(*hash)).sum();
+        if byte_count > self.options.memory_budget / 4 {
+            self.loaded_modules.difference(&used_modules).for_each(|hash| vm.unload_module(*hash));
+            self.loaded_modules = used_modules;
+        }
+    }
+}
+
+impl Drop for Follower {
+    /// The next follower of the store must not start while this one writes.
+    fn drop(&mut self) {
+        _ = self.finish_save();
+    }
+}

@@ -1,0 +1,263 @@
+//! Signed statements that differ from a follower's replay, and the proofs against them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veract_protocol::{
+    Attestable, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, ProcessId, Registry,
+    Slot, Statement,
+};
+
+use super::cache::is_retryable;
+use crate::{
+    ComputeStatement, Cosigned, Error, Level, Refutation, Result, Verifier, are_all_convicted,
+};
+
+/// Further suspects are only counted.
+const MAX_SUSPECT_COUNT: usize = 1 << 18;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The wait after a proof that cannot be published doubles up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Suspect {
+    Checkpoint(CountedCheckpoint),
+    Result(Cosigned<ExecutionResult>),
+    /// A delivery or timer in the log of `target`.
+    Message {
+        message_id: MessageId,
+        source: ProcessId,
+        source_slot: Slot,
+        target: ProcessId,
+        /// In ascending order; empty if they are not known.
+        signers: Vec<NodeId>,
+    },
+}
+
+/// Suspects that one proof usually settles: those of one process and one set of signers.
+/// Checkpoints have no signers here, so they come first.
+type GroupKey = (Option<Vec<NodeId>>, ProcessId);
+
+impl Suspect {
+    pub(super) fn from_message(
+        message_id: MessageId,
+        source: ProcessId,
+        source_slot: Slot,
+        target: ProcessId,
+    ) -> Self {
+        Self::Message { message_id, source, source_slot, target, signers: Vec::new() }
+    }
+
+    fn get_keys(&self) -> (GroupKey, (Slot, Hash)) {
+        match self {
+            Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => {
+                ((None, checkpoint.process), (checkpoint.slot, checkpoint.compute_digest()))
+            }
+            // A result can be large, so a group keeps one.
+            Self::Result(Cosigned { value, attestations }) => {
+                let signers = attestations.iter().map(|attestation| attestation.signer);
+                ((Some(signers.collect()), value.process), (0, Hash::ZERO))
+            }
+            Self::Message { message_id, source, source_slot, signers, .. } => {
+                ((Some(signers.clone()), *source), (*source_slot, (*message_id).into()))
+            }
+        }
+    }
+}
+
+impl std::fmt::Display for Suspect {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let (subject, process, slot) = match self {
+            Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => {
+                ("the checkpoint".to_owned(), checkpoint.process, checkpoint.slot)
+            }
+            Self::Result(Cosigned { value, .. }) => {
+                ("a result".to_owned(), value.process, value.slot)
+            }
+            Self::Message { message_id, source, source_slot, .. } => {
+                (format!("message {message_id}"), *source, *source_slot)
+            }
+        };
+        write!(formatter, "{subject} of process {process} slot {slot}")
+    }
+}
+
+/// How the investigation of a suspect has ended, from the best to the worst.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Resolution {
+    /// It is true, or the network has accepted the proofs against it.
+    Settled,
+    /// No proof exists, as against an honest unit that built on a false checkpoint.
+    Unprovable,
+    /// The network was unavailable.
+    Postponed,
+    /// A proof exceeds a limit, or the network has refused it.
+    Unpublished,
+}
+
+impl From<&Error> for Resolution {
+    fn from(error: &Error) -> Self {
+        match error {
+            Error::Invalid(_) => Self::Unprovable,
+            error if is_retryable(error) => Self::Postponed,
+            _ => Self::Unpublished,
+        }
+    }
+}
+
+#[derive(Default)]
+struct Group {
+    suspects: BTreeMap<(Slot, Hash), Suspect>,
+    retry_time: Option<Instant>,
+    /// The consecutive investigations that ended as [`Resolution::Unpublished`].
+    refusal_count: u32,
+}
+
+#[derive(Default)]
+pub struct Suspects {
+    groups: BTreeMap<GroupKey, Group>,
+    count: usize,
+    /// The messages that have found the queue full since the last warning.
+    pub(super) dropped_count: u64,
+}
+
+impl Suspects {
+    pub fn insert_suspect(&mut self, suspect: Suspect) {
+        if self.count >= MAX_SUSPECT_COUNT && matches!(suspect, Suspect::Message { .. }) {
+            self.dropped_count += 1;
+            return;
+        }
+        let (group_key, key) = suspect.get_keys();
+        let replaced = self.groups.entry(group_key).or_default().suspects.insert(key, suspect);
+        self.count += usize::from(replaced.is_none());
+    }
+
+    pub fn count(&self) -> usize {
+        self.count
+    }
+
+    pub fn count_unpublished(&self) -> usize {
+        self.groups.values().filter(|group| group.refusal_count > 0).count()
+    }
+
+    pub(super) fn list_all(&self) -> Vec<Suspect> {
+        self.groups.values().flat_map(|group| group.suspects.values().cloned()).collect()
+    }
+
+    /// Drops the suspects whose proofs would change nothing in `registry`.
+    pub(super) fn remove_settled(&mut self, registry: &Registry) {
+        self.groups.retain(|(signers, _), group| {
+            match signers {
+                None => group.suspects.retain(|_, suspect| {
+                    !matches!(suspect, Suspect::Checkpoint(counted) if registry.is_revoked(counted))
+                }),
+                Some(signers) if !signers.is_empty() && are_all_convicted(registry, signers) => {
+                    group.suspects.clear()
+                }
+                Some(_) => {}
+            }
+            !group.suspects.is_empty()
+        });
+        self.count = self.groups.values().map(|group| group.suspects.len()).sum();
+    }
+
+    /// Returns the next suspects to investigate. Their conviction settles the others of their signers.
+    pub fn select_due(&self) -> impl Iterator<Item = &Suspect> {
+        let (now, mut selected_signers) = (Instant::now(), BTreeSet::new());
+        (self.groups.iter())
+            .filter(move |(_, group)| group.retry_time.is_none_or(|time| time <= now))
+            .filter(move |((signers, _), _)| {
+                signers.iter().all(|signers| selected_signers.insert(signers))
+            })
+            .filter_map(|(_, group)| group.suspects.values().next())
+    }
+
+    pub fn resolve_suspect(
+        &mut self,
+        registry: &Registry,
+        suspect: &Suspect,
+        resolution: Resolution,
+    ) {
+        let (group_key @ (_, process), key) = suspect.get_keys();
+        let Some(group) = self.groups.get_mut(&group_key) else { return };
+        let mut revocations = registry
+            .convictions()
+            .iter()
+            .filter_map(|(_, conviction)| conviction.revoked_checkpoint);
+        match resolution {
+            // Every message from a false state is false, and each attempt replays the whole log.
+            Resolution::Unprovable
+                if group_key.0.is_some() && revocations.any(|revoked| revoked.0 == process) =>
+            {
+                group.suspects.clear()
+            }
+            Resolution::Settled | Resolution::Unprovable => {
+                group.suspects.remove(&key);
+                (group.retry_time, group.refusal_count) = (None, 0);
+            }
+            Resolution::Postponed | Resolution::Unpublished => {
+                group.refusal_count += u32::from(resolution == Resolution::Unpublished);
+                let delay = RETRY_DELAY.saturating_mul(2_u32.saturating_pow(group.refusal_count));
+                group.retry_time = Some(Instant::now() + delay.min(MAX_RETRY_DELAY));
+            }
+        }
+        self.remove_settled(registry);
+    }
+}
+
+impl Verifier<'_> {
+    /// Returns one outcome for each false statement of `suspect`. A true suspect has none.
+    /// Only public data enters a proof, so a damaged follower cannot accuse an honest unit.
+    pub fn investigate_suspect(&self, suspect: &Suspect) -> Vec<Result<Refutation>> {
+        let refute_statement = |statement: ComputeStatement| {
+            // A recovery voids the signatures before it.
+            self.with_registry(|registry| statement.verify_signatures(registry))?;
+            self.refute_statement(statement)
+        };
+        match self.list_statements(suspect) {
+            Ok(statements) => statements.into_iter().map(refute_statement).collect(),
+            Err(error) => vec![Err(error)],
+        }
+    }
+
+    /// The log holds only a threshold of a message's attestations, so this also asks the committee
+    /// for the result of the source's slot.
+    fn list_statements(&self, suspect: &Suspect) -> Result<Vec<ComputeStatement>> {
+        let (message_id, source, source_slot, target) = match suspect {
+            Suspect::Checkpoint(counted) => {
+                return Ok(vec![ComputeStatement::Checkpoint(counted.clone())]);
+            }
+            Suspect::Result(result) => return Ok(vec![ComputeStatement::Result(result.clone())]),
+            Suspect::Message { message_id, source, source_slot, target, .. } => {
+                (*message_id, *source, *source_slot, *target)
+            }
+        };
+        let (mut statements, registry) =
+            (self.read_attestations(message_id, Some(target))?, self.get_registry());
+        statements.retain(|statement| !are_all_convicted(&registry, &statement.list_signers()));
+        if !statements.is_empty()
+            && let Ok(result) = self.replay_slot(source, source_slot)
+        {
+            if result.outbox.contains(&(target, message_id)) {
+                return Ok(Vec::new());
+            }
+            let signers =
+                Vec::from_iter(statements.iter().flat_map(ComputeStatement::list_signers));
+            let others = registry.get_committee(source.shard()).iter();
+            let leaves = BTreeMap::from([(source_slot, result.compute_leaf())]);
+            for unit in others.filter(|unit| !signers.contains(unit)) {
+                let finding = self.find_false_result(*unit, source, leaves.clone());
+                statements.extend(finding.ok().flatten().map(ComputeStatement::Result));
+            }
+        }
+        Ok(statements)
+    }
+
+    /// Starts from a checkpoint. The follower checks each, and a false one is a suspect itself.
+    fn replay_slot(&self, process: ProcessId, slot: Slot) -> Result<ExecutionResult> {
+        let entry = self.read_entry(process, self.resolve_slot(process, Some(slot))?)?;
+        let (mut state, _) = self.load_state(process, slot - 1, Level::Segment)?;
+        Ok(self.apply_entry(&mut state, &entry)?.result)
+    }
+}

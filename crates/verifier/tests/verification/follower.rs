@@ -1,0 +1,339 @@
+//! The continuous audit: what it finds, what it saves, and what it never suspects.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use veract_protocol::*;
+use veract_verifier::{
+    AuditStore, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome, Resolution,
+    StoreChange, StoreError, Suspect, testing::MemorySource,
+};
+
+use crate::network::Network;
+
+const OPTIONS: FollowerOptions = FollowerOptions { share: LaneShare::ALL, memory_budget: 1 << 30 };
+/// Every poll saves and evicts every state.
+const WITHOUT_MEMORY: FollowerOptions = FollowerOptions { memory_budget: 0, ..OPTIONS };
+
+#[derive(Default)]
+struct MemoryStore {
+    rows: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+    is_full: AtomicBool,
+}
+
+impl AuditStore for MemoryStore {
+    fn get_value(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        Ok(self.rows.lock().get(key).cloned())
+    }
+
+    fn scan_rows(
+        &self,
+        first_key: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        self.rows.lock().range(first_key.to_vec()..).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+
+    fn write_changes(
+        &self,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> Result<(), StoreError> {
+        if self.is_full.load(Relaxed) {
+            return Err(StoreError::Unavailable("the disk is full".into()));
+        }
+        let mut rows = self.rows.lock();
+        for (key, value) in changes {
+            match value {
+                Some(value) => rows.insert(key, value),
+                None => rows.remove(&key),
+            };
+        }
+        Ok(())
+    }
+}
+
+fn open_follower(
+    network: &Network,
+    store: &Arc<MemoryStore>,
+    options: FollowerOptions,
+) -> Follower {
+    Follower::open(store.clone(), network.registry(), options).unwrap()
+}
+
+/// Polls once the network's time has advanced by `seconds`.
+fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) {
+    network.chain.time += seconds * SECOND;
+    assert!(network.with_verifier(|verifier| follower.poll(verifier, network.chain.time)).unwrap());
+}
+
+fn run_probe(network: &Network, source: &MemorySource, follower: &mut Follower) -> ProbeOutcome {
+    let probe = follower.plan_probe(network.registry(), network.chain.time).unwrap();
+    let mut outcome = network.open_verifier(source).run_probe(probe);
+    follower.apply_probe(&mut outcome);
+    outcome
+}
+
+/// Publishes the proofs against all suspects.
+fn convict_suspects(
+    network: &mut Network,
+    source: &MemorySource,
+    follower: &mut Follower,
+) -> Vec<FraudVerdict> {
+    let mut verdicts = Vec::new();
+    for suspect in Vec::from_iter(follower.suspects.select_due().cloned()) {
+        let outcomes = network.open_verifier(source).investigate_suspect(&suspect);
+        for refutation in outcomes.into_iter().map(Result::unwrap) {
+            network.publish_proof(&refutation.file).unwrap();
+            verdicts.push(refutation.verdict);
+        }
+        follower.suspects.resolve_suspect(network.registry(), &suspect, Resolution::Settled);
+    }
+    assert_eq!(follower.suspects.count(), 0);
+    verdicts
+}
+
+/// Returns a network in which a process of lane 0 has an undelivered message for one of lane 1.
+fn build_network() -> (Network, Delivery) {
+    let (mut network, source) = Network::with_log(12);
+    let target = network.spawn_process(1);
+    network.send_message(source, &[&target.0[..], b"pay 5"].concat());
+    let delivery = network.outbox[0].clone();
+    (network, delivery)
+}
+
+fn forge_payload(delivery: &Delivery) -> Message {
+    let mut forged = delivery.clone();
+    forged.body.payload = "pay 9".into();
+    Message::Delivery(forged)
+}
+
+/// Makes `units` answer for the slot of `delivery` with an empty outbox.
+fn hide_outbox(network: &Network, delivery: &Delivery, units: &[NodeId]) -> MemorySource {
+    let (mut source, (process, slot)) =
+        (network.build_source(), (delivery.source, delivery.source_slot));
+    let result =
+        ExecutionResult { outbox: Default::default(), ..network.results[&(process, slot)].clone() };
+    for unit in units {
+        let attested = Attested::sign(&network.chain.get_identity(*unit), vec![result.clone()]);
+        source.results.insert((*unit, process, slot), attested);
+    }
+    source
+}
+
+#[test]
+fn honest_network_yields_no_suspect_across_restarts_and_evictions() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        let ((mut network, delivery), store) = (build_network(), Arc::default());
+        let (source, target) = (delivery.source, delivery.target);
+        for round in 0..12 {
+            let mut follower = open_follower(&network, &store, options);
+            network.send_message(target, &[source.0, target.0, source.0].concat());
+            network.send_message(source, &(network.chain.time + SECOND).to_le_bytes());
+            // Odd rounds leave their messages overdue.
+            poll_after(&mut network, &mut follower, round % 2 * 3);
+            follower.save().unwrap();
+            network.deliver_all();
+            let timer = network.states[&source].last().unwrap().timer();
+            network.chain.time += SECOND;
+            timer.map(|timer| network.schedule_message(Message::Timer(timer)));
+            poll_after(&mut network, &mut follower, 3);
+            assert_eq!(
+                (follower.suspects.count(), follower.take_warnings()),
+                (0, vec![]),
+                "round {round}"
+            );
+            assert_eq!(
+                run_probe(&network, &network.build_source(), &mut follower).overdue_slots,
+                []
+            );
+            let progress = follower.get_progress();
+            assert_eq!(
+                (progress.slot_count, progress.audited_time),
+                (network.results.len() as u64, network.chain.time)
+            );
+            assert_eq!(progress.resident_bytes == 0, options.memory_budget == 0);
+            follower.save().unwrap();
+        }
+        // The position and two states.
+        assert_eq!(store.rows.lock().len(), 3);
+    }
+}
+
+#[test]
+fn forged_message_convicts_its_signers_and_the_third_member_after_a_restart() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        let ((mut network, delivery), store) = (build_network(), Arc::default());
+        let committee = network.get_committee(delivery.source);
+        let mut follower = open_follower(&network, &store, options);
+        poll_after(&mut network, &mut follower, 0);
+        drop(follower);
+        network.schedule_message(forge_payload(&delivery));
+        let mut follower = open_follower(&network, &store, options);
+        poll_after(&mut network, &mut follower, 3);
+        follower.save().unwrap();
+        let mut follower = open_follower(&network, &store, options);
+        let source = hide_outbox(&network, &delivery, &committee[2..]);
+        let verdicts = convict_suspects(&mut network, &source, &mut follower);
+        assert_eq!(
+            Vec::from_iter(verdicts.into_iter().flat_map(|verdict| verdict.culprits)),
+            committee
+        );
+
+        // A new follower needs no further proof, and still asks for the displaced message.
+        let mut follower = open_follower(&network, &Arc::default(), options);
+        poll_after(&mut network, &mut follower, 3);
+        assert_eq!(follower.suspects.count(), 0);
+        let outcome = run_probe(&network, &network.build_source(), &mut follower);
+        assert_eq!(outcome.overdue_slots, [(delivery.source, delivery.source_slot)]);
+    }
+}
+
+#[test]
+fn message_from_a_slot_that_does_not_exist_is_a_suspect_once_it_is_overdue() {
+    let (mut network, delivery) = build_network();
+    network.schedule_message(Message::Delivery(Delivery { source_slot: 99, ..delivery }));
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 0);
+    assert_eq!(follower.suspects.count(), 0);
+    poll_after(&mut network, &mut follower, 3);
+    let source = network.build_source();
+    assert_eq!(convict_suspects(&mut network, &source, &mut follower)[0].fraud, "false_slot");
+}
+
+#[test]
+fn false_timer_and_false_checkpoint_are_refuted() {
+    let (mut network, process) = Network::with_log(5);
+    network.schedule_message(Message::Timer(Timer { process, source_slot: 4, wake_time: 1 }));
+    for (mut network, revokes_checkpoint) in
+        [(network, false), (Network::with_false_checkpoints(45, 15).0, true)]
+    {
+        let mut follower = open_follower(&network, &Arc::default(), WITHOUT_MEMORY);
+        poll_after(&mut network, &mut follower, 0);
+        let source = network.build_source();
+        let verdicts = convict_suspects(&mut network, &source, &mut follower);
+        assert!(
+            matches!(&verdicts[..], [only] if only.revokes_checkpoint == revokes_checkpoint),
+            "{verdicts:?}"
+        );
+    }
+}
+
+#[test]
+fn hidden_outbox_of_an_old_slot_convicts_every_member_that_signs_it() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        let (mut network, delivery) = build_network();
+        let committee = network.get_committee(delivery.source);
+        let mut follower = open_follower(&network, &Arc::default(), options);
+        poll_after(&mut network, &mut follower, 60);
+        let source = hide_outbox(&network, &delivery, &committee);
+        assert_eq!(run_probe(&network, &source, &mut follower).missing.len(), 1);
+        assert_eq!(convict_suspects(&mut network, &source, &mut follower).len(), 3);
+    }
+}
+
+#[test]
+fn false_result_of_a_recent_slot_is_found_by_the_sample() {
+    let (mut network, delivery) = build_network();
+    network.deliver_all();
+    let liar = network.get_committee(delivery.source)[1];
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 0);
+    let source = hide_outbox(&network, &delivery, &[liar]);
+    run_probe(&network, &source, &mut follower);
+    assert_eq!(convict_suspects(&mut network, &source, &mut follower)[0].culprits, [liar]);
+}
+
+#[test]
+fn timer_of_an_evicted_process_becomes_overdue() {
+    let (mut network, process) = Network::with_log(2);
+    let mut follower = open_follower(&network, &Arc::default(), WITHOUT_MEMORY);
+    for delay in [5, 20] {
+        network.send_message(process, &(network.chain.time + delay * SECOND).to_le_bytes());
+        poll_after(&mut network, &mut follower, 0);
+    }
+    for expected in [vec![], vec![(process, 4)]] {
+        poll_after(&mut network, &mut follower, 15);
+        assert_eq!(
+            run_probe(&network, &network.build_source(), &mut follower).overdue_slots,
+            expected
+        );
+    }
+}
+
+#[test]
+fn lost_rows_cost_a_replay_and_accuse_nobody() {
+    let ((mut network, delivery), store) = (build_network(), Arc::<MemoryStore>::default());
+    let mut follower = open_follower(&network, &store, WITHOUT_MEMORY);
+    poll_after(&mut network, &mut follower, 3);
+    store.rows.lock().retain(|key, _| key == &[0]);
+    network.deliver_all();
+    network.extend_log(delivery.source, 25);
+    poll_after(&mut network, &mut follower, 3);
+    assert_eq!(follower.take_warnings().len(), 2);
+    assert!(matches!(follower.suspects.select_due().next(), Some(Suspect::Message { .. })));
+    let source = network.build_source();
+    assert_eq!(convict_suspects(&mut network, &source, &mut follower), []);
+}
+
+#[test]
+fn states_of_a_failed_save_are_in_the_next() {
+    let ((mut network, delivery), store) = (build_network(), Arc::<MemoryStore>::default());
+    store.is_full.store(true, Relaxed);
+    let mut follower = open_follower(&network, &store, OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    assert!(follower.save().is_err());
+    store.is_full.store(false, Relaxed);
+    follower.save().unwrap();
+    network.deliver_all();
+    network.extend_log(delivery.source, 25);
+    let mut follower = open_follower(&network, &store, OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    assert_eq!((follower.suspects.count(), follower.take_warnings()), (0, vec![]));
+}
+
+#[test]
+fn each_share_judges_the_messages_that_its_lanes_send() {
+    let (mut network, delivery) = build_network();
+    network.schedule_message(forge_payload(&delivery));
+    let store = Arc::<MemoryStore>::default();
+    for (share, expected, store) in
+        [("0/2", (13, 1), store.clone()), ("1/2", (2, 0), Arc::default())]
+    {
+        let options = FollowerOptions { share: share.parse().unwrap(), ..WITHOUT_MEMORY };
+        let mut follower = open_follower(&network, &store, options);
+        poll_after(&mut network, &mut follower, 3);
+        assert_eq!((follower.get_progress().slot_count, follower.suspects.count()), expected);
+    }
+    assert!(matches!(
+        Follower::open(store, network.registry(), OPTIONS),
+        Err(FollowError::ForeignStore { .. })
+    ));
+}
+
+#[test]
+fn rolled_back_lane_ends_the_saved_audit_and_a_lagging_replica_does_not() {
+    let (mut network, process) = Network::with_log(8);
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 0);
+    let (mut other, _) = Network::with_log(4);
+    let mut source = other.build_source();
+    source.is_isolated = true;
+    assert!(matches!(
+        follower.poll(&other.open_verifier(&source), 0),
+        Err(FollowError::Network(_))
+    ));
+    (source.is_isolated, source.confirms_heads) = (false, true);
+    assert!(matches!(
+        follower.poll(&other.open_verifier(&source), 0),
+        Err(FollowError::HistoryLost(_))
+    ));
+    other.send_message(process, b"another history");
+    other.extend_log(process, 12);
+    assert!(matches!(
+        other.with_verifier(|verifier| follower.poll(verifier, 0)),
+        Err(FollowError::HistoryLost(_))
+    ));
+}
