@@ -78,6 +78,8 @@ pub(crate) struct Service<'a> {
     pub on_event: &'a (dyn Fn(Event) + Sync),
     pub runtime: &'a Runtime,
     pub shared: Arc<SharedStatus>,
+    /// Held during a pass of repair requests.
+    pub repair_lock: Arc<tokio::sync::Mutex<()>>,
     last_warning: Mutex<Option<(String, Instant)>>,
 }
 
@@ -95,8 +97,9 @@ pub fn run_auditor(
     let _context = runtime.enter();
     let vm =
         Vm::new(registry.parameters()).map_err(|error| AuditorError::Host(error.to_string()))?;
-    let (shared, last_warning) = Default::default();
-    let service = Service { options, on_event, runtime: &runtime, shared, last_warning };
+    let (shared, repair_lock, last_warning) = Default::default();
+    let service =
+        Service { options, on_event, runtime: &runtime, shared, repair_lock, last_warning };
     if let Some(address) = options.listen_address {
         let listener = runtime.block_on(tokio::net::TcpListener::bind(address));
         let listener = listener.map_err(|error| AuditorError::Listen(address, error))?;

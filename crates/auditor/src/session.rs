@@ -83,8 +83,18 @@ impl Service<'_> {
         })
     }
 
-    fn run_probe(&self, _client: &Client, verifier: &Verifier, plan: Probe) -> ProbeOutcome {
-        let outcome = verifier.run_probe(plan);
+    fn run_probe(&self, client: &Client, verifier: &Verifier, plan: Probe) -> ProbeOutcome {
+        let mut outcome = verifier.run_probe(plan);
+        // The next probe lists the same slots again, so a pass that is still running suffices.
+        if !outcome.overdue_slots.is_empty()
+            && let Ok(permit) = self.repair_lock.clone().try_lock_owned()
+        {
+            let (client, slots) = (client.clone(), std::mem::take(&mut outcome.overdue_slots));
+            self.runtime.spawn(async move {
+                _ = client.request_repair(&slots).await;
+                drop(permit);
+            });
+        }
         let previous_count = {
             let mut status = self.shared.status.lock();
             status.compared_result_count += outcome.compared_count;

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use veract_client::{Client, get_wall_time};
 use veract_examples::STRESS;
-use veract_protocol::{MILLISECOND, NodeStatus, SecretKey};
+use veract_protocol::{HashedEntry, MILLISECOND, NodeStatus, SecretKey};
 
 use super::{FaultInjector, READY_TIMEOUT, wait_until};
 use crate::dishonest::Behavior;
@@ -18,12 +18,16 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Debug, Serialize)]
 pub struct CollusionReport {
-    /// Whether exactly the colluders were convicted, within 10 s.
+    /// Whether exactly the colluders were convicted within 10 s, and the true message got one slot within 10 s more.
+    /// Units that only withhold sign nothing false, so none may be convicted.
     pub passed: bool,
     pub colluders: Vec<String>,
     pub convicted_nodes: Vec<String>,
     /// From the start of the collusion to the last conviction of a colluder.
     pub conviction_ms: Option<u64>,
+    /// From the start of the collusion to the slot of the true message.
+    pub delivery_ms: Option<u64>,
+    pub true_slot_count: usize,
 }
 
 impl FaultInjector {
@@ -72,18 +76,42 @@ impl FaultInjector {
                 registry.nodes().iter().filter(|node| node.status == NodeStatus::Convicted);
             anyhow::Ok(Vec::from_iter(convicted.map(|node| node.name.clone())))
         };
+        let expected = if behavior == Behavior::WithholdMessages { &[] } else { &colluders[..] };
         let mut conviction_ms = None;
         while conviction_ms.is_none() && start_time.elapsed() < CONVICTION_TIMEOUT {
             std::thread::sleep(POLL_INTERVAL);
             let convicted = list_convicted()?;
-            let is_complete = colluders.iter().all(|name| convicted.contains(name));
+            let is_complete = expected.iter().all(|name| convicted.contains(name));
             conviction_ms = is_complete.then(|| start_time.elapsed().as_millis() as u64);
+        }
+        let count_true_slots = || {
+            let entries = runtime.block_on(client.read_log(process, 1..=16, false))?.entries;
+            let is_true = |entry: &&HashedEntry| {
+                entry.message.source() == Some(process) && entry.message.payload() == b"echo paid"
+            };
+            anyhow::Ok(entries.iter().filter(is_true).count())
+        };
+        let (mut delivery_ms, deadline) = (None, Instant::now() + CONVICTION_TIMEOUT);
+        while delivery_ms.is_none() && Instant::now() < deadline {
+            delivery_ms =
+                (count_true_slots()? > 0).then(|| start_time.elapsed().as_millis() as u64);
+            std::thread::sleep(POLL_INTERVAL);
         }
         // The substitutes sign too.
         self.wait_until_audited(client)?;
         let convicted_nodes = list_convicted()?;
-        let passed = conviction_ms.is_some() && convicted_nodes.len() == count;
-        Ok(CollusionReport { passed, colluders, convicted_nodes, conviction_ms })
+        let true_slot_count = count_true_slots()?;
+        let passed = conviction_ms.and(delivery_ms).is_some()
+            && convicted_nodes.len() == expected.len()
+            && true_slot_count == 1;
+        Ok(CollusionReport {
+            passed,
+            colluders,
+            convicted_nodes,
+            conviction_ms,
+            delivery_ms,
+            true_slot_count,
+        })
     }
 
     /// Waits until the auditor has replayed every block so far.

@@ -23,6 +23,8 @@ use crate::{
 const MAX_OVERDUE_COUNT: usize = 16_384;
 /// A unit may have to replay an older slot.
 const MAX_SAMPLE_AGE: u64 = 3 * SECOND;
+/// Until the first conviction, a late message is likely to wait for a failover, which a repair would only load.
+const REPAIR_AGE: u64 = 5 * SECOND;
 /// From this age on, storage is asked whether an overdue message has a slot after all.
 const LOOKUP_AGE: u64 = 10 * SECOND;
 /// The overdue slots of one source whose outboxes one probe compares, and those of all sources.
@@ -46,7 +48,7 @@ pub struct ProbeOutcome {
     false_results: Vec<Suspect>,
     /// Messages that had their slot before their source sent them.
     delivered: Vec<Undelivered>,
-    /// The slots with an overdue message or timer, in ascending order.
+    /// The slots whose overdue message or timer needs a repair, in ascending order.
     pub overdue_slots: Vec<(ProcessId, Slot)>,
     /// Those of the overdue messages and timers that have waited for the delivery timeout.
     pub missing: Vec<Undelivered>,
@@ -182,8 +184,9 @@ impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
     pub fn run_probe(&self, Probe { time, samples, mut overdue }: Probe) -> ProbeOutcome {
         let delivered = self.take_delivered(&mut overdue, time);
-        let mut overdue_slots =
-            Vec::from_iter(overdue.iter().map(|item| (item.source, item.source_slot)));
+        let min_age = if self.get_registry().has_disputes() { 0 } else { REPAIR_AGE };
+        let repairs = overdue.iter().filter(|item| item.due_time + min_age <= time);
+        let mut overdue_slots = Vec::from_iter(repairs.map(|item| (item.source, item.source_slot)));
         overdue_slots.dedup();
         let leaves = samples
             .iter()
