@@ -1,5 +1,6 @@
 //! Which processes and owners a unit executes most slots for, and which owners use most fuel.
 
+use std::cmp::Reverse;
 use std::hash::Hash;
 use std::sync::Mutex;
 
@@ -20,6 +21,14 @@ struct Totals {
     owner_fuel: Counts<PublicKey>,
 }
 
+/// Consecutive slots of one process.
+pub(crate) struct SlotRun {
+    pub process: ProcessId,
+    pub owner: Option<PublicKey>,
+    pub slot_count: u64,
+    pub fuel: u64,
+}
+
 /// The keys with the highest totals, in descending order.
 #[derive(Clone, Debug, Default)]
 pub struct Busiest {
@@ -29,16 +38,13 @@ pub struct Busiest {
 }
 
 impl WorkloadTracker {
-    /// Counts one slot for each process, and the slot and its fuel for its owner if that is known.
-    pub(crate) fn add_slots(
-        &self,
-        slots: impl Iterator<Item = (ProcessId, Option<PublicKey>, u64)>,
-    ) {
+    /// Counts each run of slots for its process, and the slots and their fuel for its owner if that is known.
+    pub(crate) fn add_slots(&self, runs: impl Iterator<Item = SlotRun>) {
         let totals = &mut *self.0.lock().expect("counting does not panic");
-        for (process, owner, fuel) in slots {
-            totals.process_slots.add_amount(process, 1);
+        for SlotRun { process, owner, slot_count, fuel } in runs {
+            totals.process_slots.add_amount(process, slot_count);
             if let Some(owner) = owner {
-                totals.owner_slots.add_amount(owner, 1);
+                totals.owner_slots.add_amount(owner, slot_count);
                 totals.owner_fuel.add_amount(owner, fuel);
             }
         }
@@ -68,15 +74,24 @@ impl<K: Eq + Hash> Counts<K> {
     fn add_amount(&mut self, key: K, amount: u64) {
         *self.0.entry(key).or_default() += amount;
         if self.0.len() >= MAX_TRACKED_KEYS {
-            let highest = self.take_highest(MAX_TRACKED_KEYS / 4);
+            let highest = self.select_highest(MAX_TRACKED_KEYS / 4);
             self.0.extend(highest);
         }
     }
 
     fn take_highest(&mut self, count: usize) -> Vec<(K, u64)> {
+        let mut items = self.select_highest(count);
+        items.sort_unstable_by_key(|(_, total)| Reverse(*total));
+        items
+    }
+
+    /// Like [`Self::take_highest`], in unspecified order.
+    fn select_highest(&mut self, count: usize) -> Vec<(K, u64)> {
         let mut items = Vec::from_iter(self.0.drain());
-        items.sort_unstable_by_key(|(_, total)| std::cmp::Reverse(*total));
-        items.truncate(count);
+        if count < items.len() {
+            items.select_nth_unstable_by_key(count, |(_, total)| Reverse(*total));
+            items.truncate(count);
+        }
         items
     }
 }

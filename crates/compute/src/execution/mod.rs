@@ -52,7 +52,7 @@ use worker::WorkerSlice;
 
 use crate::{
     ComputeOptions, Context, checkpoint::ChainLink, delivery::Outbox, options::LaneBudget,
-    replay::Snapshot, tasks::Io,
+    replay::Snapshot, tasks::Io, workload::SlotRun,
 };
 
 /// Entries beyond this size wait in the log and not in a process's queue.
@@ -91,6 +91,8 @@ pub enum BacklogStatus {
 #[derive(Default)]
 pub struct ExecutionLog {
     pub slots: Vec<(HashedEntry, ExecutionResult, Option<Parent>)>,
+    /// The totals of each slice in `slots`.
+    runs: Vec<SlotRun>,
     /// Forks of busy processes, from which reads of recent slots start.
     pub forks: Vec<Snapshot>,
     /// How many of `slots` were executed before their certification.

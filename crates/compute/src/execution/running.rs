@@ -18,6 +18,7 @@ use crate::{
     delivery::{Outbox, PendingDelivery},
     reads::is_fork_due,
     replay_gate::MAX_SMALL_REPLAY_BYTES,
+    workload::SlotRun,
 };
 
 /// One owner's turn on the lane's thread.
@@ -43,6 +44,7 @@ struct SliceEffects {
     now: Instant,
     entry_bytes: usize,
     delivery_bytes: usize,
+    fuel: u64,
     usage: SliceUsage,
 }
 
@@ -57,6 +59,7 @@ impl SliceEffects {
             now,
             entry_bytes: 0,
             delivery_bytes: 0,
+            fuel: 0,
             usage: SliceUsage::default(),
         }
     }
@@ -91,6 +94,7 @@ impl SliceEffects {
     ) {
         self.entry_bytes += entry.message.estimate_size();
         self.usage.add_slot(&entry, &applied);
+        self.fuel += applied.result.outcomes().map(|outcome| outcome.fuel_used).sum::<u64>();
         for (message_id, delivery) in applied.deliveries {
             self.delivery_bytes += outbox.add_delivery(
                 self.now,
@@ -237,7 +241,12 @@ impl Executor {
     }
 
     fn finish_slice(&mut self, effects: SliceEffects, slice: Slice) {
-        let SliceEffects { key, now, entry_bytes, delivery_bytes, usage, .. } = effects;
+        let SliceEffects { key, now, entry_bytes, delivery_bytes, fuel, usage, .. } = effects;
+        let (record, slot_count) = (&self.records[key], usage.slot_count);
+        if slot_count > 0 {
+            let owner = self.owners.get_public_key(record.owner);
+            self.log.runs.push(SlotRun { process: record.id, owner, slot_count, fuel });
+        }
         self.account_slice(now, key, usage);
         let record = &mut self.records[key];
         self.owners.set_queued_bytes(record, record.queued_bytes - entry_bytes);

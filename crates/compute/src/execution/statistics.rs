@@ -7,20 +7,13 @@ use crate::Context;
 
 impl Executor {
     /// Counts the slots in `self.log`. The caller drains them before the next call.
-    pub fn count_logged_slots(&self, context: &mut Context) {
+    pub fn count_logged_slots(&mut self, context: &mut Context) {
         if self.log.slots.is_empty() {
             return;
         }
-        let results = || self.log.slots.iter().map(|(_, result, _)| result);
-        let find_owner = |process| {
-            self.owners.get_public_key(self.records.get(*self.keys.get(&process)?)?.owner)
-        };
-        let slots = results().map(|result| {
-            let fuel = result.outcomes().map(|outcome| outcome.fuel_used).sum();
-            (result.process, find_owner(result.process), fuel)
-        });
-        self.options.workload.add_slots(slots);
-        for result in results().filter(|result| result.has_failure()) {
+        self.options.workload.add_slots(self.log.runs.drain(..));
+        let results = self.log.slots.iter().map(|(_, result, _)| result);
+        for result in results.filter(|result| result.has_failure()) {
             context.count("compute_failed_slots", 1);
             let traps = [Status::Trapped, Status::OutOfFuel, Status::StackOverflow];
             if result.outcomes().any(|outcome| traps.contains(&outcome.status)) {
