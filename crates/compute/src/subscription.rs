@@ -279,6 +279,16 @@ fn consume_feed(
         let block_height = block.header.metadata.height;
         let get_height = |entry: &HashedEntry| heights.get(&entry.process().shard());
         let mut entries = std::mem::take(&mut block.entries);
+        let is_continued = |shard: &ShardId| {
+            heights
+                .get(shard)
+                .is_some_and(|height| !is_behind(height) && *height < Some(block_height))
+        };
+        // In the usual case no entry has to be examined.
+        if feed.shards.iter().all(is_continued) {
+            sink(block_height, entries);
+            continue;
+        }
         block
             .entries
             .extend(entries.extract_if(.., |entry| get_height(entry).is_some_and(is_behind)));

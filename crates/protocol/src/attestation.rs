@@ -101,7 +101,7 @@ impl<T> Attested<T> {
         values: Vec<T>,
         leaves: &[Hash],
     ) -> Self {
-        Self::sign_batch(identity, None, premise, values, leaves)
+        Self::sign_batch(identity, None, premise, Pruned::from_values(values), leaves)
     }
 
     /// Signs 1 to `MAX_BATCH_ITEMS` values, each with its hash and origin.
@@ -110,23 +110,24 @@ impl<T> Attested<T> {
         premise: Option<Premise>,
         items: impl IntoIterator<Item = (Hash, T, Option<Parent>)>,
     ) -> Self {
-        let (mut origins, mut values, mut leaves) = (Origins::default(), Vec::new(), Vec::new());
-        for (index, (hash, value, origin)) in (0..).zip(items) {
-            origins.0.extend(origin.map(|origin| (index, origin)));
-            values.push(value);
+        let (mut origins, items) = (Origins::default(), items.into_iter());
+        let mut leaves = Vec::with_capacity(items.size_hint().0);
+        let batch = Pruned::from_values(items.map(|(hash, value, origin)| {
+            origins.0.extend(origin.map(|origin| (leaves.len() as u16, origin)));
             leaves.push(bind_origin(hash, origin));
-        }
-        Self::sign_batch(identity, Some(origins), premise, values, &leaves)
+            value
+        }));
+        Self::sign_batch(identity, Some(origins), premise, batch, &leaves)
     }
 
     fn sign_batch(
         identity: &Identity,
         origins: Option<Origins>,
         premise: Option<Premise>,
-        values: Vec<T>,
+        batch: Pruned<T>,
         leaves: &[Hash],
     ) -> Self {
-        let (batch, root) = (Pruned::from_values(values), merkle::compute_root(leaves));
+        let root = merkle::compute_root(leaves);
         let digest = compute_attestation_digest(origins.is_some(), premise, batch.leaf_count, root);
         Self {
             signer: identity.node_id,

@@ -122,9 +122,11 @@ pub struct Pruned<T> {
 
 impl<T> Pruned<T> {
     /// Returns the batch with every leaf present.
-    pub fn from_values(values: Vec<T>) -> Self {
-        let leaf_count = u16::try_from(values.len()).expect("batches respect MAX_BATCH_ITEMS");
-        Self { leaf_count, items: (0..leaf_count).zip(values).collect(), proof: Vec::new() }
+    pub fn from_values(values: impl IntoIterator<Item = T>) -> Self {
+        let values = values.into_iter().enumerate();
+        let items = Vec::from_iter(values.map(|(index, value)| (index as u16, value)));
+        let leaf_count = u16::try_from(items.len()).expect("batches respect MAX_BATCH_ITEMS");
+        Self { leaf_count, items, proof: Vec::new() }
     }
 
     pub fn values(&self) -> impl ExactSizeIterator<Item = &T> {

@@ -17,6 +17,7 @@ pub use channel::PendingDelivery;
 pub use outbox::Outbox;
 pub use poller::Poll;
 pub use results::ResultSender;
+use smallvec::SmallVec;
 pub use spawn_order::SpawnOrder;
 pub use timers::build_timer_hint;
 use veract_protocol::{
@@ -42,17 +43,19 @@ pub fn estimate_result_size(result: &ExecutionResult) -> usize {
 }
 
 /// Splits `items` into non-empty batches that respect the protocol's count and size limits.
-pub fn split_batches<T>(items: Vec<T>, get_size: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
-    let (mut batches, mut remaining) = (Vec::new(), items.into_iter());
-    while remaining.len() > 0 {
+pub fn split_batches<T>(mut items: &[T], get_size: impl Fn(&T) -> usize) -> SmallVec<[&[T]; 1]> {
+    let mut batches = SmallVec::new();
+    while !items.is_empty() {
         let mut byte_count = 0;
         let fits = |item: &&T| {
             let has_room = byte_count < TARGET_BATCH_BYTES;
             byte_count += get_size(item);
             has_room
         };
-        let item_count = remaining.as_slice().iter().take(MAX_BATCH_ITEMS).take_while(fits).count();
-        batches.push(remaining.by_ref().take(item_count).collect());
+        let item_count = items.iter().take(MAX_BATCH_ITEMS).take_while(fits).count();
+        let (batch, remaining) = items.split_at(item_count);
+        batches.push(batch);
+        items = remaining;
     }
     batches
 }

@@ -125,8 +125,8 @@ impl ResultSender {
         sorted.sort_by_key(|(route, _)| *route);
         self.used_routes
             .extend(sorted.chunk_by(|left, right| left.0 == right.0).map(|run| run[0].0));
-        for batch in split_batches(sorted, |(_, (result, _))| estimate_result_size(result)) {
-            send_batch(context, identity, &batch);
+        for batch in split_batches(&sorted, |(_, (result, _))| estimate_result_size(result)) {
+            send_batch(context, identity, batch);
         }
         self.sent_bytes += byte_count;
         self.sent.push_back(SentResults { sent_at: now, byte_count, results: routed });

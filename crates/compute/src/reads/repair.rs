@@ -174,7 +174,8 @@ fn count_independent(deliveries: &[(MessageId, Delivery)]) -> usize {
 async fn submit_repairs(io: &Io, lane: LaneId, leaves: Vec<Leaf>) -> Result<()> {
     let leader =
         storage::find_lane_leader(io, lane).await?.ok_or(Error::NotLeader { leader: None })?;
-    for batch in split_batches(leaves, |(_, message, _)| message.estimate_size()) {
+    for batch in split_batches(&leaves, |(_, message, _)| message.estimate_size()) {
+        let batch = batch.to_vec();
         io.count("compute_repaired_messages", batch.len() as u64);
         let sign_batch = |io: &Io| Attested::sign_with_origins(&io.identity, None, batch);
         let request = Request::SubmitRepairs(io.run_on_worker(TaskKind::Read, sign_batch).await);

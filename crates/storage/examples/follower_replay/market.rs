@@ -316,7 +316,7 @@ impl Market {
                 signature: Signature(self.random.random()),
                 origins: Some((0..).zip(items.iter().map(|(_, origin)| *origin)).collect()),
                 premise,
-                batch: Pruned::from_values(items.iter().map(|(index, _)| *index).collect()),
+                batch: Pruned::from_values(items.iter().map(|(index, _)| *index)),
             };
         let evidence = attested.into_iter().map(build_evidence).collect();
         let Scheduler { identity, next_header } =
