@@ -20,6 +20,9 @@ use crate::memory::CHUNK_BYTES;
 use crate::packed::ProcessMemory;
 use crate::timers::{TimerQueue, Timers};
 
+/// A search of more channels reads few of them.
+const MAX_PREFETCHED_CHANNELS: usize = 32;
+
 /// The part of the state that every slot advances, whatever its outcome.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct HostRecord {
@@ -180,7 +183,7 @@ impl Process {
     pub fn prefetch_state(&self) {
         if let Some(guest) = &self.guest {
             guest.memory.prefetch_packed();
-            self.channels.0.first().into_iter().for_each(prefetch_value);
+            prefetch_value(&self.channels.0[..self.channels.0.len().min(MAX_PREFETCHED_CHANNELS)]);
         }
     }
 

@@ -201,7 +201,7 @@ pub(crate) fn build_outcome(Failure { status, output }: Failure, fuel_used: u64)
 pub(crate) type Input<'a> = Option<(Controller, &'a Body)>;
 
 /// A successful call whose writes are still only in the instance.
-type Uncommitted = (Box<Instance>, Transaction);
+type Uncommitted = (Box<Instance>, Box<Transaction>);
 
 /// Runs the transactions of one slot and collects their messages.
 pub(crate) struct Executor<'a> {
@@ -403,7 +403,7 @@ impl<'a> Executor<'a> {
         let (spawn, timers) = (guest.spawn.clone(), guest.timers.begin_changes());
         let transaction = Transaction::new(self.context, call, spawn, timers, self.outbox.len());
         let (mut transaction, fuel_used) =
-            instance.run_transaction(guest, transaction, available_fuel, growth_bytes)?;
+            instance.run_transaction(guest, transaction.into(), available_fuel, growth_bytes)?;
         self.written_chunk_count += instance.count_dirty_chunks() as u64;
         self.total_fuel = self.total_fuel.saturating_add(fuel_used.min(fuel_limit));
         let transfer = transaction.call.transfer.as_ref();

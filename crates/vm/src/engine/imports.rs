@@ -16,7 +16,7 @@ pub struct StoreData {
     pub memory: GuestMemory,
     pub control_memory: Option<Memory>,
     /// Present while guest code runs.
-    pub transaction: Option<Transaction>,
+    pub transaction: Option<Box<Transaction>>,
     pub fuel_limit: u64,
     /// The node-local bound on the page count in this transaction.
     pub max_page_count: usize,

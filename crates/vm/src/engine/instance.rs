@@ -144,10 +144,10 @@ impl Instance {
     pub fn run_transaction(
         &mut self,
         guest: &GuestState,
-        transaction: Transaction,
+        transaction: Box<Transaction>,
         fuel_limit: u64,
         max_growth_bytes: usize,
-    ) -> Result<(Transaction, u64), HostError> {
+    ) -> Result<(Box<Transaction>, u64), HostError> {
         let (kind, payload_length) =
             (transaction.call.kind as u32, transaction.call.payload.len() as u32);
         let initial_fuel = i64::try_from(fuel_limit).unwrap_or(i64::MAX);
