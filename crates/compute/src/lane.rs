@@ -99,7 +99,7 @@ impl LaneUnit {
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
             executor: Executor::new(io.clone(), options),
-            results: ResultSender::default(),
+            results: ResultSender::new(io.clone()),
             cursors: CursorWriter::new(io.clone(), seed),
             monitor: Some(PeerMonitor::default()),
             reads: Reads::new(io.clone()),
@@ -269,7 +269,7 @@ impl LaneUnit {
         }
         self.results.add_start_times(log.result_start_times.drain(..));
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
-        self.results.flush(context, &self.io.identity, &mut self.executor.outbox);
+        self.results.flush(context, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
         self.start_recovery(context);
         self.subscription.flush(context);

@@ -2,8 +2,9 @@
 
 mod routes;
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
+use async_lock::Semaphore;
 use foldhash::HashSet;
 use routes::{ResultRoute, ResultRoutes};
 use veract_packets::Packet;
@@ -13,10 +14,10 @@ use veract_protocol::{
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
     merkle::Tree,
 };
-use veract_state_machine::{Instant, LatencyHistogram, Pacer, define_histogram};
+use veract_state_machine::{Address, Instant, LatencyHistogram, Pacer, TaskKind, define_histogram};
 
 use super::{Outbox, estimate_result_size, split_batches, withheld_results::PendingResult};
-use crate::Context;
+use crate::{Context, tasks::Io};
 
 /// The least average time between batches. Clients verify one signature for each.
 const MIN_BATCH_INTERVAL: u64 = 2 * MILLISECOND;
@@ -28,20 +29,28 @@ const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 const RETENTION: u64 = 750 * MILLISECOND;
 const MAX_RETAINED_BYTES: usize = 2 << 20;
 const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
+/// A worker hashes and signs the results of a flush from this size on, about 150 small ones. That takes
+/// several times as long as waking it, and only a busy lane has so many (journal/lane-threads.md).
+const MIN_WORKER_BYTES: usize = 48 << 10;
+/// Beyond this many unfinished tasks the lane signs by itself, so a busy pool delays few results.
+const MAX_SIGNING_TASKS: usize = 2;
 
 /// From the round that receives the certificate of a process's entries to the round that sends their results.
 const RESULT_STAGE: LatencyHistogram = define_histogram!("stage_unit_result");
 
-/// The results of one flush, each with its route.
+type RoutedResult = (ResultRoute, PendingResult);
+
+/// The results of one flush.
 struct SentResults {
     sent_at: Instant,
     byte_count: usize,
-    results: Vec<(ResultRoute, PendingResult)>,
+    results: Arc<Vec<RoutedResult>>,
 }
 
 /// Results are best effort: a client asks for those that it misses.
-#[derive(Default)]
 pub struct ResultSender {
+    io: Io,
+    signing_permits: Arc<Semaphore>,
     pending: Vec<PendingResult>,
     /// When each slice with `pending` results was certified.
     start_times: Vec<Instant>,
@@ -59,6 +68,23 @@ pub struct ResultSender {
 }
 
 impl ResultSender {
+    pub fn new(io: Io) -> Self {
+        Self {
+            io,
+            signing_permits: Arc::new(Semaphore::new(MAX_SIGNING_TASKS)),
+            pending: Vec::new(),
+            start_times: Vec::new(),
+            pacer: Pacer::default(),
+            next_batch: 0,
+            unrouted_since: None,
+            routes: ResultRoutes::default(),
+            sent: VecDeque::new(),
+            sent_bytes: 0,
+            used_routes: HashSet::default(),
+            next_route_check: 0,
+        }
+    }
+
     /// Queues `result`, or leaves it with `outbox` until the spawns up to its slot are confirmed.
     pub fn push_result(
         &mut self,
@@ -82,8 +108,8 @@ impl ResultSender {
         (!self.pending.is_empty()).then_some(self.next_batch).into_iter().chain(route_check).min()
     }
 
-    pub fn flush(&mut self, context: &mut Context, identity: &Identity, outbox: &mut Outbox) {
-        let now = context.now;
+    pub fn flush(&mut self, context: &mut Context, outbox: &mut Outbox) {
+        let (now, unit) = (context.now, self.io.identity.node_id);
         self.pending.append(&mut outbox.withheld_results.released);
         if now >= self.next_route_check {
             self.next_route_check = now + ROUTE_CHECK_INTERVAL;
@@ -100,9 +126,9 @@ impl ResultSender {
         for pending in self.pending.drain(..) {
             let (shard, size) = (pending.0.cascade.shard(), estimate_result_size(&pending.0));
             let view = (&*context.registry, now);
-            if let Some(route) = self.routes.find_route(view, outbox, identity.node_id, &pending.0)
-            {
+            if let Some(route) = self.routes.find_route(view, outbox, unit, &pending.0) {
                 byte_count += size;
+                self.used_routes.insert(route);
                 routed.push((route, pending));
             } else if may_wait
                 && unrouted_bytes < TARGET_BATCH_BYTES
@@ -121,16 +147,35 @@ impl ResultSender {
         }
         self.pacer.record_batch(now, MIN_BATCH_INTERVAL);
         self.next_batch = self.pacer.next_batch_at();
-        let mut sorted = Vec::from_iter(routed.iter().map(|(route, pending)| (*route, pending)));
-        sorted.sort_by_key(|(route, _)| *route);
-        self.used_routes
-            .extend(sorted.chunk_by(|left, right| left.0 == right.0).map(|run| run[0].0));
-        for batch in split_batches(&sorted, |(_, (result, _))| estimate_result_size(result)) {
-            send_batch(context, identity, batch);
-        }
+        let results = Arc::new(routed);
+        self.send_results(context, &results, byte_count);
         self.sent_bytes += byte_count;
-        self.sent.push_back(SentResults { sent_at: now, byte_count, results: routed });
+        self.sent.push_back(SentResults { sent_at: now, byte_count, results });
         self.remove_expired(now);
+    }
+
+    /// `byte_count` is the size of `results`.
+    fn send_results(
+        &self,
+        context: &mut Context,
+        results: &Arc<Vec<RoutedResult>>,
+        byte_count: usize,
+    ) {
+        let is_large = byte_count >= MIN_WORKER_BYTES;
+        let Some(permit) = is_large.then(|| self.signing_permits.try_acquire_arc()).flatten()
+        else {
+            let packets = build_packets(&self.io.identity, results);
+            return packets.into_iter().for_each(|(to, packet)| context.send(to, packet));
+        };
+        let results = results.clone();
+        self.io.start_task(async move |io| {
+            let work = move |io: &Io| {
+                let _permit = permit;
+                build_packets(&io.identity, &results)
+            };
+            let packets = io.run_on_worker(TaskKind::Compute, work).await;
+            packets.into_iter().for_each(|(to, packet)| io.send_packet(to, packet));
+        });
     }
 
     fn remove_expired(&mut self, now: Instant) {
@@ -154,15 +199,25 @@ impl ResultSender {
         }
         let initial_count = self.pending.len();
         for sent in &mut self.sent {
-            let misrouted = sent.results.extract_if(.., |(route, _)| outdated.contains(route));
+            let results = Arc::make_mut(&mut sent.results);
+            let misrouted = results.extract_if(.., |(route, _)| outdated.contains(route));
             self.pending.extend(misrouted.map(|(_, pending)| pending));
         }
         context.count("compute_resent_results", (self.pending.len() - initial_count) as u64);
     }
 }
 
-/// Signs `batch`, which is sorted by route, once, and sends each route's part.
-fn send_batch(context: &mut Context, identity: &Identity, batch: &[(ResultRoute, &PendingResult)]) {
+fn build_packets(identity: &Identity, results: &[RoutedResult]) -> Vec<(Address, Packet)> {
+    let (mut sorted, mut packets) = (Vec::from_iter(results), Vec::new());
+    sorted.sort_by_key(|(route, _)| route);
+    for batch in split_batches(&sorted, |(_, (result, _))| estimate_result_size(result)) {
+        sign_batch(identity, batch, &mut packets);
+    }
+    packets
+}
+
+/// Signs `batch`, which is sorted by route, once, and adds each route's part to `packets`.
+fn sign_batch(identity: &Identity, batch: &[&RoutedResult], packets: &mut Vec<(Address, Packet)>) {
     let mut leaves = ExecutionResult::compute_leaves(batch.iter().map(|(_, (result, _))| result));
     let origins: Origins = (0..).zip(batch.iter().map(|(_, (_, origin))| *origin)).collect();
     for (leaf, (_, (_, origin))) in leaves.iter_mut().zip(batch) {
@@ -182,6 +237,6 @@ fn send_batch(context: &mut Context, identity: &Identity, batch: &[(ResultRoute,
         let (receiver, batch) = (part[0].0.get_receiver(), tree.prune(items.collect()));
         let origins = Some(origins.select(&batch));
         let attested = Attested { signer, signature, origins, premise: None, batch };
-        context.send(receiver, Packet::Results(attested));
+        packets.push((receiver, Packet::Results(attested)));
     }
 }

@@ -1,6 +1,6 @@
 use veract_packets::Packet;
 use veract_protocol::*;
-use veract_state_machine::Peer;
+use veract_state_machine::{Peer, TaskKind};
 
 use crate::harness::Harness;
 
@@ -47,6 +47,30 @@ fn cascade_takes_one_step_per_hop_and_every_member_attests_its_results() {
         }
     }
     assert_eq!(result_count, 3 * count_slots(&harness));
+}
+
+#[test]
+fn only_many_results_are_signed_on_a_worker_and_each_member_sends_all() {
+    for (slot_count, has_task) in [(20, false), (400, true)] {
+        let mut harness = Harness::new();
+        let process = harness.spawn_process("owner", 0);
+        harness.run_for(SECOND);
+        (harness.recorded, harness.task_kinds) = Default::default();
+        harness.send_commands(process, "echo", slot_count);
+        harness.run_for(20 * MILLISECOND);
+        assert_eq!(harness.task_kinds.contains(&TaskKind::Compute), has_task);
+        let (_, applied) = harness.replay_log(process, harness.get_head_slot(process));
+        for member in harness.list_members(process) {
+            let mut sent = Vec::new();
+            for (_, packet) in harness.recorded.iter().filter(|(unit, _)| *unit == member) {
+                let Packet::Results(results) = packet else { panic!("unexpected {packet:?}") };
+                results.verify(harness.registry()).unwrap();
+                sent.extend(results.batch.values());
+            }
+            sent.sort_by_key(|result| result.slot);
+            assert!(sent.into_iter().eq(applied[1..].iter().map(|applied| &applied.result)));
+        }
+    }
 }
 
 #[test]
