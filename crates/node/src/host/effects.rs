@@ -8,6 +8,7 @@ use veract_packets::{Envelope, Packet, Request, Response};
 use veract_protocol::encode;
 use veract_state_machine::{Effect, Machine, Peer, Role, TaskKind};
 
+use super::batch_writer::{Envelopes, count_batch_items, has_large_batches};
 use super::inbox::Event;
 use super::lane::Lane;
 use super::pool::get_nice_increment;
@@ -40,11 +41,15 @@ impl<R: Role> Lane<R> {
         counters: &mut BTreeMap<&'static str, u64>,
     ) {
         let (mut frames, mut source_lane) = (Vec::new(), self.id);
+        let mut batches = has_large_batches(&effects).then(Envelopes::new);
         for effect in effects {
             match effect {
                 Effect::Send(to, packet) => {
                     let envelope = Envelope { source_lane, target_lane: to.lane, packet };
-                    self.route_envelope([to.peer], envelope, &mut frames)
+                    match batches.as_mut().filter(|_| count_batch_items(&envelope.packet) > 0) {
+                        Some(batches) => batches.push((to.peer, envelope)),
+                        None => self.route_envelope([to.peer], envelope, &mut frames),
+                    }
                 }
                 Effect::Broadcast(nodes, packet) => {
                     let envelope = Envelope { source_lane, target_lane: source_lane, packet };
@@ -62,9 +67,21 @@ impl<R: Role> Lane<R> {
                 Effect::Halt(reason) => return self.host.halt(reason),
             }
         }
+        if let Some(batches) = batches {
+            let lane = self.clone();
+            self.batch_writer.write_envelopes(batches, move |batches| lane.send_batches(batches));
+        }
         if !frames.is_empty() {
             self.host.endpoint().send_frames(frames);
         }
+    }
+
+    fn send_batches(&self, batches: Envelopes) {
+        let mut frames = Vec::new();
+        for (peer, envelope) in batches {
+            self.route_envelope([peer], envelope, &mut frames);
+        }
+        self.host.endpoint().send_frames(frames);
     }
 
     /// Encodes `envelope` once for all `peers`. A packet to this node bypasses the network.

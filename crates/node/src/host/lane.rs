@@ -13,6 +13,7 @@ use veract_config::LaneReport;
 use veract_protocol::LaneId;
 use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
+use super::batch_writer::BatchWriter;
 use super::event_loop::{MAX_INLINE_TIME, is_loop_thread};
 use super::inbox::{Event, Inbox, InboxCapacity};
 use super::round_statistics::RoundStatistics;
@@ -28,6 +29,7 @@ pub(super) struct Lane<R: Role> {
     pub id: LaneId,
     pub host: Arc<Host<R>>,
     pub capacity: InboxCapacity,
+    pub batch_writer: BatchWriter,
     schedule: Mutex<Schedule<R::Machine>>,
     wakeup: Condvar,
     /// `None` until the machine is created.
@@ -75,9 +77,10 @@ impl<R: Role> Lane<R> {
             is_thread_responsible: true,
             average_round_time: 0,
         });
-        let (capacity, (wakeup, runner)) = (InboxCapacity::new(), Default::default());
+        let (capacity, (batch_writer, wakeup, runner)) = (InboxCapacity::new(), Default::default());
         let reports = Mutex::new(vec![build_report(id, MachineStatus::default(), BTreeMap::new())]);
-        let lane = Arc::new(Self { id, host, capacity, schedule, wakeup, runner, reports });
+        let lane =
+            Arc::new(Self { id, host, capacity, batch_writer, schedule, wakeup, runner, reports });
         let thread_lane = lane.clone();
         spawn_thread(format!("lane-{id}"), move || match thread_lane.create_machine() {
             Ok(()) => thread_lane.run_lane_thread(),

@@ -1,5 +1,6 @@
 //! Hosts any [`Role`]: one machine per lane, an event loop, worker pools, and the node's connections.
 
+mod batch_writer;
 mod certificate_queries;
 mod client_filter;
 mod dispatch;
