@@ -1,4 +1,4 @@
-# Finds of an independent test of the archive's deletion
+# Finds of two independent tests of the archive's deletion
 
 ## A deletion counted damaged fragments
 
@@ -29,3 +29,30 @@ I first took the second for the only cause. With that fix alone the test still f
 ## A lost pack stopped the compaction of its page
 
 No repair replaces the row of an earlier version, so such a row outlasted its lost pack. Every later compaction failed to copy it, and freed nothing. A compaction now skips rows without bytes.
+
+## Drained nodes held the only fragments
+
+The second test lost slots without any fault. `drain-node` promises that a node's work has moved for good, but only the removal of a key asked the archive.
+On a tier of 11, six drains returned within 0.7 s. Their disks were erased, and every file kept five of its six fragments.
+The removal's own check also counted drained nodes as holders, and after any recovery it gave up a file whose holders were only stopped.
+
+One check now serves both commands, and counts only the nodes that stay. A file is given up only if the drained nodes could not complete it either.
+
+## A node without its packs was ready
+
+The manual says to replace no other volume before a node is ready. A lost volume closes the gate through its missing segments, but one that held only packs
+left nothing to miss: each of 11 nodes was ready 0.3 to 0.7 s after it had lost all its fragments. The spare fragments fell from five to two, and only the repair of
+ten small files was quick enough to keep them. A real archive's repair takes days.
+
+`/ready` now waits, once per start, until the node has its fragment of each file with blocks that it has deleted. Waiting for all fragments was the first idea. It would
+also hold a node that has only missed some versions and still has their blocks, and one whose open version has lost its sealer.
+
+## Smaller finds
+
+| Find | Change |
+| --- | --- |
+| A restart forgot known damage, so the node counted as a holder again. | The directory stores it. |
+| A read error that had ended left its fragment missing for ever: the repair found it intact, and did not clear the mark. | It does. |
+| Each start began the scrub at the first page, so restarts within a cycle of days kept it from the later ones. | It begins at a random page. No test covers this. |
+| A report's height could be of an abandoned log. | It names its epoch. No test covers this. |
+| `backup` called a segment damaged that the node had deleted during its check. | It repeats the check. |

@@ -49,6 +49,12 @@ impl Archive {
             read_cache,
             versions,
         });
+        let has_deleted_segments = archive.has_deleted_segments();
+        archive.set_status(ArchiveStatus {
+            has_deleted_segments,
+            is_refilling: has_deleted_segments,
+            ..ArchiveStatus::default()
+        });
         archive.store.set_archive_reader(Arc::<Self>::downgrade(&archive));
         archive
     }
@@ -61,6 +67,12 @@ impl Archive {
     /// Returns the status as of the machine's last tick.
     pub fn get_status(&self) -> ArchiveStatus {
         self.status.read().clone()
+    }
+
+    /// Whether this node depends on the archive for some blocks. Does no I/O.
+    pub(crate) fn has_deleted_segments(&self) -> bool {
+        let mut lanes = self.store.list_lane_ids().into_iter();
+        lanes.any(|lane| self.store.open_lane(lane).get_deleted_height() > 0)
     }
 
     pub(crate) fn set_status(&self, status: ArchiveStatus) {

@@ -50,6 +50,8 @@ pub struct StoredFragment {
     path: Vec<Hash>,
     pack_number: u32,
     offset: u64,
+    /// Whether a read has failed, and no later one of the whole fragment has succeeded.
+    is_damaged: bool,
 }
 
 impl StoredFragment {
@@ -89,7 +91,7 @@ pub struct FragmentStore {
     disk: ArchiveDisk,
     /// Held by whoever writes a pack or directory.
     write_lock: Mutex<()>,
-    /// Damage is not stored: after a restart the scrub finds it again.
+    /// The damage that this process has found. A failing disk may not store it in the directory.
     damaged: Mutex<BTreeSet<FragmentId>>,
     /// When [`Self::verify_fragment`] last read each fragment. Held during that read, because all
     /// members ask for the same fragments at about the same time.
@@ -126,7 +128,7 @@ impl FragmentStore {
         }
         rows.retain(|row| row.id() != id);
         let (version, index, path) = (version.clone(), fragment.index, fragment.path.clone());
-        rows.push(StoredFragment { version, index, path, pack_number, offset });
+        rows.push(StoredFragment { version, index, path, pack_number, offset, is_damaged: false });
         self.write_directory(page, &rows)?;
         self.damaged.lock().remove(&id);
         Ok(())
@@ -136,12 +138,16 @@ impl FragmentStore {
     /// may have stopped before its directory was. Blocking.
     pub fn confirm_fragment(&self, id: FragmentId) -> Result<bool> {
         let _write_guard = self.write_lock.lock();
-        let rows = self.read_directory(id.file.page())?;
-        let is_intact = rows.iter().any(|row| row.id() == id && self.scrub_fragment(row));
-        if is_intact {
-            self.write_directory(id.file.page(), &rows)?;
+        let mut rows = self.read_directory(id.file.page())?;
+        let Some(row) = rows.iter_mut().find(|row| row.id() == id) else { return Ok(false) };
+        if self.read_pack(row, 0..row.version.chunk_count(), true).is_err() {
+            return Ok(false);
         }
-        Ok(is_intact)
+        // The errors of a disk can end, and a volume can return.
+        row.is_damaged = false;
+        self.write_directory(id.file.page(), &rows)?;
+        self.damaged.lock().remove(&id);
+        Ok(true)
     }
 
     /// Deletes the fragments of `page` that `select_ids` returns, and returns their number. No fragment
@@ -190,6 +196,7 @@ impl FragmentStore {
                 pack.and_then(|pack| pack.get_length()).unwrap_or(0)
             };
             *lengths.entry(row.pack_number).or_insert_with(read_length) >= row.end_offset()
+                && !row.is_damaged
                 && !self.damaged.lock().contains(&row.id())
         });
         Ok(rows)
@@ -217,25 +224,45 @@ impl FragmentStore {
         chunks: Range<u32>,
         is_scrub: bool,
     ) -> Option<ProvenChunks> {
-        let name = get_pack_name(row.version.id().page(), row.pack_number);
-        let disk = self.disk.disk();
-        let pack = if is_scrub { disk.open_uncached_file(&name) } else { disk.open_file(&name) };
-        let result = pack.and_then(|pack| row.read_chunks(&*pack, chunks));
-        let record_damage = |error| {
-            let is_same = |other: &StoredFragment| {
-                (other.id(), other.pack_number, other.offset)
-                    == (row.id(), row.pack_number, row.offset)
-            };
-            // A deletion may have moved it since its row was read.
-            let is_current = self
-                .read_directory(row.version.id().page())
-                .is_ok_and(|rows| rows.iter().any(is_same));
-            if is_current && self.damaged.lock().insert(row.id()) {
-                tracing::warn!(file = name, offset = row.offset, %error, "a fragment is damaged");
-                self.disk.record_damage();
-            }
+        let result = self.read_pack(row, chunks, is_scrub);
+        if let Err(cause) = &result
+            && !self.damaged.lock().contains(&row.id())
+            && let Err(error) = self.record_damage(row, cause)
+        {
+            tracing::warn!(id = ?row.id(), %error, "the damage to a fragment cannot be stored");
+        }
+        result.ok()
+    }
+
+    fn read_pack(
+        &self,
+        row: &StoredFragment,
+        chunks: Range<u32>,
+        bypasses_cache: bool,
+    ) -> std::io::Result<ProvenChunks> {
+        let (name, disk) =
+            (get_pack_name(row.version.id().page(), row.pack_number), self.disk.disk());
+        let pack =
+            if bypasses_cache { disk.open_uncached_file(&name) } else { disk.open_file(&name) };
+        row.read_chunks(&*pack?, chunks)
+    }
+
+    /// Marks `row` as damaged, unless a deletion or a repair has moved it since it was read.
+    fn record_damage(&self, row: &StoredFragment, cause: &std::io::Error) -> Result<()> {
+        let (_write_guard, page) = (self.write_lock.lock(), row.version.id().page());
+        let get_location = |row: &StoredFragment| (row.id(), row.pack_number, row.offset);
+        let mut rows = self.read_directory(page)?;
+        let Some(stored) = rows.iter_mut().find(|other| get_location(other) == get_location(row))
+        else {
+            return Ok(());
         };
-        result.map_err(record_damage).ok()
+        if self.damaged.lock().insert(row.id()) {
+            let file = get_pack_name(page, row.pack_number);
+            tracing::warn!(file, offset = row.offset, error = %cause, "a fragment is damaged");
+            self.disk.record_damage();
+        }
+        stored.is_damaged = true;
+        self.write_directory(page, &rows)
     }
 
     /// Durably copies the bytes of `rows` to the new pack `pack_number`, and updates them. A row

@@ -32,6 +32,8 @@ pub struct Inventory {
     unchecked: BTreeSet<PageId>,
     /// The pages with missing fragments.
     incomplete: BTreeSet<PageId>,
+    /// Those of them with a file of which this node has neither its fragment nor all blocks.
+    unreplicated: BTreeSet<PageId>,
     /// The pages with fragments that a complete version replaces.
     surplus: BTreeSet<PageId>,
     /// The sums over `pages`.
@@ -54,6 +56,7 @@ fn check_page(
     let stored_bytes = stored.iter().map(StoredFragment::stored_bytes).sum();
     let (mut check, mut holders) =
         (PageCheck { stored_bytes, ..PageCheck::default() }, BTreeMap::new());
+    let deleted_height = archive.store.open_lane(page.lane).get_deleted_height();
     for version in rows.into_iter().map(|row| row.version) {
         let layout = version.layout;
         let holders =
@@ -65,6 +68,7 @@ fn check_page(
             stored.iter().any(|row| catalog.is_replaced_by(&row.version, &version));
         if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
             counts.missing_count += 1;
+            check.lacks_deleted_file |= version.file.first_height <= deleted_height;
             check.missing.push(version);
         }
     }
@@ -79,7 +83,16 @@ pub fn find_next_page(
     pages.min_by_key(|page| (Some(*page) <= previous, *page))
 }
 
+fn set_membership(pages: &mut BTreeSet<PageId>, page: PageId, is_member: bool) {
+    _ = if is_member { pages.insert(page) } else { pages.remove(&page) };
+}
+
 impl Inventory {
+    /// Whether this node lacks its fragment of a file with blocks that it has deleted.
+    pub fn lacks_deleted_files(&self) -> bool {
+        !self.unreplicated.is_empty()
+    }
+
     pub fn mark_changed(&mut self, pages: impl IntoIterator<Item = PageId>) {
         self.unchecked.extend(pages);
     }
@@ -133,7 +146,7 @@ impl Inventory {
     ) -> Vec<(PageId, Result<Vec<Version>>)> {
         self.is_checking = false;
         let mut record_check = |page, check: Result<PageCheck>| {
-            let PageCheck { counts, stored_bytes, has_surplus, missing } =
+            let PageCheck { counts, stored_bytes, has_surplus, lacks_deleted_file, missing } =
                 check.inspect_err(|_| {
                     self.unchecked.insert(page);
                     self.retry_at = round.now + RETRY_INTERVAL;
@@ -142,7 +155,8 @@ impl Inventory {
                 page,
                 PageSummary { counts: counts.into_iter().collect(), stored_bytes },
             );
-            _ = if has_surplus { self.surplus.insert(page) } else { self.surplus.remove(&page) };
+            set_membership(&mut self.surplus, page, has_surplus);
+            set_membership(&mut self.unreplicated, page, lacks_deleted_file);
             Ok(missing)
         };
         checks.into_iter().map(|(page, check)| (page, record_check(page, check))).collect()
@@ -155,10 +169,8 @@ impl Inventory {
             total.missing_count += counts.missing_count;
         }
         self.stored_bytes += summary.stored_bytes;
-        match summary.counts.iter().any(|(_, counts)| counts.missing_count > 0) {
-            true => self.incomplete.insert(page),
-            false => self.incomplete.remove(&page),
-        };
+        let is_incomplete = summary.counts.iter().any(|(_, counts)| counts.missing_count > 0);
+        set_membership(&mut self.incomplete, page, is_incomplete);
         let Some(previous) = self.pages.insert(page, summary) else { return };
         for (layout, counts) in previous.counts {
             let total = self.totals.get_mut(&layout).expect("the totals include every page");

@@ -65,6 +65,8 @@ pub struct ArchiveMachine {
     coordinator: Option<Coordinator>,
     /// Whether every page has been checked since the catalog became current.
     has_inventory: bool,
+    /// See [`ArchiveStatus::is_refilling`].
+    is_refilling: bool,
     /// The number of replica sets under which the pages were checked.
     set_count: usize,
     next_tick: Instant,
@@ -74,9 +76,9 @@ impl ArchiveMachine {
     /// `seed` must differ on every start.
     pub fn new(archive: Arc<Archive>, seed: u64) -> Self {
         let (events, follower, inventory, peers, holder) = Default::default();
-        let (scrub, sealer, verifier, fetcher, suspended_tasks, segment_repair) =
-            Default::default();
+        let (sealer, verifier, fetcher, suspended_tasks, segment_repair) = Default::default();
         Self {
+            is_refilling: archive.has_deleted_segments(),
             archive,
             events,
             follower,
@@ -89,7 +91,7 @@ impl ArchiveMachine {
             segment_repair,
             deletion: Deletion::new(seed),
             holder,
-            scrub,
+            scrub: Scrub::new(seed),
             sealer,
             verifier,
             coordinator: None,
@@ -317,11 +319,10 @@ impl ArchiveMachine {
         self.scrub.start_task(round);
         let incomplete =
             self.inventory.totals.iter().filter(|(_, counts)| counts.missing_count > 0);
-        let has_deleted = |lane| self.archive.store.open_lane(lane).get_deleted_height() > 0;
         let report = Report {
-            has_deleted_segments: round.registry.parameters().lanes().any(has_deleted),
+            has_deleted_segments: self.archive.has_deleted_segments(),
             is_available: self.follower.is_current(round) && !self.archive.store.is_full(),
-            catalog_height: round.catalog.applied_height,
+            catalog_position: (round.registry.recovery_epoch(), round.catalog.applied_height),
             incomplete_layouts: self
                 .has_inventory
                 .then(|| incomplete.map(|(layout, _)| *layout).collect()),
@@ -334,6 +335,10 @@ impl ArchiveMachine {
             && has_open_fragments
             && self.inventory.count_missing_fragments() == 0;
         let is_ready = is_ready || self.follower.has_accepted_loss;
+        let has_history = self.has_inventory && !self.inventory.lacks_deleted_files();
+        // A node that has left repairs nothing, and no majority counts it.
+        let has_left = !round.active_sets().is_empty() && !round.is_member();
+        self.is_refilling &= !(has_history || has_left || self.follower.has_accepted_loss);
         self.archive.set_status(self.build_status(round, is_ready));
     }
 
@@ -350,6 +355,7 @@ impl ArchiveMachine {
         let count_spare = |layout: &_| peers.count_spare_fragments(&round.registry, *layout);
         ArchiveStatus {
             is_ready,
+            is_refilling: self.is_refilling,
             file_count: round.catalog.count_complete_files(),
             open_version_count: round.catalog.open_versions.len() as u64,
             pending_file_count: lanes.map(count_pending_files).sum(),

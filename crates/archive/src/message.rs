@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_log_store::ArchiveFile;
-use veract_protocol::{Hash, Height, NodeId, Signature, decode};
+use veract_protocol::{Hash, Height, NodeId, RecoveryEpoch, Signature, decode};
 
 use crate::{
     coding::ProvenChunks,
@@ -83,14 +83,17 @@ impl SealRequest {
     }
 }
 
+/// The epoch of a node's registry, and the height of the log of cuts that its catalog reflects. Heights
+/// repeat after a recovery, and those of an abandoned log may be higher.
+pub type CatalogPosition = (RecoveryEpoch, Height);
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// Whether the sender follows the log of cuts, and has space for fragments.
     pub is_available: bool,
     /// Whether it depends on the archive for some blocks.
     pub has_deleted_segments: bool,
-    /// The height of the log of cuts that its catalog reflects.
-    pub catalog_height: Height,
+    pub catalog_position: CatalogPosition,
     /// The layouts in which it lacks a fragment of a complete version. `None` until it has checked all.
     pub incomplete_layouts: Option<Vec<Layout>>,
     /// Some complete versions, by their roots, of which the nodes that answer have too few fragments.

@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, SECOND};
+use veract_protocol::{LaneId, NodeId, NodeRole, Registry, SECOND};
 use veract_state_machine::Instant;
 
 use crate::{
-    message::{Body, Report},
+    message::{Body, CatalogPosition, Report},
     placement::Holders,
     round::Round,
     version::Layout,
@@ -21,8 +21,8 @@ const REPORT_LIFETIME: u64 = 3;
 pub struct Peers {
     /// Each has the time at which it expires.
     reports: BTreeMap<NodeId, (Instant, Report)>,
-    /// The catalog heights of this node's reports that have not expired, each with its expiry.
-    own_heights: VecDeque<(Instant, Height)>,
+    /// The catalog positions of this node's reports that have not expired, each with its expiry.
+    own_positions: VecDeque<(Instant, CatalogPosition)>,
     next_report_at: Instant,
 }
 
@@ -34,12 +34,14 @@ impl Peers {
     fn add_report(&mut self, round: &Round, node: NodeId, mut report: Report) {
         let lifetime = REPORT_LIFETIME * get_report_interval(&round.registry);
         // A node whose log lags lacks the fragments of versions that it does not know.
-        let min_height = self
-            .own_heights
+        let min_position = self
+            .own_positions
             .front()
-            .filter(|_| self.own_heights.len() > 1)
-            .map_or(0, |(_, height)| *height);
-        report.incomplete_layouts.take_if(|_| report.catalog_height < min_height);
+            .filter(|_| self.own_positions.len() > 1)
+            .map(|(_, position)| *position);
+        let min_position =
+            min_position.unwrap_or_default().max((round.registry.recovery_epoch(), 0));
+        report.incomplete_layouts.take_if(|_| report.catalog_position < min_position);
         self.reports.insert(node, (round.now + lifetime, report));
     }
 
@@ -64,14 +66,14 @@ impl Peers {
             *expires_at > round.now
                 && round.registry.get_node(*node).is_ok_and(|node| node.can_connect())
         });
-        self.own_heights.retain(|(expires_at, height)| {
-            *expires_at > round.now && *height <= report.catalog_height
+        self.own_positions.retain(|(expires_at, position)| {
+            *expires_at > round.now && *position <= report.catalog_position
         });
         if round.now >= self.next_report_at || self.is_available(own_id) != report.is_available {
             let interval = get_report_interval(&round.registry);
             self.next_report_at = round.now + interval;
-            self.own_heights
-                .push_back((round.now + REPORT_LIFETIME * interval, report.catalog_height));
+            self.own_positions
+                .push_back((round.now + REPORT_LIFETIME * interval, report.catalog_position));
             let peers = round.registry.nodes().iter().filter(|node| {
                 node.role == NodeRole::Storage && node.can_connect() && node.id != own_id
             });

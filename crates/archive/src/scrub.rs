@@ -10,8 +10,9 @@ use crate::{
     version::PageId,
 };
 
-#[derive(Default)]
 pub struct Scrub {
+    /// Selects the first page, so that the later pages are read also if restarts interrupt every cycle.
+    seed: u64,
     page: Option<PageId>,
     /// The next fragment of `page`; `None` after its last.
     row_index: Option<usize>,
@@ -20,11 +21,19 @@ pub struct Scrub {
 }
 
 impl Scrub {
+    /// `seed` differs on every start.
+    pub fn new(seed: u64) -> Self {
+        Self { seed, page: None, row_index: None, due_at: 0 }
+    }
+
     pub fn start_task(&mut self, round: &mut Round) {
         if round.now < self.due_at {
             return;
         }
-        if self.row_index.is_none() {
+        if self.page.is_none() {
+            let index = self.seed.checked_rem(round.catalog.list_pages().count() as u64);
+            self.page = index.and_then(|index| round.catalog.list_pages().nth(index as usize));
+        } else if self.row_index.is_none() {
             self.page = find_next_page(round.catalog.list_pages(), self.page);
         }
         let Some(page) = self.page else { return };

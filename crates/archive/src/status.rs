@@ -1,6 +1,6 @@
 //! What operators, rolling restarts and removals learn about the archive from one node.
 
-use veract_protocol::{NodeId, Registry, Result, ensure};
+use veract_protocol::{NodeId, NodeStatus, Registry, Result, ensure};
 
 use crate::{placement::Holders, version::Layout};
 
@@ -9,6 +9,9 @@ pub struct ArchiveStatus {
     /// Whether the node has its fragment of every complete version, and of each open one for which an
     /// earlier process may have signed.
     pub is_ready: bool,
+    /// Whether the node has started with deleted blocks, and is not yet known to have its fragment of each
+    /// of their files. Its disk then counts as lost, as that of a node which fetches its segments does.
+    pub is_refilling: bool,
     /// The files with a complete version.
     pub file_count: u64,
     pub open_version_count: u64,
@@ -28,34 +31,37 @@ pub struct ArchiveStatus {
 }
 
 impl ArchiveStatus {
-    /// Refuses the removal of `node` if a file that some nodes have deleted would then not outlast the
-    /// loss of `tolerance` disks. After a recovery, a file that is lost already does not count.
-    pub fn check_removal(&self, registry: &Registry, node: NodeId, tolerance: usize) -> Result<()> {
+    /// Fails if a file that some nodes have deleted would not outlast the loss of `tolerance` disks
+    /// besides those of the drained nodes, and that of `removed_node`. After a recovery, a file that
+    /// is lost already does not count.
+    pub fn check_spare_fragments(
+        &self,
+        registry: &Registry,
+        removed_node: Option<NodeId>,
+        tolerance: usize,
+    ) -> Result<()> {
         if !self.has_deleted_segments {
             return Ok(());
         }
-        ensure!(
-            self.ready_holders.is_some(),
-            Unavailable,
-            "the leader is still checking the archive"
-        );
+        ensure!(self.ready_holders.is_some(), Unavailable, "the archive is still being checked");
+        let get_status = |id| registry.get_node(id).map_or(NodeStatus::Removed, |node| node.status);
+        let is_staying =
+            |id: &NodeId| get_status(*id) < NodeStatus::Draining && Some(*id) != removed_node;
+        let leaving = registry.nodes().iter().filter(|node| node.can_connect()).map(|node| node.id);
+        let leaving = Vec::from_iter(leaving.filter(|id| !is_staying(id)));
         for (layout, nodes) in self.ready_holders.iter().flatten() {
             let holders = Holders::from_registry(registry, *layout);
-            let nodes = nodes
-                .iter()
-                .copied()
-                .filter(|id| registry.get_node(*id).is_ok_and(|node| node.can_connect()));
-            let (data_count, count) = (
-                usize::from(layout.data_count),
-                holders.count_fragments(nodes.clone().filter(|id| *id != node)),
-            );
-            let is_given_up =
-                registry.recovery_epoch() > 0 && holders.count_fragments(nodes) < data_count;
+            let staying = nodes.iter().copied().filter(is_staying);
+            let (data_count, count) =
+                (usize::from(layout.data_count), holders.count_fragments(staying.clone()));
+            // A leaving node that is down may still have its fragments.
+            let is_given_up = registry.recovery_epoch() > 0
+                && holders.count_fragments(staying.chain(leaving.iter().copied())) < data_count;
             ensure!(
                 count >= data_count + tolerance || is_given_up,
                 Unavailable,
-                "a file of the archive needs {data_count} fragments and {tolerance} spare ones, and without node {node} it would \
-                 have {count}; start the other storage nodes, or wait until it is encoded again"
+                "a file of the archive needs {data_count} fragments and {tolerance} spare ones, and the storage nodes that \
+                 stay have {count}; start those that are down, or wait until it is encoded again"
             );
         }
         Ok(())

@@ -63,6 +63,8 @@ pub struct PageCheck {
     pub stored_bytes: u64,
     /// Whether it has a fragment that a complete version replaces.
     pub has_surplus: bool,
+    /// Whether one of `missing` has blocks that it has deleted.
+    pub lacks_deleted_file: bool,
     /// The complete versions whose fragment it lacks.
     pub missing: Vec<Version>,
 }

@@ -31,6 +31,10 @@ pub struct NodeReport {
 pub struct ArchiveReport {
     /// Whether the node has checked that it has all its fragments. It is no part of `NodeReport::ready`.
     pub is_ready: bool,
+    /// Whether the node has started with deleted blocks, and may still lack its fragments of them. That is a `fault`.
+    pub is_refilling: bool,
+    /// The node's registry version, if the archive has enough fragments without the nodes that it drains.
+    pub drained_version: Option<RegistryVersion>,
     /// The files that have a complete version.
     pub file_count: u64,
     /// An estimate of the files that the later sealed blocks would fill.

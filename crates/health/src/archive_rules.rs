@@ -17,6 +17,8 @@ impl StatusScan {
             self.list_answers().filter_map(|(_, answer)| answer.observation.report.archive);
         reports.reduce(|left, right| ArchiveReport {
             is_ready: left.is_ready && right.is_ready,
+            is_refilling: left.is_refilling || right.is_refilling,
+            drained_version: left.drained_version.min(right.drained_version),
             file_count: left.file_count.max(right.file_count),
             pending_file_count: left.pending_file_count.min(right.pending_file_count),
             missing_fragment_count: left
@@ -69,7 +71,9 @@ pub(crate) fn list_problems(scan: &StatusScan) -> Vec<Problem> {
         let remedy = "This is normal after an upgrade. If the number does not fall, look for `archive` in the storage nodes' logs.";
         add_problem(ProblemKind::ArchiveLagging, Vec::new(), cause, remedy);
     }
-    let is_repairing = |report: ArchiveReport| report.missing_fragment_count > 0;
+    // A node that is refilling reports that itself.
+    let is_repairing =
+        |report: ArchiveReport| report.missing_fragment_count > 0 && !report.is_refilling;
     let repairing = scan
         .list_answers()
         .filter(|(_, answer)| answer.observation.report.archive.is_some_and(is_repairing));

@@ -65,6 +65,7 @@ pub fn list_local_problems(node: &Node, observation: &Observation) -> Vec<Proble
             let predicate = format!("is not ready: {}", sanitize_text(&reason));
             build_problem(Degraded, NodeUnready, node, predicate, "If this lasts, read its log.")
         }),
+        describe_archive_refill(node, observation),
         describe_demotion(node, observation),
         describe_low_disk(node, &observation.disks),
         describe_unsaved_registry(node, observation),
@@ -172,6 +173,21 @@ fn describe_unsaved_registry(node: &Node, observation: &Observation) -> Option<P
     let remedy = "Let it write the directory of its key, or copy the current network.registry \
                   there. Then restart it.";
     Some(build_problem(Notice, RegistryUnsaved, node, predicate, remedy))
+}
+
+/// An unready lane is the more useful cause, since the check of the fragments waits for it.
+fn describe_archive_refill(
+    node: &Node,
+    Observation { report, .. }: &Observation,
+) -> Option<Problem> {
+    let archive = report.archive.filter(|archive| archive.is_refilling)?;
+    let predicate = format!(
+        "checks its fragments of the blocks that it has deleted, and lacks {} so far",
+        archive.missing_fragment_count
+    );
+    let remedy = "Replace no other storage node, disk or volume until this ends.";
+    let problem = build_problem(Degraded, ArchiveRepairing, node, predicate, remedy);
+    report.get_lane_unready_reason().is_none().then_some(problem)
 }
 
 fn describe_object_repair(node: &Node, severity: Severity) -> Problem {

@@ -648,3 +648,14 @@ fn archive_is_judged_by_its_best_informed_node() {
         ["storage-1"]
     );
 }
+
+#[test]
+fn node_that_lacks_fragments_of_its_deleted_blocks_is_degraded() {
+    let mut status_scan = build_status_scan(3);
+    get_answer(&mut status_scan, "storage-0").observation.report.archive = Some(ArchiveReport {
+        is_refilling: true,
+        missing_fragment_count: 7,
+        ..ArchiveReport::default()
+    });
+    assert_problems(&status_scan, &[(Degraded, ArchiveRepairing)]);
+}

@@ -9,7 +9,7 @@ use veract_protocol::{Height, LaneId, NetworkId, ProcessId, Slot};
 use crate::disk::{Disk, OverlayDisk, Placement};
 use crate::error::{Result, StoreError};
 use crate::files::Files;
-use crate::lane::{Manifest, read_manifests};
+use crate::lane::{ArchivedPrefix, Manifest, read_manifests};
 use crate::wal::{CapturedFiles, capture_log};
 use crate::{Store, StoreOptions};
 
@@ -56,6 +56,17 @@ impl StoreImage {
     /// Changes to it stay in memory.
     pub fn store(&self) -> &Store {
         &self.store
+    }
+
+    /// Whether a running source has deleted segments that this image takes for present. Blocking.
+    pub fn has_later_deletion(&self) -> Result<bool> {
+        for lane in self.manifests.keys() {
+            let count = self.store.open_lane(*lane).count_deleted_segments();
+            if ArchivedPrefix::read_count(&self.source, *lane)? > count {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the height of each lane's last block.

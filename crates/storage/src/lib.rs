@@ -44,6 +44,7 @@ use completion::Context;
 pub use consistent_prefix::{AmbiguousOrphan, LanePrefix, Prefix};
 pub use input::{Input, verify_scheduler_signatures};
 pub use machine::StorageMachine;
+pub use requests::check_archive_without_drained_nodes;
 pub use role::StorageRole;
 pub use state_machine::LaneStateMachine;
 pub use stored_registry::read_stored_registry;

@@ -5,10 +5,11 @@ mod repairs;
 
 use std::sync::Arc;
 
+use veract_archive::Archive;
 use veract_log_store::Store;
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
+    Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeId, NodeRole, Parent, Registry,
     RegistryChange, Result, Signed, Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
@@ -237,15 +238,23 @@ fn plan_control_request(
                 if let (MembershipChange::Remove(id), Some(archive)) = (&command.change, archive)
                     && registry.get_key(*id, NodeRole::Storage).is_ok()
                 {
-                    let tolerance =
-                        get_rollback_tolerance(registry.get_replicas(LaneId::CUTS).len());
-                    archive.get_status().check_removal(&registry, *id, tolerance)?;
+                    check_archive_without_drained_nodes(&archive, &registry, Some(*id))?;
                 }
                 Ok(Append::Registry(change, None).into())
             })))
         }
         _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
     })
+}
+
+/// Fails while the archive needs the disk of a drained node, or that of `removed_node`.
+pub fn check_archive_without_drained_nodes(
+    archive: &Archive,
+    registry: &Registry,
+    removed_node: Option<NodeId>,
+) -> Result<()> {
+    let tolerance = get_rollback_tolerance(registry.get_replicas(LaneId::CUTS).len());
+    archive.get_status().check_spare_fragments(registry, removed_node, tolerance)
 }
 
 fn plan_policy_change(

@@ -135,9 +135,8 @@ fn verification_expires_within_seconds() {
     assert!(!fragments.verify_fragment(row, 2 * SECOND));
 }
 
-/// A known issue: readiness, spare fragments and the check of a removal count the listed fragments.
+/// Readiness, spare fragments and the check of a removal count the listed fragments.
 #[test]
-#[should_panic(expected = "a damaged fragment is listed after a restart")]
 fn known_damage_outlasts_a_restart() {
     let ((version, encoded), disk) = (build_version(0, 1, LAYOUT, 3_000), MemoryDisk::new(0));
     let (archive_disk, page) = (open_store(&disk).get_archive_disk(), version.id().page());
@@ -148,6 +147,23 @@ fn known_damage_outlasts_a_restart() {
     assert!(fragments.list_fragments(page).unwrap().is_empty());
     let rows = FragmentStore::new(archive_disk).list_fragments(page).unwrap();
     assert!(rows.is_empty(), "a damaged fragment is listed after a restart");
+}
+
+#[test]
+fn fragment_is_listed_again_once_its_read_errors_have_ended() {
+    let ((version, encoded), disk) =
+        (build_version(0, 1, LAYOUT, 3_000), FaultyDisk::new(MemoryDisk::new(0)));
+    let (archive_disk, page) = (disk.open_store().unwrap().get_archive_disk(), version.id().page());
+    let fragments = FragmentStore::new(archive_disk.clone());
+    fragments.put_fragment(&version, &encoded.get_fragment(4).unwrap()).unwrap();
+    let row = fragments.list_fragments(page).unwrap().remove(0);
+    disk.set_rule(|_, name| name.ends_with(".pack").then_some(Failure::BeforeEffect));
+    assert!(!fragments.scrub_fragment(&row));
+    disk.end_failures();
+    assert!(fragments.confirm_fragment(row.id()).unwrap());
+    for fragments in [fragments, FragmentStore::new(archive_disk)] {
+        assert_eq!(fragments.list_fragments(page).unwrap().len(), 1);
+    }
 }
 
 #[test]

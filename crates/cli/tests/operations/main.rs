@@ -8,6 +8,7 @@ mod absent_members;
 mod accepted_losses;
 mod addresses;
 mod administration;
+mod archive;
 mod auditor;
 mod authorization;
 mod backup;

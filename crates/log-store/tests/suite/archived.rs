@@ -231,3 +231,16 @@ fn backup_has_the_deleted_segments_or_fails() {
     backup.remove_file(RESTORE_MARKER_NAME).unwrap();
     scenario.model.assert_equal(&open_store(&backup).open_lane(LANE));
 }
+
+#[test]
+fn image_detects_a_later_deletion() {
+    let scenario = Scenario::new(9 << 10);
+    let open_image = || StoreImage::open(Arc::new(scenario.disk.clone()), NETWORK_ID).unwrap();
+    let image = open_image();
+    assert_eq!(image.has_later_deletion(), Ok(false));
+    scenario.delete_segments();
+    assert_eq!(
+        [image, open_image()].map(|image| image.has_later_deletion()),
+        [Ok(true), Ok(false)]
+    );
+}

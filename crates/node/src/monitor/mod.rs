@@ -23,9 +23,9 @@ use veract_health::{
 };
 use veract_log_store::{DirectoryDisk, Store};
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, NodeId, Result};
+use veract_protocol::{Error, NodeId, Registry, Result};
 use veract_state_machine::Role;
-use veract_storage::Archive;
+use veract_storage::{Archive, check_archive_without_drained_nodes};
 use veract_transport::Endpoint;
 
 use self::auditors::AuditorTracker;
@@ -45,7 +45,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) const WORKLOAD_PERIOD: Duration = Duration::from_secs(5);
 const BUSIEST_COUNT: usize = 10;
 /// A node knows these better than an earlier status scan did.
-const LOCAL_KINDS: [ProblemKind; 6] = [
+const LOCAL_KINDS: [ProblemKind; 7] = [
+    ProblemKind::ArchiveRepairing,
     ProblemKind::CopyingCheckpoints,
     ProblemKind::NodeUnready,
     ProblemKind::NodeSlow,
@@ -131,10 +132,13 @@ pub(crate) struct Monitor {
     archive: Option<Arc<Archive>>,
 }
 
-fn build_archive_report(archive: &Archive) -> ArchiveReport {
+fn build_archive_report(archive: &Archive, registry: &Registry) -> ArchiveReport {
     let status = archive.get_status();
+    let drain = check_archive_without_drained_nodes(archive, registry, None);
     ArchiveReport {
         is_ready: status.is_ready,
+        is_refilling: status.is_refilling,
+        drained_version: drain.ok().map(|()| registry.version()),
         file_count: status.file_count,
         pending_file_count: status.pending_file_count,
         missing_fragment_count: status.missing_fragment_count,
@@ -206,11 +210,9 @@ impl Monitor {
     fn build_state(&self) -> LocalState {
         let start_time = Instant::now();
         let mut snapshot = (self.take_snapshot)();
-        let archive = self
-            .archive
-            .as_ref()
-            .filter(|archive| archive.options.is_enabled(&self.client.registry()));
-        snapshot.report.archive = archive.map(|archive| build_archive_report(archive));
+        let registry = self.client.registry();
+        let archive = self.archive.as_ref().filter(|archive| archive.options.is_enabled(&registry));
+        snapshot.report.archive = archive.map(|archive| build_archive_report(archive, &registry));
         let list_failure = |(peer, link): (NodeId, veract_transport::LinkHistory)| {
             let age = Some(link.dial_failure_time?.elapsed())
                 .filter(|age| *age < MAX_DIAL_FAILURE_AGE)?;
@@ -243,7 +245,6 @@ impl Monitor {
             object_repair: self.storage.as_ref().map(|_| self.object_repair.lock().clone()),
             ..Observation::from_report(snapshot.report.clone(), self.instance_id, 0)
         };
-        let registry = self.client.registry();
         let node = registry.get_node(self.node_id).expect("the registry contains this node");
         let problems = list_local_problems(node, &observation);
         let fault = problems.first().filter(|problem| {

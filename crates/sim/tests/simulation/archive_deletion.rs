@@ -210,6 +210,49 @@ fn removal_waits_until_each_file_has_spare_fragments() {
 }
 
 #[test]
+fn drained_nodes_are_needed_until_the_files_are_encoded_again() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(11, 7);
+    let (world, (staying, drained)) = (&mut simulation.world, nodes.split_at(3));
+    for node in drained {
+        world.wait_until("the previous drain", 5 * SECOND, |world| world.client.is_idle());
+        world.change_membership(MembershipChange::Drain(*node));
+    }
+    world.wait_until("the drains", 20 * SECOND, |world| {
+        let (registry, status) = (world.oracle.registry(), world.get_archive_status(staying[0]));
+        registry.get_replicas(LaneId::CUTS) == staying
+            && status.check_spare_fragments(registry, None, 1).is_ok()
+    });
+    for version in world.archive.complete_versions.values() {
+        let count = staying.iter().filter_map(|node| world.read_fragment(*node, version)).count();
+        assert!(
+            count > usize::from(version.layout.data_count),
+            "drain: {version:?} has {count} fragments"
+        );
+    }
+}
+
+#[test]
+fn node_without_its_packs_is_refilling_until_their_repair() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(12, 5);
+    let (world, node) = (&mut simulation.world, nodes[0]);
+    let outage = world.start_fault(Fault::Kill(vec![node]));
+    world.erase_archive(node);
+    world.end_fault(outage);
+    world.wait_until("the start", SECOND, |world| world.get_archive_status(node).is_refilling);
+    world.wait_until("the repair", 30 * SECOND, |world| {
+        !world.get_archive_status(node).is_refilling
+    });
+    for version in world.archive.complete_versions.values() {
+        let is_deleted =
+            version.file.first_height <= world.get_deleted_height(node, version.file.lane);
+        assert!(
+            !is_deleted || world.read_fragment(node, version).is_some(),
+            "refill: it lacks {version:?}"
+        );
+    }
+}
+
+#[test]
 fn segment_that_every_node_has_lost_is_repaired_from_the_archive() {
     let mut simulation = Simulation::with_layout(7, Layout::default().with_archive());
     archive_files(&mut simulation, 3);

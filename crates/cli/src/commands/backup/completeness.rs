@@ -50,7 +50,14 @@ impl Requirements {
                     let positions = veract_node::read_log_positions(network_id, &config.key_file);
                     let positions = ignore_permanent_error(positions)?.unwrap_or_default();
                     let image = open_image(disk.clone(), &config.data_directory, network_id)?;
-                    requirements.check_image(&image)?;
+                    requirements.check_image(&image).map_err(|failure| {
+                        match image.has_later_deletion() {
+                            Ok(true) => describe_shortfall(
+                                "the node deletes the segments that are being checked".to_owned(),
+                            ),
+                            _ => failure,
+                        }
+                    })?;
                     requirements.check_positions(&image, &positions)
                 }),
             };

@@ -8,7 +8,7 @@ use futures::future::{join_all, select_ok};
 use serde_json::json;
 use veract_client::Client;
 use veract_config::{ConfigError, format_lane, remove_file_durably};
-use veract_health::fetch_answer;
+use veract_health::{Answer, fetch_answer};
 use veract_protocol::{
     AdministratorCommand, LaneId, MembershipChange, Node, NodeId, NodeRole, NodeStatus, Registry,
 };
@@ -165,7 +165,7 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
         let timeout = Duration::from_secs(arguments.timeout.into());
         tokio::time::timeout(timeout, wait_until_drained(&administrator.client, &node))
             .await
-            .map_err(|_| anyhow!("{} is draining and still has work after {timeout:?}", node.name))
+            .map_err(|_| anyhow!("{} is draining and still has work, or data that the others need, after {timeout:?}; keep its disk", node.name))
             .or_unavailable()??;
     }
     Ok(node)
@@ -204,34 +204,44 @@ async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
     }
     // A node that has been down throughout may be gone for good.
     let source = (was_running || is_running().await).then_some(node.id);
-    while node.role == NodeRole::Storage && is_copying_checkpoints(client, &registry, source).await
+    let is_copying = |answer: &Answer| {
+        is_copying_checkpoints(answer, &registry, source)
+            || needs_drained_fragments(answer, &registry)
+    };
+    while node.role == NodeRole::Storage
+        && fetch_active_answers(&prober, &registry).await.iter().any(is_copying)
     {
         tokio::time::sleep(POLL_INTERVAL).await;
     }
     Ok(())
 }
 
-/// Whether a running storage node has yet to fetch the checkpoints that `registry` moves to it.
-/// Of the nodes that have not answered it, only `source` counts.
-async fn is_copying_checkpoints(
-    client: &Client,
-    registry: &Registry,
-    source: Option<NodeId>,
-) -> bool {
-    let prober = client.with_timeout(PROBE_TIMEOUT);
+/// Returns the answers of the storage nodes that run and are not drained.
+async fn fetch_active_answers(prober: &Client, registry: &Registry) -> Vec<Answer> {
     let holders = (registry.nodes().iter())
         .filter(|node| node.role == NodeRole::Storage && node.status <= NodeStatus::Suspended);
-    let answers = join_all(holders.map(|node| fetch_answer(&prober, node.id))).await;
-    answers.into_iter().flatten().any(|answer| {
-        // A node that is not ready may never get that registry.
-        answer.observation.object_repair.as_ref().is_some_and(|repair| {
-            source.is_some_and(|source| repair.unavailable_sources.contains(&source))
-                || repair.checked_version < Some(registry.version())
-                    && (repair.is_copying
-                        || answer.observation.is_refilling_objects()
-                        || answer.observation.report.ready)
-        })
+    let answers = join_all(holders.map(|node| fetch_answer(prober, node.id))).await;
+    answers.into_iter().flatten().collect()
+}
+
+/// Whether the sender of `answer` has yet to fetch the checkpoints that `registry` moves to it.
+/// Of the nodes that have not answered it, only `source` counts.
+fn is_copying_checkpoints(answer: &Answer, registry: &Registry, source: Option<NodeId>) -> bool {
+    // A node that is not ready may never get that registry.
+    answer.observation.object_repair.as_ref().is_some_and(|repair| {
+        source.is_some_and(|source| repair.unavailable_sources.contains(&source))
+            || repair.checked_version < Some(registry.version())
+                && (repair.is_copying
+                    || answer.observation.is_refilling_objects()
+                    || answer.observation.report.ready)
     })
+}
+
+/// Whether the sender of `answer` follows the lanes, and the archive may need a node that `registry` drains.
+fn needs_drained_fragments(answer: &Answer, registry: &Registry) -> bool {
+    let report = &answer.observation.report;
+    report.get_lane_unready_reason().is_none()
+        && report.archive.is_some_and(|archive| archive.drained_version < Some(registry.version()))
 }
 
 /// Whether `lane` has applied `registry`, in which `node` is drained.

@@ -48,7 +48,7 @@ impl LaneLog {
         self.0.archived.prefix.read().clone()
     }
 
-    pub(super) fn count_deleted_segments(&self) -> u32 {
+    pub(crate) fn count_deleted_segments(&self) -> u32 {
         self.0.archived.prefix.read().segment_count
     }
 

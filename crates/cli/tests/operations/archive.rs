@@ -1,0 +1,44 @@
+//! A tier whose nodes have deleted their full copies of old blocks.
+
+use std::fs;
+
+use veract_cluster::LocalNode;
+use veract_protocol::NodeRole;
+
+use crate::support::*;
+
+fn has_deleted_first_segment(node: &LocalNode) -> bool {
+    node.data_directory.join("lane-0/deleted-segments").exists()
+}
+
+#[test]
+fn disks_of_drained_nodes_can_be_erased() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 10 --archive-delay 1");
+    run_json(path, "key generate --out client.key");
+    let spawned = run_json(path, "spawn example:counter --key client.key --wait");
+    let process = spawned["process"].as_str().unwrap();
+    fs::write(path.join("payload"), vec![0; 1_000_000]).unwrap();
+    let cluster = directory.open_cluster().unwrap();
+    let mut nodes = cluster.nodes();
+    nodes.retain(|node| node.role == NodeRole::Storage);
+    wait_until("every node has deleted a segment", || {
+        run_json(path, &format!("send {process} --key client.key --data-file payload"));
+        nodes.iter().all(has_deleted_first_segment)
+    });
+
+    // Each file needs five fragments, and four nodes stay.
+    for node in &nodes[4..9] {
+        run_json(path, &format!("network drain-node {} --no-wait", node.name));
+    }
+    run_json(path, &format!("network drain-node {}", nodes[9].name));
+    for node in &nodes[4..] {
+        cluster.kill_node(&node.name).unwrap();
+        fs::remove_dir_all(&node.data_directory).unwrap();
+    }
+    // A restart empties the read caches.
+    cluster.stop_nodes(&nodes[..4]).unwrap();
+    nodes[..4].iter().for_each(|node| cluster.start_node(&node.name).unwrap());
+    run_json(path, &format!("verify {process} --level full"));
+}
