@@ -34,6 +34,21 @@ whatever its limit, and so evicted its own first chunks; that number now follows
 A first `backup` of a real node failed, because its check of completeness walks back over the last minute's blocks, and those of an idle network are deleted.
 That walk now ends at the deleted height, and is repeated on the finished copy.
 
+## A disk that is smaller than the history
+
+An empty node fetched every block, and deleted only once it was current. So as soon as deletion had let the history outgrow one disk, which is its purpose,
+no failed disk could be replaced, and the tier would have lost them one by one.
+
+| Option | Verdict |
+| --- | --- |
+| The ordinary rule, also while the node is not current | Its catalog names versions that were replaced long ago, and its replica set nodes that are gone. On 11 nodes the rule also needs its own fragments, whose repair is slower than the refill and stops on a full disk. |
+| A peer's outline, with its deleted height | The node could vote within seconds. But it would have no index for hours, and would give up blocks of its own that precede the outline. Not built. |
+| Always discard what a majority has deleted | Five empty nodes would stay without any copy until a second pass. A disk that is large enough is safer with full copies. |
+| Discard that only when space runs short | Chosen. Nobody counts on what a node has fetched since its disk was empty, so this needs no query and no catalog. |
+
+The first simulation discarded nothing, because its node had no snapshot: each commit of the refill made another one due, which replaced the one that waited for that commit.
+On real nodes, two empty disks of 800 MiB were refilled at once with a history of about 1,000 MiB in 40 s, and kept at least 324 MiB free. Five other disks were then erased, and `audit` passed.
+
 ## Measurements
 
 A tier of 11 with two schedulers and three compute units, on one machine at a load average near 90, in the test profile, with a delay of 5 s. One process
@@ -66,6 +81,5 @@ deletion, and with delays of 3 and 10 s, which also change its faults. The likel
 - A manifest still lists deleted segments, at 40 bytes each in memory, and is rewritten whole. Their rows never change, and reads need only their
   heights and roots, so they can move into the pages of `upper-nodes`, which a deletion already writes before its record. Outlines and backups then have to read those pages.
 - Every node keeps all indexes.
-- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes. That would also
-  let `accept-data-loss` go on without lost files.
+- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes.
 - No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.

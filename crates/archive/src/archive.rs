@@ -24,6 +24,8 @@ pub struct Archive {
     pub disk: ArchiveDisk,
     pub(crate) identity: Identity,
     pub(crate) store: Arc<Store>,
+    /// Whether `store` had no block when this process began.
+    pub(crate) has_started_empty: bool,
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
     pub(crate) read_cache: Arc<ReadCache>,
@@ -38,7 +40,9 @@ impl Archive {
         let fragments = FragmentStore::new(disk.clone());
         let (read_cache, (status, versions)) =
             (ReadCache::new(options.read_cache_bytes).into(), Default::default());
+        let is_empty = |lane| store.open_lane(lane).get_last_height() == 0;
         let archive = Arc::new(Self {
+            has_started_empty: store.list_lane_ids().into_iter().all(is_empty),
             options,
             fragments,
             disk,
@@ -49,7 +53,7 @@ impl Archive {
             read_cache,
             versions,
         });
-        let has_deleted_segments = archive.has_deleted_segments();
+        let has_deleted_segments = !archive.list_deleted_heights().is_empty();
         archive.set_status(ArchiveStatus {
             has_deleted_segments,
             is_refilling: has_deleted_segments,
@@ -69,10 +73,11 @@ impl Archive {
         self.status.read().clone()
     }
 
-    /// Whether this node depends on the archive for some blocks. Does no I/O.
-    pub(crate) fn has_deleted_segments(&self) -> bool {
-        let mut lanes = self.store.list_lane_ids().into_iter();
-        lanes.any(|lane| self.store.open_lane(lane).get_deleted_height() > 0)
+    /// Returns the lanes of which this node has deleted segments, each with their last height. Does no I/O.
+    pub(crate) fn list_deleted_heights(&self) -> BTreeMap<LaneId, Height> {
+        let lanes = self.store.list_lane_ids().into_iter();
+        let heights = lanes.map(|lane| (lane, self.store.open_lane(lane).get_deleted_height()));
+        heights.filter(|(_, height)| *height > 0).collect()
     }
 
     pub(crate) fn set_status(&self, status: ArchiveStatus) {

@@ -1,4 +1,4 @@
-//! The only rule that deletes anything. This node deletes segments, or fragments of earlier versions,
+//! The only rule that deletes anything that another node may count on. This node deletes segments, or fragments of earlier versions,
 //! once a complete version of their blocks is older than the delay and **redundant**: in the certified
 //! replica set and in every later one, `k + f` members have just answered that they hold distinct, intact fragments.
 //!

@@ -22,6 +22,7 @@ mod peers;
 mod placement;
 mod read_cache;
 mod record;
+mod refill;
 mod round;
 mod scrub;
 mod sealer;

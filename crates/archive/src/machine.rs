@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use veract_protocol::{Bytes, LaneId, NodeId};
+use veract_protocol::{Bytes, LaneId, NodeId, NodeStatus};
 use veract_state_machine::{Context, Instant};
 
 use crate::{
@@ -16,6 +16,7 @@ use crate::{
     inventory::Inventory,
     message::{Body, Message, Report},
     peers::Peers,
+    refill::Refill,
     round::{ReplicaView, Round, TICK_INTERVAL},
     scrub::Scrub,
     sealer::Sealer,
@@ -56,6 +57,7 @@ pub struct ArchiveMachine {
     fetcher: Fetcher,
     suspended_tasks: Waiters<ResumableTask>,
     segment_repair: SegmentRepair,
+    refill: Refill,
     deletion: Deletion,
     holder: Holder,
     scrub: Scrub,
@@ -65,8 +67,6 @@ pub struct ArchiveMachine {
     coordinator: Option<Coordinator>,
     /// Whether every page has been checked since the catalog became current.
     has_inventory: bool,
-    /// See [`ArchiveStatus::is_refilling`].
-    is_refilling: bool,
     /// The number of replica sets under which the pages were checked.
     set_count: usize,
     next_tick: Instant,
@@ -78,7 +78,6 @@ impl ArchiveMachine {
         let (events, follower, inventory, peers, holder) = Default::default();
         let (sealer, verifier, fetcher, suspended_tasks, segment_repair) = Default::default();
         Self {
-            is_refilling: archive.has_deleted_segments(),
             archive,
             events,
             follower,
@@ -89,6 +88,7 @@ impl ArchiveMachine {
             fetcher,
             suspended_tasks,
             segment_repair,
+            refill: Refill::default(),
             deletion: Deletion::new(seed),
             holder,
             scrub: Scrub::new(seed),
@@ -273,6 +273,12 @@ impl ArchiveMachine {
                 self.inventory.mark_changed(page);
                 self.deletion.finish_task(round, result);
             }
+            (TaskResult::Discarded(result), _) => {
+                if self.refill.finish_discard(round, result) {
+                    self.inventory.mark_changed(round.catalog.list_pages());
+                }
+            }
+            (TaskResult::RefillEnded(result), _) => self.refill.finish_refill(round, result),
             (TaskResult::Suspended(task), _) => {
                 self.fetcher.add_waiter(LaneId::ARCHIVE, self.suspended_tasks.add_item(task))
             }
@@ -302,7 +308,7 @@ impl ArchiveMachine {
                 self.holder.start_repair(round, &mut self.inventory);
             }
         }
-        if self.has_inventory {
+        if self.has_inventory && self.refill.is_complete() {
             self.deletion.advance(round, &self.inventory);
         }
         self.segment_repair.start_task(round);
@@ -320,7 +326,7 @@ impl ArchiveMachine {
         let incomplete =
             self.inventory.totals.iter().filter(|(_, counts)| counts.missing_count > 0);
         let report = Report {
-            has_deleted_segments: self.archive.has_deleted_segments(),
+            deleted_heights: self.archive.list_deleted_heights(),
             is_available: self.follower.is_current(round) && !self.archive.store.is_full(),
             catalog_position: (round.registry.recovery_epoch(), round.catalog.applied_height),
             incomplete_layouts: self
@@ -335,11 +341,19 @@ impl ArchiveMachine {
             && has_open_fragments
             && self.inventory.count_missing_fragments() == 0;
         let is_ready = is_ready || self.follower.has_accepted_loss;
-        let has_history = self.has_inventory && !self.inventory.lacks_deleted_files();
-        // A node that has left repairs nothing, and no majority counts it.
-        let has_left = !round.active_sets().is_empty() && !round.is_member();
-        self.is_refilling &= !(has_history || has_left || self.follower.has_accepted_loss);
+        if self.archive.options.is_enabled(&round.registry) {
+            self.refill.advance(round, &self.peers, self.is_refilled(round));
+        }
         self.archive.set_status(self.build_status(round, is_ready));
+    }
+
+    /// Whether this node has its fragment of each file with blocks that it has deleted, or has to hold none.
+    fn is_refilled(&self, round: &Round) -> bool {
+        let Self { inventory, .. } = self;
+        let node = round.registry.get_node(round.node_id());
+        self.has_inventory && inventory.is_checked() && !inventory.lacks_deleted_files()
+            || self.follower.has_accepted_loss && self.archive.list_deleted_heights().is_empty()
+            || node.is_ok_and(|node| node.status >= NodeStatus::Draining)
     }
 
     fn build_status(&self, round: &Round, is_ready: bool) -> ArchiveStatus {
@@ -355,13 +369,16 @@ impl ArchiveMachine {
         let count_spare = |layout: &_| peers.count_spare_fragments(&round.registry, *layout);
         ArchiveStatus {
             is_ready,
-            is_refilling: self.is_refilling,
+            is_refilling: !self.refill.is_complete()
+                && !self.archive.list_deleted_heights().is_empty(),
             file_count: round.catalog.count_complete_files(),
             open_version_count: round.catalog.open_versions.len() as u64,
             pending_file_count: lanes.map(count_pending_files).sum(),
             missing_fragment_count: inventory.count_missing_fragments(),
             fragment_bytes: inventory.stored_bytes,
-            has_deleted_segments: peers.reports().any(|(_, report)| report.has_deleted_segments),
+            has_deleted_segments: peers
+                .reports()
+                .any(|(_, report)| !report.deleted_heights.is_empty()),
             ready_holders: self.has_inventory.then(|| {
                 inventory
                     .totals

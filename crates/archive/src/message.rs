@@ -1,10 +1,10 @@
 //! What the archive machines of storage nodes send each other. Senders repeat what gets no answer.
 
-use std::ops::Range;
+use std::{collections::BTreeMap, ops::Range};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_log_store::ArchiveFile;
-use veract_protocol::{Hash, Height, NodeId, RecoveryEpoch, Signature, decode};
+use veract_protocol::{Hash, Height, LaneId, NodeId, RecoveryEpoch, Signature, decode};
 
 use crate::{
     coding::ProvenChunks,
@@ -91,8 +91,8 @@ pub type CatalogPosition = (RecoveryEpoch, Height);
 pub struct Report {
     /// Whether the sender follows the log of cuts, and has space for fragments.
     pub is_available: bool,
-    /// Whether it depends on the archive for some blocks.
-    pub has_deleted_segments: bool,
+    /// For each lane of which it has deleted segments, the height up to which it depends on the archive.
+    pub deleted_heights: BTreeMap<LaneId, Height>,
     pub catalog_position: CatalogPosition,
     /// The layouts in which it lacks a fragment of a complete version. `None` until it has checked all.
     pub incomplete_layouts: Option<Vec<Layout>>,

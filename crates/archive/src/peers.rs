@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use veract_protocol::{LaneId, NodeId, NodeRole, Registry, SECOND};
+use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, SECOND};
 use veract_state_machine::Instant;
 
 use crate::{
     message::{Body, CatalogPosition, Report},
-    placement::Holders,
+    placement::{Holders, get_failure_tolerance},
     round::Round,
     version::Layout,
 };
@@ -100,6 +100,23 @@ impl Peers {
             report.incomplete_layouts.as_ref().is_some_and(|layouts| !layouts.contains(&layout))
         };
         self.reports().filter(move |(_, report)| is_ready(report)).map(|(node, _)| node)
+    }
+
+    /// Returns the lanes of which a majority of the members has deleted segments, each with the height
+    /// that they have all reached. Only members that have all their fragments count.
+    pub fn list_deleted_heights(&self, registry: &Registry) -> Vec<(LaneId, Height)> {
+        let members = registry.get_replicas(LaneId::CUTS);
+        let reports = members.iter().filter_map(|node| Some(&self.reports.get(node)?.1));
+        let reports =
+            reports.filter(|report| report.incomplete_layouts.as_ref().is_some_and(Vec::is_empty));
+        let find_height = |lane| {
+            let mut heights = Vec::from_iter(
+                reports.clone().filter_map(|report| report.deleted_heights.get(&lane)),
+            );
+            heights.sort_unstable_by(|left, right| right.cmp(left));
+            Some((lane, **heights.get(get_failure_tolerance(members.len()))?))
+        };
+        registry.parameters().lanes().filter_map(find_height).collect()
     }
 
     /// Returns a lower bound of the fragments that each file in `layout` has beyond those it needs.

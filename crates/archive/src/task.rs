@@ -42,6 +42,9 @@ pub enum TaskResult {
     DeletionPlanned(Result<Option<DeletionPlan>>),
     /// The numbers of deleted segments and fragments, and the page of those fragments.
     Deleted(Option<PageId>, Result<(u32, u32)>),
+    /// The number of segments that a refilling node has discarded.
+    Discarded(Result<u32>),
+    RefillEnded(Result<()>),
     /// The task lacks bytes of the archive, and runs again once they are fetched.
     Suspended(ResumableTask),
 }

@@ -401,7 +401,10 @@ impl LaneStateMachine {
     ) -> Option<impl FnOnce() -> veract_log_store::Result<()> + use<>> {
         let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
         let excess_bytes = self.bytes_since_snapshot.checked_sub(self.snapshot_interval_bytes);
-        if excess_bytes.is_some_and(|bytes| bytes > self.snapshot_bytes_per_item * item_count()) {
+        // In a refill, each commit may bring a whole interval, and would replace the last one's snapshot.
+        if self.pending_snapshot.is_none()
+            && excess_bytes.is_some_and(|bytes| bytes > self.snapshot_bytes_per_item * item_count())
+        {
             self.begin_snapshot();
         }
         let is_writable = |PendingSnapshot { copy, accounted_bytes }: &mut PendingSnapshot| {

@@ -21,6 +21,8 @@ pub struct ArchiveHistory {
     pub replaced_versions: Vec<Version>,
     /// Each node's deleted height of each lane, as of its last deletion.
     pub(super) deleted_heights: BTreeMap<(NodeId, LaneId), Height>,
+    /// The highest of those that a deletion has ever reached in each lane.
+    pub(super) max_deleted_heights: BTreeMap<LaneId, Height>,
     block_count: usize,
 }
 

@@ -42,6 +42,8 @@ impl World {
             let last_height = self.get_deleted_height(node, lane);
             let mut height =
                 self.archive.deleted_heights.insert((node, lane), last_height).unwrap_or(0) + 1;
+            let max_height = self.archive.max_deleted_heights.entry(lane).or_default();
+            *max_height = last_height.max(*max_height);
             while height <= last_height {
                 let versions =
                     self.archive.complete_versions.values().chain(&self.archive.replaced_versions);
@@ -69,6 +71,27 @@ impl World {
                 height = version.file.last_height + 1;
             }
         }
+    }
+
+    /// Requires that `node` has lost its disk, and that some node has deleted what it has just discarded.
+    pub(super) fn check_discard(&mut self, node: NodeId) {
+        let is_added = usize::from(node.0) >= self.oracle.registry().genesis().nodes.len();
+        assert!(
+            is_added || self.nodes[&node].damaged_at.is_some(),
+            "P1: node {node} has discarded blocks of an intact disk"
+        );
+        for lane in self.layout.parameters.lanes() {
+            let height = self.get_deleted_height(node, lane);
+            self.archive.deleted_heights.insert((node, lane), height);
+            assert!(
+                height <= self.archive.max_deleted_heights.get(&lane).copied().unwrap_or(0),
+                "P1: node {node} has discarded block {height} of lane {lane}, which no node has deleted"
+            );
+        }
+    }
+
+    pub fn get_used_bytes(&self, node: NodeId) -> u64 {
+        self.nodes[&node].disk.get_used_bytes()
     }
 
     /// Requires that each of `nodes` reads every block that it has deleted, through the archive.

@@ -447,6 +447,8 @@ impl World {
                     self.add_count(name, amount);
                     if name == "archive_deleted_segments" && amount > 0 {
                         self.check_deletion(id);
+                    } else if name == "archive_discarded_segments" && amount > 0 {
+                        self.check_discard(id);
                     }
                 }
                 Effect::Halt(reason) => return self.halt_node(id, &reason),

@@ -1,7 +1,7 @@
 //! Deletion of what the archive replaces, and reads that then depend on it.
 
 use veract_protocol::{
-    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND,
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND, hash_object,
 };
 use veract_sim::{DiskDamage, Fault, Layout, World, run_scenario};
 use veract_storage::Prefix;
@@ -250,6 +250,66 @@ fn node_without_its_packs_is_refilling_until_their_repair() {
             "refill: it lacks {version:?}"
         );
     }
+}
+
+#[test]
+fn empty_disk_that_is_smaller_than_the_history_is_refilled() {
+    // The history and the margin of free space must exceed a refill's batches of 1 MiB.
+    let mut layout = Layout { storage_count: 7, ..Layout::default() }.with_deletion(SECOND);
+    let options = layout.archive.as_mut().unwrap();
+    (options.file_bytes, options.chunk_bytes, options.read_cache_bytes) =
+        (512 << 10, 16 << 10, 8 << 20);
+    let mut simulation = Simulation::with_layout(13, layout);
+    for index in 0..600_u64 {
+        let words =
+            (0..512).map(|word| hash_object(&(512 * index + word).to_le_bytes()).to_string());
+        simulation.send_command(&format!("echo {}", String::from_iter(words)));
+        simulation.world.run_for(20 * MILLISECOND);
+    }
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    world.run_for(5 * SECOND);
+    let node = find_follower(world);
+    let capacity = world.get_used_bytes(node) + (6 << 20);
+    let outage = world.start_fault(Fault::DiskDamage(node, DiskDamage::Empty));
+    world.start_fault(Fault::FullDisk(node, capacity));
+    // A real disk also takes seconds to fill that margin.
+    for peer in world.list_nodes(NodeRole::Storage).into_iter().filter(|peer| *peer != node) {
+        world.limit_link(peer, node, 3_000_000, 0);
+    }
+    world.end_fault(outage);
+    world.wait_until("a discard", 30 * SECOND, |world| {
+        world.get_count("archive_discarded_segments") > 0
+    });
+    // The disk is no longer empty at this start.
+    world.inject_fault(Fault::Kill(vec![node]), MILLISECOND);
+    world.run_for(10 * MILLISECOND);
+    assert!(world.get_archive_status(node).is_refilling);
+    world.wait_until("the refill", 120 * SECOND, |world| {
+        let status = world.get_archive_status(node);
+        world.is_node_ready(node) && status.is_ready && !status.is_refilling
+    });
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn node_that_is_short_of_space_discards_no_earlier_copy() {
+    let mut simulation = create_simulation(14, 5, SECOND);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let (node, nodes) = (find_follower(world), world.list_nodes(NodeRole::Storage));
+    world.set_archive_delay(Some(1_000 * SECOND));
+    world.inject_fault(Fault::Kill(vec![node]), MILLISECOND);
+    archive_files(&mut simulation, 8);
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|other| *other == node || world.get_deleted_height(*other, lane) > 0)
+    });
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    world.start_fault(Fault::FullDisk(node, 100 << 10));
+    world.start_fault(Fault::ReplicationLoss(node, LaneId::CUTS));
+    world.inject_fault(Fault::Kill(vec![node]), MILLISECOND);
+    world.run_for(5 * SECOND);
+    assert_eq!(world.get_deleted_height(node, lane), 0);
 }
 
 #[test]
