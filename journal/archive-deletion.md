@@ -47,7 +47,15 @@ no failed disk could be replaced, and the tier would have lost them one by one.
 | Discard that only when space runs short | Chosen. Nobody counts on what a node has fetched since its disk was empty, so this needs no query and no catalog. |
 
 The first simulation discarded nothing, because its node had no snapshot: each commit of the refill made another one due, which replaced the one that waited for that commit.
-On real nodes, two empty disks of 800 MiB were refilled at once with a history of about 1,000 MiB in 40 s, and kept at least 324 MiB free. Five other disks were then erased, and `audit` passed.
+On real nodes, two empty disks of 800 MiB were refilled at once with a history of about 970 MiB in 40 s, and had at least 324 MiB free in samples 3 s apart. Five other disks were then erased, and `audit` passed.
+
+## After the loss of a majority
+
+`accept-data-loss` used to leave the lanes waiting: the empty nodes were needed for a majority, and waited for blocks that no longer existed. Removing the survivors'
+records of deleted segments by hand made those segments ordinary losses, and the existing outlines then refilled six of 11 nodes. A node now does that itself.
+
+A second state, "deleted and lost", would keep the readable files in the archive. But outlines, backups, denials and compute units would each have had to know it,
+and the loss of a majority leaves few readable files. The price is a full copy of those.
 
 ## Measurements
 
@@ -70,7 +78,7 @@ With a delay of 1 s, these faults left `audit` without a violation:
 - Four times under load, two storage nodes and a compute unit were killed, and one of each lost its disk. All were ready again after 6 to 12 s.
 - Six of 11 nodes were removed in turn, and each disk was erased at once. The guard held two removals, for 25 and 11 s. Two of the last five disks were then erased.
 
-Erasing three of those five lost the files, as it must. After `accept-data-loss` the lanes still waited, since the empty nodes could not refill.
+Erasing three of those five lost the files, as it must.
 
 With `--archive --archive-delay 2`, the simulator's seeds 300 to 399 pass. With a delay of 1 s, 89 of the seeds 100 to 189 do.
 In seed 155 the p99 stays at seconds under load; it passes without

@@ -13,7 +13,7 @@ use crate::{
     inventory::Inventory,
     message::Body,
     peers::Peers,
-    placement::{Holders, get_failure_tolerance},
+    placement::Holders,
     record::{ArchiveClaim, StartedVersion},
     round::{RETRY_INTERVAL, Round},
     task::TaskResult,
@@ -159,13 +159,9 @@ impl Holder {
                 TaskResult::FragmentStored(id, download.into_fragment().and_then(put_fragment))
             });
         }
-        let has_majority = round.active_sets().iter().all(|set| {
-            let responsive = set.iter().filter(|node| peers.is_responsive(**node));
-            responsive.count() > get_failure_tolerance(set.len())
-        });
         let lost = (id.file, id.fragments_root);
         if self.repair.is_some_and(|(repaired, _)| repaired == id)
-            && has_majority
+            && peers.has_majority(round)
             && !download.has_silent_source
             && !self.lost_versions.contains(&lost)
         {

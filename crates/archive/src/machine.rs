@@ -14,6 +14,7 @@ use crate::{
     fetcher::Fetcher,
     holder::Holder,
     inventory::Inventory,
+    loss_check::LossCheck,
     message::{Body, Message, Report},
     peers::Peers,
     refill::Refill,
@@ -57,6 +58,7 @@ pub struct ArchiveMachine {
     fetcher: Fetcher,
     suspended_tasks: Waiters<ResumableTask>,
     segment_repair: SegmentRepair,
+    loss_check: LossCheck,
     refill: Refill,
     deletion: Deletion,
     holder: Holder,
@@ -88,6 +90,7 @@ impl ArchiveMachine {
             fetcher,
             suspended_tasks,
             segment_repair,
+            loss_check: LossCheck::default(),
             refill: Refill::default(),
             deletion: Deletion::new(seed),
             holder,
@@ -279,6 +282,9 @@ impl ArchiveMachine {
                 }
             }
             (TaskResult::RefillEnded(result), _) => self.refill.finish_refill(round, result),
+            (TaskResult::LossChecked(lane, result), _) => {
+                self.loss_check.finish_task(round, &self.peers, lane, result)
+            }
             (TaskResult::Suspended(task), _) => {
                 self.fetcher.add_waiter(LaneId::ARCHIVE, self.suspended_tasks.add_item(task))
             }
@@ -312,6 +318,7 @@ impl ArchiveMachine {
             self.deletion.advance(round, &self.inventory);
         }
         self.segment_repair.start_task(round);
+        self.loss_check.advance(round);
         self.inventory.start_check(round);
         if is_current && round.replica.leader == Some(round.node_id()) {
             self.coordinator.get_or_insert_default().advance(round, &self.peers, &self.inventory);

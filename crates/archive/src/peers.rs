@@ -90,6 +90,14 @@ impl Peers {
         self.reports.contains_key(&node)
     }
 
+    /// Whether a majority of each active replica set responds.
+    pub fn has_majority(&self, round: &Round) -> bool {
+        round.active_sets().iter().all(|set| {
+            let responsive = set.iter().filter(|node| self.is_responsive(**node));
+            responsive.count() > get_failure_tolerance(set.len())
+        })
+    }
+
     pub fn is_available(&self, node: NodeId) -> bool {
         self.reports.get(&node).is_some_and(|(_, report)| report.is_available)
     }

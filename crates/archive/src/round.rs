@@ -92,7 +92,7 @@ impl Round {
     pub fn spawn_resumable<T: 'static>(
         &mut self,
         mut task: impl FnMut(&Archive) -> Result<T> + Send + 'static,
-        finish: fn(Result<T>) -> TaskResult,
+        finish: impl Fn(Result<T>) -> TaskResult + Send + 'static,
     ) {
         let archive = self.archive.clone();
         self.resume_task(Box::new(move || match task(&archive) {

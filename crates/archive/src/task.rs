@@ -45,6 +45,8 @@ pub enum TaskResult {
     /// The number of segments that a refilling node has discarded.
     Discarded(Result<u32>),
     RefillEnded(Result<()>),
+    /// With the next height to check.
+    LossChecked(LaneId, Result<Height>),
     /// The task lacks bytes of the archive, and runs again once they are fetched.
     Suspended(ResumableTask),
 }

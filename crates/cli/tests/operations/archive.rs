@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use veract_cluster::LocalNode;
+use veract_cluster::{Cluster, LocalNode};
 use veract_protocol::NodeRole;
 
 use crate::support::*;
@@ -11,9 +11,8 @@ fn has_deleted_first_segment(node: &LocalNode) -> bool {
     node.data_directory.join("lane-0/deleted-segments").exists()
 }
 
-#[test]
-fn disks_of_drained_nodes_can_be_erased() {
-    let directory = ClusterDirectory::new();
+/// Returns ten storage nodes that have deleted the first slots of the returned process.
+fn start_tier_after_deletion(directory: &ClusterDirectory) -> (Cluster, Vec<LocalNode>, String) {
     let path = directory.path();
     run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 10 --archive-delay 1");
     run_json(path, "key generate --out client.key");
@@ -28,6 +27,14 @@ fn disks_of_drained_nodes_can_be_erased() {
         nodes.iter().all(has_deleted_first_segment)
     });
 
+    (cluster, nodes, process.to_owned())
+}
+
+#[test]
+fn disks_of_drained_nodes_can_be_erased() {
+    let directory = ClusterDirectory::new();
+    let (path, (cluster, nodes, process)) =
+        (directory.path(), start_tier_after_deletion(&directory));
     // Each file needs five fragments, and four nodes stay.
     for node in &nodes[4..9] {
         run_json(path, &format!("network drain-node {} --no-wait", node.name));
@@ -41,4 +48,25 @@ fn disks_of_drained_nodes_can_be_erased() {
     cluster.stop_nodes(&nodes[..4]).unwrap();
     nodes[..4].iter().for_each(|node| cluster.start_node(&node.name).unwrap());
     run_json(path, &format!("verify {process} --level full"));
+}
+
+#[test]
+fn accepted_loss_of_a_majority_gives_up_the_deleted_blocks() {
+    let directory = ClusterDirectory::new();
+    let (path, (cluster, nodes, process)) =
+        (directory.path(), start_tier_after_deletion(&directory));
+    let sent = run_json(path, &format!("send {process} --key client.key"));
+    cluster.stop_nodes(&nodes).unwrap();
+    nodes[4..].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+    cluster.start_all_nodes().unwrap();
+    nodes.iter().for_each(|node| wait_for_report(&cluster, &node.name));
+    for node in &nodes[..6] {
+        run_json(
+            path,
+            &format!("network accept-data-loss --config nodes/{}/node.toml --yes", node.name),
+        );
+    }
+    let next = run_json(path, &format!("send {process} --key client.key --timeout 55"));
+    assert_eq!(next["slot"], sent["slot"].as_u64().unwrap() + 1);
+    run_json(path, "spawn example:counter --key client.key --wait");
 }

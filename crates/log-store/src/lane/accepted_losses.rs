@@ -99,6 +99,7 @@ impl LaneLog {
         for damage in self.0.damaged_segments.lock().values_mut() {
             damage.is_loss_accepted = damage.is_file_lost;
         }
+        self.accept_archive_loss();
         self.retain_lost_peaks();
     }
 

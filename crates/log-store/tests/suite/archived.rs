@@ -244,3 +244,24 @@ fn image_detects_a_later_deletion() {
         [Ok(true), Ok(false)]
     );
 }
+
+#[test]
+fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() {
+    let scenario = Scenario::new(9 << 10);
+    let (store, log) = scenario.delete_segments();
+    let (deleted_height, last_height) = (log.get_deleted_height(), log.get_last_height());
+    log.give_up_deleted_segments().unwrap();
+    let ranges = log.list_lost_ranges();
+    assert_eq!([*ranges[0].start(), *ranges.last().unwrap().end()], [1, deleted_height]);
+    drop((store, log));
+    scenario.disk.simulate_power_loss();
+
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    assert_eq!((log.list_lost_ranges(), log.count_lost_segments()), (ranges, 0));
+    assert_eq!(log.read_outline().unwrap().unwrap().get_height(), last_height);
+    while !log.get_damaged_ranges().is_empty() {
+        log.repair_from_archive().unwrap();
+    }
+    scenario.model.assert_equal(&log);
+}

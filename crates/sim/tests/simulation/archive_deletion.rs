@@ -338,3 +338,23 @@ fn image_with_deleted_segments_has_a_consistent_prefix() {
     let prefix = Prefix::select(&copies, registry).unwrap();
     assert!(prefix.get_effective_height(lane).unwrap() >= world.get_deleted_height(nodes[0], lane));
 }
+
+#[test]
+fn accepted_loss_of_a_majority_of_disks_ends_after_a_deletion() {
+    let is_assigned_after_loss = |mut simulation: Simulation| {
+        let world = &mut simulation.world;
+        let nodes = world.list_nodes(NodeRole::Storage);
+        for node in &nodes[2..] {
+            world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
+        }
+        world.inject_fault(Fault::Kill(nodes[..2].to_vec()), SECOND);
+        world.start_fault(Fault::GateOverride(nodes));
+        simulation.is_assigned_within(45 * SECOND)
+    };
+    let mut undeleted = create_simulation(1, 5, 3_600 * SECOND);
+    archive_files(&mut undeleted, 4);
+    undeleted.heal_and_verify();
+    assert!(is_assigned_after_loss(undeleted));
+    let is_assigned = is_assigned_after_loss(create_simulation_after_deletion(1, 5).0);
+    assert!(is_assigned, "progress: the empty nodes wait for the lost blocks");
+}

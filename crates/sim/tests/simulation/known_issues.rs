@@ -8,9 +8,9 @@ mod channels;
 mod latency;
 
 use veract_protocol::{NodeRole, SECOND};
-use veract_sim::{DiskDamage, Fault};
+use veract_sim::Fault;
 
-use crate::{archive::archive_files, archive_deletion, support::Simulation};
+use crate::support::Simulation;
 
 #[test]
 fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
@@ -37,26 +37,5 @@ fn failover_of_a_large_shard_ends_on_links_of_100_kb_per_second() {
     // Each message expires after 60 s.
     let is_assigned = (0..4).any(|_| simulation.is_assigned_within(50 * SECOND));
     assert!(simulation.world.get_count("storage_schedulers_replaced_by_escalation") > 0);
-    expect_failure!(assert!(is_assigned));
-}
-
-#[test]
-fn accepted_loss_of_a_majority_of_disks_ends_after_a_deletion() {
-    let is_assigned_after_loss = |mut simulation: Simulation| {
-        let world = &mut simulation.world;
-        let nodes = world.list_nodes(NodeRole::Storage);
-        for node in &nodes[2..] {
-            world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
-        }
-        world.inject_fault(Fault::Kill(nodes[..2].to_vec()), SECOND);
-        world.start_fault(Fault::GateOverride(nodes));
-        simulation.is_assigned_within(45 * SECOND)
-    };
-    let mut undeleted = archive_deletion::create_simulation(1, 5, 3_600 * SECOND);
-    archive_files(&mut undeleted, 4);
-    undeleted.heal_and_verify();
-    assert!(is_assigned_after_loss(undeleted));
-    let is_assigned =
-        is_assigned_after_loss(archive_deletion::create_simulation_after_deletion(1, 5).0);
     expect_failure!(assert!(is_assigned));
 }

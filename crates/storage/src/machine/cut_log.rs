@@ -160,6 +160,8 @@ impl StorageJob for CutMachine {
             }
             Input::AcceptDataLoss => {
                 self.replica.accept_data_loss();
+                // The poll may have ended without an override, if no disk knows that it was emptied.
+                lanes.iter().for_each(|lane| lane.log.accept_archive_loss());
                 if cuts.get_adoption_status().is_some() && context.registry.recovery_epoch() == 0 {
                     self.node.roles.require_first_recovery();
                 }

@@ -4,11 +4,12 @@
 mod blocks;
 mod deletion;
 mod entries;
+mod loss;
 mod prefix;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::Height;
@@ -26,6 +27,8 @@ pub(super) struct ArchivedState {
     removed_count: Mutex<u32>,
     /// The height of the snapshot that a start would load, or 0 if that is unknown.
     pub snapshot_height: AtomicU64,
+    /// Whether an operator has accepted data loss, and the archive has not yet taken note of that.
+    is_loss_accepted: AtomicBool,
     miss_count: AtomicU64,
     /// The blocks that long reads have had so far, by their first height. The archive's cache may
     /// not hold all blocks of such a read at once.
