@@ -18,9 +18,7 @@ pub struct ArchiveOptions {
     /// The size of the chunks that reads have fetched. Half of it must hold the largest block.
     pub read_cache_bytes: usize,
     /// The age, in microseconds, from which a complete version replaces this node's segments and its
-    /// fragments of earlier versions. Deleting them takes a tier of 11 from 13 stored bytes per byte to
-    /// under 3. It is off by default until independent fault tests have lost no slot with it; turn it
-    /// on where disk space is scarce and backups are current. See journal/archive-deletion.md.
+    /// fragments of earlier versions. With `None` it keeps them. A node takes it from its settings.
     pub delay: Option<u64>,
     /// Replaces the interval between a lane's snapshots. Only blocks before the last one are deleted.
     pub snapshot_bytes: Option<usize>,

@@ -1,6 +1,7 @@
 //! The formats that operators handle: key files, the genesis file, node configurations, the
 //! inventory from which all three are generated, and the status that a node reports.
 
+mod archive_delay;
 mod auditors;
 mod backup_record;
 mod directory;
@@ -16,6 +17,7 @@ mod node_defaults;
 mod report;
 mod sizing;
 
+pub use archive_delay::ArchiveDelay;
 pub use auditors::PlannedAuditor;
 pub use backup_record::BackupRecord;
 pub use directory::NetworkDirectory;

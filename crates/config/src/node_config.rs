@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+use crate::archive_delay::ArchiveDelay;
 use crate::file::{WriteMode, check_version, read_toml, write_toml};
 use crate::{ConfigError, Result, check_local_path};
 
@@ -49,8 +50,8 @@ pub struct Settings {
     /// three periods may lose objects, which then have to be recomputed.
     pub collection_period_ms: Option<NonZeroU32>,
     /// A storage node deletes its own copy of the blocks that have been in the archive for this long.
-    /// By default it deletes nothing (docs/archive.md).
-    pub archive_delay_seconds: Option<u32>,
+    /// The default is an hour (docs/archive.md).
+    pub archive_delay_seconds: Option<ArchiveDelay>,
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and

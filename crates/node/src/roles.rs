@@ -49,7 +49,8 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
             let lane_count = node.registry.parameters().lanes().filter(is_replicated).count();
             let replica_count = node.registry.get_replicas(LaneId(0)).len();
             let archive_delay =
-                config.settings.archive_delay_seconds.map(|seconds| u64::from(seconds) * SECOND);
+                config.settings.archive_delay_seconds.unwrap_or_default().to_seconds();
+            let archive_delay = archive_delay.map(|seconds| u64::from(seconds) * SECOND);
             node.disk_origin = read_disk_origin(&config.data_directory)?;
             let disk = node.sources.disk.insert(Arc::new(disk));
             let store = Store::open(

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 use veract_cluster::{AUDITOR_NAME, AuditorState, Cluster, Layout, NodeState};
-use veract_config::NodeConfig;
+use veract_config::{ArchiveDelay, NodeConfig};
 use veract_protocol::{NetworkId, NodeRole};
 
 use super::network::administrator::Administrator;
@@ -62,9 +62,9 @@ struct LayoutArguments {
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..))]
     checkpoint_slots: Option<u64>,
     /// On ten or more storage nodes, delete the full copies of blocks that have been in the archive for
-    /// this long. The cluster keeps the value, and a running node applies it when it restarts [default: never]
+    /// this long, or `never`. The cluster keeps the value, and a running node applies it when it restarts [default: 3600]
     #[arg(long, value_name = "SECONDS")]
-    archive_delay: Option<u32>,
+    archive_delay: Option<ArchiveDelay>,
     /// Run no auditor, which convicts compute units that collude, and stop the one that runs
     #[arg(long, env = "VERACT_NO_AUDITOR", value_parser = clap::builder::FalseyValueParser::new())]
     no_auditor: bool,
