@@ -54,6 +54,9 @@ struct Arguments {
     /// With `--archive`, nodes delete what has been archived for this long.
     #[arg(long, value_name = "SECONDS", requires = "archive")]
     archive_delay: Option<u32>,
+    /// With `--archive`, the number of storage nodes in place of the seed's.
+    #[arg(long, value_name = "N", requires = "archive", value_parser = clap::value_parser!(u8).range(3..))]
+    storage: Option<u8>,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive"])]
     recovery: bool,
@@ -87,6 +90,8 @@ impl Arguments {
         }
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
+        let storage_count = self.storage.map_or(layout.storage_count, usize::from);
+        let layout = Layout { storage_count, ..layout };
         let layout = if self.three_regions { layout.with_three_regions() } else { layout };
         let layout = match self.archive_delay {
             Some(seconds) => layout.with_deletion(u64::from(seconds) * SECOND),
