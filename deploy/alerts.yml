@@ -115,6 +115,19 @@ groups:
         annotations:
           summary: More than a tenth of all slots trap
           remedy: Look at the results of the busiest processes.
+      - alert: VeractFewValidators
+        expr: max by (job) (veract_problem{kind="few_validators"})
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: The failure of one more validator would stop a lane
+          remedy: Start the storage nodes that are down, and stop no other until the validators are ready.
+      - alert: VeractValidatorSnapshotsRefused
+        expr: sum by (job, instance) (increase(veract_storage_snapshots_refused_total[1h])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} could not use the snapshots of two validators"
+          remedy: Its log names them. If they differ in the lane's state, one of them is faulty.
       - alert: VeractArchiveWeak
         expr: max by (job) (veract_problem{kind="archive_weak"})
         for: 5m

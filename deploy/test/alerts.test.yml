@@ -250,6 +250,30 @@ tests:
               summary: Storage has been holding client messages back for 5 minutes
               remedy: Limit the busiest owners, or give the storage nodes more capacity.
       - { alertname: VeractStorageOverloaded, eval_time: 9m, exp_alerts: [] }
+  - name: validators
+    interval: 1m
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="few_validators", severity="degraded", node=""}'
+        values: 1x10
+      - series: 'veract_storage_snapshots_refused_total{job="veract", instance="a", lane="65534"}'
+        values: 0x4 1x5
+    alert_rule_test:
+      - { alertname: VeractFewValidators, eval_time: 4m, exp_alerts: [] }
+      - alertname: VeractFewValidators
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning }
+            exp_annotations:
+              summary: The failure of one more validator would stop a lane
+              remedy: Start the storage nodes that are down, and stop no other until the validators are ready.
+      - { alertname: VeractValidatorSnapshotsRefused, eval_time: 4m, exp_alerts: [] }
+      - alertname: VeractValidatorSnapshotsRefused
+        eval_time: 6m
+        exp_alerts:
+          - exp_labels: { job: veract, severity: warning, instance: a }
+            exp_annotations:
+              summary: a could not use the snapshots of two validators
+              remedy: Its log names them. If they differ in the lane's state, one of them is faulty.
   - name: the archive, whose repair advances on b
     interval: 1m
     input_series:

@@ -15,6 +15,8 @@ export interface Lane {
   height: number | null;
   certified_time: number | null;
   replicas: number[];
+  /** Absent in the answers of earlier releases. */
+  validators?: number[];
   shards: { holder: number | null; committee: number[] }[];
 }
 

@@ -68,18 +68,19 @@ impl ReplicaSelector {
         back.iter().chain(front).copied()
     }
 
-    /// Returns the replicas of `lane` that have the best rank, in this unit's order.
+    /// Returns the validators of `lane` that have the best rank, in this unit's order.
     ///
     /// The best have not failed, are in this unit's site unless that lags, and lead no lane. If all have
     /// failed, the best is the one that failed first. A suspended unit stays in a site that lags: no
     /// message waits for it, and its reads would slow the sites that work.
     pub fn list_preferred(&self, registry: &Registry, lane: LaneId, now: Instant) -> Vec<NodeId> {
-        let replicas = registry.get_replicas(lane);
+        let replicas = registry.get_validators(lane);
         let is_suspended =
             registry.get_node(self.unit).is_ok_and(|node| node.status == NodeStatus::Suspended);
         let (site, is_site_lagging) =
             (registry.get_site(self.unit), self.is_site_lagging(registry, now));
-        let spares_leaders = replicas.len() >= MIN_REPLICAS_PER_LEADER * self.lane_leaders.len();
+        let spares_leaders =
+            registry.get_replicas(lane).len() >= MIN_REPLICAS_PER_LEADER * self.lane_leaders.len();
         let get_rank = |node: NodeId| {
             let is_remote = registry.get_site(node) != site;
             (

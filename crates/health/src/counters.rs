@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use crate::StatusScan;
 
 /// The storage nodes' counters of the events in which the network corrects itself, with their meanings.
-pub const DISTURBANCE_COUNTERS: [(&str, &str); 8] = [
+pub const DISTURBANCE_COUNTERS: [(&str, &str); 9] = [
     ("storage_generations", "generations that voided blocks"),
     ("storage_planned_generations", "planned generations"),
     ("storage_poor_lane_leaders", "slow lane leaders excluded"),
+    ("storage_validators_suspended", "silent validators suspended"),
     ("replication_slow_leader_demotions", "slow leaders of the cuts or the control lane replaced"),
     ("storage_slow_scheduler_moves", "slow schedulers excluded"),
     ("storage_schedulers_replaced_by_escalation", "schedulers excluded for ignoring messages"),

@@ -19,6 +19,7 @@ mod rules;
 mod settlement_rules;
 mod site_rules;
 mod status_scan;
+mod validator_rules;
 
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
@@ -30,3 +31,5 @@ pub use observation::{
     ProcessStall, StallCause, Volume,
 };
 pub use status_scan::{Answer, StatusScan, fetch_answer, is_version_mismatch};
+pub use validator_rules::list_unready_lanes;
+pub use veract_packets::LaneReadiness;

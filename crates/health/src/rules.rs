@@ -3,7 +3,7 @@
 use crate::ProblemKind::{Demoted, NoCommittee, NoScheduler, NodeDown};
 use crate::{
     Assessment, StatusScan, archive_rules, audit_summary, conduct_rules, latency_rules, node_rules,
-    policy_rules, settlement_rules, site_rules,
+    policy_rules, settlement_rules, site_rules, validator_rules,
 };
 
 impl StatusScan {
@@ -22,6 +22,7 @@ impl StatusScan {
         problems.extend(conduct_rules::list_problems(self));
         problems.extend(latency_rules::list_problems(self));
         problems.extend(policy_rules::list_problems(&self.registry));
+        problems.extend(validator_rules::list_problems(self));
         problems.extend(archive_rules::list_problems(self));
         problems.extend(site_rules::describe_outdated_placement(&self.registry));
         let answer_count = self.list_answers().count();

@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_config::format_lane;
+use veract_packets::LaneReadiness;
 use veract_protocol::{LaneId, NodeId, NodeRole, NodeStatus, ShardId};
 
 use crate::ProblemKind::*;
@@ -159,7 +160,7 @@ impl Findings<'_> {
         let (mut working_lanes, mut stalled_lanes) = (Vec::new(), Vec::new());
         for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
             let replicas = status_scan.get_active_replicas(lane);
-            let inabilities = list_inabilities(status_scan, replicas, lane);
+            let mut inabilities = list_inabilities(status_scan, replicas, lane);
             let (working_count, quorum) =
                 (replicas.len() - inabilities.len(), replicas.len() / 2 + 1);
             let (kind, condition) = if working_count < quorum {
@@ -168,7 +169,24 @@ impl Findings<'_> {
                     format!("{working_count} of {count} storage nodes work, and {quorum} must");
                 (NoQuorum, format!("no quorum ({counts})"))
             } else if !status_scan.lanes.contains_key(&lane) {
-                (NoLeader, "no leader".to_owned())
+                match status_scan.find_validator_shortage(lane) {
+                    Some(count) => {
+                        let validators = registry.get_validators(lane);
+                        let loading = Inability::Unready("it is becoming a validator".to_owned());
+                        for node in validators {
+                            if status_scan.find_readiness(*node, lane) != Some(LaneReadiness::Ready)
+                            {
+                                inabilities.entry(*node).or_insert(loading.clone());
+                            }
+                        }
+                        inabilities.retain(|node, _| registry.is_assigned_validator(lane, *node));
+                        (
+                            NoLeader,
+                            format!("no leader ({count} validators are ready, and 2 must be)"),
+                        )
+                    }
+                    None => (NoLeader, "no leader".to_owned()),
+                }
             } else if self.is_stalled(lane) {
                 stalled_lanes.push(lane);
                 continue;

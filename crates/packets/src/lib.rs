@@ -5,6 +5,7 @@ mod credit;
 mod cuts;
 mod result_feed;
 mod units;
+mod validators;
 
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ pub use credit::Credit;
 pub use cuts::*;
 pub use result_feed::*;
 pub use units::*;
+pub use validators::*;
 
 use veract_protocol::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
@@ -225,6 +227,15 @@ pub enum Packet {
         /// The leader waits for them, like for a forwarded `Deliver`.
         is_escalated: bool,
     },
+    /// Between storage nodes.
+    Validators(ValidatorPacket),
+    /// From a storage node that cannot answer `request` to a validator of the lane, which replies with
+    /// `Response`. With `block`, it answers only from a certified log that contains that block.
+    ValidatorRequest {
+        id: u64,
+        request: Box<Request>,
+        block: Option<veract_protocol::LaneHead>,
+    },
 }
 
 /// The record of a scheduler that has ignored escalated messages.
@@ -297,7 +308,7 @@ pub struct LaneStatus {
     pub time: Timestamp,
     /// The version of the replica's registry.
     pub registry_version: RegistryVersion,
-    /// Indexed by `Parameters::get_shard_index`.
+    /// Indexed by `Parameters::get_shard_index`. It is empty unless the replica validates the lane.
     pub holders: Vec<Option<Holder>>,
 }
 

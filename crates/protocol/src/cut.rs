@@ -23,6 +23,20 @@ pub struct LeaderInstance {
     pub incarnation: u64,
 }
 
+impl LeaderInstance {
+    /// No process has this incarnation.
+    const VACANT_INCARNATION: u64 = u64::MAX;
+
+    /// Stands for no leader, in a lane that lacks two ready validators. `node` is one of its validators.
+    pub fn new_vacant(node: NodeId) -> Self {
+        Self { node, incarnation: Self::VACANT_INCARNATION }
+    }
+
+    pub fn is_vacant(&self) -> bool {
+        self.incarnation == Self::VACANT_INCARNATION
+    }
+}
+
 /// One selection of all lane leaders. Its first cut voids every block that no earlier cut covers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Generation {

@@ -174,6 +174,7 @@ impl From<Status> for MachineStatus {
         let is_behind = status.gate == GateStatus::Ready && status.is_behind;
         let max_peer_lag_blocks = status.peer_lags.iter().map(|(_, lag)| *lag).max().unwrap_or(0);
         let replica = Some(ReplicaCondition {
+            readiness: None,
             term: status.term,
             is_leader: status.is_leader,
             is_demoted: status.is_demoted,

@@ -45,6 +45,8 @@ pub struct Layout {
     pub costs: Option<Costs>,
     /// Without these, the storage nodes run no archive.
     pub archive: Option<ArchiveOptions>,
+    /// The validators per lane, if the administrator sets them.
+    pub validator_count: Option<u16>,
 }
 
 impl Default for Layout {
@@ -70,6 +72,7 @@ impl Default for Layout {
             has_connections: false,
             costs: None,
             archive: None,
+            validator_count: None,
         }
     }
 }
@@ -174,6 +177,13 @@ impl Layout {
         }
         layout.parameters.checkpoint_slots /= scale;
         Self { has_connections: true, ..layout }
+    }
+
+    /// Gives each lane `count` validators, among at least two more storage nodes. That needs cuts.
+    pub fn with_validators(mut self, count: u16) -> Self {
+        self.parameters.replication_factor = None;
+        let storage_count = self.storage_count.max(usize::from(count) + 2);
+        Self { storage_count, validator_count: Some(count), ..self }
     }
 
     /// Archives files of a few blocks, on a tier of any size. That needs cuts.

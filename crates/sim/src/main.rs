@@ -57,8 +57,11 @@ struct Arguments {
     /// With `--archive`, the number of storage nodes in place of the seed's.
     #[arg(long, value_name = "N", requires = "archive", value_parser = clap::value_parser!(u8).range(3..))]
     storage: Option<u8>,
+    /// Gives each lane this many validators, among at least two more storage nodes.
+    #[arg(long, value_name = "N")]
+    validators: Option<u16>,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
-    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive"])]
+    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "validators"])]
     recovery: bool,
     /// Runs only colluding compute units, whose false and withheld messages an auditor gets repaired.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "recovery"])]
@@ -98,11 +101,16 @@ impl Arguments {
             None if self.archive => layout.with_archive(),
             None => layout,
         };
+        let layout = match self.validators {
+            Some(count) => layout.with_validators(count),
+            None => layout,
+        };
         let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
         if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1
             && !self.full_size
             && !self.three_regions
             && !self.archive
+            && self.validators.is_none()
         {
             let reports = catch_unwind(|| [run_recovery_scenario(seed), run_repair_scenario(seed)]);
             for (name, count) in reports.ok()?.into_iter().flat_map(|report| report.counters) {

@@ -54,6 +54,8 @@ pub struct ReplicaCondition {
     pub registry_version: RegistryVersion,
     /// The size of the records that wait for a block.
     pub backlog_bytes: u64,
+    /// `None` except in a data lane under cuts.
+    pub readiness: Option<veract_packets::LaneReadiness>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

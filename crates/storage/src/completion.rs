@@ -36,6 +36,9 @@ pub enum Completion {
     ConvictionChecked(Conviction, Result<()>),
     Maintenance(veract_log_store::Result<()>),
     Snapshot(veract_log_store::Result<()>),
+    /// The stored snapshot of a lane, for a new validator. It is empty if there is none.
+    SnapshotRead(LaneId, (veract_protocol::Height, Bytes)),
+    LaneReplayed(LaneId, crate::lane_replay::ReplayOutcome),
 
     // Messages between the machines of one node.
     /// From the machine of the cuts to a lane's.

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use veract_packets::{CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response};
+use veract_packets::{
+    CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response, ValidatorPacket,
+};
 pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
-    Attested, Error, Hash, Height, LaneId, Message, MessageId, NodeId, NodeRole, Proposal,
-    ProposalHeader, Registry, RegistryVersion, Result, ShardId,
+    Attested, Error, Hash, Height, LaneHead, LaneId, Message, MessageId, NodeId, NodeRole,
+    Proposal, ProposalHeader, Registry, RegistryVersion, Result, ShardId,
     admission::{PageKey, verify_client_messages, verify_deliveries, verify_proposal},
     ensure,
     limits::{
@@ -29,6 +31,20 @@ pub enum Input {
         lane: LaneId,
         id: u64,
         request: Result<Box<Request>>,
+    },
+    Validators(NodeId, ValidatorPacket),
+    /// A request that another storage node has passed on, with the block that its answer must cover.
+    ValidatorRequest {
+        lane: LaneId,
+        id: u64,
+        request: Result<Box<Request>>,
+        block: Option<LaneHead>,
+    },
+    ValidatorAnswer {
+        lane: LaneId,
+        id: u64,
+        validator: NodeId,
+        answer: Box<Result<Response>>,
     },
     Lane(LaneInput),
     /// The registry that results from a verified update, if the peer had one.
@@ -59,6 +75,7 @@ pub enum LeaderInput {
     ReportPeer { reporter: NodeId, shard: ShardId, unit: NodeId },
     UnitReport(NodeId, veract_packets::UnitReport),
     ReportUsage(NodeId, Vec<MeterReading>),
+    ValidatorStatus(NodeId, Vec<veract_packets::LaneReadiness>),
 }
 
 impl Input {
@@ -99,6 +116,24 @@ impl Input {
                         Self::Request { lane, id, request: check.map(|()| request.into()) }
                     }
                 }
+            }
+            Packet::Validators(packet) => {
+                let node = from.peer.require_role(registry, NodeRole::Storage)?;
+                match packet {
+                    ValidatorPacket::Status(lanes) if lane == LaneId::CONTROL => {
+                        Self::Lane(LaneInput::Leader(LeaderInput::ValidatorStatus(node, lanes)))
+                    }
+                    packet => Self::Validators(node, packet),
+                }
+            }
+            Packet::ValidatorRequest { id, request, block } => {
+                from.peer.require_role(registry, NodeRole::Storage)?;
+                let request = check_request(registry, lane, from.peer, &request).map(|()| request);
+                Self::ValidatorRequest { lane, id, request, block }
+            }
+            Packet::Response { id, response } if lane != LaneId::CONTROL => {
+                let validator = from.peer.require_role(registry, NodeRole::Storage)?;
+                Self::ValidatorAnswer { lane, id, validator, answer: response }
             }
             Packet::Response { response, .. } => {
                 from.peer.require_role(registry, NodeRole::Storage)?;

@@ -141,9 +141,7 @@ mod tests {
         for (request_id, build_validation) in (0..).zip(validations) {
             let address = Address { peer: Peer::Client(0), lane: LaneId::CONTROL };
             let validation = build_validation(Box::new(|| Ok(Response::Done.into())));
-            queues
-                .push_validation(Caller { address, request_id, retry_count: 0 }, 0, validation)
-                .unwrap();
+            queues.push_validation(Caller::new(address, request_id), 0, validation).unwrap();
         }
         for expected_ids in [&[2, 0][..], &[1]] {
             queues.start_jobs(&mut context);
@@ -166,7 +164,7 @@ mod tests {
         let mut queue = JobQueue::new(LaneId(0), TaskKind::Read, 1);
         let address = Address { peer: Peer::Client(0), lane: LaneId(0) };
         for deadline in [99, 100] {
-            let caller = Caller { address, request_id: deadline, retry_count: 0 };
+            let caller = Caller::new(address, deadline);
             queue.push(caller, 0, deadline, Box::new(|| Ok(Response::Done.into()))).unwrap();
         }
         queue.start_jobs(&mut context);

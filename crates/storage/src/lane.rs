@@ -78,11 +78,9 @@ impl Lane {
             LaneInput::Leader(input) => {
                 self.handle_leader_input(context, state_machine, from, input)
             }
-            LaneInput::Append(request_id, append) => self.queue_append(
-                context,
-                Caller { address: from, request_id, retry_count: 0 },
-                *append,
-            ),
+            LaneInput::Append(request_id, append) => {
+                self.queue_append(context, Caller::new(from, request_id), *append)
+            }
             // The transit time would extend a leader's own penalties with each announcement.
             LaneInput::Penalties(_) if from.peer == Peer::Node(self.node_id()) => {}
             LaneInput::Penalties(penalties) => {

@@ -17,10 +17,12 @@ use crate::{
     slot_waiters::SlotWaiters,
     state_reader::{StateReader, TailChanges},
     step::{Caller, DeferredStep, Step},
+    validators::{ValidatorQueries, needs_only_blocks, plan_query},
 };
 
 pub struct LaneRequests {
     pub shared: Arc<SharedLane>,
+    pub validator_queries: ValidatorQueries,
     machine_id: LaneId,
     node: Arc<SharedNode>,
     jobs: JobQueues,
@@ -37,7 +39,12 @@ pub struct LaneRequests {
 }
 
 impl LaneRequests {
-    pub fn new(machine_id: LaneId, node: Arc<SharedNode>, shared: Arc<SharedLane>) -> Self {
+    pub fn new(
+        machine_id: LaneId,
+        node: Arc<SharedNode>,
+        shared: Arc<SharedLane>,
+        seed: u64,
+    ) -> Self {
         // Clients must not delay the feeds, cursors and checkpoints of compute units.
         let is_for_nodes = machine_id == LaneId::NODE_REQUESTS;
         let read_kind = if is_for_nodes { TaskKind::Read } else { TaskKind::ExpensiveRead };
@@ -45,6 +52,7 @@ impl LaneRequests {
             machine_id,
             node,
             jobs: JobQueues::new(shared.id, read_kind),
+            validator_queries: ValidatorQueries::new(shared.clone(), machine_id, seed),
             shared,
             process_ranking: ProcessRanking::default(),
             slot_waiters: SlotWaiters::default(),
@@ -55,13 +63,19 @@ impl LaneRequests {
         }
     }
 
+    /// Whether a request waits for a commit or for the validators.
     pub fn is_waiting(&self) -> bool {
-        self.is_waiting
+        self.is_waiting || self.validator_queries.get_deadline().is_some()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let read_deadline = self.deferred_reads.front().map(|(deadline, _)| *deadline);
-        self.slot_waiters.get_deadline().into_iter().chain(read_deadline).min()
+        let deadlines = [
+            self.slot_waiters.get_deadline(),
+            read_deadline,
+            self.validator_queries.get_deadline(),
+        ];
+        deadlines.into_iter().flatten().min()
     }
 
     /// Returns the number of items of the lane's state that `request` has visited.
@@ -143,6 +157,7 @@ impl LaneRequests {
             caller.report_error(context, result);
         }
         self.jobs.start_jobs(context);
+        self.validator_queries.flush(context);
         let mut repeated = Vec::new();
         if self.deferred_reads.front().is_some_and(|(deadline, _)| *deadline <= context.now) {
             self.tail_changes = Some(TailChanges::new(&self.shared.state_machine.read()));
@@ -181,7 +196,7 @@ impl LaneRequests {
         }
         // A drained node may have the only copy of an object, and an object proves itself.
         if !matches!(request, Request::GetObjects(_)) {
-            state.read(0, |state_machine| self.shared.get_reader(state_machine))?;
+            self.shared.get_block_reader(&self.shared.state_machine.read())?;
         }
         // Objects are on few nodes, and do not depend on the log.
         if !matches!(
@@ -194,6 +209,14 @@ impl LaneRequests {
         if !matches!(request, Request::GetStatus) {
             self.node.check_spare_capacity(&registry, &self.shared, caller.address.peer)?;
         }
+        if needs_only_blocks(&request) {
+            state.allow_opaque_lane();
+        } else if !caller.is_forwarded && self.shared.needs_validators() {
+            return plan_query(request, &self.node.identity, &registry, now, &self.shared)
+                .map(Some);
+        }
+        // An opaque lane refuses here.
+        state.read(0, |_| Ok(()))?;
         let step = match request {
             Request::ListProcesses { count } => {
                 let processes = self.process_ranking.list_processes(state, now, count.into())?;
@@ -236,7 +259,7 @@ impl LaneRequests {
                 self.defer_step(DeferredStep { block, caller, request_size, step: *step });
             }
             Step::Read(read) => {
-                let reader = self.shared.get_reader(&self.shared.state_machine.read())?;
+                let reader = self.shared.get_block_reader(&self.shared.state_machine.read())?;
                 self.jobs.push_read(
                     caller,
                     request_size,
@@ -249,6 +272,9 @@ impl LaneRequests {
             }
             Step::Validate(job) => self.jobs.push_validation(caller, request_size, job)?,
             Step::AwaitArchive(_) => unreachable!("the machine takes this step from its job"),
+            Step::AskValidators(query) => {
+                self.validator_queries.start_query(context, caller, *query)?
+            }
             Step::Append(append) => {
                 context.send_local(self.shared.id, Completion::Append(caller, append))
             }
@@ -265,7 +291,7 @@ impl LaneRequests {
         let state_machine = self.has_deferred_steps().then(|| self.shared.state_machine.read())?;
         let height = self
             .shared
-            .get_reader(&state_machine)
+            .get_block_reader(&state_machine)
             .ok()?
             .height()
             .min(state_machine.committed().height);

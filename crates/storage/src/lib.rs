@@ -19,6 +19,7 @@ mod jobs;
 mod lane;
 mod lane_block;
 mod lane_record;
+mod lane_replay;
 mod lane_requests;
 mod leader;
 mod machine;
@@ -38,6 +39,7 @@ mod state_machine;
 mod state_reader;
 mod step;
 mod stored_registry;
+mod validators;
 
 pub use completion::Completion;
 use completion::Context;

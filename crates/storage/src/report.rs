@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use veract_packets::{LaneStatus, Response};
 use veract_protocol::{
-    Error, LaneId, LaneReport, MILLISECOND, Registry, RegistryVersion, ReportQuery, Result, Signed,
-    Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
+    BlockMetadata, Error, LaneId, LaneReport, MILLISECOND, Registry, RegistryVersion, ReportQuery,
+    Result, Signed, Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
 };
 
 use crate::{
@@ -25,23 +25,12 @@ pub fn plan_report(
     status: LaneStatus,
 ) -> Result<Step> {
     let block = state_machine.state.metadata();
-    ensure!(
-        query.get_lane(registry) == block.lane,
-        Malformed,
-        "query is not for lane {}",
-        block.lane
-    );
+    let report = begin_report(query, registry, block, require_membership(membership)?, &status)?;
     let get_head = |process: veract_protocol::ProcessId| {
         state_machine.state.get_shard(process.shard()).map(|shard| shard.get_head(process))
     };
     let head = query.process.map(get_head).transpose()?;
     let report = LaneReport {
-        query,
-        membership: require_membership(membership)?,
-        term: block.term,
-        block_time: block.time,
-        clock_time: status.time,
-        leader: status.leader,
         registry_version: if head.is_none() {
             state_machine.get_registry_version()
         } else {
@@ -49,7 +38,7 @@ pub fn plan_report(
         },
         last_slot: head.map_or(0, |head| head.slot),
         is_spawned: head.is_some_and(|head| head.is_spawned),
-        message_slot: None,
+        ..report
     };
     let sign_report = Step::Read(Box::new(move |reader| {
         let message_slot = match query.process.zip(query.message_id) {
@@ -60,6 +49,34 @@ pub fn plan_report(
         Ok(Response::Report(Box::new(report)).into())
     }));
     Ok(Step::AfterCertification(*block, Box::new(sign_report)))
+}
+
+/// Returns the fields of a report that follow from the lane's last `block` and from the clock.
+pub fn begin_report(
+    query: ReportQuery,
+    registry: &Registry,
+    block: &BlockMetadata,
+    membership: u32,
+    status: &LaneStatus,
+) -> Result<LaneReport> {
+    ensure!(
+        query.get_lane(registry) == block.lane,
+        Malformed,
+        "query is not for lane {}",
+        block.lane
+    );
+    Ok(LaneReport {
+        query,
+        membership,
+        term: block.term,
+        block_time: block.time,
+        clock_time: status.time,
+        leader: status.leader,
+        registry_version: block.registry_version,
+        last_slot: 0,
+        is_spawned: false,
+        message_slot: None,
+    })
 }
 
 /// A restart forgets the clock's time, so a message is expired for good only by a block. A leader

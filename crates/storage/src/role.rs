@@ -9,7 +9,10 @@ use veract_protocol::{Identity, LaneId, Registry, Result};
 use veract_replication::{DiskOrigin, ObservedCertificates};
 use veract_state_machine::{Peer, Role};
 
-use crate::{StorageMachine, shared_lane::SharedNode, step::get_request_machine};
+use crate::{
+    StorageMachine, shared_lane::SharedNode, step::get_request_machine,
+    validators::get_query_machine,
+};
 
 pub struct StorageRole {
     node: Arc<SharedNode>,
@@ -109,6 +112,11 @@ impl Role for StorageRole {
                 lane
             }
             Packet::Request { .. } => get_request_machine(peer),
+            Packet::ValidatorRequest { id, .. } | Packet::Response { id, .. }
+                if lane.0 < parameters.lane_count =>
+            {
+                get_query_machine(*id)
+            }
             Packet::AcceptDataLoss => parameters.get_committing_lane(lane),
             _ => lane,
         })

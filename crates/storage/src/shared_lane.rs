@@ -80,11 +80,7 @@ impl SharedNode {
         if record.is_some() && state_machine.last_height() < log.get_deleted_height() {
             state_machine.make_opaque();
         }
-        if let Some(byte_count) =
-            self.archive.as_ref().and_then(|archive| archive.options.snapshot_bytes)
-        {
-            state_machine.set_snapshot_interval(byte_count);
-        }
+        self.apply_snapshot_interval(&mut state_machine);
         if let Err(error) = state_machine.replay_log() {
             tracing::warn!(lane = %id, %error, "the log cannot be replayed until it is repaired");
         }
@@ -92,6 +88,14 @@ impl SharedNode {
         let lane = Arc::new(SharedLane { id, log, state_machine, view, replica, node_id });
         self.lanes.write().insert(id, lane.clone());
         Ok(lane)
+    }
+
+    pub fn apply_snapshot_interval(&self, state_machine: &mut LaneStateMachine) {
+        if let Some(byte_count) =
+            self.archive.as_ref().and_then(|archive| archive.options.snapshot_bytes)
+        {
+            state_machine.set_snapshot_interval(byte_count);
+        }
     }
 
     /// Refuses a compute unit's read of a data lane while this node leads a log for which all lanes
@@ -202,9 +206,33 @@ impl SharedLane {
 
     /// Returns the view of the certified log, unless this replica must not answer yet.
     pub fn get_reader(&self, state_machine: &LaneStateMachine) -> Result<Reader> {
-        let is_ready = state_machine.is_current() && self.get_replica_state().is_ready;
+        match state_machine.is_opaque() {
+            true => Err(describe_unavailable_lane(self.id)),
+            false => self.get_block_reader(state_machine),
+        }
+    }
+
+    /// Like [`Self::get_reader`], also for an opaque lane, in which every search of the index fails.
+    pub fn get_block_reader(&self, state_machine: &LaneStateMachine) -> Result<Reader> {
+        let is_ready = state_machine.can_append() && self.get_replica_state().is_ready;
         let reader = self.get_ungated_reader().filter(|_| is_ready);
         reader.ok_or_else(|| describe_unavailable_lane(self.id))
+    }
+
+    /// Whether this node lacks the lane's state, or its index while validators are named.
+    pub fn needs_validators(&self) -> bool {
+        let has_names = self.view.lock().validators.is_named();
+        self.state_machine.read().is_opaque() || has_names && !self.log.is_index_complete()
+    }
+
+    /// Returns the validators in the generation of the last cut except this node, each once.
+    pub fn list_other_validators(&self, registry: &Registry) -> Vec<NodeId> {
+        let mut nodes =
+            self.get_validators().unwrap_or_else(|| registry.get_replicas(self.id).to_vec());
+        nodes.sort_unstable();
+        nodes.dedup();
+        nodes.retain(|node| *node != self.node_id);
+        nodes
     }
 
     /// Refuses a read while this replica catches up, so that its caller asks another at once.
@@ -249,13 +277,8 @@ impl SharedLane {
         registry: &Registry,
         now: Instant,
     ) -> LaneStatus {
-        // An opaque lane has no shards, and names no holders.
-        let shard_count = if self.id == LaneId::CONTROL {
-            0
-        } else {
-            registry.parameters().get_shards(self.id).count()
-        };
-        let mut holders = vec![None; shard_count];
+        // An opaque lane has no shards, so its list is empty.
+        let mut holders = vec![None; state_machine.state.shards().len()];
         for grant in state_machine.state.grants().values().map(|active| &active.grant) {
             for shard in &grant.shards {
                 holders[registry.parameters().get_shard_index(*shard)] =

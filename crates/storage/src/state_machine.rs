@@ -1,5 +1,6 @@
 //! The state that a replica derives from its log, with the uncommitted tail that it can undo.
 
+mod foreign_snapshots;
 mod opaque;
 
 use std::{
@@ -18,6 +19,7 @@ use veract_protocol::{
     decode, ensure,
 };
 
+pub(crate) use self::foreign_snapshots::decode_foreign_snapshot;
 use self::opaque::OpaqueTail;
 use crate::{
     corrections::check_corrections,
@@ -179,12 +181,6 @@ impl LaneStateMachine {
         Ok(())
     }
 
-    /// Applies the committed blocks, which no other thread removes. So it prepares a second state
-    /// machine for a lane that is in use. Blocking, and repeatable after an error.
-    pub fn replay_committed_blocks(&mut self) -> Result<()> {
-        self.replay_blocks(self.log.get_committed_height())
-    }
-
     fn replay_blocks(&mut self, max_height: Height) -> Result<()> {
         let committed_height = self.log.get_committed_height();
         let log = self.log.clone();
@@ -265,7 +261,7 @@ impl LaneStateMachine {
 
     /// Whether `block`, which the state machine once had as its last, has not been undone.
     pub fn has_block(&self, block: &BlockMetadata) -> bool {
-        let term = match block.height > self.committed.height {
+        let term = match block.height > self.committed.height && !self.is_opaque() {
             true => self.get_tail_block(block.height).map(|(held, _)| held.metadata.term),
             false => self.log.get_term(block.height),
         };

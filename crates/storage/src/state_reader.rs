@@ -4,6 +4,7 @@ use foldhash::HashMap;
 use veract_protocol::{
     BlockMetadata, Error, ProcessId, PublicKey, Result, ShardId,
     admission::{Head, find_new_owner},
+    ensure,
 };
 
 use crate::{shared_lane::SharedLane, state_machine::LaneStateMachine, step::Step};
@@ -56,11 +57,18 @@ pub struct StateReader<'a> {
     block: Option<BlockMetadata>,
     /// The items that the steps have visited.
     pub item_count: usize,
+    /// An opaque lane has an empty state, in which everything would seem to be absent.
+    allows_opaque_lane: bool,
 }
 
 impl<'a> StateReader<'a> {
     pub fn new(lane: &'a SharedLane, tail_changes: Option<&'a mut TailChanges>) -> Self {
-        Self { lane, tail_changes, block: None, item_count: 0 }
+        Self { lane, tail_changes, block: None, item_count: 0, allows_opaque_lane: false }
+    }
+
+    /// Declares that the steps read only the metadata of blocks.
+    pub fn allow_opaque_lane(&mut self) {
+        self.allows_opaque_lane = true;
     }
 
     /// Runs one step, which visits about `item_count` items of the latest state.
@@ -149,6 +157,12 @@ impl<'a> StateReader<'a> {
     ) -> Result<T> {
         loop {
             let state_machine = self.lane.state_machine.read();
+            ensure!(
+                self.allows_opaque_lane || !state_machine.is_opaque(),
+                Unavailable,
+                "this node is no validator of lane {}",
+                self.lane.id
+            );
             let last_block = self.block.replace(*state_machine.state.metadata());
             if last_block.is_some_and(|block| !state_machine.has_block(&block))
                 || self

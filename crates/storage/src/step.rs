@@ -2,8 +2,8 @@
 
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneId, RegistryChange, RegistryVersion,
-    Result, Signed,
+    BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneHead, LaneId, RegistryChange,
+    RegistryVersion, Result, Signed,
 };
 use veract_state_machine::{Address, Context, Peer};
 
@@ -16,6 +16,8 @@ pub struct Caller {
     pub request_id: u64,
     /// How often the request has waited for the archive.
     pub retry_count: u8,
+    /// Whether a storage node has passed the request on, so that it goes no further.
+    pub is_forwarded: bool,
 }
 
 /// Returns the machine that serves the requests of `peer`.
@@ -27,6 +29,10 @@ pub fn get_request_machine(peer: Peer) -> LaneId {
 }
 
 impl Caller {
+    pub fn new(address: Address, request_id: u64) -> Self {
+        Self { address, request_id, retry_count: 0, is_forwarded: false }
+    }
+
     pub fn send_response<C>(self, context: &mut Context<C>, response: Result<Response>) {
         context.send_response(self.address, self.request_id, response);
     }
@@ -62,6 +68,29 @@ pub enum Step {
     Append(Box<Append>),
     /// Start this request again once the archive has fetched what its read has lacked.
     AwaitArchive(Box<Request>),
+    AskValidators(Box<ValidatorQuery>),
+}
+
+/// A request that this node cannot answer from its own state.
+pub struct ValidatorQuery {
+    pub request: Box<Request>,
+    /// Without it, the answer of one validator is the response.
+    pub confirmation: Option<Confirmation>,
+}
+
+/// Returns this node's signed statement, if the answers of two validators agree on it.
+pub type SignAgreement = Box<dyn Fn(&Response, &Response) -> Option<Response> + Send>;
+
+pub struct Confirmation {
+    /// This node's last block when the request arrived.
+    pub block: LaneHead,
+    pub sign: SignAgreement,
+}
+
+impl From<ValidatorQuery> for Step {
+    fn from(query: ValidatorQuery) -> Self {
+        Self::AskValidators(Box::new(query))
+    }
 }
 
 impl From<Response> for Step {

@@ -67,13 +67,17 @@ function renderNodes(nodes: readonly ReportedNode[], lanes: Lane[], health: Heal
 
 function renderLanes(nodes: readonly ReportedNode[], lanes: Lane[]): HTMLElement {
   return renderTable(
-    lanes.map(({ lane, leader, height, certified_time, replicas, shards }) => ({
+    lanes.map(({ lane, leader, height, certified_time, replicas, validators, shards }) => ({
       Lane: lane === CONTROL_LANE ? "control" : String(lane),
       Leader:
         leader === null
           ? renderBadge("failure", "none")
           : formatNodes(listNodeNames({ nodes }), [leader]),
       Replicas: String(replicas.length),
+      Validators:
+        validators && validators.length < replicas.length
+          ? formatNodes(listNodeNames({ nodes }), validators)
+          : "all",
       "Shards held":
         shards.length > 0
           ? `${shards.filter(({ holder }) => holder !== null).length} of ${shards.length}`

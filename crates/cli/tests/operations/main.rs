@@ -45,5 +45,6 @@ mod sites;
 mod slowness;
 mod support;
 mod user;
+mod validators;
 
 const CORES_PER_CLUSTER: usize = 4;

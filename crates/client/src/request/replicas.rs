@@ -55,7 +55,13 @@ impl Requester {
     ) -> Result<LaneStatus> {
         let verify = |_: &Registry, response| {
             let status = expect_response!(response, Status)?;
-            Ok((status.leader.ok_or(Error::NotLeader { leader: None })?, status))
+            // Only a validator knows the holders.
+            match status.leader {
+                Some(leader) if lane == LaneId::CONTROL || !status.holders.is_empty() => {
+                    Ok((leader, status))
+                }
+                leader => Err(Error::NotLeader { leader }),
+            }
         };
         let (_, (leader, status)) =
             self.request_storage(lane, Request::GetStatus, list_nodes, verify).await?;
@@ -184,13 +190,18 @@ impl Requester {
         }
     }
 
-    /// Returns the latest replica set, and then the nodes of earlier ones that the lane may still use.
+    /// Returns the validators, then the rest of the latest replica set, which forwards reads to them,
+    /// and then the nodes of earlier sets that the lane may still use.
     pub(super) fn list_replicas(&self, lane: LaneId) -> Vec<NodeId> {
         // Neighbouring ids often fail together.
         let mut replicas = self.registry().get_replicas(lane).to_vec();
         replicas.shuffle(&mut rand::rng());
         let mut replicas = self.peers().order_nodes(&replicas, 0);
-        replicas.extend(self.registry().list_former_replicas(lane));
+        let registry = self.registry();
+        if registry.has_validator_subsets() {
+            replicas.sort_by_key(|node| !registry.get_validators(lane).contains(node));
+        }
+        replicas.extend(registry.list_former_replicas(lane));
         replicas
     }
 
@@ -203,7 +214,8 @@ impl Requester {
             let (registry, mut sites) = (self.registry(), foldhash::HashSet::default());
             replicas.sort_by_cached_key(|replica| {
                 let is_former = !registry.get_replicas(lane).contains(replica);
-                (is_former, !sites.insert(registry.get_site(*replica)))
+                let is_validator = registry.get_validators(lane).contains(replica);
+                (is_former, !is_validator, !sites.insert(registry.get_site(*replica)))
             });
         }
         replicas

@@ -15,7 +15,7 @@ use super::{
     batches::{Batches, Leaf},
     channel::{Backoff, Channel, ChannelId, PendingDelivery},
     estimate_delivery_size,
-    poller::{Poll, Poller, compute_poll_interval, compute_window_scale},
+    poller::{Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers},
     route::Route,
     spawn_order::SpawnOrder,
     timers::Timers,
@@ -124,11 +124,8 @@ impl Outbox {
             next_escalation: 0,
             recent_owners: Default::default(),
         };
-        let lane_count = usize::from(parameters.lane_count);
-        let group_size = if parameters.has_cuts() { lane_count } else { 1 };
-        let create_poller = |first| Poller::new(first..first + group_size, io.lane);
         Self {
-            pollers: (0..lane_count).step_by(group_size).map(create_poller).collect(),
+            pollers: create_pollers(&registry, io.lane),
             io,
             parameters,
             targets: parameters.lanes().map(create_target).collect(),
@@ -358,6 +355,15 @@ impl Outbox {
     }
 
     pub fn start_polls(&mut self, now: Instant) {
+        if let [shared] = &self.pollers[..]
+            && shared.lanes.len() > 1
+            && shared.get_deadline().is_some_and(|deadline| deadline <= now)
+            && let registry = self.io.registry()
+            && !registry.has_shared_validators()
+        {
+            self.pollers = create_pollers(&registry, self.io.lane);
+            self.pollers.iter_mut().for_each(|poller| poller.schedule_poll(now, 0, false));
+        }
         for poller in &mut self.pollers {
             if poller.get_deadline().is_some_and(|deadline| deadline <= now) {
                 let (targets, limit) =

@@ -1,6 +1,6 @@
 //! Follows the certified state of the target lanes: the confirmed deliveries and the shards' holders.
 //!
-//! One request covers all lanes that one Raft log commits, which with cuts are all lanes. It names the
+//! One request covers all lanes if every storage node validates them all, and otherwise one. It names the
 //! open channels, so storage keeps nothing about the unit, and any replica can answer the next one.
 
 use std::ops::Range;
@@ -46,8 +46,9 @@ pub fn compute_poll_interval(registry: &Registry) -> u64 {
     let units = active().filter(|node| node.role == NodeRole::Compute);
     let poller_count: usize = units.map(|unit| registry.get_node_lanes(unit.id).len()).sum();
     let storage_count = active().filter(|node| node.role == NodeRole::Storage).count().max(1);
-    let (parameters, lane_count) = (registry.parameters(), registry.parameters().lane_count.into());
-    let cost = if parameters.has_cuts() { MAX_POLL_COST.min(lane_count) } else { lane_count };
+    let lane_count = registry.parameters().lane_count.into();
+    let cost =
+        if registry.has_shared_validators() { MAX_POLL_COST.min(lane_count) } else { lane_count };
     (poller_count as u64 * cost * SECOND / (storage_count as u64 * POLL_RATE_PER_STORAGE_NODE))
         .clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)
 }
@@ -77,8 +78,16 @@ pub struct Poller {
     has_old_blocks: bool,
 }
 
+/// Returns the pollers of all lanes, in the order of the lanes.
+pub fn create_pollers(registry: &Registry, own_lane: LaneId) -> Vec<Poller> {
+    let lane_count = usize::from(registry.parameters().lane_count);
+    let group_size = if registry.has_shared_validators() { lane_count } else { 1 };
+    let create_poller = |first| Poller::new(first..first + group_size, own_lane);
+    (0..lane_count).step_by(group_size).map(create_poller).collect()
+}
+
 impl Poller {
-    pub fn new(lanes: Range<usize>, own_lane: LaneId) -> Self {
+    fn new(lanes: Range<usize>, own_lane: LaneId) -> Self {
         let has_own_lane = lanes.contains(&own_lane.0.into());
         Self {
             address_lane: if has_own_lane { own_lane } else { LaneId(lanes.start as u16) },

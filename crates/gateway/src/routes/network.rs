@@ -107,6 +107,9 @@ struct LaneView {
     certified_time: Option<u64>,
     #[schema(value_type = Vec<u16>)]
     replicas: Vec<NodeId>,
+    /// The replicas that should decode, check and serve the lane.
+    #[schema(value_type = Vec<u16>)]
+    validators: Vec<NodeId>,
     shards: Vec<ShardView>,
 }
 
@@ -125,6 +128,7 @@ impl LaneView {
             height: status.map(|status| status.height),
             certified_time: status.map(|status| status.certified_time),
             replicas: registry.get_replicas(lane).to_vec(),
+            validators: registry.get_validators(lane).to_vec(),
             shards: registry.parameters().get_shards(lane).enumerate().map(convert_shard).collect(),
         }
     }

@@ -7,6 +7,7 @@ use rayon::prelude::*;
 
 use super::{
     Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
+    snapshot_agreement::find_common_shard,
 };
 use crate::{
     Block, BlockMetadata, Error, GenerationNumber, Grant, Hash, HashedEntry, LaneId, Parameters,
@@ -19,7 +20,7 @@ const PREFETCHED_ENTRY_COUNT: usize = 32;
 const PREFETCHED_RECORD_COUNT: usize = 16;
 
 /// A grant that no later grant overlaps.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ActiveGrant {
     pub grant: Grant,
     pub next_sequence: u64,
@@ -59,6 +60,25 @@ pub struct LaneSnapshot {
     metadata: BlockMetadata,
     grants: Grants,
     shards: Vec<Vec<ShardSnapshot>>,
+}
+
+impl LaneSnapshot {
+    /// The metadata of its last block.
+    pub fn metadata(&self) -> &BlockMetadata {
+        &self.metadata
+    }
+
+    /// Returns a snapshot that is true if this one or `other` is, or `None` if their states differ.
+    pub fn find_common(self, other: Self) -> Option<Self> {
+        let Self { metadata, grants, shards } = self;
+        if (metadata, &grants, shards.len()) != (other.metadata, &other.grants, other.shards.len())
+        {
+            return None;
+        }
+        let pairs = shards.into_iter().zip(other.shards);
+        let shards = pairs.map(|(first, second)| find_common_shard(first, second, metadata.time));
+        Some(Self { metadata, grants, shards: shards.collect::<Option<_>>()? })
+    }
 }
 
 /// A [`LaneState`] as of [`LaneState::begin_copy`].
@@ -308,6 +328,12 @@ impl LaneState {
             copy.shards.extend(self.shards.iter_mut().filter_map(ShardState::finish_copy));
         }
         is_complete
+    }
+
+    /// Unlike a copy, it takes time in proportion to the size of the state.
+    pub fn export_snapshot(&self) -> LaneSnapshot {
+        let shards = self.shards.iter().map(ShardState::export_snapshot).collect();
+        LaneSnapshot { metadata: self.metadata, grants: self.grants.clone(), shards }
     }
 
     /// A snapshot omits the term of the block before its last, which tells whether successors are due.

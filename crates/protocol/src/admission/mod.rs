@@ -12,6 +12,7 @@ mod premises;
 mod probing_table;
 mod proposal_chains;
 mod shard_state;
+mod snapshot_agreement;
 mod submission;
 
 pub use authorization::*;

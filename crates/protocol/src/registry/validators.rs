@@ -24,11 +24,17 @@ pub(super) struct ValidatorPlacement {
     base: Groups,
     /// The active nodes of `base`, and a substitute for each suspended one.
     current: Groups,
+    had_subsets: bool,
 }
 
 impl Default for ValidatorPlacement {
     fn default() -> Self {
-        Self { count: DEFAULT_VALIDATOR_COUNT, base: Groups::new(), current: Groups::new() }
+        Self {
+            count: DEFAULT_VALIDATOR_COUNT,
+            base: Groups::new(),
+            current: Groups::new(),
+            had_subsets: false,
+        }
     }
 }
 
@@ -41,6 +47,12 @@ impl Registry {
     /// Whether only some replicas of each data lane are its validators.
     pub fn has_validator_subsets(&self) -> bool {
         !self.placement.validators.base.is_empty()
+    }
+
+    /// Whether a replica of one data lane can be relied on to serve all others. After a time with
+    /// subsets it cannot: the registry does not know when the nodes have decoded their lanes.
+    pub fn has_shared_validators(&self) -> bool {
+        self.parameters().has_cuts() && !self.placement.validators.had_subsets
     }
 
     /// Returns the nodes that should validate `lane` now, in ascending order. A generation names the
@@ -81,6 +93,7 @@ impl ValidatorPlacement {
         if !parameters.has_cuts() || members.values().map(Vec::len).sum::<usize>() <= count {
             return self.current.clear();
         }
+        self.had_subsets = true;
         let lanes = Vec::from_iter(0..parameters.lane_count);
         let counts = count_validators_by_site(&members, &lanes, count, lane_sites, &previous);
         for (site, site_members) in &members {

@@ -26,11 +26,13 @@ impl World {
                     self.add_count("sim_batched_queries", answers.iter().flatten().count() as u64)
                 }
                 Ok(Response::Status(status))
-                    if self
-                        .client
-                        .statuses
-                        .get(&from.lane)
-                        .is_none_or(|known| known.height <= status.height) =>
+                    if (from.lane == veract_protocol::LaneId::CONTROL
+                        || !status.holders.is_empty())
+                        && self
+                            .client
+                            .statuses
+                            .get(&from.lane)
+                            .is_none_or(|known| known.height <= status.height) =>
                 {
                     self.client.statuses.insert(from.lane, status);
                 }

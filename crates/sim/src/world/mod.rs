@@ -116,6 +116,10 @@ impl World {
             world.client.queue_control_request(Request::UploadModule(module.bytes.into()));
         }
         world.wait_until("module upload", 30 * SECOND, |world| world.client.is_idle());
+        if let Some(count) = world.layout.validator_count {
+            world.change_membership(veract_protocol::MembershipChange::SetValidatorCount(count));
+            world.wait_until("validator count", 30 * SECOND, |world| world.client.is_idle());
+        }
         world
     }
 

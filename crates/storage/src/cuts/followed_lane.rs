@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, sync::Arc};
 
 use veract_log_store::{LaneLog, LaneOutline, StoreError};
-use veract_packets::LaneBase;
+use veract_packets::{LaneBase, LaneReadiness};
 use veract_protocol::{
     BlockId, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneCertificate, LaneHead,
     LaneId, LaneValidators, NodeId, Registry, Result, Term, Timestamp, ValidatedBatch,
@@ -210,7 +210,6 @@ impl FollowedLane {
     }
 
     /// Frees the admission state, and stops indexing the lane's blocks.
-    #[expect(dead_code, reason = "no generation names validators yet")]
     pub fn make_opaque(&mut self, context: &mut Context) {
         self.stop_leader(context);
         let result = self.edit_state_machine(|state_machine| {
@@ -224,7 +223,6 @@ impl FollowedLane {
 
     /// Replaces the state machine of an opaque lane by `decoded`, which has replayed a prefix of the
     /// committed blocks. It blocks while it replays the rest. After an error the lane stays opaque.
-    #[expect(dead_code, reason = "no generation names validators yet")]
     pub fn adopt_state_machine(&mut self, mut decoded: LaneStateMachine) -> Result<()> {
         assert!(self.is_opaque(), "lane {} already has an admission state", self.id());
         self.edit_state_machine(|state_machine| {
@@ -395,6 +393,19 @@ impl FollowedLane {
             lane: self.shared.clone(),
             height: (self.leadership == Leadership::Absent).then_some(height),
             byte_count: initial_bytes - self.tail_bytes,
+        }
+    }
+
+    /// `is_far_behind` is that of the replica of the cuts.
+    pub fn get_readiness(&self, is_far_behind: bool) -> LaneReadiness {
+        if self.is_opaque() {
+            LaneReadiness::Opaque
+        } else if !self.can_append() || is_far_behind && !self.has_active_leader() {
+            LaneReadiness::Lagging
+        } else if !self.log.is_index_complete() {
+            LaneReadiness::Indexing
+        } else {
+            LaneReadiness::Ready
         }
     }
 

@@ -27,7 +27,7 @@ pub use followed_lane::FollowedLane;
 pub use log::{CutLog, has_head, read_last_cut};
 use proposer::Proposer;
 pub use pusher::Pusher;
-use veract_packets::{CutPacket, LaneBase, Packet};
+use veract_packets::{CutPacket, LaneBase, LaneReadiness, Packet};
 use veract_protocol::{Bytes, GenerationNumber, Height, Identity, MILLISECOND, NodeId};
 use veract_replication::{GateStatus, Replica};
 use veract_state_machine::{Instant, TaskKind};
@@ -161,6 +161,12 @@ impl Cuts {
         }
     }
 
+    pub fn handle_validator_status(&mut self, node: NodeId, lanes: Vec<LaneReadiness>) {
+        if let Some(proposer) = &mut self.proposer {
+            proposer.handle_validator_status(node, lanes);
+        }
+    }
+
     /// Adds `records` to the next cuts, if this node is the cut leader.
     pub fn queue_archive_records(&mut self, records: Vec<Bytes>) {
         if let Some(proposer) = &mut self.proposer {
@@ -212,7 +218,9 @@ impl Cuts {
                 && !lane.is_opaque()
                 && lane.highest_term() == number.to_term();
             let is_waiting = number > self.started_generation;
-            lane.set_leader_hint(leader_instance.map(|leader| leader.node));
+            lane.set_leader_hint(
+                leader_instance.filter(|leader| !leader.is_vacant()).map(|leader| leader.node),
+            );
             if is_selected_leader && is_starting {
                 lane.start_leader(context, number, bases.clone());
             } else if !(is_selected_leader && (lane.has_active_leader() || is_waiting)) {

@@ -11,8 +11,11 @@ use veract_state_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 
 use crate::{Context, clock::Uptime, reader::Reader, state_machine::LaneStateMachine};
 
-use super::committee_memberships::{
-    Handover, LivenessChange, find_urgent_change, list_stalled_shards, select_return_group,
+use super::{
+    committee_memberships::{
+        Handover, LivenessChange, find_urgent_change, list_stalled_shards, select_return_group,
+    },
+    validator_liveness::ValidatorLiveness,
 };
 
 /// Time without a heartbeat after which a node is pinged, since it may not know this leader.
@@ -60,6 +63,7 @@ impl NodeState {
 
 #[derive(Default)]
 pub struct ControlLeader {
+    pub validators: ValidatorLiveness,
     nodes: BTreeMap<NodeId, NodeState>,
     /// The time of each report, by shard, reported unit and reporter.
     reports: BTreeMap<(ShardId, NodeId, NodeId), Uptime>,
@@ -175,14 +179,25 @@ impl ControlLeader {
         if self.last_change.is_some_and(|(base, deadline)| base == version && now < deadline) {
             return None;
         }
+        let change = self.find_unit_change(context, now).or_else(|| {
+            let change = self.validators.find_change(&context.registry, now)?;
+            tracing::info!(?change.suspended, ?change.resumed, "changing validators");
+            context.count("storage_validators_suspended", change.suspended.len() as u64);
+            context.count("storage_validators_resumed", change.resumed.len() as u64);
+            Some(change)
+        })?;
+        self.last_change = Some((version, now + CHANGE_TIMEOUT));
+        Some(change.to_registry_change())
+    }
+
+    fn find_unit_change(&mut self, context: &mut Context, now: Uptime) -> Option<LivenessChange> {
         let change = self
             .find_urgent_change(context, now)
             .or_else(|| self.find_planned_change(context, now))?;
-        self.last_change = Some((version, now + CHANGE_TIMEOUT));
         tracing::info!(?change.suspended, ?change.resumed, "changing committees");
         context.count("storage_units_suspended", change.suspended.len() as u64);
         context.count("storage_units_resumed", change.resumed.len() as u64);
-        Some(change.to_registry_change())
+        Some(change)
     }
 
     /// A new leader pings every node at once. Later pings slow down as a silence lasts.

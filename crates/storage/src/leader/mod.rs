@@ -15,6 +15,7 @@ mod renewals;
 mod service;
 mod subscriptions;
 mod usage;
+mod validator_liveness;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -307,6 +308,12 @@ impl Leader {
                 self.clock.uptime(),
                 unit,
                 report,
+            ),
+            LeaderInput::ValidatorStatus(node, lanes) => self.control.validators.handle_status(
+                &context.registry,
+                self.clock.uptime(),
+                node,
+                &lanes,
             ),
             LeaderInput::ReportUsage(unit, readings) => {
                 self.usage.add_report(&context.registry, context.now, unit, from.lane, readings)

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use veract_log_store::LaneOutline;
-use veract_packets::CutPacket;
+use veract_packets::{CutPacket, ValidatorPacket};
 use veract_protocol::{HashedBlock, Height, LaneId, Registry, RegistryVersion, Result};
 use veract_replication::{Admission, Application, Replica};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
@@ -15,6 +15,7 @@ use crate::{
     Completion, Context, Input,
     cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},
     shared_lane::{ReplicaState, SharedNode},
+    validators::ValidatorDuties,
 };
 
 /// What the replica's log commits.
@@ -54,6 +55,7 @@ pub struct CutMachine {
     replica_state: Arc<Mutex<ReplicaState>>,
     committed: Lanes,
     maintenance: Maintenance,
+    duties: ValidatorDuties,
     /// When the replica next needs a step. Any event but a push makes that 0.
     step_deadline: Instant,
     /// That of the last step.
@@ -79,6 +81,7 @@ impl CutMachine {
             replica_state,
             committed: Lanes { cuts: Cuts::new(node.identity.clone(), log, &lanes), lanes },
             maintenance: Maintenance::new(store, false),
+            duties: ValidatorDuties::new(node.clone()),
             step_deadline: 0,
             registry_version: registry.version(),
         })
@@ -113,6 +116,7 @@ impl CutMachine {
         }
         self.follow_replica(context);
         let Lanes { lanes, cuts } = &mut self.committed;
+        self.duties.run_step(context, &self.replica, &cuts.log, lanes);
         let leads_lane = lanes.iter().any(FollowedLane::has_active_leader);
         self.node.roles.exchange_for_cuts(&mut self.replica, leads_lane);
         cuts.sign_batches(context, lanes);
@@ -130,10 +134,15 @@ impl CutMachine {
         let Lanes { lanes, cuts } = &self.committed;
         let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.can_append());
         let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
-        [self.replica.get_deadline(), cuts.get_deadline(), poll_deadline]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.replica.get_deadline(),
+            cuts.get_deadline(),
+            self.duties.get_deadline(),
+            poll_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 }
 
@@ -157,6 +166,12 @@ impl StorageJob for CutMachine {
             }
             Input::Cuts(node, packet) => {
                 cuts.handle_packet(context, &self.replica, lanes, node, packet)
+            }
+            Input::Validators(node, ValidatorPacket::Status(readiness)) => {
+                cuts.handle_validator_status(node, readiness)
+            }
+            Input::Validators(node, packet) => {
+                self.duties.handle_packet(context, lanes, node, packet)
             }
             Input::AcceptDataLoss => {
                 self.replica.accept_data_loss();
@@ -187,7 +202,16 @@ impl StorageJob for CutMachine {
                 cuts.block_server.finish_read(context, requester, answer)
             }
             Completion::BlocksMissed(request) => cuts.block_server.await_archive(context, *request),
-            Completion::ArchiveFetched(ticket) => cuts.block_server.repeat_reads(context, ticket),
+            Completion::ArchiveFetched(ticket) => {
+                cuts.block_server.repeat_reads(context, ticket);
+                self.duties.handle_archive_fetch(context);
+            }
+            Completion::SnapshotRead(lane, snapshot) => {
+                self.duties.finish_snapshot_read(context, &lanes[usize::from(lane.0)], snapshot)
+            }
+            Completion::LaneReplayed(lane, outcome) => {
+                self.duties.finish_replay_step(context, &mut lanes[usize::from(lane.0)], outcome)
+            }
             Completion::BlocksChecked(checked) => cuts.add_checked_blocks(context, lanes, checked),
             Completion::BlocksPushed(lane, blocks) => {
                 cuts.log.add_own_blocks(&mut lanes[usize::from(lane.0)], blocks)
@@ -243,8 +267,15 @@ impl StorageJob for CutMachine {
             (self.replica.get_status(), self.get_status().unready_reason);
         let build_status = |lane: &FollowedLane| {
             let unready_reason = unready_reason.clone();
-            let status =
+            let mut status =
                 MachineStatus { unready_reason, ..lane.build_status(common.clone()).into() };
+            let readiness = lane.get_readiness(self.replica_state.lock().is_far_behind);
+            status
+                .condition
+                .replica
+                .iter_mut()
+                .for_each(|replica| replica.readiness = Some(readiness));
+            status.gauges.push(("storage_validator_readiness", readiness as u64));
             (lane.id(), lane.shared.extend_status(status))
         };
         self.committed.lanes.iter().map(build_status).collect()

@@ -38,7 +38,7 @@ impl StorageMachine {
                 Box::new(ArchiveJob::new(node, archive, seed))
             }
             LaneId::NODE_REQUESTS | LaneId::CLIENT_REQUESTS => {
-                Box::new(RequestMachine::new(id, node))
+                Box::new(RequestMachine::new(id, node, seed))
             }
             _ if registry.parameters().get_committing_lane(id) == id => {
                 Box::new(RaftLaneMachine::open(node, registry, id, seed)?)

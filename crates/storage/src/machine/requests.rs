@@ -21,6 +21,7 @@ use crate::{
     lane_requests::LaneRequests,
     shared_lane::SharedNode,
     step::{Caller, Step},
+    validators::require_block,
 };
 
 /// A round starts no further request once it has visited this many items of the lanes' states.
@@ -44,10 +45,11 @@ pub struct RequestMachine {
     /// The lanes that have had an event in this round, or whose requests wait for a commit.
     active_lanes: BTreeSet<LaneId>,
     archive_reads: ArchiveReads,
+    seed: u64,
 }
 
 impl RequestMachine {
-    pub fn new(id: LaneId, node: Arc<SharedNode>) -> Self {
+    pub fn new(id: LaneId, node: Arc<SharedNode>, seed: u64) -> Self {
         let queue = FairQueue::new(MAX_QUEUED_BYTES_PER_PEER);
         Self {
             id,
@@ -56,6 +58,7 @@ impl RequestMachine {
             lanes: BTreeMap::new(),
             active_lanes: BTreeSet::new(),
             archive_reads: ArchiveReads::default(),
+            seed,
         }
     }
 
@@ -64,9 +67,12 @@ impl RequestMachine {
         context.select_lane(id);
         let lane = match self.lanes.entry(id) {
             Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
-                entry.insert(LaneRequests::new(self.id, self.node.clone(), self.node.get_lane(id)?))
-            }
+            Entry::Vacant(entry) => entry.insert(LaneRequests::new(
+                self.id,
+                self.node.clone(),
+                self.node.get_lane(id)?,
+                self.seed,
+            )),
         };
         self.active_lanes.insert(id);
         Ok(lane)
@@ -118,13 +124,22 @@ impl RequestMachine {
 
 impl StorageJob for RequestMachine {
     fn handle_input(&mut self, context: &mut Context, from: Address, input: Input) {
-        if let Input::Request { lane, id, request } = input {
-            self.queue_request(
-                context,
-                lane,
-                Caller { address: from, request_id: id, retry_count: 0 },
-                request,
-            );
+        match input {
+            Input::Request { lane, id, request } => {
+                self.queue_request(context, lane, Caller::new(from, id), request)
+            }
+            Input::ValidatorRequest { lane, id, request, block } => {
+                let check_block = |block| require_block(&*self.node.get_lane(lane)?, block);
+                let request = block.map_or(Ok(()), check_block).and(request);
+                let caller = Caller { is_forwarded: true, ..Caller::new(from, id) };
+                self.queue_request(context, lane, caller, request);
+            }
+            Input::ValidatorAnswer { lane, id, validator, answer } => {
+                if let Ok(lane) = self.select_lane(context, lane) {
+                    lane.validator_queries.handle_answer(context, validator, id, *answer);
+                }
+            }
+            _ => {}
         }
     }
 

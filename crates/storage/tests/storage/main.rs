@@ -14,5 +14,6 @@ mod limits;
 mod lying_replica;
 mod machines;
 mod node;
+mod non_validators;
 mod premises;
 mod replicas;

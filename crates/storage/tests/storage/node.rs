@@ -137,7 +137,7 @@ impl Node {
     fn send_packet(&mut self, from: Address, to: Address, is_broadcast: bool, packet: Rc<Packet>) {
         if to.peer != Peer::Node(self.id) {
             self.outbox.push(SentPacket { from, to, is_broadcast, packet });
-        } else if let Packet::Cuts(_) = *packet {
+        } else if let Packet::Cuts(_) | Packet::Validators(_) = *packet {
             self.receive_packet(from, to.lane, Rc::unwrap_or_clone(packet)).unwrap();
         }
     }

@@ -83,19 +83,32 @@ fn check_peers_ready(registry: &Registry, node: &Node) -> Result<RegistryVersion
     let mut version = 0;
     for (peer, report) in peers.iter().zip(fetch_reports(&urls, registry.network_id())) {
         version = version.max(report.as_ref().map_or(0, |report| report.registry_version));
-        if let Some(reason) = find_unready_reason(peer, report).filter(|_| peer.id != node.id) {
+        if let Some(reason) =
+            find_unready_reason(registry, peer, report).filter(|_| peer.id != node.id)
+        {
             return Err(format!("{} is not ready: {reason}", peer.name));
         }
     }
     Ok(version)
 }
 
-fn find_unready_reason(node: &Node, report: Result<NodeReport, String>) -> Option<String> {
+fn find_unready_reason(
+    registry: &Registry,
+    node: &Node,
+    report: Result<NodeReport, String>,
+) -> Option<String> {
     report.map_or_else(Some, |report| match report.node_id == node.id {
-        true => report.get_unready_reason().or_else(|| {
-            let count = report.archive.filter(|archive| !archive.is_ready)?.missing_fragment_count;
-            Some(format!("it checks its fragments of the archive, and lacks {count} so far"))
-        }),
+        true => report
+            .get_unready_reason()
+            .or_else(|| {
+                let lane = veract_health::list_unready_lanes(registry, &report).pop()?;
+                Some(format!("it is becoming a validator of lane {lane}"))
+            })
+            .or_else(|| {
+                let count =
+                    report.archive.filter(|archive| !archive.is_ready)?.missing_fragment_count;
+                Some(format!("it checks its fragments of the archive, and lacks {count} so far"))
+            }),
         false => Some(format!("{} answers at its address", report.name)),
     })
 }
@@ -122,7 +135,7 @@ fn check_restarted(registry: &Registry, node: &Node, restart_time: Instant) -> R
         Ok(report) if Duration::from_millis(report.uptime_ms) > restart_time.elapsed() => {
             Some("the old process still runs".to_owned())
         }
-        report => find_unready_reason(node, report),
+        report => find_unready_reason(registry, node, report),
     };
     reason.map_or(Ok(()), |reason| Err(format!("{} is not ready: {reason}", node.name)))
 }

@@ -8,8 +8,8 @@ use serde::Serialize;
 use veract_client::Client;
 use veract_config::{ArchiveReport, LaneReport, NodeReport, format_lane, read_registry};
 use veract_health::{
-    Assessment, AuditSummary, DISTURBANCE_COUNTERS, ProblemKind, Severity, StatusScan,
-    is_version_mismatch,
+    Assessment, AuditSummary, DISTURBANCE_COUNTERS, LaneReadiness, ProblemKind, Severity,
+    StatusScan, is_version_mismatch,
 };
 use veract_protocol::{
     Height, LaneId, NetworkId, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryVersion, Term,
@@ -37,6 +37,8 @@ struct NetworkSummary {
     is_registry_current: bool,
     #[serde(flatten)]
     assessment: Assessment,
+    /// The validators that each data lane should have.
+    validator_count: usize,
     lanes: Vec<LaneSummary>,
     nodes: Vec<NodeSummary>,
     /// Of all storage nodes that answered; `None` if the tier has no archive.
@@ -60,6 +62,15 @@ struct LaneSummary {
     backlog_bytes: u64,
     /// Replicas that run and do not vote yet.
     gated_members: Vec<String>,
+    /// Empty if every replica validates the lane.
+    validators: Vec<ValidatorSummary>,
+}
+
+#[derive(Serialize)]
+struct ValidatorSummary {
+    name: String,
+    /// `None` if the node is down or gated.
+    readiness: Option<LaneReadiness>,
 }
 
 #[derive(Serialize)]
@@ -91,6 +102,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
         registry_version: registry.version(),
         is_registry_current: !answers.is_empty()
             && status_scan.get_reported_version() <= registry.version(),
+        validator_count: registry.get_validators(LaneId(0)).len(),
         lanes: lanes.map(|lane| summarize_lane(&status_scan, lane, &answers)).collect(),
         nodes: nodes.map(|node| summarize_node(node, &status_scan, &assessment)).collect(),
         assessment,
@@ -102,6 +114,7 @@ pub fn run(options: &GlobalOptions) -> CommandResult {
     };
     options.output.print_result(&summary, || {
         let mut parts = vec![format_nodes(&summary.nodes), format_lanes(&summary.lanes)];
+        parts.extend(format_validators(&summary.lanes));
         parts.extend(summary.archive.map(format_archive));
         parts.push(format_audit(summary.assessment.audit));
         parts.extend(format_disturbances(&summary.disturbances));
@@ -285,7 +298,37 @@ fn summarize_lane(
         max_lag_blocks: get_maximum(|replica| replica.max_peer_lag_blocks),
         backlog_bytes: get_maximum(|replica| replica.backlog_bytes),
         gated_members: gated.iter().map(|(node, _)| node.name.clone()).collect(),
+        validators: summarize_validators(status_scan, lane),
     }
+}
+
+/// Lists the registry's validators, and the former ones that still hold the lane's state.
+fn summarize_validators(status_scan: &StatusScan, lane: LaneId) -> Vec<ValidatorSummary> {
+    let registry = &status_scan.registry;
+    let summarize = |node: &Node| {
+        let readiness = status_scan.find_readiness(node.id, lane);
+        (registry.get_validators(lane).contains(&node.id)
+            || readiness > Some(LaneReadiness::Opaque))
+        .then(|| ValidatorSummary { name: node.name.clone(), readiness })
+    };
+    let has_subsets = lane != LaneId::CONTROL && registry.has_validator_subsets();
+    registry.nodes().iter().filter(|_| has_subsets).filter_map(summarize).collect()
+}
+
+fn format_validators(lanes: &[LaneSummary]) -> Option<String> {
+    let format_validator = |ValidatorSummary { name, readiness }: &ValidatorSummary| match readiness
+    {
+        Some(LaneReadiness::Ready) => name.clone(),
+        Some(LaneReadiness::Indexing) => format!("{name} (indexing)"),
+        Some(LaneReadiness::Lagging) => format!("{name} (lagging)"),
+        Some(LaneReadiness::Opaque) => format!("{name} (loading)"),
+        None => format!("{name} (down)"),
+    };
+    let rows = lanes.iter().filter(|lane| !lane.validators.is_empty()).map(|lane| {
+        [lane.lane.clone(), Vec::from_iter(lane.validators.iter().map(format_validator)).join(", ")]
+    });
+    let rows = Vec::from_iter(rows);
+    (!rows.is_empty()).then(|| format_table(["LANE", "VALIDATORS"], &rows))
 }
 
 fn summarize_node(node: &Node, status_scan: &StatusScan, assessment: &Assessment) -> NodeSummary {

@@ -151,6 +151,9 @@ impl LeaderMonitor {
         own_delay: u64,
         node_silence: u64,
     ) -> Option<&'static str> {
+        if self.leader.is_vacant() {
+            return None;
+        }
         let is_past = |deadline: Uptime| uptime >= deadline.saturating_add(round_trip);
         let (timeout, stall) = match self.reported_head {
             Some(_) => (self.timeout, "the blocks that it has reported do not arrive"),
@@ -171,7 +174,7 @@ impl LeaderMonitor {
 
     /// Adds the age of the latest report to its average. Call it in every tick.
     pub fn sample_age(&mut self, now: Instant) {
-        if now >= self.extended_deadline {
+        if now >= self.extended_deadline && !self.leader.is_vacant() {
             self.average_age =
                 (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
         }
@@ -206,8 +209,8 @@ impl LeaderMonitor {
         self.stop_requested_at.is_some_and(|requested_at| self.has_reported_since(requested_at))
     }
 
-    /// Whether a report has arrived that the leader sent after `time`.
+    /// Whether a report has arrived that the leader sent after `time`. A lane without a leader builds nothing.
     pub fn has_reported_since(&self, time: Instant) -> bool {
-        self.obeyed_at >= time
+        self.obeyed_at >= time || self.leader.is_vacant()
     }
 }

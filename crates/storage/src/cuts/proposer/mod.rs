@@ -6,13 +6,14 @@ mod leader_instances;
 mod leader_monitor;
 mod placement;
 mod supervisor;
+mod validator_selection;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use veract_packets::CutPacket;
+use veract_packets::{CutPacket, LaneReadiness};
 use veract_protocol::{
     Block, Bytes, Cut, Generation, HashedBlock, Height, LaneHead, LaneValidators, NodeId, Record,
     Result, SECOND, Term, extend_closed_heights,
@@ -120,6 +121,10 @@ impl Proposer {
             }
             _ => {}
         }
+    }
+
+    pub fn handle_validator_status(&mut self, node: NodeId, lanes: Vec<LaneReadiness>) {
+        self.supervisor.handle_validator_status(node, lanes);
     }
 
     pub fn queue_archive_records(&mut self, records: Vec<Bytes>) {

@@ -5,7 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{LaneId, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId};
+use veract_protocol::{
+    LaneId, LaneValidators, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId,
+};
 use veract_replication::{
     Replica,
     timing::{HEARTBEAT_INTERVAL, RETRY_INTERVAL, STABILITY_PERIOD},
@@ -14,6 +16,7 @@ use veract_replication::{
 use super::{
     leader_instances::select_leaders,
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
+    validator_selection::ValidatorSelector,
 };
 use crate::{Context, backoff::Backoff, clock::Uptime, outage_timer::OutageTimer};
 
@@ -42,7 +45,7 @@ const MIN_POOR_SERVICE_EXCLUSION: u64 = 60 * SECOND;
 pub enum MoveReason {
     /// A leader serves its lane poorly, or is drained. The lane moves even if that voids blocks.
     Required,
-    /// A lane has a leader in its site, or one node has too many lanes.
+    /// A lane can have a leader again, or one in its site, or other validators, or one node has too many lanes.
     Optional,
 }
 
@@ -65,6 +68,7 @@ struct LaneHistory {
 
 #[derive(Default)]
 pub struct Placement {
+    pub validators: ValidatorSelector,
     /// Indexed by lane.
     histories: Vec<LaneHistory>,
     exclusions: BTreeMap<NodeId, Backoff>,
@@ -75,6 +79,8 @@ pub struct Placement {
     candidate_times: BTreeMap<NodeId, Uptime>,
     /// The lanes that have better leaders, and since when that list is unchanged.
     misplaced_lanes: (Vec<usize>, Uptime),
+    /// Since when a next generation would have other validators.
+    validators_outdated_since: Option<Uptime>,
     /// Active after an optional move that the leaders did not complete.
     abandoned_moves: Backoff,
     /// The moving average of the age of the oldest uncertified cut, and of the oldest unchecked push.
@@ -264,7 +270,9 @@ impl Placement {
             tracing::info!(lane = index, %leader, "a lane with unserved shards tries another leader");
             context.count("storage_unserved_lane_moves", 1);
             history.avoided_leaders.insert(leader, now);
+            let (named, lane) = (self.validators.named(), LaneId(index as u16));
             let nodes = self.candidates.iter().map(|candidate| candidate.node);
+            let nodes = nodes.filter(|node| self.validators.can_lead(now, named, lane, *node));
             let (excluded, others): (Vec<_>, Vec<_>) =
                 nodes.partition(|node| self.is_excluded(now, *node));
             // An excluded node may be the only one that the workers reach.
@@ -277,15 +285,27 @@ impl Placement {
         }
     }
 
-    /// Returns why the lanes should move from `current` to the proposed `leaders`, if they should.
+    /// Returns why the lanes should move from `current` to the proposed `leaders` and `validators`, if they should.
     pub fn find_move_reason(
         &mut self,
         now: Uptime,
         registry: &Registry,
-        current: &[NodeId],
-        leaders: &[LeaderInstance],
+        current: &[LeaderInstance],
+        (leaders, validators): (&[LeaderInstance], &LaneValidators),
     ) -> Option<MoveReason> {
-        let moved = (0..current.len()).filter(|index| current[*index] != leaders[*index].node);
+        let mut pairs = current.iter().zip(leaders);
+        let fills_vacancy = pairs.clone().any(|(old, new)| old.is_vacant() && !new.is_vacant());
+        let is_moved = |(old, new): (&LeaderInstance, &LeaderInstance)| {
+            old.node != new.node && !old.is_vacant() && !new.is_vacant()
+        };
+        let moved =
+            (0..current.len()).filter(|index| is_moved((&current[*index], &leaders[*index])));
+        // A working leader is better than none, whatever its validators are.
+        let is_outdated = validators != self.validators.named()
+            && pairs.all(|(old, new)| old.is_vacant() || !new.is_vacant());
+        let outdated_since = self.validators_outdated_since.unwrap_or(now);
+        self.validators_outdated_since = is_outdated.then_some(outdated_since);
+        let current = Vec::from_iter(current.iter().map(|leader| leader.node));
         let members = registry.get_replicas(LaneId::CUTS);
         let is_displaced = |node| self.is_excluded(now, node) || !members.contains(&node);
         let is_avoided =
@@ -305,18 +325,21 @@ impl Placement {
             self.misplaced_lanes = (misplaced, now);
         }
         let (lanes, since) = &self.misplaced_lanes;
-        let is_due = !lanes.is_empty() && now >= since + STABILITY_PERIOD;
+        let is_due = !lanes.is_empty() && now >= since + STABILITY_PERIOD
+            || is_outdated && now >= outdated_since + STABILITY_PERIOD
+            || fills_vacancy;
         (is_due && !self.abandoned_moves.is_active(now)).then_some(MoveReason::Optional)
     }
 
     /// Returns the leaders of a next generation, or `None` while too few nodes could lead. `current`
-    /// is empty before the first. Excluded nodes are chosen only if that generation `is_urgent`.
+    /// is empty before the first. Excluded nodes are chosen only if that generation `is_urgent`, or if
+    /// a lane has no other ready one among its `validators`. A lane without two of those gets no leader.
     pub fn choose_leaders(
         &self,
         now: Uptime,
         registry: &Registry,
         replica: &Replica,
-        current: &[NodeId],
+        (current, validators): (&[NodeId], &LaneValidators),
         is_urgent: bool,
     ) -> Option<Vec<LeaderInstance>> {
         let mut candidates = self.candidates.clone();
@@ -331,6 +354,9 @@ impl Placement {
         if candidates.is_empty() || now < RETRY_INTERVAL && candidates.len() < expected_count {
             return None;
         }
+        if self.validators.is_status_pending(now, &self.candidates) {
+            return None;
+        }
         // Nodes often fail together. One rollback then replaces all that have just fallen silent.
         retain_if_majority(&mut candidates, |item| replica.has_answered_recently(item.node));
         let is_stable = |candidate: &LeaderInstance| {
@@ -338,9 +364,17 @@ impl Placement {
                 || now >= self.candidate_times[&candidate.node] + STABILITY_PERIOD
         };
         retain_if_majority(&mut candidates, is_stable);
-        let is_available = |site: &SiteId| is_site_available(registry, &candidates, *site);
+        let can_lead = |lane, node| self.validators.can_lead(now, validators, lane, node);
+        let is_available = |lane, site| {
+            let mut nodes = candidates.iter().map(|candidate| candidate.node);
+            is_site_available(registry, &candidates, site)
+                && (!validators.is_named()
+                    || nodes
+                        .any(|node| registry.get_site(node) == Some(site) && can_lead(lane, node)))
+        };
         // Without its own site, a lane goes where its workers are about to go.
-        let select_site = |lane| registry.list_lane_sites(lane).find(is_available);
+        let select_site =
+            |lane| registry.list_lane_sites(lane).find(|site| is_available(lane, *site));
         let sites = Vec::from_iter(registry.parameters().lanes().map(select_site));
         let is_in_site = |lane: LaneId, node| {
             let (index, site) = (usize::from(lane.0), registry.get_site(node));
@@ -350,14 +384,26 @@ impl Placement {
         let avoided = BTreeSet::from_iter(
             self.histories.iter().flat_map(|history| history.avoided_leaders.keys()),
         );
+        let preferred = BTreeSet::from_iter(candidates.iter().map(|candidate| candidate.node));
         let rank_node = |lane: LaneId, node| {
             let index = usize::from(lane.0);
             let is_suspect = avoided.contains(&node) && current.get(index) != Some(&node);
-            (self.histories[index].avoided_leaders.get(&node), !is_in_site(lane, node), is_suspect)
+            // Among a few validators, one that would otherwise be passed over may be the only choice.
+            let drawbacks = (!preferred.contains(&node))
+                .then(|| (!replica.has_answered_recently(node), self.is_excluded(now, node)));
+            let avoided_at = self.histories[index].avoided_leaders.get(&node);
+            (!can_lead(lane, node), drawbacks, avoided_at, !is_in_site(lane, node), is_suspect)
         };
         let current =
             Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));
-        Some(select_leaders(&current, &candidates, replica.get_leader_instance().node, rank_node))
+        let pool = if validators.is_named() { &self.candidates } else { &candidates };
+        let leaders = select_leaders(&current, pool, replica.get_leader_instance().node, rank_node);
+        let confirm_leader =
+            |(lane, leader): (LaneId, LeaderInstance)| match validators.get_lane(lane) {
+                Some(nodes) if !can_lead(lane, leader.node) => LeaderInstance::new_vacant(nodes[0]),
+                _ => leader,
+            };
+        Some(registry.parameters().lanes().zip(leaders).map(confirm_leader).collect())
     }
 
     fn is_excluded(&self, now: Uptime, node: NodeId) -> bool {

@@ -5,7 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, Packet};
+use veract_packets::{
+    CutPacket, InstructionId, LaneReadiness, LeaderInstruction, LeaderReport, Packet,
+};
 use veract_protocol::{
     Cut, GenerationNumber, Height, LaneHead, LaneId, LaneValidators, LeaderInstance, NodeId, Term,
 };
@@ -89,6 +91,7 @@ impl Supervisor {
     pub fn begin_generation(&mut self, now: Instant, cut: &Cut, start_height: Height) {
         let previous_leaders = self.list_leaders();
         self.monitors.clear();
+        self.placement.validators.begin_generation(self.uptime, &cut.validators);
         for (index, leader) in cut.generation.leaders.iter().enumerate() {
             if previous_leaders.get(index) != Some(&leader.node) {
                 self.placement.record_leader_instance(self.uptime, index);
@@ -104,6 +107,11 @@ impl Supervisor {
     pub fn handle_disconnect(&mut self, node: NodeId) {
         let monitors = self.monitors.iter_mut().filter(|monitor| monitor.leader.node == node);
         monitors.for_each(|monitor| monitor.handle_disconnect(self.uptime));
+        self.placement.validators.handle_disconnect(node);
+    }
+
+    pub fn handle_validator_status(&mut self, node: NodeId, lanes: Vec<LaneReadiness>) {
+        self.placement.validators.handle_status(self.uptime, node, lanes);
     }
 
     pub fn handle_report(
@@ -201,26 +209,30 @@ impl Supervisor {
                 return None;
             }
         }
-        let leaders = self.choose_leaders(context, replica, true)?;
-        Some(NextGeneration {
-            leaders,
-            validators: LaneValidators::default(),
-            is_rollback: self.is_rollback_due,
-        })
+        let (leaders, validators) = self.choose_roles(context, replica, true)?;
+        Some(NextGeneration { leaders, validators, is_rollback: self.is_rollback_due })
     }
 
     fn list_leaders(&self) -> Vec<NodeId> {
         self.monitors.iter().map(|monitor| monitor.leader.node).collect()
     }
 
-    fn choose_leaders(
+    fn choose_roles(
         &self,
         context: &Context,
         replica: &Replica,
         is_urgent: bool,
-    ) -> Option<Vec<LeaderInstance>> {
-        let current = self.list_leaders();
-        self.placement.choose_leaders(self.uptime, &context.registry, replica, &current, is_urgent)
+    ) -> Option<(Vec<LeaderInstance>, LaneValidators)> {
+        let (now, registry, current) = (self.uptime, &context.registry, self.list_leaders());
+        let validators = self.placement.validators.choose_validators(now, registry);
+        let leaders = self.placement.choose_leaders(
+            now,
+            registry,
+            replica,
+            (&current, &validators),
+            is_urgent,
+        )?;
+        Some((leaders, validators))
     }
 
     fn await_first_reports(&mut self, now: Instant, timeout: u64) {
@@ -238,6 +250,14 @@ impl Supervisor {
             let height = if self.uptime < TERM_TIMEOUT { Height::MAX } else { self.start_height };
             if replica.is_catching_up(monitor.leader, height) {
                 monitor.record_answer(self.uptime);
+            }
+            // Its blocks can never be cut, and those of other lanes may depend on them.
+            let (lane, leader) = (LaneId(index as u16), monitor.leader);
+            if !leader.is_vacant()
+                && self.placement.validators.lacks_second_signer(self.uptime, lane, leader.node)
+                && !std::mem::replace(&mut self.is_rollback_due, true)
+            {
+                tracing::info!(%lane, leader = %leader.node, "a lane has lost its other validators");
             }
             let node_silence = replica.get_candidate_silence(monitor.leader);
             if let Some(reason) =
@@ -259,10 +279,14 @@ impl Supervisor {
     }
 
     fn begin_move(&mut self, context: &mut Context, replica: &Replica) {
-        let current = self.list_leaders();
-        if let Some(leaders) = self.choose_leaders(context, replica, false)
-            && let Some(reason) =
-                self.placement.find_move_reason(self.uptime, &context.registry, &current, &leaders)
+        let current = Vec::from_iter(self.monitors.iter().map(|monitor| monitor.leader));
+        if let Some((leaders, validators)) = self.choose_roles(context, replica, false)
+            && let Some(reason) = self.placement.find_move_reason(
+                self.uptime,
+                &context.registry,
+                &current,
+                (&leaders, &validators),
+            )
         {
             tracing::info!(?reason, "stopping the lane leaders for a planned move");
             let timeout = STOP_TIMEOUT + 2 * replica.get_commit_latency();
@@ -272,7 +296,7 @@ impl Supervisor {
             let deadline = self.uptime + if delay < timeout { timeout } else { 0 };
             self.planned_move = Some(PlannedMove { reason, deadline });
             let is_stopping = |index: usize| {
-                reason == MoveReason::Optional || current[index] != leaders[index].node
+                reason == MoveReason::Optional || current[index].node != leaders[index].node
             };
             self.request_stops(context, replica, is_stopping);
         }

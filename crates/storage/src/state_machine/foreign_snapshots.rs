@@ -1,0 +1,69 @@
+//! Snapshots of other validators. No certificate covers one, so a new validator stores it only if it
+//! equals what follows from the snapshot of a second validator (journal/new-validators.md).
+
+use veract_log_store::LaneLog;
+use veract_protocol::{
+    Error, Height, LaneId, NodeId, Registry, Result,
+    admission::{LaneSnapshot, LaneState},
+    decode, ensure,
+};
+
+use super::{LaneStateMachine, READABLE_SNAPSHOT_VERSIONS, SNAPSHOT_VERSION, Snapshot};
+use crate::reader::convert_store_error;
+
+/// Decodes a snapshot of `lane`, whose last block must be committed in `log`.
+pub(crate) fn decode_foreign_snapshot(
+    log: &LaneLog,
+    lane: LaneId,
+    bytes: &[u8],
+) -> Result<LaneSnapshot> {
+    let Snapshot { version, root, state, .. } = decode(bytes)?;
+    let height = state.metadata().height;
+    ensure!(
+        READABLE_SNAPSHOT_VERSIONS.contains(&version)
+            && state.metadata().lane == lane
+            && height <= log.get_committed_height()
+            && log.get_root(height).map_err(convert_store_error)? == root,
+        Inadmissible,
+        "the snapshot at height {height} is not of a committed block of lane {lane}"
+    );
+    Ok(state)
+}
+
+impl LaneStateMachine {
+    /// Starts from `snapshot`, which may be false. The result only serves to check another snapshot.
+    pub(crate) fn from_foreign_snapshot(
+        log: LaneLog,
+        registry: &Registry,
+        node: NodeId,
+        snapshot: LaneSnapshot,
+    ) -> Result<Self> {
+        let (lane, height) = (snapshot.metadata().lane, snapshot.metadata().height);
+        let previous_term = log.get_term(height.saturating_sub(1)).unwrap_or_default();
+        let state = LaneState::from_snapshot(registry, snapshot).with_previous_term(previous_term);
+        Self::from_snapshot(log, registry, lane, node, Some((state, Vec::new())))
+    }
+
+    /// Applies the committed blocks up to `height`, which no other thread removes. So it prepares a
+    /// second state machine for a lane that is in use. Blocking, and repeatable after an error.
+    pub(crate) fn replay_to_height(&mut self, height: Height) -> Result<()> {
+        self.replay_blocks(height.min(self.log.get_committed_height()))
+    }
+
+    /// Makes `other` the stored snapshot of the lane if it equals this state, unless that one is later.
+    pub(crate) fn store_matching_snapshot(self, other: LaneSnapshot) -> Result<()> {
+        let (lane, height, log) = (self.lane(), self.last_height(), self.log.clone());
+        let state = self.state.export_snapshot().find_common(other).ok_or_else(|| {
+            Error::Inadmissible(format!(
+                "two validators of lane {lane} differ in its state at height {height}"
+            ))
+        })?;
+        if log.read_snapshot().ok().flatten().is_some_and(|(own_height, _)| own_height >= height) {
+            return Ok(());
+        }
+        let root = log.get_root(height).map_err(convert_store_error)?;
+        let snapshot =
+            Snapshot { version: SNAPSHOT_VERSION, root, state, registry_records: Vec::new() };
+        log.write_snapshot_value(height, &snapshot).map_err(convert_store_error)
+    }
+}

@@ -1,0 +1,174 @@
+//! Gives a node that becomes a validator the admission state of its lane.
+//!
+//! It downloads the snapshots of the other validators until two agree, and replays from there. If no
+//! two do, as after the loss of them all, it replays from its own last snapshot or from height 1.
+
+use std::sync::Arc;
+
+use veract_packets::ValidatorPacket;
+use veract_protocol::{Bytes, Height, LaneId, NodeId, SECOND};
+use veract_state_machine::{Instant, TaskKind};
+
+use super::snapshot_transfer::{DownloadState, SnapshotDownload};
+use crate::{
+    Completion, Context,
+    lane_replay::{Replay, ReplayOutcome},
+    shared_lane::SharedNode,
+    state_machine::LaneStateMachine,
+};
+
+/// Time after a failed replay, as across damaged blocks, until everything starts again.
+const RETRY_DELAY: u64 = 5 * SECOND;
+
+pub struct LaneLoader {
+    lane: LaneId,
+    /// The validators that have not been asked.
+    sources: Vec<NodeId>,
+    downloads: Vec<SnapshotDownload>,
+    /// At most one from each validator.
+    snapshots: Vec<(NodeId, Height, Bytes)>,
+    /// The pairs of `snapshots` that have not been compared, each with the earlier one first.
+    pairs: Vec<([NodeId; 2], [Bytes; 2])>,
+    /// The sources of the last pair that was taken.
+    compared_nodes: Option<[NodeId; 2]>,
+    /// Present between two steps, with the time of the next.
+    replay: Option<(Replay, Instant)>,
+    is_running: bool,
+    /// Whether the replay no longer depends on other nodes.
+    has_opened: bool,
+    /// Set by a failure of that replay.
+    pub restart_at: Option<Instant>,
+}
+
+impl LaneLoader {
+    pub fn new(lane: LaneId, sources: Vec<NodeId>) -> Self {
+        let (downloads, snapshots, pairs, replay, restart_at) = Default::default();
+        Self {
+            lane,
+            sources,
+            downloads,
+            snapshots,
+            pairs,
+            compared_nodes: None,
+            replay,
+            is_running: false,
+            has_opened: false,
+            restart_at,
+        }
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.is_running
+    }
+
+    pub fn advance(&mut self, context: &mut Context, node: &Arc<SharedNode>) {
+        if self.is_running || self.restart_at.is_some() {
+            return;
+        }
+        if self.replay.is_none() {
+            let pair;
+            (self.compared_nodes, pair) = self.pairs.pop().unzip();
+            let replay = pair.map(Replay::Decode).or_else(|| self.download_snapshots(context));
+            self.replay = replay.map(|replay| (replay, 0));
+        }
+        if let Some((replay, _)) = self.replay.take_if(|(_, due_at)| *due_at <= context.now) {
+            if matches!(replay, Replay::Open) {
+                *self = Self { has_opened: true, ..Self::new(self.lane, Vec::new()) };
+            }
+            self.is_running = true;
+            let (node, registry, lane) = (node.clone(), context.registry.clone(), self.lane);
+            context.spawn(TaskKind::Background, move || {
+                Completion::LaneReplayed(lane, replay.run_step(&node, &registry, lane))
+            });
+        }
+    }
+
+    pub fn handle_part(&mut self, context: &mut Context, source: NodeId, packet: ValidatorPacket) {
+        if let ValidatorPacket::SnapshotPart { height, size, offset, bytes, .. } = packet
+            && let Some(index) =
+                self.downloads.iter().position(|download| download.source == source)
+        {
+            let state = self.downloads[index].add_part(context, (height, size), offset, &bytes);
+            self.update_download(index, state);
+        }
+    }
+
+    pub fn handle_archive_fetch(&mut self) {
+        self.replay.iter_mut().for_each(|(_, due_at)| *due_at = 0);
+    }
+
+    /// Returns the state machine once it is close to the end of the lane.
+    pub fn finish_step(
+        &mut self,
+        context: &mut Context,
+        outcome: ReplayOutcome,
+    ) -> Option<Box<LaneStateMachine>> {
+        self.is_running = false;
+        match outcome {
+            ReplayOutcome::Continue(replay) => {
+                let has_agreement = !self.has_opened && matches!(replay, Replay::Open);
+                context.count("storage_snapshots_loaded", has_agreement.into());
+                self.replay = Some((replay, 0));
+            }
+            ReplayOutcome::AwaitArchive(replay) => {
+                // Ticket 0 precedes those of this machine's other waiters.
+                context.send_local(LaneId::ARCHIVE, Completion::AwaitArchive(LaneId::CUTS, 0));
+                self.replay = Some((replay, context.now + SECOND));
+            }
+            ReplayOutcome::Complete(state_machine) => return Some(state_machine),
+            ReplayOutcome::Failed(error) => self.record_failure(context, &error),
+        }
+        None
+    }
+
+    pub fn record_failure(&mut self, context: &mut Context, error: &veract_protocol::Error) {
+        if self.has_opened {
+            tracing::warn!(lane = %self.lane, %error, "this new validator cannot replay its lane yet");
+            self.restart_at = Some(context.now + RETRY_DELAY);
+        } else {
+            tracing::warn!(lane = %self.lane, nodes = ?self.compared_nodes, %error, "the snapshots of two validators are not used");
+            context.count("storage_snapshots_refused", 1);
+        }
+    }
+
+    /// Returns the replay without a snapshot once no further pair can come.
+    fn download_snapshots(&mut self, context: &mut Context) -> Option<Replay> {
+        for index in (0..self.downloads.len()).rev() {
+            let state = self.downloads[index].request_part(context);
+            self.update_download(index, state);
+        }
+        // Silent sources fail together, which matters when all are lost.
+        let is_stalled =
+            self.downloads.iter().all(SnapshotDownload::is_late) && !self.downloads.is_empty();
+        let target_count = if is_stalled {
+            usize::MAX
+        } else {
+            2_usize.saturating_sub(self.snapshots.len()).max(1)
+        };
+        while self.downloads.len() < target_count
+            && let Some(source) = self.sources.pop()
+        {
+            self.downloads.push_mut(SnapshotDownload::new(self.lane, source)).request_part(context);
+        }
+        (self.downloads.is_empty()
+            || self.downloads.len() + self.snapshots.len() + self.sources.len() < 2)
+            .then_some(Replay::Open)
+    }
+
+    fn update_download(&mut self, index: usize, state: DownloadState) {
+        match state {
+            DownloadState::Running => return,
+            DownloadState::Failed => {}
+            DownloadState::Complete(height, bytes) => {
+                let source = self.downloads[index].source;
+                for (other_source, other_height, other) in &self.snapshots {
+                    let mut pair = [other.clone(), bytes.clone()];
+                    pair.rotate_left((*other_height > height).into());
+                    self.pairs.push(([*other_source, source], pair));
+                }
+                self.snapshots.push((source, height, bytes));
+            }
+        }
+        self.downloads.remove(index);
+    }
+}
