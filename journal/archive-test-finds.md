@@ -47,6 +47,19 @@ ten small files was quick enough to keep them. A real archive's repair takes day
 `/ready` now waits, once per start, until the node has its fragment of each file with blocks that it has deleted. Waiting for all fragments was the first idea. It would
 also hold a node that has only missed some versions and still has their blocks, and one whose open version has lost its sealer.
 
+## What lost nothing
+
+Each ran on 11 storage nodes with a delay of 1 s, and ended with a comparison of every assignment with the logs, `audit` and `verify --level full`:
+
+- random partitions, pauses, rolled-back and erased disks, flipped bits and restarts of all nodes under load, and then five erased disks;
+- three full disks; the replacement of all 11 nodes; incremental backups under load, and restores of two nodes and of all; each followed by five erased disks;
+- every node without its snapshots, indexes, catalog or record of deleted segments;
+- seven disks rolled back at once, with `accept-data-loss`.
+
+Five erased disks beside a sixth whose repair had not ended did lose files, as they must: a tier of 11 has no fragment to spare beyond `f`.
+
+The simulator passed 150 seeds on 11 nodes. Of 300 seeds on smaller tiers, one stayed slow after its faults. No unit read an entry in a trace of 5 s of that, so the archive's reads are not the cause.
+
 ## Smaller finds
 
 | Find | Change |
