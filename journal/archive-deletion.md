@@ -84,10 +84,18 @@ With `--archive --archive-delay 2`, the simulator's seeds 300 to 399 pass. With 
 In seed 155 the p99 stays at seconds under load; it passes without
 deletion, and with delays of 3 and 10 s, which also change its faults. The likely cause is units that evict states and replay them from deleted blocks.
 
+## Long histories
+
+Each seal wrote the whole manifest twice. At 60,000 messages/s in 20 lanes of 8 MiB segments, that would exceed the segment itself after about ten days.
+A manifest now keeps each 256 earlier segments in a page that is written once, so a seal writes at most 10 kB of descriptors per copy. Backups and outlines stay whole.
+
+Five followers of a tier of 11 were restarted after 16 files and after 151, on a machine at a load average near 70. The medians were 0.80 and 0.94 s until ready (0.47 to 1.01, and
+0.87 to 1.53), 84 and 83 MiB of resident memory, and 56 and 61 open files. That history is too short to show the manifest's share.
+
 ## Not done
 
-- A manifest still lists deleted segments, at 40 bytes each in memory, and is rewritten whole. Their rows never change, and reads need only their
-  heights and roots, so they can move into the pages of `upper-nodes`, which a deletion already writes before its record. Outlines and backups then have to read those pages.
+- A start still reads the whole manifest, and memory holds 40 bytes per segment: an estimated 8 MB per day at 60,000 messages/s in 20 lanes. Finding a height's
+  segment does no I/O today, and many callers depend on that. Each segment also keeps its file of boundary nodes.
 - Every node keeps all indexes.
 - An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes.
 - No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.

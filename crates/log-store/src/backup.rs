@@ -176,7 +176,14 @@ impl<'a, 'b> Copier<'a, 'b> {
 
     fn copy_segments(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {
         for (&lane, manifest) in manifests {
-            let segment_count = manifest.get_segment_count();
+            let (segment_count, mut deleted_count) = (manifest.get_segment_count(), 0);
+            // The node may have deleted a segment since this copy began.
+            let mut is_deleted = |source: &Files, number| -> Result<bool> {
+                if number >= deleted_count {
+                    deleted_count = ArchivedPrefix::read_count(source, lane)?;
+                }
+                Ok(number < deleted_count)
+            };
             for number in
                 self.segment_counts.insert(lane, segment_count).unwrap_or(0)..segment_count
             {
@@ -190,8 +197,7 @@ impl<'a, 'b> Copier<'a, 'b> {
                     .copy_file(&file_name, Placement::AnyVolume)
                     .and_then(|()| verify(&self.destination))
                 {
-                    // The node may have deleted it since this copy began.
-                    Err(_) if number < ArchivedPrefix::read_count(&self.source, lane)? => {
+                    Err(_) if is_deleted(&self.source, number)? => {
                         self.written_bytes += write_fetched_segment(
                             &self.destination,
                             (lane, manifest),

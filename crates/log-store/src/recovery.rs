@@ -48,7 +48,7 @@ pub(crate) fn recover_lanes(files: &Files, options: &StoreOptions) -> Result<(La
     }
     // An interrupted seal leaves one older copy, which must not outlast the records of its blocks.
     for (lane, manifest) in &manifests {
-        match manifest.scrub(files, *lane) {
+        match manifest.scrub(files, *lane, 0) {
             // A node with a full disk still starts, to serve reads. The scrub retries.
             Err(StoreError::Full) => {}
             result => result?,

@@ -7,12 +7,15 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{Hash, Height, LaneId, Term};
 
+use super::manifest_pages::{DESCRIPTORS_PER_PAGE, read_pages, scrub_page, write_page};
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 use crate::index::SourceId;
 use crate::segment::Segment;
 
 const MANIFEST_FORMAT: Format = Format { magic: *b"VRCT-MAN", version: 1 };
+/// A number of pages, and a manifest without the descriptors that those hold.
+const PAGED_MANIFEST_FORMAT: Format = Format { version: 2, ..MANIFEST_FORMAT };
 
 /// Without a manifest the whole lane has to be fetched again, so it is stored twice.
 const COPY_SUFFIXES: [&str; 2] = [".manifest", ".manifest-copy"];
@@ -29,6 +32,9 @@ pub(crate) struct Manifest {
     /// The total length of the segment files when they were sealed.
     pub stored_bytes: u64,
     pub entry_count: u64,
+    /// The pages of `segments` that are durable on the disk from which it was read, or to which it is sealed.
+    #[borsh(skip)]
+    pub(super) page_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -80,23 +86,62 @@ impl Manifest {
     /// Returns the newest intact copy, or an empty manifest.
     pub fn read(files: &Files, lane: LaneId) -> Result<Self> {
         let copies = Self::read_copies(files, lane)?.into_iter().flatten();
-        Ok(copies.max_by_key(|copy| copy.segments.len()).unwrap_or_default())
+        let count_segments =
+            |copy: &Self| copy.page_count * DESCRIPTORS_PER_PAGE + copy.segments.len();
+        let mut manifest = copies.max_by_key(count_segments).unwrap_or_default();
+        let Some(paged) = read_pages(files, lane, manifest.page_count)? else {
+            return Ok(Self::default());
+        };
+        manifest.segments.splice(..0, paged);
+        Ok(manifest)
     }
 
+    /// Writes it without pages, so `files` may be of another disk. Every release reads that format.
     pub fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
         get_copy_names(lane)
             .iter()
             .try_for_each(|name| files.write_value(name, MANIFEST_FORMAT, self))
     }
 
-    /// Rewrites the copies if one is unreadable or differs from `self`.
-    pub fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
+    /// Durably writes the full pages that the lane's own disk lacks. All segments must be committed.
+    pub fn write_pages(&mut self, files: &Files, lane: LaneId) -> Result<()> {
+        for page in self.segments.chunks_exact(DESCRIPTORS_PER_PAGE).skip(self.page_count) {
+            write_page(files, lane, self.page_count, page)?;
+            self.page_count += 1;
+        }
+        Ok(())
+    }
+
+    /// Writes all that its pages lack to the lane's own disk.
+    pub fn write_tail(&self, files: &Files, lane: LaneId) -> Result<()> {
+        if self.page_count == 0 {
+            return self.write(files, lane);
+        }
+        let body = (self.page_count as u64, self.clone_tail());
+        get_copy_names(lane)
+            .iter()
+            .try_for_each(|name| files.write_value(name, PAGED_MANIFEST_FORMAT, &body))
+    }
+
+    /// Rewrites the copies if one is unreadable or differs from `self`. Does likewise for one page,
+    /// which `cycle` selects.
+    pub fn scrub(&self, files: &Files, lane: LaneId, cycle: usize) -> Result<()> {
+        let tail = self.clone_tail();
         let is_intact = self.segments.is_empty()
             || match Self::read_copies(&files.bypass_cache(), lane) {
                 Err(StoreError::Io { .. }) => false,
-                copies => copies?.iter().all(|copy| copy.as_ref() == Some(self)),
+                copies => copies?.iter().all(|copy| copy.as_ref() == Some(&tail)),
             };
-        if is_intact { Ok(()) } else { self.write(files, lane) }
+        if !is_intact {
+            self.write_tail(files, lane)?;
+        }
+        let Some(number) = cycle.checked_rem(self.page_count) else { return Ok(()) };
+        scrub_page(
+            files,
+            lane,
+            number,
+            &self.segments[number * DESCRIPTORS_PER_PAGE..][..DESCRIPTORS_PER_PAGE],
+        )
     }
 
     pub fn get_segment_count(&self) -> u32 {
@@ -129,9 +174,25 @@ impl Manifest {
         Segment::open(files, &name, *self.get_heights(number).start(), root)
     }
 
+    /// Returns it without the descriptors of its pages.
+    fn clone_tail(&self) -> Self {
+        Self {
+            segments: self.segments[self.page_count * DESCRIPTORS_PER_PAGE..].to_vec(),
+            peaks: self.peaks.clone(),
+            term_starts: self.term_starts.clone(),
+            ..*self
+        }
+    }
+
+    /// Each copy lacks the descriptors of its pages.
     fn read_copies(files: &Files, lane: LaneId) -> Result<Vec<Option<Self>>> {
         let read_copy = |name: &String| {
-            let copy = files.read_value(name, MANIFEST_FORMAT)?;
+            let copy = match files.read_value(name, MANIFEST_FORMAT) {
+                Err(StoreError::UnsupportedVersion { .. }) => files
+                    .read_value::<(u64, Self)>(name, PAGED_MANIFEST_FORMAT)?
+                    .map(|(page_count, tail)| Self { page_count: page_count as usize, ..tail }),
+                copy => copy?,
+            };
             // An interrupted first seal leaves a copy missing, but never partly written.
             if copy.is_none() && files.disk.open_file(name).is_ok() {
                 files.damage_counter.record_damage();

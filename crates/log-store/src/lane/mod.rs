@@ -9,6 +9,7 @@ mod entries;
 mod fingerprint_index;
 mod lookup;
 mod manifest;
+mod manifest_pages;
 mod opaque;
 mod operation;
 mod outline;

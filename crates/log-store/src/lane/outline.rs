@@ -114,6 +114,7 @@ impl LaneLog {
             added.filter(|(segment, _)| segment.last_height > shared_height).unzip();
         let own_manifest = self.get_manifest();
         manifest.segments = [own_manifest.segments.clone(), added].concat();
+        manifest.page_count = 0;
         let (mut damages, mut losses) = (BTreeMap::new(), self.build_loss_record());
         for (number, is_lost) in (own_manifest.get_segment_count()..).zip(are_lost) {
             damages.insert(

@@ -13,6 +13,8 @@ pub(super) struct ScrubCursor {
     frame_index: usize,
     /// Whether the segment was known to be damaged when its first frame was checked.
     was_damaged: bool,
+    /// The number of complete cycles.
+    cycle: usize,
 }
 
 impl LaneLog {
@@ -21,10 +23,12 @@ impl LaneLog {
     pub(crate) fn scrub(&self, max_bytes: usize) -> Result<()> {
         let Some(mut cursor) = self.0.maintenance.try_lock() else { return Ok(()) };
         let (manifest, mut remaining_bytes) = (self.get_manifest(), max_bytes);
+        let cycle = cursor.cycle;
         self.0.index.scrub(max_bytes / 8)?;
         if cursor.segment_number < self.count_deleted_segments() {
             *cursor = ScrubCursor {
                 segment_number: self.count_deleted_segments(),
+                cycle,
                 ..ScrubCursor::default()
             };
         }
@@ -46,12 +50,12 @@ impl LaneLog {
                         .is_some_and(|is_lost| is_lost || self.open_segment(number).is_ok()) => {}
                 Err(error) => drop(self.report_damage(number, &error)),
             }
-            *cursor = ScrubCursor { segment_number: number + 1, ..ScrubCursor::default() };
+            *cursor = ScrubCursor { segment_number: number + 1, cycle, ..ScrubCursor::default() };
         }
-        *cursor = ScrubCursor::default();
+        *cursor = ScrubCursor { cycle: cycle + 1, ..ScrubCursor::default() };
         self.scrub_archived_prefix()?;
         let pending_manifest = self.0.pending_manifest.lock().clone();
-        pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id)
+        pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id, cycle)
     }
 
     pub(super) fn open_uncached_segment(&self, segment_number: u32) -> io::Result<Segment> {

@@ -136,7 +136,7 @@ impl LaneLog {
         let pending_manifest = self.0.pending_manifest.lock().clone();
         let manifest = pending_manifest.map_or_else(|| self.write_next_segment(), Ok)?;
         *self.0.pending_manifest.lock() = Some(manifest.clone());
-        manifest.write(&shared.files, self.0.id)?;
+        manifest.write_tail(&shared.files, self.0.id)?;
         *self.0.pending_manifest.lock() = None;
 
         let (mut state, last_height) = (self.0.state.write(), manifest.get_last_height());
@@ -161,6 +161,7 @@ impl LaneLog {
         let wal_position = shared.wal.get_next_position();
 
         let mut manifest = Manifest::clone(&self.get_manifest());
+        manifest.write_pages(&shared.files, self.0.id)?;
         let segment_number = manifest.get_segment_count();
         if segment_number == 0 {
             // Frees the runs that an added volume holds from before the data directory was lost.

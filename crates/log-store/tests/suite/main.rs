@@ -14,6 +14,7 @@ mod imitation;
 mod io_errors;
 mod log_damage;
 mod log_headers;
+mod manifest_pages;
 mod model;
 mod released_segments;
 mod resources;

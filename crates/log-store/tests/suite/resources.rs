@@ -128,12 +128,12 @@ fn newer_format_version_is_refused() {
     extend_lane(&open_store(&disk), &mut LaneModel::new(LANE), 20);
     let file = disk.open_file("manifests/0.manifest").unwrap();
     let mut bytes = file.read_all().unwrap();
-    bytes[16] = 2;
+    bytes[16] = 3;
     let checksum = crc32fast::hash(&[&[0; 8], &bytes[8..]].concat());
     bytes[4..8].copy_from_slice(&checksum.to_le_bytes());
     file.write_at(0, &bytes).unwrap();
     let result = Store::open(Arc::new(disk), NETWORK_ID, StoreOptions::default());
-    assert!(matches!(result, Err(StoreError::UnsupportedVersion { found: 2, expected: 1, .. })));
+    assert!(matches!(result, Err(StoreError::UnsupportedVersion { found: 3, expected: 2, .. })));
 }
 
 #[test]
