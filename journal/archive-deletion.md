@@ -84,6 +84,9 @@ With `--archive --archive-delay 2`, the simulator's seeds 300 to 399 pass. With 
 In seed 155 the p99 stays at seconds under load; it passes without
 deletion, and with delays of 3 and 10 s, which also change its faults. The likely cause is units that evict states and replay them from deleted blocks.
 
+After 29 files of messages with 40 kB of random bytes, at least 928 MiB of blocks, one node of 11 had 162 MiB of fragments and 34 MiB in its lane's directory. For the tier that is 2.3 bytes per byte.
+Its write-ahead log had another 258 MiB, which does not grow with the history, and makes it 5.4.
+
 ## Long histories
 
 Each seal wrote the whole manifest twice. At 60,000 messages/s in 20 lanes of 8 MiB segments, that would exceed the segment itself after about ten days.

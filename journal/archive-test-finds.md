@@ -54,7 +54,8 @@ Each ran on 11 storage nodes with a delay of 1 s, and ended with a comparison of
 - random partitions, pauses, rolled-back and erased disks, flipped bits and restarts of all nodes under load, and then five erased disks;
 - three full disks; the replacement of all 11 nodes; incremental backups under load, and restores of two nodes and of all; each followed by five erased disks;
 - every node without its snapshots, indexes, catalog or record of deleted segments;
-- seven disks rolled back at once, with `accept-data-loss`.
+- seven disks rolled back at once, with `accept-data-loss`;
+- an upgrade from `aefc3b0d` under load, after which each node's added volume was emptied in turn, and five disks were erased.
 
 Five erased disks beside a sixth whose repair had not ended did lose files, as they must: a tier of 11 has no fragment to spare beyond `f`.
 
