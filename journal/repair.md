@@ -38,6 +38,9 @@ The price is that nothing is repaired unless somebody asks. `dispute submit` the
 
 The price is that replay, and a read of the evidence of each entry from an affected shard.
 
+A bundle carries the same evidence as one more object of its segment, so the file format is unchanged. It proves nothing about a slot that the source lacks: a storage majority's
+denial could be obtained before the source sends a predictable message, and would then frame it.
+
 ## Limits
 
 - Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too.

@@ -41,6 +41,7 @@ import { describeEffects } from "./effects.js";
 import { explainInvalidFile, HELD_CASCADE, renderDetails } from "./errors.js";
 import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
 import { getModuleName, isServedNetwork } from "./network.js";
+import { renderRefuted } from "./refutations.js";
 import { renderReportControls } from "./report.js";
 import type { Task, TaskResult } from "./worker.js";
 
@@ -333,9 +334,16 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
         `Verified at trust level: ${result.level}`,
         LEVEL_DESCRIPTIONS[result.level],
         input,
-        result.kind === "bundle"
-          ? renderBundle(result, task)
-          : renderCascade(result, task, standing),
+        [
+          ...renderRefuted(
+            task.kind === "file" ? result.evidence.entry.process : task.process,
+            result,
+            result.nodeNames,
+          ),
+          ...(result.kind === "bundle"
+            ? renderBundle(result, task)
+            : renderCascade(result, task, standing)),
+        ],
       );
     case "assignment": {
       const parts = result.entries.map((entry) =>

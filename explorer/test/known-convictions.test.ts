@@ -33,6 +33,12 @@ const storageKeys = new Map(
 const readVector = (name: string) =>
   decode(proofFileCodec, decodeHex(vectors.files.find((file) => file.name === name)?.file ?? ""));
 
+async function readExplorer(): Promise<string> {
+  const path = join(REPOSITORY_DIRECTORY, "crates/gateway/assets/explorer.html");
+  const html = await readFile(path, "utf8");
+  return html.replace("{{genesis}}", encodeBase64(encode(genesisCodec, genesis)));
+}
+
 test("a file that omits a revocation fails once the node supplies it", async (context) => {
   const revoked = readVector("refused: revoked checkpoint");
   assert(revoked.registryUpdate);
@@ -41,11 +47,7 @@ test("a file that omits a revocation fails once the node supplies it", async (co
   const records = revoked.registryUpdate.records.slice(0, -1);
   const earlierUpdate = await certifyRecords(networkId, records, 0, storageKeys);
   const file = encode(proofFileCodec, { ...revoked, registryUpdate: earlierUpdate });
-  const path = join(REPOSITORY_DIRECTORY, "crates/gateway/assets/explorer.html");
-  const html = (await readFile(path, "utf8")).replace(
-    "{{genesis}}",
-    encodeBase64(encode(genesisCodec, genesis)),
-  );
+  const html = await readExplorer();
   let hasRegistry = false;
   const url = await startServer(context, (request, response) => {
     if (request.url === "/") response.writeHead(200, { "content-type": "text/html" }).end(html);
@@ -66,4 +68,18 @@ test("a file that omits a revocation fails once the node supplies it", async (co
   hasRegistry = true;
   await page.getByText("The file relies on compute units that a fraud proof has refuted").waitFor();
   assert.equal(await page.getByText("Verified at trust level").count(), 0);
+});
+
+test("a report names the refuted messages of its file", async (context) => {
+  const { files } = readJson("docs/spec/vectors/proof-files-refutations.json") as typeof vectors;
+  const html = await readExplorer();
+  const url = await startServer(context, (request, response) => {
+    if (request.url === "/") response.writeHead(200, { "content-type": "text/html" }).end(html);
+    else response.writeHead(503).end(JSON.stringify({ kind: "unavailable", error: "mock" }));
+  });
+  const page = await openPage(context, browser, `${url}/#/file`);
+  await page.getByLabel("Network id").fill(networkId);
+  await dropFile(page, decodeHex(files[0]?.file ?? ""));
+  await page.getByText("Refuted messages: 2").waitFor();
+  await page.getByText("Disputed messages: 1").waitFor();
 });

@@ -12,6 +12,7 @@ use crate::evidence::{Account, WithEvidence, registry::check_registry};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
+use crate::refutations::{WithRefuted, find_or_warn, format_refuted};
 use crate::verification::{
     Printed, WithValidity, format_cascade, format_fraud, format_state, format_trust,
     read_proof_file,
@@ -50,7 +51,7 @@ pub async fn verify_file(
     let known = if latest.is_compatible_with(&local) { &*latest } else { &local };
     let vm = Vm::new(known.parameters()).map_err(Error::from)?.with_tiered_compilation();
     let verification = veract_verifier::verify_file_for_reader(known, &vm, &file, max_fuel);
-    let (verdict, registry, update) =
+    let (mut verdict, registry, update) =
         verification.map_err(|error| describe_failure(path, error))?;
     let administrator_trust =
         check_registry(&registry, update.as_ref(), &local, &latest, &genesis_file)?;
@@ -59,6 +60,13 @@ pub async fn verify_file(
         false => FileHistory::from_registries(&registry, &latest),
     };
 
+    let mut refuted = verdict.replace_refuted(None).unwrap_or_default();
+    // The file's writer may have omitted any, and later convictions add more.
+    if let (FileHistory::Current | FileHistory::Kept, Some((process, slot))) =
+        (history, verdict.get_subject())
+    {
+        refuted = find_or_warn(&client, options.output, process, 1..=slot).await.unwrap_or(refuted);
+    }
     let has_ended = !matches!(history, FileHistory::Current | FileHistory::Unchecked);
     let trusts =
         Vec::from_iter(administrator_trust.into_iter().chain(has_ended.then_some(ENDED_HISTORY)));
@@ -68,12 +76,13 @@ pub async fn verify_file(
     }
     let also_trusts = (!trusts.is_empty()).then(|| trusts.join("; "));
     let details = FileVerdict { verdict: &verdict, history, also_trusts };
+    let details = WithRefuted { details, refuted: &refuted };
     let details = WithEvidence { details: &details, evidence: account.as_ref() };
     let (valid, label, explanation) = describe_history(history);
     options.output.print_result(&WithValidity { valid, details }, || {
         let account = account.iter().map(|account| format!("\n\n{account}")).collect::<String>();
         let (path, network_id) = (escape_text(&path.display().to_string()), registry.network_id());
-        let verdict = format_verdict(&registry, &verdict, label);
+        let verdict = format_verdict(&registry, &verdict, label) + &format_refuted(&registry, &refuted);
         let trust = administrator_trust.map(|trust| format!("\nalso trusts {trust}")).unwrap_or_default();
         format!(
             "{verdict}\nfile        {path}, {} bytes\nnetwork     {network_id}\nhistory     {explanation}{trust}{account}",

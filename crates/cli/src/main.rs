@@ -17,6 +17,7 @@ mod options;
 mod output;
 mod output_file;
 mod path_arguments;
+mod refutations;
 mod retry;
 mod submission;
 mod trace_display;

@@ -46,4 +46,6 @@ pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;
 pub use veract_packets::{FeedRow, ProcessFilter, ResultFilter};
-pub use veract_verifier::{Cursor, FileHistory, HistoryChange, LogDivergence};
+pub use veract_verifier::{
+    Cursor, FileHistory, HistoryChange, LogDivergence, RefutedMessage, RefutedMessages,
+};

@@ -101,6 +101,9 @@ pub struct EntryView {
     /// The position from which a reader continues after this slot.
     #[schema(value_type = String)]
     cursor: Cursor,
+    /// Present if a false message had displaced this one, which may thus follow later ones of its sender.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_correction: bool,
     #[serde(flatten)]
     sender: SenderView,
     #[serde(flatten)]
@@ -120,7 +123,8 @@ impl From<&HashedEntry> for EntryView {
             }
         };
         let body = entry.message.body().unwrap_or(&Body::from_payload(Bytes::new())).into();
-        Self { assignment: entry.into(), cursor: entry.into(), sender, body }
+        let is_correction = entry.flags.is_correction();
+        Self { assignment: entry.into(), cursor: entry.into(), is_correction, sender, body }
     }
 }
 

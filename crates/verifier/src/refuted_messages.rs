@@ -15,7 +15,7 @@ use veract_protocol::{
 use veract_vm::Process;
 
 use crate::{
-    Error, Level, LogDetail, Result, Verifier,
+    Error, Level, LogDetail, Result, TrustedState, Verifier,
     parallel::{map_parallel, stream_pages},
 };
 
@@ -34,7 +34,7 @@ pub struct RefutedMessage {
 
 impl RefutedMessage {
     /// Describes `entry`, unless it is a client's message.
-    fn from_entry(entry: &HashedEntry, attesters: Vec<NodeId>) -> Option<Self> {
+    pub(crate) fn from_entry(entry: &HashedEntry, attesters: Vec<NodeId>) -> Option<Self> {
         let (source, source_slot) = match &entry.message {
             Message::Client(_) => return None,
             Message::Delivery(delivery) => (delivery.source, delivery.source_slot),
@@ -51,12 +51,26 @@ impl RefutedMessage {
 pub struct RefutedMessages {
     pub refuted_slots: Vec<Slot>,
     pub refuted_messages: Vec<RefutedMessage>,
+    /// The checkpoints from which the sources of those messages were replayed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_source_states: Vec<TrustedState>,
+    /// The disputed messages that a file lists without a replay of their source slots.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub disputed_slots: Vec<Slot>,
 }
 
-impl From<Vec<RefutedMessage>> for RefutedMessages {
-    fn from(refuted_messages: Vec<RefutedMessage>) -> Self {
+impl RefutedMessages {
+    pub(crate) fn new(
+        mut refuted_messages: Vec<RefutedMessage>,
+        trusted_source_states: Vec<TrustedState>,
+    ) -> Self {
+        refuted_messages.sort_unstable_by_key(|message| message.slot);
         let refuted_slots = refuted_messages.iter().map(|message| message.slot).collect();
-        Self { refuted_slots, refuted_messages }
+        Self { refuted_slots, refuted_messages, trusted_source_states, disputed_slots: Vec::new() }
+    }
+
+    pub fn is_refuted(&self, slot: Slot) -> bool {
+        self.refuted_slots.binary_search(&slot).is_ok()
     }
 }
 
@@ -84,16 +98,15 @@ impl Verifier<'_> {
             })
         })?;
         let judge_source = |(source, disputed)| {
-            let (refuted, is_trusting) = self.select_unsent(source, disputed, Level::Segment)?;
-            match level == Level::Full && is_trusting && !refuted.is_empty() {
-                true => Ok(self.select_unsent(source, refuted, Level::Full)?.0),
-                false => Ok(refuted),
+            let (refuted, trusted) = self.select_unsent(source, disputed, Level::Segment)?;
+            match level == Level::Full && !trusted.is_empty() {
+                true => self.select_unsent(source, refuted, Level::Full),
+                false => Ok((refuted, trusted)),
             }
         };
-        let refuted = map_parallel(self.thread_count, sources.into_iter(), judge_source);
-        let mut refuted = refuted.into_iter().collect::<Result<Vec<_>>>()?.concat();
-        refuted.sort_unstable_by_key(|message| message.slot);
-        Ok(refuted.into())
+        let verdicts = map_parallel(self.thread_count, sources.into_iter(), judge_source);
+        let (refuted, trusted): (Vec<_>, Vec<_>) = verdicts.into_iter().collect::<Result<_>>()?;
+        Ok(RefutedMessages::new(refuted.concat(), trusted.concat()))
     }
 
     /// Returns the disputed messages among the consecutive `entries` of `process`.
@@ -134,27 +147,19 @@ impl Verifier<'_> {
         })
     }
 
-    /// Returns those of `disputed` that the replay of `source` does not yield, and whether that replay
-    /// has started from a checkpoint.
+    /// Returns those of `disputed` that the replay of `source` does not yield, and the checkpoints that
+    /// their refutation trusts.
     fn select_unsent(
         &self,
         source: ProcessId,
         mut disputed: Vec<RefutedMessage>,
         level: Level,
-    ) -> Result<(Vec<RefutedMessage>, bool)> {
-        let mut slots = BTreeSet::from_iter(disputed.iter().map(|message| message.source_slot));
-        let last_slot = self.confirm_last_slot(source, slots.last().copied().unwrap_or(0))?;
-        slots.retain(|slot| (1..=last_slot).contains(slot));
+    ) -> Result<(Vec<RefutedMessage>, Vec<TrustedState>)> {
         let mut unsent_ids = BTreeSet::from_iter(disputed.iter().map(|message| message.message_id));
-        let mut is_trusting = false;
-        // A gap beyond this is cheaper to skip by a checkpoint than to replay.
-        let max_gap = match level {
-            Level::Segment => self.get_registry().parameters().checkpoint_slots,
-            Level::Full => Slot::MAX,
-        };
-        for run in Vec::from_iter(slots).chunk_by(|left, right| right - left <= max_gap) {
+        let mut trusted_states = Vec::new();
+        for run in self.group_source_slots(source, &disputed, level)? {
             let (mut state, trusted) = self.load_state(source, run[0] - 1, level)?;
-            is_trusting |= trusted.is_some();
+            trusted_states.extend(trusted);
             let replay_entry = |state: &mut Process, entry: &HashedEntry| {
                 let outbox = self.apply_entry(state, entry)?.result.outbox;
                 let timer = state.timer().map(|timer| Message::Timer(timer).compute_id());
@@ -174,7 +179,27 @@ impl Verifier<'_> {
             )?;
         }
         disputed.retain(|message| unsent_ids.contains(&message.message_id));
-        Ok((disputed, is_trusting))
+        trusted_states.retain(|_| !disputed.is_empty());
+        Ok((disputed, trusted_states))
+    }
+
+    /// Returns the source slots of `messages` that `source` has, in ascending runs of one replay each.
+    pub(crate) fn group_source_slots(
+        &self,
+        source: ProcessId,
+        messages: &[RefutedMessage],
+        level: Level,
+    ) -> Result<Vec<Vec<Slot>>> {
+        let mut slots = BTreeSet::from_iter(messages.iter().map(|message| message.source_slot));
+        let last_slot = self.confirm_last_slot(source, slots.last().copied().unwrap_or(0))?;
+        slots.retain(|slot| (1..=last_slot).contains(slot));
+        // A gap beyond this is cheaper to skip by a checkpoint than to replay.
+        let max_gap = match level {
+            Level::Segment => self.get_registry().parameters().checkpoint_slots,
+            Level::Full => Slot::MAX,
+        };
+        let slots = Vec::from_iter(slots);
+        Ok(slots.chunk_by(|left, right| right - left <= max_gap).map(<[_]>::to_vec).collect())
     }
 
     /// Returns the last slot of `process`. If it precedes `slot`, a storage majority has confirmed that.

@@ -28,6 +28,7 @@ import { HELD_CASCADE, ReadableError } from "../errors.js";
 import { formatCount, renderMessageLink, renderOutput } from "../format.js";
 import { LiveContent } from "../live.js";
 import { findFixedModule, findModule, getModuleCode } from "../network.js";
+import { createRefutedNotice } from "../refutations.js";
 import { VerifySection } from "../verification-panel.js";
 import { createAccount } from "./message-rivals.js";
 
@@ -212,6 +213,7 @@ export async function renderMessagePage(
     },
   );
   return [
+    createRefutedNotice(client, process, () => ({ from: slot, to: slot })).element,
     summary.element,
     origin.element,
     standing.element,

@@ -6,6 +6,7 @@ import {
   getModule,
   type HashedEntry,
   type Hex,
+  isCorrection,
   readEntries,
   UnavailableError,
 } from "@veract/sdk";
@@ -22,6 +23,7 @@ import {
 } from "../format.js";
 import { LiveContent } from "../live.js";
 import { findModule, getModuleCode } from "../network.js";
+import { createRefutedNotice } from "../refutations.js";
 
 const PAGE_SLOTS = 20n;
 /** Results that take longer follow their entries. */
@@ -33,9 +35,14 @@ export interface LogPosition {
   lastSlot: bigint;
 }
 
+function getFirstSlot(slot: bigint): bigint {
+  return slot > PAGE_SLOTS ? slot - PAGE_SLOTS + 1n : 1n;
+}
+
 /** Entries are shown at once, because their results need the compute units. */
 export class ProcessLog {
   readonly content: LiveContent;
+  readonly refutedNotice: LiveContent;
   /** Latest first. */
   #entries: HashedEntry[] = [];
   #results = new Map<bigint, ExecutionResult>();
@@ -53,6 +60,10 @@ export class ProcessLog {
         : undefined;
     };
     this.content = new LiveContent(() => this.#renderPage(), { getKey });
+    this.refutedNotice = createRefutedNotice(client, process, () => {
+      const to = getPosition().slot;
+      return { from: getFirstSlot(to), to };
+    });
   }
 
   async #fetchResults(entries: HashedEntry[]): Promise<void> {
@@ -85,7 +96,7 @@ export class ProcessLog {
   async #renderPage(): Promise<Content[]> {
     const { process } = this;
     const { slot, lastSlot } = this.getPosition();
-    const firstSlot = slot > PAGE_SLOTS ? slot - PAGE_SLOTS + 1n : 1n;
+    const firstSlot = getFirstSlot(slot);
     const entries =
       this.#entries[0]?.slot === slot
         ? this.#entries
@@ -110,7 +121,15 @@ export class ProcessLog {
         Result: result
           ? renderSlotResult(result, selectOutputCode(entry.message, code))
           : renderBadge("warning", "no result"),
-        From: renderSender(entry.message),
+        From: isCorrection(entry)
+          ? createElement(
+              "span",
+              {},
+              renderSender(entry.message),
+              " ",
+              renderBadge("neutral", "correction"),
+            )
+          : renderSender(entry.message),
         Time: formatTime(entry.timestamp),
         Payload: renderPayload(entry.message, code),
       };

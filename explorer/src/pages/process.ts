@@ -157,7 +157,7 @@ export class ProcessPage {
       code.element,
       this.#verification.element,
       renderSection("State", slotForm, state.element, query.element),
-      renderSection("Log", log.content.element),
+      renderSection("Log", log.refutedNotice.element, log.content.element),
     );
     return [this.#element];
   }

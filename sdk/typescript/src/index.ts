@@ -24,6 +24,7 @@ export {
 } from "./client/signing.js";
 export {
   type VerifiedCascade,
+  findRefutedMessages,
   verifyCascade,
   type VerifyOptions,
   verifyProcess,
@@ -90,6 +91,7 @@ export {
 } from "./verifier/evidence.js";
 export type { VerifiedFraud } from "./verifier/fraud.js";
 export { type FileHistory, type Verdict, verifyProofFile } from "./verifier/proof-file.js";
+export { hasDisputes, type RefutedMessage, type RefutedMessages } from "./verifier/refutations.js";
 export type { Progress, ReplayedSlot, ReplayOptions } from "./verifier/replay.js";
 export type { TrustedState } from "./verifier/start.js";
 export type { CodeHistory } from "./vm/process.js";

@@ -22,6 +22,7 @@ use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::{Output, format_table};
 use crate::output_file::write_file;
+use crate::refutations::{WithRefuted, format_refuted};
 use crate::verification::{
     ReplayLevel, build_progress_printer, format_fraud, format_nodes, format_receipt, format_trust,
     read_proof_file,
@@ -166,7 +167,7 @@ async fn export_bundle(
     output: Output,
 ) -> CommandResult {
     let export = client.run_verifier(move |verifier| {
-        let (proof, verdict) = match (message, process) {
+        let (mut proof, mut verdict) = match (message, process) {
             (Some(message_id), _) => export_cascade(verifier, message_id, level.into())?,
             (_, process) => {
                 let process = process.expect("clap requires a process or a message");
@@ -174,21 +175,30 @@ async fn export_bundle(
                 (Proof::Bundle(bundle.into()), Verdict::Bundle(verdict))
             }
         };
+        if let Err(error) =
+            verifier.add_refutations((&mut proof, &mut verdict), level.into(), u64::MAX)
+        {
+            output.print_progress(format_args!(
+                "warning: the file proves no refuted messages: {error}"
+            ));
+        }
         let mut account = Account::from_verdict(&verifier.get_registry(), &verdict);
         if let (Some(account), Verdict::Cascade(cascade)) = (&mut account, &verdict) {
             account.add_standing(verifier, &cascade.evidence);
         }
         Ok((verifier.encode_proof(proof)?, verdict, account))
     });
-    let (file, verdict, account) = export.await?;
+    let (file, mut verdict, account) = export.await?;
     write_file(&out, &file)?;
-    output.print_result(&WithEvidence { details: &verdict, evidence: account.as_ref() }, || {
+    let refuted = verdict.replace_refuted(None).unwrap_or_default();
+    let details = WithRefuted { details: &verdict, refuted: &refuted };
+    output.print_result(&WithEvidence { details: &details, evidence: account.as_ref() }, || {
         let summary = match &verdict {
             Verdict::Bundle(bundle) => {
                 format_export(&out, &file, bundle.slot, bundle.state_root, bundle.start_slot)
             }
             _ => format!("wrote       {}, {} bytes", out.display(), file.len()),
-        };
+        } + &format_refuted(&client.registry(), &refuted);
         account.iter().fold(summary, |text, account| format!("{text}\n\n{account}"))
     });
     Ok(())

@@ -13,6 +13,7 @@ use crate::failure::CommandResult;
 use crate::json_payload::LogDecoder;
 use crate::options::GlobalOptions;
 use crate::output::Output;
+use crate::refutations::PageMarks;
 
 const EXAMPLES: &str = "Examples:
   veract log $PROCESS --from 100 --to 200
@@ -77,7 +78,10 @@ pub fn run(
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => {
-                    print_page(options.output, &page, decoder.decode_payloads(&page.entries).await)
+                    let slots = page.entries.iter().map(|entry| entry.slot);
+                    let marks = PageMarks::find(client, options.output, process, slots).await;
+                    let values = decoder.decode_payloads(&page.entries).await;
+                    print_page(options.output, &page, values, &marks)
                 }
                 Ok(None) => return Ok(()),
                 Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
@@ -89,12 +93,17 @@ pub fn run(
     })
 }
 
-fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>) {
+fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>, marks: &PageMarks) {
     let last_slot = page.last_slot;
     output.print_lines(
         &Vec::from_iter(page.entries.iter().zip(values)),
-        |(entry, value)| Line { entry: (*entry).into(), last_slot, payload_json: value.clone() },
-        |(entry, value)| format_entry(entry, last_slot, value.as_ref()),
+        |(entry, value)| {
+            let line = Line { entry: (*entry).into(), last_slot, payload_json: value.clone() };
+            marks.mark_json(entry.slot, line)
+        },
+        |(entry, value)| {
+            marks.mark_text(entry.slot, format_entry(entry, last_slot, value.as_ref()))
+        },
     );
 }
 
@@ -103,6 +112,9 @@ fn format_entry(entry: &HashedEntry, last_slot: Slot, value: Option<&Value>) -> 
         Message::Client(message) => format!("key {:.8}", message.sender),
         Message::Delivery(delivery) => match delivery.body.deferral() {
             Some(deferral) => format!("{:.12}, deferred", deferral.sender),
+            None if entry.flags.is_correction() => {
+                format!("process {:.12}, as a correction", delivery.source)
+            }
             None => format!("process {:.12}", delivery.source),
         },
         Message::Timer(_) => "timer".to_owned(),

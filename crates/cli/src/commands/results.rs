@@ -15,6 +15,7 @@ use crate::failure::{Classify, CommandResult};
 use crate::json_payload::{DecodedEffects, FeedDecoder, LogDecoder};
 use crate::options::GlobalOptions;
 use crate::output::Output;
+use crate::refutations::PageMarks;
 
 const EXAMPLES: &str = "Examples:
   veract results $PROCESS --failed
@@ -85,12 +86,18 @@ pub fn run(
         let mut decoder = decode.then(|| LogDecoder::new(client, options.output));
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
-                Ok(Some(page)) => match &mut decoder {
-                    Some(decoder) => {
-                        print_decoded_page(options.output, &page, &filter, decoder, follow).await?
+                Ok(Some(page)) => {
+                    let (output, slots) =
+                        (options.output, page.results.iter().map(|result| result.slot));
+                    let marks = PageMarks::find(client, output, process, slots).await;
+                    match &mut decoder {
+                        Some(decoder) => {
+                            print_decoded_page(output, &page, &filter, &marks, decoder, follow)
+                                .await?
+                        }
+                        None => print_page(output, &page, &filter, &marks),
                     }
-                    None => print_page(options.output, &page, &filter),
-                },
+                }
                 Ok(None) => return Ok(()),
                 Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
                     options.output.print_progress(format_args!("retrying: {error}"));
@@ -149,7 +156,7 @@ async fn print_feed(
     }
 }
 
-fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
+fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter, marks: &PageMarks) {
     let results: Vec<&ExecutionResult> = page
         .results
         .iter()
@@ -159,8 +166,8 @@ fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
     if !results.is_empty() {
         output.print_lines(
             &results,
-            |result| SlotResultView::from(*result),
-            |result| format_result(result),
+            |result| marks.mark_json(result.slot, SlotResultView::from(*result)),
+            |result| marks.mark_text(result.slot, format_result(result)),
         );
     }
 }
@@ -169,6 +176,7 @@ async fn print_decoded_page(
     output: Output,
     page: &ResultPage,
     filter: &ResultFilter,
+    marks: &PageMarks,
     decoder: &mut LogDecoder<'_>,
     follow: bool,
 ) -> CommandResult {
@@ -185,8 +193,12 @@ async fn print_decoded_page(
     if !rows.is_empty() {
         output.print_lines(
             &rows,
-            |(result, decoded)| decoded.annotate(&SlotResultView::from(*result)),
-            |(result, decoded)| format_decoded_result(result, decoded),
+            |(result, decoded)| {
+                decoded.annotate(&marks.mark_json(result.slot, SlotResultView::from(*result)))
+            },
+            |(result, decoded)| {
+                marks.mark_text(result.slot, format_decoded_result(result, decoded))
+            },
         );
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::anyhow;
 use serde_json::json;
 use veract_protocol::{Hash, MessageId, ProcessId, Registry, Slot};
-use veract_verifier::{DEFAULT_MAX_FUEL, Level, ProcessReport, ReplayOptions};
+use veract_verifier::{DEFAULT_MAX_FUEL, Error, Level, ProcessReport, ReplayOptions};
 
 use super::block_on;
 use crate::connection::connect_verifying_client;
@@ -14,6 +14,7 @@ use crate::evidence::{Account, WithEvidence};
 use crate::failure::{CommandResult, Failure, FailureKind};
 use crate::file_verification::verify_file;
 use crate::options::GlobalOptions;
+use crate::refutations::{WithRefuted, format_refuted};
 use crate::verification::{
     Printed, WithValidity, build_progress_printer, format_cascade, format_nodes, format_state,
     format_trust,
@@ -124,16 +125,18 @@ async fn verify_attested(
     let (slot, log_hash, state_root) = (answer.slot, answer.log_hash, answer.value);
     let signers: Vec<_> = answer.statements.iter().map(|statement| statement.signer).collect();
     let failure = compare_claimed_root(arguments, state_root);
+    let refuted = client.find_refuted_messages(process, 1..=slot, Level::Segment).await?;
     let result = json!({
         "valid": failure.is_none(), "level": "attested", "process": process, "slot": slot,
         "log_hash": log_hash, "state_root": state_root, "signers": signers,
     });
-    options.output.print_result(&result, || {
+    options.output.print_result(&WithRefuted { details: result, refuted: &refuted }, || {
         let trust = format!(
             "attested: not replayed, trusting {}",
             format_nodes(&client.registry(), &signers)
         );
         format_state(format_validity(failure.is_none()), process, slot, state_root, &trust)
+            + &format_refuted(&client.registry(), &refuted)
     });
     Ok(failure)
 }
@@ -164,6 +167,7 @@ async fn verify_process(
             trust += &format!("\ntrusts      {signers}, who signed that checkpoint");
         }
         format_state(format_validity(report.valid), process, report.slot, report.state_root, &trust) + &format_code_history(&report.code)
+            + &report.refuted.as_ref().map(|refuted| format_refuted(&client.registry(), refuted)).unwrap_or_default()
             + "\nnot covered later slots, and whether other processes really sent the messages in this \
                log: their committees signed those, and `verify --message` replays them"
     });
@@ -190,20 +194,44 @@ async fn verify_cascade(
 ) -> CommandResult<Printed> {
     let client = connect_verifying_client(options).await?;
     let verification = client.run_verifier(move |verifier| {
-        let (report, trusted_states) = verifier.replay_cascade(message_id, level)?;
+        let find_refuted = |process, slot| verifier.find_refuted_messages(process, 1..=slot, level);
+        let (report, trusted_states) = match verifier.replay_cascade(message_id, level) {
+            Err(error @ Error::Invalid(_)) => {
+                let assignment = verifier.find_message(message_id, None).ok().flatten();
+                let entry = assignment.as_ref().and_then(|assignment| assignment.entries().next());
+                let refuted =
+                    entry.and_then(|entry| find_refuted(entry.process(), entry.slot).ok());
+                return refuted.map(|refuted| (Err(error.clone()), refuted)).ok_or(error);
+            }
+            result => result?,
+        };
+        let subject = report.messages.iter().find(|message| message.message_id == message_id);
+        let refuted = subject.map(|subject| find_refuted(subject.process, subject.slot));
+        let refuted = refuted.transpose()?.unwrap_or_default();
         let first = &report.messages[0];
         let evidence = verifier.collect_evidence(first.process, first.slot)?;
         let mut account =
             Account::from_cascade(&verifier.get_registry(), &report, &evidence, &trusted_states);
         account.add_standing(verifier, &evidence);
-        Ok((report, account))
+        Ok((Ok((report, account)), refuted))
     });
-    let (report, account) = verification.await?;
+    let (result, refuted) = verification.await?;
+    let refuted_text = format_refuted(&client.registry(), &refuted);
+    let (report, account) = match result {
+        Ok(verified) => verified,
+        Err(error) => {
+            let details = json!({ "valid": false, "error": error.to_string() });
+            let result = WithRefuted { details, refuted: &refuted };
+            options.output.print_result(&result, || format!("invalid{refuted_text}"));
+            return Ok(Some(error.into()));
+        }
+    };
     let verdict = if report.is_settled() { "valid" } else { "incomplete" };
-    let details = WithEvidence { details: &report, evidence: Some(&account) };
+    let details = WithRefuted { details: &report, refuted: &refuted };
+    let details = WithEvidence { details: &details, evidence: Some(&account) };
     options.output.print_result(
         &WithValidity { valid: report.is_settled().then_some(true), details },
-        || format!("{account}\n\n{}", format_cascade(&report, verdict)),
+        || format!("{account}\n\n{}{refuted_text}", format_cascade(&report, verdict)),
     );
     Ok(report.pending.first().map(|pending| {
         Failure::unavailable(anyhow!(

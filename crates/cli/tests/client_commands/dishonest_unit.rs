@@ -1,9 +1,10 @@
-//! A mock with a real compute unit's key lies to a client, which gets the unit convicted.
+//! Mocks with real compute units' keys lie to a client or a scheduler, and are convicted.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use serde_json::{Value, json};
 use tokio::runtime::Handle;
 use veract_examples::STRESS;
 use veract_packets::{Envelope, Packet, Request, Response};
@@ -12,6 +13,7 @@ use veract_state_machine::Peer;
 use veract_transport::{Contact, Endpoint, EndpointOptions, Handler, Limits, TransportError};
 
 use crate::Fixture;
+use crate::gateway::{Gateway, read_json};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -219,4 +221,106 @@ async fn unit_that_signs_a_false_state_is_outvoted_and_convicted() {
         );
     })
     .await;
+}
+
+/// Lets two members of the source's committee forge the message of its slot 2, before it has that slot.
+/// Returns the id of the forged message. The members then only send heartbeats.
+async fn forge_delivery(fixture: &Fixture, source: ProcessId, target: ProcessId) -> MessageId {
+    let (client, registry) = (&fixture.client, fixture.client.registry());
+    let (_, cascade) =
+        client.settle(client.sign_message(&fixture.key, target, "echo")).await.unwrap();
+    let forged = Message::Delivery(Delivery {
+        source,
+        source_slot: 2,
+        outbox_index: 0,
+        target,
+        sequence: 1,
+        cascade: CascadeId([0; 16]),
+        body: Body::from_payload("echo forged"),
+    });
+    let scheduler = Peer::Node(registry.get_home(target.shard()).unwrap());
+    let colluders = registry.get_committee(source.shard())[..2].iter().map(|member| {
+        let (node, result) = (registry.get_node(*member).unwrap(), cascade.root().result());
+        DishonestUnit::replace_node(fixture, node, result.unwrap().clone(), None)
+    });
+    let colluders = Vec::from_iter(colluders);
+    let send_until_scheduled = async {
+        while client.get_head(target).await.unwrap().slot < 3 {
+            for unit in &colluders {
+                let packet = Packet::Deliver(Attested::sign(&unit.identity, vec![forged.clone()]));
+                unit.send_packet(scheduler, registry.get_lane(target.shard()), packet);
+            }
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        }
+    };
+    tokio::time::timeout(client.timeout(), send_until_scheduled).await.unwrap();
+    forged.compute_id()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forged_message_is_corrected_and_named_by_every_reader() {
+    let fixture = Fixture::start_with_units(6, None);
+    let Fixture { client, key, .. } = &fixture;
+    let source = fixture.spawn_example(&STRESS, 0).await;
+    let target = fixture.spawn_example(&STRESS, 1).await;
+    let forged_id = forge_delivery(&fixture, source, target).await.to_string();
+    let command = format!("send {target} echo true");
+    let sender = client.submit(client.sign_message(key, source, command)).await.unwrap();
+    let process = &target.to_string();
+    let get_refuted_slots =
+        |arguments: &[&str]| fixture.run_json(arguments)["refuted_slots"].take();
+    assert_eq!(get_refuted_slots(&["dispute", "export", process, "--out", "early"]), json!([]));
+
+    fixture.run_json(&["dispute", "refute", &forged_id, "--out", "proof"]);
+    fixture.run_json(&["dispute", "submit", "proof"]);
+    fixture.run_json(&["dispute", "repair", &source.to_string()]);
+    let read_lines = |command| {
+        let text = fixture.run_text(&[command, process, "--json"]);
+        Vec::from_iter(text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()))
+    };
+    let list_marked = |lines: &[Value], mark| {
+        Vec::from_iter(
+            lines.iter().filter(|line| line[mark] == true).map(|line| line["slot"].clone()),
+        )
+    };
+    let (entries, results) = (read_lines("log"), read_lines("results"));
+    assert_eq!((entries.len(), &entries[3]["payload"]), (4, &json!("echo true")));
+    assert_eq!(list_marked(&entries, "is_correction"), [4]);
+    assert_eq!(list_marked(&entries, "is_refuted"), [3]);
+    assert_eq!(list_marked(&results, "is_refuted"), [3]);
+    assert!(fixture.run_text(&["log", process]).contains("\nrefuted  3/4"));
+    assert!(fixture.run_text(&["verify", process]).contains("\nrefuted     slot 3: compute-"));
+
+    let gateway = Gateway::new(&client.registry().nodes()[0]);
+    let bundle = gateway.get(&format!("processes/{process}/bundle")).into_body().read_to_vec();
+    fixture.write_file("downloaded", &bundle.unwrap());
+    let correction_id = entries[3]["message_id"].as_str().unwrap();
+    for arguments in [
+        &["verify", process][..],
+        &["verify", process, "--level", "attested"],
+        &["verify", process, "--level", "segment"],
+        &["verify", "--message", correction_id],
+        &["dispute", "export", process, "--out", "bundle"],
+        &["verify", "--file", "bundle", "--offline"],
+        &["verify", "--file", "downloaded", "--offline"],
+        &["verify", "--file", "early"],
+    ] {
+        assert_eq!(get_refuted_slots(arguments), json!([3]), "{arguments:?}");
+    }
+    assert_eq!(get_refuted_slots(&["verify", process, "--slot", "2"]), json!([]));
+    assert_eq!(
+        get_refuted_slots(&["verify", "--message", &sender.entry().message_id().to_string()]),
+        json!([])
+    );
+    let output =
+        fixture.build_command(&["verify", "--message", &forged_id, "--json"]).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((output.status.code(), &report["refuted_slots"]), (Some(1), &json!([3])));
+    let listed = read_json(gateway.get(&format!("processes/{process}/refuted")), 200);
+    assert_eq!(
+        listed["refuted_messages"],
+        fixture.run_json(&["verify", process])["refuted_messages"]
+    );
+    assert_eq!(fixture.run_json(&["trace", &forged_id])["settled"], true);
+    assert_eq!(fixture.run_json(&["audit"])["refuted_count"], 1);
 }

@@ -52,9 +52,13 @@ impl Fixture {
     }
 
     fn start_with_checkpoint_slots(checkpoint_slots: Option<u64>) -> Self {
+        Self::start_with_units(4, checkpoint_slots)
+    }
+
+    fn start_with_units(compute_count: usize, checkpoint_slots: Option<u64>) -> Self {
         let layout = Layout {
             scheduler_count: 2,
-            compute_count: 4,
+            compute_count,
             storage_count: 3,
             checkpoint_slots,
             ..Layout::default()

@@ -1,11 +1,14 @@
-//! Asks committees to deliver what colluding units have displaced or withheld.
+//! Asks committees to deliver what colluding units have displaced or withheld, and finds what they
+//! have forged.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
 use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
 use veract_protocol::{Error, ProcessId, Slot, limits::MAX_BATCH_ITEMS};
+use veract_verifier::{Level, RefutedMessages};
 
 use super::Requester;
 use crate::timing::Backoff;
@@ -42,6 +45,21 @@ fn split_requests(slots: BTreeSet<SourceSlot>) -> Vec<Vec<SourceSlot>> {
 }
 
 impl Requester {
+    /// Returns the messages in the certified `slots` of `process` that their sources never sent. It makes
+    /// no request unless this client's registry has disputes, so a long-lived client refreshes that first.
+    pub async fn find_refuted_messages(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        level: Level,
+    ) -> veract_verifier::Result<RefutedMessages> {
+        if !self.registry().has_disputes() {
+            return Ok(RefutedMessages::default());
+        }
+        self.run_verifier(move |verifier| verifier.find_refuted_messages(process, slots, level))
+            .await
+    }
+
     /// Asks the committees once to attest what `slots` have sent and the log lacks, and the pending timer
     /// after a process's last slot. No message can get a second slot by that. Returns the slots that no
     /// threshold of a committee has reported as complete, which include those that this call has repaired.

@@ -9,7 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use veract_client::{AssignedMessage, Client};
 use veract_protocol::limits::check_limit;
 use veract_protocol::{Delivery, Message, MessageId, ProcessId, Slot};
-use veract_verifier::{Level, Proof, Verifier};
+use veract_verifier::{Level, Proof, Verdict, Verifier};
 
 use super::messages::MessagePath;
 use super::processes::ProcessPath;
@@ -20,6 +20,8 @@ use crate::error::{ApiError, ApiResult};
 static EXPORT_PERMITS: Semaphore = Semaphore::const_new(1);
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CASCADE_MESSAGES: usize = 1_000;
+/// One request searches this many slots for refuted messages.
+pub(super) const MAX_SEARCHED_SLOTS: u64 = 1 << 20;
 
 type Position = (MessageId, ProcessId, Slot);
 
@@ -49,6 +51,9 @@ pub(super) struct BundleParameters {
     #[serde(default)]
     #[param(inline)]
     level: LevelParameter,
+    /// Leave out the proofs of the process's refuted messages.
+    #[serde(default)]
+    replay_only: bool,
 }
 
 /// Download the file that verifies a slot offline
@@ -57,11 +62,12 @@ pub(super) struct BundleParameters {
 pub(super) async fn get_bundle(
     State(client): State<Client>,
     Path(path): Path<ProcessPath>,
-    Query(BundleParameters { slot, level }): Query<BundleParameters>,
+    Query(BundleParameters { slot, level, replay_only }): Query<BundleParameters>,
 ) -> ApiResult<Binary> {
     let slot = client.pin_slot(path.process, slot).await?;
-    export_proof(&client, move |verifier| {
-        Ok(Proof::Bundle(verifier.export_bundle(path.process, Some(slot), level.into())?.0.into()))
+    export_proof(&client, (!replay_only).then_some(level), move |verifier| {
+        let (bundle, verdict) = verifier.export_bundle(path.process, Some(slot), level.into())?;
+        Ok((Proof::Bundle(bundle.into()), Verdict::Bundle(verdict)))
     })
     .await
 }
@@ -100,8 +106,9 @@ pub(super) async fn get_cascade_bundle(
         messages = list_descendants(&client, &assigned).await;
     }
     let messages = messages?;
-    export_proof(&client, move |verifier| {
-        Ok(Proof::Cascade(verifier.export_cascade(&messages, level.into())?.0.into()))
+    export_proof(&client, Some(level), move |verifier| {
+        let (cascade, verdict) = verifier.export_cascade(&messages, level.into())?;
+        Ok((Proof::Cascade(cascade.into()), Verdict::Cascade(verdict)))
     })
     .await
 }
@@ -150,14 +157,26 @@ async fn list_descendants(client: &Client, assigned: &AssignedMessage) -> ApiRes
 
 async fn export_proof(
     client: &Client,
-    build_proof: impl FnOnce(&Verifier) -> veract_verifier::Result<Proof> + Send + 'static,
+    refutation_level: Option<LevelParameter>,
+    build_proof: impl FnOnce(&Verifier) -> veract_verifier::Result<(Proof, Verdict)> + Send + 'static,
 ) -> ApiResult<Binary> {
-    let export = run_replay(client, |verifier| verifier.encode_proof(build_proof(verifier)?));
+    let export = run_replay(client, move |verifier| {
+        let (mut proof, mut verdict) = build_proof(verifier)?;
+        if let Some(level) = refutation_level {
+            // Otherwise colluders could keep a process's states from being exported.
+            _ = verifier.add_refutations(
+                (&mut proof, &mut verdict),
+                level.into(),
+                MAX_SEARCHED_SLOTS,
+            );
+        }
+        verifier.encode_proof(proof)
+    });
     Ok(Binary(export.await?.map_err(convert_export_error)?.into()))
 }
 
 /// Runs `operation` once no other export does.
-async fn run_replay<T: Send + 'static>(
+pub(super) async fn run_replay<T: Send + 'static>(
     client: &Client,
     operation: impl FnOnce(&Verifier) -> veract_verifier::Result<T> + Send + 'static,
 ) -> ApiResult<veract_verifier::Result<T>> {

@@ -8,6 +8,7 @@ mod network;
 mod policy;
 mod process_feed;
 mod processes;
+mod refuted;
 mod reports;
 mod results;
 mod start;
@@ -74,7 +75,12 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             blobs::get_module,
             blobs::get_fraud_proof
         ),
-        define_class!(LARGE_READS, bundle::get_bundle, bundle::get_cascade_bundle),
+        define_class!(
+            LARGE_READS,
+            bundle::get_bundle,
+            bundle::get_cascade_bundle,
+            refuted::list_refuted_messages
+        ),
         define_class!(SUBSCRIPTIONS, log::subscribe_log, results::subscribe_results),
         define_class!(FEEDS, process_feed::get_feed_page),
         define_class!(FEEDS, process_feed::subscribe_feed),

@@ -4,17 +4,18 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, Bytes, ExecutionResult, Hash, HashedEntry, MessageId, Parent, ProcessId,
-    Slot, Status, ensure,
+    self as protocol, Bytes, ExecutionResult, Hash, HashedEntry, Message, MessageId, Parent,
+    ProcessId, Slot, Status, ensure,
 };
 use veract_vm::Process;
 
 use super::{
-    BundleStart, Compressed, Context, MAX_EXPANDED_BYTES, TrustedState, segment::SegmentBounds,
+    BundleStart, Compressed, Context, MAX_EXPANDED_BYTES, Refutations, TrustedState,
+    refutations::find_refutations, segment::SegmentBounds,
 };
 use crate::{
-    CodeHistory, Cursor, Error, Evidence, Level, LogDetail, Result, SlotEffects, VerifiedMessage,
-    Verifier,
+    CodeHistory, Cursor, Error, Evidence, Level, LogDetail, RefutedMessages, Result, SlotEffects,
+    VerifiedMessage, Verifier,
     error::build_invalid_proof,
     evidence::{SlotSummary, list_schedulers},
 };
@@ -56,6 +57,9 @@ pub struct BundleVerdict {
     pub effects: SlotEffects,
     #[serde(flatten)]
     pub code: CodeHistory,
+    /// Those up to `slot` that the file proves. Its writer may have omitted any.
+    #[serde(flatten)]
+    pub refuted: Option<RefutedMessages>,
     /// `None` at the level `full`.
     #[serde(skip)]
     pub trusted_state: Option<TrustedState>,
@@ -83,6 +87,24 @@ pub(super) struct BundleReplay {
     pub messages: Vec<ReplayedMessage>,
     /// About the requested first message, if the segment holds it.
     pub evidence: Option<Evidence>,
+    /// The requested messages that the segment's slots have sent, or set as timers.
+    pub sent_ids: Vec<MessageId>,
+    refutations: Option<Bytes>,
+}
+
+impl BundleReplay {
+    /// Verifies the segment's refutations of messages up to `last_slot`, if it has any.
+    pub fn verify_refutations(
+        &self,
+        mut context: Context,
+        last_slot: Slot,
+    ) -> Result<Option<RefutedMessages>> {
+        let Some(object) = &self.refutations else { return Ok(None) };
+        context.spend_fuel(self.fuel_used)?;
+        Refutations::from_object(object)?
+            .verify(context, (self.verdict.process, last_slot))
+            .map(Some)
+    }
 }
 
 /// Bounds of one export, besides the memory limit of the verifier's VM.
@@ -107,7 +129,9 @@ impl ReplayedMessage {
 
 impl Bundle {
     pub(super) fn verify(&self, context: Context) -> Result<BundleVerdict> {
-        Ok(self.verify_messages(context, &HashSet::default(), None)?.verdict)
+        let replay = self.verify_messages(context, &HashSet::default(), None)?;
+        let refuted = replay.verify_refutations(context, self.slot)?;
+        Ok(BundleVerdict { refuted, ..replay.verdict })
     }
 
     /// Verifies the bundle, and also reports on those of `message_ids` and `first_id` that it holds.
@@ -141,13 +165,17 @@ impl Bundle {
         if let Some(state) = &trusted_state {
             self.start.check_convictions(context, state, &segment)?;
         }
-        let schedulers = list_schedulers(&segment.log);
-        let (mut messages, mut summaries) = (Vec::new(), Vec::new());
+        let (schedulers, refutations) = (list_schedulers(&segment.log), find_refutations(&segment));
+        let (mut messages, mut summaries, mut sent_ids) = (Vec::new(), Vec::new(), Vec::new());
         let observe = |entry: &HashedEntry, result: &ExecutionResult, state: &Process| {
             summaries.push(SlotSummary::new(result, state));
             if message_ids.contains(&result.message_id) {
                 messages.push(ReplayedMessage::new(entry, result, state));
             }
+            let timer = state.timer().filter(|timer| timer.source_slot == entry.slot);
+            let timer_id = timer.map(|timer| Message::Timer(timer).compute_id());
+            let all_ids = result.outbox.iter().map(|(_, id)| *id).chain(timer_id);
+            sent_ids.extend(all_ids.filter(|id| message_ids.contains(id)));
         };
         let bounds = SegmentBounds { process, start, last_slot: slot };
         let end = segment.replay_with_observer(context, bounds, LogDetail::Provenance, observe)?;
@@ -175,11 +203,13 @@ impl Bundle {
             sent_count: outbox.len(),
             effects,
             code: (&end.state).into(),
+            refuted: None,
             trusted_state,
             evidence: build_evidence(end.entries.len() - 1).into(),
         };
         let evidence = first_index.map(build_evidence);
-        Ok(BundleReplay { verdict, fuel_used: end.fuel_used, messages, evidence })
+        let fuel_used = end.fuel_used;
+        Ok(BundleReplay { verdict, fuel_used, messages, evidence, sent_ids, refutations })
     }
 }
 

@@ -12,8 +12,8 @@ use veract_protocol::{
 
 use super::{Bundle, Context, TrustedState, bundle::ReplayedMessage};
 use crate::{
-    CascadeReport, Cursor, Error, Evidence, Level, MAX_CASCADE_MESSAGES, Result, VerifiedMessage,
-    Verifier, error::build_invalid_proof,
+    CascadeReport, Cursor, Error, Evidence, Level, MAX_CASCADE_MESSAGES, RefutedMessages, Result,
+    VerifiedMessage, Verifier, error::build_invalid_proof,
 };
 
 /// Each costs the restoration of a state, and possibly the compilation of a module.
@@ -35,6 +35,9 @@ pub struct CascadeVerdict {
     pub report: CascadeReport,
     /// The start of each replay that does not begin at slot 1.
     pub trusted_states: Vec<TrustedState>,
+    /// Those that the file proves in the log of the first message, up to its slot.
+    #[serde(flatten)]
+    pub refuted: Option<RefutedMessages>,
     /// About the first message.
     #[serde(skip)]
     pub evidence: Evidence,
@@ -60,12 +63,13 @@ impl CascadeBundle {
         let expected_ids = HashSet::from_iter(self.messages.iter().copied());
         let (mut replayed, mut trusted_states, mut evidence) =
             (HashMap::default(), Vec::new(), None);
-        let mut positions = Vec::new();
+        let (mut positions, mut refuted) = (Vec::new(), None);
         for bundle in &self.bundles {
             let replay = bundle.verify_messages(context, &expected_ids, Some(first_id))?;
-            check_limit("fuel used by the replay", replay.fuel_used, context.max_fuel)
-                .map_err(Error::Inconclusive)?;
-            context.max_fuel -= replay.fuel_used;
+            if let (None, Some(first)) = (&evidence, &replay.evidence) {
+                refuted = replay.verify_refutations(context, first.entry.slot)?;
+            }
+            context.spend_fuel(replay.fuel_used)?;
             evidence = evidence.or(replay.evidence);
             positions.push(replay.verdict.get_position());
             trusted_states.extend(replay.verdict.trusted_state);
@@ -84,7 +88,7 @@ impl CascadeBundle {
         let level = if trusted_states.is_empty() { Level::Full } else { Level::Segment };
         let report = CascadeReport { level, messages, pending: Vec::new() };
         let evidence = evidence.expect("the first message was replayed");
-        Ok(CascadeVerdict { report, trusted_states, evidence, positions })
+        Ok(CascadeVerdict { report, trusted_states, refuted, evidence, positions })
     }
 }
 

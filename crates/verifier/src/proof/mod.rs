@@ -5,6 +5,7 @@ mod cascade;
 mod compressed;
 mod fraud;
 mod publication;
+mod refutations;
 mod revocation;
 mod segment;
 mod start;
@@ -27,6 +28,7 @@ pub use self::{
         abridge_proof, find_accused_slot, restore_proof, verify_fraud_proof,
         verify_published_proof, verify_unpublished_proof,
     },
+    refutations::Refutations,
     segment::Segment,
     start::{BundleStart, TrustedState},
     statement::{ComputeStatement, Cosigned},
@@ -36,7 +38,7 @@ pub(crate) use self::{
     revocation::are_all_convicted,
     statement::{Basis, Subject, compare_results, list_checkpoint_signers},
 };
-use crate::{Cursor, Result, Verifier};
+use crate::{Cursor, Error, RefutedMessages, Result, Verifier};
 
 /// The first bytes of every proof file.
 pub const FILE_MAGIC: [u8; 8] = *b"VERACTPF";
@@ -87,6 +89,27 @@ impl Verdict {
             Self::FraudProof(_) => Vec::new(),
         }
     }
+
+    /// Returns the process and slot of the message that the file is about, which is a cascade's first.
+    pub fn get_subject(&self) -> Option<(ProcessId, Slot)> {
+        match self {
+            Self::Assignment { entries } => entries.last().map(|entry| (entry.process, entry.slot)),
+            Self::Bundle(bundle) => Some((bundle.process, bundle.slot)),
+            Self::Cascade(CascadeVerdict { evidence, .. }) => {
+                Some((evidence.entry.process(), evidence.entry.slot))
+            }
+            Self::FraudProof(_) => None,
+        }
+    }
+
+    /// Replaces the refuted messages of a bundle or cascade, and returns those that it had.
+    pub fn replace_refuted(&mut self, other: Option<RefutedMessages>) -> Option<RefutedMessages> {
+        match self {
+            Self::Bundle(BundleVerdict { refuted, .. })
+            | Self::Cascade(CascadeVerdict { refuted, .. }) => std::mem::replace(refuted, other),
+            Self::Assignment { .. } | Self::FraudProof(_) => None,
+        }
+    }
 }
 
 /// How a valid file relates to the network's current history. A [`Verdict`] is about the file's own.
@@ -132,6 +155,16 @@ pub(crate) struct Context<'a> {
     /// No slot starts after the replay has used more fuel than this.
     pub max_fuel: u64,
     pub max_expanded_bytes: u64,
+}
+
+impl Context<'_> {
+    /// Deducts `fuel_used` by one replay from the budget of those that follow.
+    fn spend_fuel(&mut self, fuel_used: u64) -> Result<()> {
+        check_limit("fuel used by the replay", fuel_used, self.max_fuel)
+            .map_err(Error::Inconclusive)?;
+        self.max_fuel -= fuel_used;
+        Ok(())
+    }
 }
 
 impl ProofFile {
@@ -236,7 +269,7 @@ impl Verifier<'_> {
         let bytes =
             ProofFile { network_id, registry_update: self.get_registry_update(), proof }.encode();
         check_limit("proof file size in bytes", bytes.len() as u64, MAX_FILE_BYTES)
-            .map_err(crate::Error::Source)?;
+            .map_err(Error::Source)?;
         Ok(bytes)
     }
 }

@@ -1,15 +1,22 @@
 //! Logs with messages that colluders have forged, and with their corrections.
 
 use veract_protocol::*;
-use veract_verifier::{Level, Promise, ReplayOptions};
+use veract_verifier::{Bundle, Level, Promise, Proof, Refutations, ReplayOptions, Verdict};
 
-use crate::{assert_error, audit::assert_violation, network::Network};
+use crate::{
+    assert_error,
+    audit::assert_violation,
+    bundle::{change_segment, export_bundle},
+    file_vectors::{Files, assert_same_verdicts, build_vectors},
+    load_vectors,
+    network::Network,
+};
 
 const FORGED_SLOT: Slot = 6;
 
 /// Returns a network whose target has a true message in slot 5 and a forged one in slot 6, and the
 /// message that the forged one has displaced.
-pub fn build_network() -> (Network, ProcessId, Delivery) {
+fn build_network() -> (Network, ProcessId, Delivery) {
     let (mut network, source) = Network::with_log(12);
     let target = network.spawn_process(1);
     network.extend_log(target, 4);
@@ -22,7 +29,7 @@ pub fn build_network() -> (Network, ProcessId, Delivery) {
     (network, target, displaced)
 }
 
-pub fn convict_attesters(network: &mut Network, source: ProcessId, count: usize) {
+fn convict_attesters(network: &mut Network, source: ProcessId, count: usize) {
     let conviction = Conviction {
         proof: Hash::ZERO,
         culprits: network.get_committee(source)[..count].to_vec(),
@@ -32,7 +39,7 @@ pub fn convict_attesters(network: &mut Network, source: ProcessId, count: usize)
     network.chain.change_registry(RegistryChange::Conviction(conviction), None);
 }
 
-pub fn schedule_correction(network: &mut Network, delivery: Delivery) {
+fn schedule_correction(network: &mut Network, delivery: Delivery) {
     let entry = network.chain.append_correction(Message::Delivery(delivery));
     network.execute_entry(entry);
 }
@@ -98,4 +105,110 @@ fn correction_of_a_scheduled_message_is_caught_at_any_distance() {
         assert_error(report, "repeats message");
         assert!(network.run_audit().violation_count > 0);
     }
+}
+
+/// Returns the network of [`build_network`] after the repair, with an invented message in slot 7, a forged
+/// timer in slot 8, and the correction in slot 9.
+fn build_repaired_network() -> (Network, ProcessId, ProcessId) {
+    let (mut network, target, displaced) = build_network();
+    let invented = Delivery { source_slot: 1000, sequence: 3, ..displaced.clone() };
+    network.schedule_message(Message::Delivery(invented));
+    network.schedule_message(Message::Timer(Timer {
+        process: target,
+        source_slot: 3,
+        wake_time: 1,
+    }));
+    schedule_correction(&mut network, displaced.clone());
+    network.extend_log(target, 25);
+    convict_attesters(&mut network, displaced.source, 2);
+    convict_attesters(&mut network, target, 2);
+    (network, target, displaced.source)
+}
+
+fn add_refutations(network: &Network, mut proof: Proof) -> Proof {
+    let mut verdict = network.verify_file(&network.encode_proof(proof.clone())).unwrap();
+    let subject = (&mut proof, &mut verdict);
+    network.with_verifier(|verifier| verifier.add_refutations(subject, Level::Full, 100)).unwrap();
+    assert_eq!(network.verify_file(&network.encode_proof(proof.clone())).unwrap(), verdict);
+    proof
+}
+
+fn build_files() -> Files {
+    let (network, target, source) = build_repaired_network();
+    let export = |slot| Proof::Bundle(export_bundle(&network, target, slot, Level::Full).into());
+    let Proof::Bundle(bundle) = add_refutations(&network, export(25)) else { unreachable!() };
+    let change_refutations = |change: &dyn Fn(&mut Refutations)| {
+        let changed = change_segment(&bundle, |segment| {
+            let object = segment.objects.last_mut().unwrap();
+            let mut refutations = Refutations::from_object(object).unwrap();
+            change(&mut refutations);
+            *object = refutations.to_object();
+        });
+        Proof::Bundle(changed.into())
+    };
+    let read_slot = |slot| network.chain.read_log(target, slot..=slot);
+    let last = &network.results[&(target, 25)];
+    let cascade = network.with_verifier(|verifier| {
+        verifier.export_cascade(&[(last.message_id, target, 25)], Level::Full)
+    });
+    let proofs = [
+        ("refuted messages", Proof::Bundle(bundle.clone())),
+        (
+            "refuted messages before a cascade",
+            add_refutations(&network, Proof::Cascade(cascade.unwrap().0.into())),
+        ),
+        ("bundle before the refuted messages", add_refutations(&network, export(5))),
+        (
+            "replay that ends before the source slot",
+            change_refutations(&|refutations| {
+                refutations.sources = vec![export_bundle(&network, source, 13, Level::Full)]
+            }),
+        ),
+        (
+            "refused: true message as refuted",
+            change_refutations(&|refutations| refutations.pages.insert(0, read_slot(5))),
+        ),
+        (
+            "refused: correction as refuted",
+            change_refutations(&|refutations| refutations.pages.push(read_slot(9))),
+        ),
+        (
+            "refused: client message as refuted",
+            change_refutations(&|refutations| refutations.pages.push(read_slot(10))),
+        ),
+        (
+            "refused: repeated refutation",
+            change_refutations(&|refutations| refutations.pages.push(read_slot(8))),
+        ),
+        (
+            "refused: false source state",
+            change_refutations(&|refutations| {
+                let first = refutations.sources[0].clone();
+                refutations.sources[0] = Bundle { state_root: Hash::ZERO, ..first }
+            }),
+        ),
+    ];
+    proofs.map(|(name, proof)| (name.to_owned(), network.encode_proof(proof))).into()
+}
+
+#[test]
+fn file_proves_the_refuted_messages_whose_source_slots_exist() {
+    let (network, ..) = build_repaired_network();
+    let list_slots = |(name, file): &(String, Vec<u8>)| {
+        let verdict: Option<Verdict> = network.verify_file(file).ok();
+        assert_eq!(verdict.is_none(), name.starts_with("refused"), "{name}");
+        let refuted = verdict?.replace_refuted(None).unwrap_or_default();
+        Some((refuted.refuted_slots, refuted.disputed_slots))
+    };
+    assert_eq!(
+        Vec::from_iter(build_files().iter().filter_map(list_slots)),
+        [(vec![6, 8], vec![7]), (vec![6, 8], vec![7]), (vec![], vec![]), (vec![], vec![6, 7, 8])]
+    );
+}
+
+#[test]
+fn committed_files_with_refutations_keep_their_verdicts() {
+    assert_same_verdicts(&load_vectors("proof-files-refutations.json", || {
+        build_vectors(&build_files())
+    }));
 }

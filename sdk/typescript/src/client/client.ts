@@ -540,13 +540,16 @@ export class Client {
     );
   }
 
-  /** Like {@link downloadBundle}, and asks the next gateway while `verify` refuses the file. */
+  /** Like {@link downloadBundle} without refuted messages, and asks the next gateway while `verify` refuses the file. */
   fetchVerifiedBundle<T>(
     process: Hex,
     slot: bigint,
     verify: (file: Uint8Array) => Promise<T>,
   ): Promise<T> {
-    const request = { path: `${getProcessPath(process)}/bundle`, query: { slot } };
+    const request = {
+      path: `${getProcessPath(process)}/bundle`,
+      query: { slot, replay_only: true },
+    };
     const rule = defineReadRule(this.#connection, { process, slot });
     return fetchVerifiedBundle(this.#connection, request, rule, verify);
   }

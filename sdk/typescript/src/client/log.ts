@@ -12,6 +12,7 @@ import type { Hex } from "../protocol/bytes.js";
 import {
   checkLogPage,
   checkProvenance,
+  listAttesters,
   listSchedulers,
   logPageCodec,
 } from "../protocol/log-page.js";
@@ -60,6 +61,8 @@ export interface LogEntries {
   lastSlot: bigint;
   /** With `provenance`, the node that signed each entry's slot. Otherwise it is empty. */
   schedulers: number[];
+  /** Likewise, the compute units that attested each entry. */
+  attesters: number[][];
 }
 
 export interface SubscribeOptions extends Start {
@@ -119,11 +122,12 @@ export async function readLog(
       if (provenance) checkProvenance(context, page, entries);
       const requested = entries.filter(({ slot }) => slot <= (to ?? slot));
       const schedulers = provenance ? listSchedulers(page).slice(0, requested.length) : [];
+      const attesters = provenance ? listAttesters(page).slice(0, requested.length) : [];
       const lastSlot = [knownSlot, entries.at(-1)?.slot ?? 0n].reduce(
         (highest, slot) => (slot > highest ? slot : highest),
         page.lastSlot,
       );
-      return { entries: requested, lastSlot, schedulers };
+      return { entries: requested, lastSlot, schedulers, attesters };
     },
     { isPage: true },
   );

@@ -1,14 +1,36 @@
 /** Downloads logs and replays them on the local engine. */
 
-import { ensure, ensureEqual, UnavailableError, VerificationError } from "../errors.js";
+import {
+  ensure,
+  ensureEqual,
+  InvalidInputError,
+  UnavailableError,
+  VerificationError,
+} from "../errors.js";
 import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
-import { type HashedEntry, hashTimer, isCorrection, type Timer } from "../protocol/message.js";
+import {
+  getShard,
+  getSource,
+  type HashedEntry,
+  hashTimer,
+  isCorrection,
+  type Timer,
+} from "../protocol/message.js";
 import { RESTORE_REMEDY } from "../protocol/registry.js";
 import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
 import { linkMessages, type ReplayedCascade } from "../verifier/cascade-bundle.js";
 import { openProofFile } from "../verifier/proof-file.js";
+import {
+  collectRefuted,
+  hasDisputes,
+  isDisputed,
+  listDisputed,
+  listSentIds,
+  type RefutedMessage,
+  type RefutedMessages,
+} from "../verifier/refutations.js";
 import {
   createEnvironment,
   REPLAY_OPTIONS,
@@ -16,6 +38,7 @@ import {
   replayEntries,
   type ReplayOptions,
 } from "../verifier/replay.js";
+import type { TrustedState } from "../verifier/start.js";
 import { Process } from "../vm/process.js";
 import type { AttestedResult, Cascade } from "./cascade.js";
 import type { Client } from "./client.js";
@@ -26,7 +49,7 @@ import { listAncestors, readLogPages } from "./evidence.js";
 const MAX_EXAMINED_SENDER_COUNT = 20;
 
 export interface VerifyOptions extends ReplayOptions {
-  /** Default: `full` for a process, and `segment` for a cascade. */
+  /** Default: `full` for `verifyProcess`, and otherwise `segment`. */
   level?: Level;
 }
 
@@ -35,7 +58,7 @@ const VERIFY_OPTIONS: OptionSchema<VerifyOptions> = {
   level: '"segment" or "full"',
 };
 
-export interface VerifiedCascade extends ReplayedCascade {
+export interface VerifiedCascade extends ReplayedCascade, RefutedMessages {
   messageCount: number;
   processCount: number;
   replayedSlotCount: bigint;
@@ -155,14 +178,125 @@ async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): P
   }
 }
 
-/** Replays `process` to `slot`, by default the latest, and checks the committee's state root and result for that slot. */
+/** Returns the disputed messages among the consecutive `entries` of `process`. */
+async function readDisputed(
+  client: Client,
+  process: Hex,
+  entries: HashedEntry[],
+): Promise<RefutedMessage[]> {
+  const { registry } = client;
+  const candidates = entries.filter(({ message }) => {
+    const source = getSource(message);
+    const committees = source ? registry.listCommittees(getShard(source)) : [];
+    return committees.some(({ members }) => isDisputed(registry, message, members));
+  });
+  const [pages, to] = [[] as RefutedMessage[][], candidates.at(-1)?.slot ?? 0n];
+  for (let from = candidates[0]?.slot ?? 1n; from <= to;) {
+    const page = await client.readLog(process, { from, to, provenance: true });
+    if (page.entries.length === 0)
+      throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
+    pages.push(listDisputed(registry, page.entries, page.attesters));
+    from += BigInt(page.entries.length);
+  }
+  return pages.flat();
+}
+
+/** Returns those of the ascending `slots` that `process` has. The absence of the others is proved. */
+async function selectExisting(client: Client, process: Hex, slots: bigint[]): Promise<bigint[]> {
+  let lastSlot = 0n;
+  for (const slot of slots) {
+    if (slot <= lastSlot) continue;
+    try {
+      const page = await client.readLog(process, { from: slot, to: slot });
+      if (page.entries.length === 0) await client.readState(process, { slot });
+      lastSlot = page.lastSlot > slot ? page.lastSlot : slot;
+    } catch (error) {
+      // The client refuses a slot only if a storage majority proves its absence.
+      if (error instanceof InvalidInputError) break;
+      throw error;
+    }
+  }
+  return slots.filter((slot) => slot >= 1n && slot <= lastSlot);
+}
+
+/** Returns those of `disputed` that the replay of `source` does not yield. */
+async function selectUnsent(
+  client: Client,
+  source: Hex,
+  disputed: RefutedMessage[],
+  { level = "segment", maxFuel, knownConvictions }: VerifyOptions,
+): Promise<RefutedMessages> {
+  const sourceSlots = new Set(disputed.map(({ sourceSlot }) => sourceSlot));
+  const ascending = [...sourceSlots].sort((first, second) => Number(first - second));
+  const [sentIds, trustedStates] = [new Map<bigint, Hex[]>(), [] as TrustedState[]];
+  // The accepted bundle comes last, so it replaces the values of a refused one.
+  const onSlot = (slot: ReplayedSlot) => {
+    if (sourceSlots.has(slot.entry.slot)) sentIds.set(slot.entry.slot, listSentIds(slot));
+  };
+  const unsentIds = new Set(disputed.map(({ messageId }) => messageId));
+  let startSlot: bigint | undefined;
+  for (const slot of (await selectExisting(client, source, ascending)).reverse()) {
+    if (startSlot === undefined || slot <= startSlot) {
+      const options = { maxFuel, knownConvictions, onSlot };
+      const state = await REPLAY_FUNCTIONS[level](client, source, slot, options);
+      startSlot = state.startSlot;
+      if (state.trustedState) trustedStates.push(state.trustedState);
+    }
+    for (const id of sentIds.get(slot) ?? []) unsentIds.delete(id);
+  }
+  const refuted = disputed.filter(({ messageId }) => unsentIds.has(messageId));
+  return collectRefuted(refuted, refuted.length > 0 ? trustedStates : []);
+}
+
+/** Reads nothing unless the client's registry has disputes. */
+async function searchRefuted(
+  client: Client,
+  process: Hex,
+  { from = 1n, to, ...options }: VerifyOptions & { from?: bigint; to?: bigint },
+): Promise<RefutedMessages> {
+  if (!hasDisputes(client.registry)) return collectRefuted();
+  to ??= (await client.readLog(process, { from, to: from })).lastSlot;
+  const sources = new Map<Hex, RefutedMessage[]>();
+  for await (const entries of readLogPages(client, process, from, to)) {
+    for (const message of await readDisputed(client, process, entries)) {
+      if (!sources.has(message.source)) sources.set(message.source, []);
+      sources.get(message.source)?.push(message);
+    }
+  }
+  const verdicts = [];
+  for (const [source, disputed] of sources)
+    verdicts.push(await selectUnsent(client, source, disputed, options));
+  return collectRefuted(
+    verdicts.flatMap(({ refutedMessages }) => refutedMessages),
+    verdicts.flatMap(({ trustedSourceStates }) => trustedSourceStates),
+  );
+}
+
+/** Returns the messages in the log of `process` that convicted units attested and their sources never sent. */
+export async function findRefutedMessages(
+  client: Client,
+  process: Hex,
+  options: VerifyOptions & { from?: bigint; to?: bigint } = {},
+): Promise<RefutedMessages> {
+  options = parseOptions(options, { ...VERIFY_OPTIONS, from: "a bigint", to: "a bigint" });
+  return checkWithinHistory(client, () => searchRefuted(client, process, options));
+}
+
+/**
+ * Replays `process` to `slot`, by default the latest, checks the committee's state root and result for that
+ * slot, and finds the refuted messages up to it.
+ */
 export async function verifyProcess(
   client: Client,
   process: Hex,
   options: VerifyOptions & { slot?: bigint } = {},
-): Promise<VerifiedState> {
+): Promise<VerifiedState & RefutedMessages> {
   options = parseOptions(options, { ...VERIFY_OPTIONS, slot: "a bigint" });
-  return checkWithinHistory(client, () => checkProcess(client, process, options));
+  return checkWithinHistory(client, async () => {
+    const state = await checkProcess(client, process, options);
+    const range = { ...options, level: options.level ?? "full", to: state.slot };
+    return { ...state, ...(await searchRefuted(client, process, range)) };
+  });
 }
 
 function describeContradiction({ signers, slot, process }: AttestedResult): string {
@@ -331,7 +465,9 @@ async function checkCascade(
     }
     ensure(!unverified.has(result.messageId), () => describeContradiction(result));
   }
+  const subject = results.find((result) => result.messageId === messageId) ?? first;
   return {
+    ...(await searchRefuted(client, subject.process, { ...options, to: subject.slot })),
     level: states.every(({ level }) => level === "full") ? "full" : "segment",
     messages: linkMessages(first.messageId, slots),
     trustedStates: states.flatMap(({ trustedState }) => trustedState ?? []),

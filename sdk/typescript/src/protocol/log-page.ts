@@ -106,6 +106,16 @@ export function listSchedulers({ provenance }: LogPage): number[] {
   return provenance.flatMap(({ header, positions }) => positions.items.map(() => header.scheduler));
 }
 
+/** Like {@link listSchedulers}, for the units that attested each entry, in ascending order. */
+export function listAttesters({ provenance }: LogPage): number[][] {
+  return provenance.flatMap(({ positions, evidence }) => {
+    const attesters = positions.items.map((): number[] => []);
+    for (const { signer, batch } of evidence)
+      for (const { value } of batch.items) attesters[value]?.push(signer);
+    return attesters.map((signers) => signers.sort((first, second) => first - second));
+  });
+}
+
 /** Returns the attesting committee members for each entry of `run`. */
 function checkEvidence(
   context: CheckContext,

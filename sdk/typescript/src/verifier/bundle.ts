@@ -81,16 +81,16 @@ export async function replayBundle(
   return { state, segment };
 }
 
-/** The evidence is about the message in the bundle's last slot. */
+/** Returns the evidence about the message in the last slot of `segment`. */
+export function buildLastEvidence({ entries, summaries, schedulers }: ReplayedSegment): Evidence {
+  return buildEvidence(entries, summaries, entries.length - 1, schedulers.at(-1));
+}
+
 export async function verifyBundle(
   registry: Registry,
   bundle: Decoded<typeof bundleCodec>,
   options: ReplayOptions,
 ): Promise<VerifiedState & { evidence: Evidence }> {
   const { state, segment } = await replayBundle(registry, bundle, options);
-  const { entries, summaries, schedulers } = segment;
-  return {
-    ...state,
-    evidence: buildEvidence(entries, summaries, entries.length - 1, schedulers.at(-1)),
-  };
+  return { ...state, evidence: buildLastEvidence(segment) };
 }

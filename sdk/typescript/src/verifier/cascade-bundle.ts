@@ -7,6 +7,7 @@ import { hashCodec } from "../protocol/hash.js";
 import type { Registry } from "../protocol/registry.js";
 import { bundleCodec, type Level, type LogPosition, replayBundle } from "./bundle.js";
 import { buildEvidence, type Evidence } from "./evidence.js";
+import { collectRefuted, type RefutedMessages, verifyRefutations } from "./refutations.js";
 import { DEFAULT_MAX_FUEL, type ReplayedSlot, type ReplayOptions } from "./replay.js";
 import { MAX_EXPANDED_BYTES } from "./segment.js";
 import type { TrustedState } from "./start.js";
@@ -59,7 +60,7 @@ export async function verifyCascadeBundle(
   registry: Registry,
   { messages: ids, bundles }: Decoded<typeof cascadeBundleCodec>,
   options: ReplayOptions,
-): Promise<ReplayedCascade & { evidence: Evidence; positions: LogPosition[] }> {
+): Promise<ReplayedCascade & RefutedMessages & { evidence: Evidence; positions: LogPosition[] }> {
   const expandedSize = bundles.reduce((sum, { segment }) => sum + segment.expandedSize, 0n);
   ensureAtMost("expanded size of all segments in bytes", expandedSize, MAX_EXPANDED_BYTES);
   const [firstId] = ids;
@@ -72,6 +73,7 @@ export async function verifyCascadeBundle(
   const trustedStates = [];
   const positions = [];
   let evidence: Evidence | undefined;
+  let refuted = collectRefuted();
   let maxFuel = options.maxFuel ?? DEFAULT_MAX_FUEL;
   for (const bundle of bundles) {
     if (maxFuel < 0n) throw new ResourceError("the replays used more than maxFuel");
@@ -80,17 +82,18 @@ export async function verifyCascadeBundle(
       onSlot,
       maxFuel,
     });
-    maxFuel -= segment.process.spentFuel;
     positions.push(state.result);
     if (state.trustedState) trustedStates.push(state.trustedState);
     const index = segment.entries.findIndex(({ messageId }) => messageId === firstId);
-    if (index >= 0)
-      evidence ??= buildEvidence(
-        segment.entries,
-        segment.summaries,
-        index,
-        segment.schedulers[index],
-      );
+    if (index >= 0 && !evidence) {
+      const { entries, summaries, schedulers } = segment;
+      evidence = buildEvidence(entries, summaries, index, schedulers[index]);
+      refuted = await verifyRefutations(registry, segment, evidence.entry.slot, {
+        ...options,
+        maxFuel,
+      });
+    }
+    maxFuel -= segment.process.spentFuel;
   }
   const messages = linkMessages(firstId, slots);
   ensureEqual("message count of the cascade", messages.length, ids.length);
@@ -99,6 +102,7 @@ export async function verifyCascadeBundle(
     level: trustedStates.length > 0 ? "segment" : "full",
     messages,
     trustedStates,
+    ...refuted,
     evidence,
     positions,
   };

@@ -18,10 +18,17 @@ import { hashCodec } from "../protocol/hash.js";
 import type { HashedEntry } from "../protocol/message.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
-import { bundleCodec, type LogPosition, type VerifiedState, verifyBundle } from "./bundle.js";
+import {
+  buildLastEvidence,
+  bundleCodec,
+  type LogPosition,
+  replayBundle,
+  type VerifiedState,
+} from "./bundle.js";
 import { cascadeBundleCodec, type ReplayedCascade, verifyCascadeBundle } from "./cascade-bundle.js";
 import type { Evidence } from "./evidence.js";
 import { fraudProofCodec, type VerifiedFraud, verifyFraudProof } from "./fraud.js";
+import { type RefutedMessages, verifyRefutations } from "./refutations.js";
 import { REPLAY_OPTIONS, type ReplayOptions } from "./replay.js";
 
 export const MAX_FILE_BYTES = 2_000_000_000;
@@ -43,8 +50,10 @@ export const proofFileCodec = defineStruct({
 
 type Finding =
   | { kind: "assignment"; entries: HashedEntry[]; positions: LogPosition[] }
-  | ({ kind: "bundle"; evidence: Evidence; positions: LogPosition[] } & VerifiedState)
-  | ({ kind: "cascade"; evidence: Evidence; positions: LogPosition[] } & ReplayedCascade)
+  | ({ kind: "bundle"; evidence: Evidence; positions: LogPosition[] } & VerifiedState &
+      RefutedMessages)
+  | ({ kind: "cascade"; evidence: Evidence; positions: LogPosition[] } & ReplayedCascade &
+      RefutedMessages)
   | ({ kind: "fraud_proof" } & VerifiedFraud);
 
 /**
@@ -107,8 +116,10 @@ async function verifyProof(
       return { kind: proof.kind, entries, positions: entries };
     }
     case "bundle": {
-      const state = await verifyBundle(registry, proof, options);
-      return { kind: proof.kind, ...state, positions: [state.result] };
+      const { state, segment } = await replayBundle(registry, proof, options);
+      const refuted = await verifyRefutations(registry, segment, state.slot, options);
+      const evidence = buildLastEvidence(segment);
+      return { kind: proof.kind, ...state, ...refuted, evidence, positions: [state.result] };
     }
     case "cascade":
       return { kind: proof.kind, ...(await verifyCascadeBundle(registry, proof, options)) };

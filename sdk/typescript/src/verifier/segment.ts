@@ -46,6 +46,7 @@ interface SegmentRange {
 
 export interface ReplayedSegment {
   process: Process;
+  objects: Uint8Array[];
   /** Undefined if the segment has no entries. */
   lastResult: ExecutionResult | undefined;
   entries: HashedEntry[];
@@ -136,6 +137,7 @@ export async function replaySegment(
   const lastResult = await replayEntries(process, entries, { ...options, onSlot });
   return {
     process,
+    objects,
     lastResult,
     entries,
     summaries,

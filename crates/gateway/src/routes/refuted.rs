@@ -1,0 +1,73 @@
+//! The messages in a log that their sources never sent.
+
+use axum::Json;
+use axum::extract::{Path, Query, State};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use veract_client::{Client, RefutedMessages};
+use veract_verifier::Level;
+
+use super::bundle::{MAX_SEARCHED_SLOTS, run_replay};
+use super::processes::ProcessPath;
+use crate::error::{ApiError, ApiResult};
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RefutedParameters {
+    /// The first slot; by default 1.
+    from: Option<u64>,
+    /// The last slot; by default the last certified one.
+    to: Option<u64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct RefutedMessageView {
+    slot: u64,
+    /// Its cascade route lists what has followed from it.
+    message_id: String,
+    cascade: String,
+    /// The process and slot that it names as its sender.
+    source: String,
+    source_slot: u64,
+    attesters: Vec<u16>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub(super) struct RefutedResponse {
+    /// The last slot that was searched. One request searches at most 1,048,576.
+    to: u64,
+    refuted_slots: Vec<u64>,
+    refuted_messages: Vec<RefutedMessageView>,
+}
+
+/// List the messages that convicted compute units have forged
+///
+/// The gateway replays their sources from checkpoints. The process's bundle has the proofs.
+#[utoipa::path(get, path = "/v1/processes/{process}/refuted", tag = "processes", params(ProcessPath, RefutedParameters),
+    responses((status = OK, body = RefutedResponse), ApiError))]
+pub(super) async fn list_refuted_messages(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(RefutedParameters { from, to }): Query<RefutedParameters>,
+) -> ApiResult<Json<RefutedResponse>> {
+    let from = from.unwrap_or(1).max(1);
+    let to =
+        client.pin_slot(path.process, to).await?.min(from.saturating_add(MAX_SEARCHED_SLOTS - 1));
+    let mut refuted = RefutedMessages::default();
+    if client.refresh_registry().await?.has_disputes() {
+        let search = run_replay(&client, move |verifier| {
+            verifier.find_refuted_messages(path.process, from..=to, Level::Segment)
+        });
+        refuted = search.await?.map_err(|error| ApiError::from_unavailable(error.to_string()))?;
+    }
+    let messages = refuted.refuted_messages.into_iter().map(|message| RefutedMessageView {
+        slot: message.slot,
+        message_id: message.message_id.to_string(),
+        cascade: message.cascade.to_string(),
+        source: message.source.to_string(),
+        source_slot: message.source_slot,
+        attesters: message.attesters.iter().map(|node| node.0).collect(),
+    });
+    let refuted_messages = messages.collect();
+    Ok(Json(RefutedResponse { to, refuted_slots: refuted.refuted_slots, refuted_messages }))
+}

@@ -1,0 +1,53 @@
+/** A whole committee convicts itself after it has attested true messages. Mocked entries stand for forged ones. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import {
+  findRefutedMessages,
+  type HashedEntry,
+  type LogRange,
+  SecretKey,
+  verifyCascade,
+  verifyProcess,
+} from "@veract/sdk";
+import { publishFraudProof } from "../../../../explorer/test/fraud.js";
+import { getShard } from "../../src/protocol/message.js";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+
+const cluster = await TestCluster.start(["--schedulers", "2", "--compute", "6", "--storage", "3"]);
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const key = SecretKey.generate();
+const { process } = await client.spawnProcess(key, await readModule("stress"));
+await client.settleMessage(key, process, "relay 2");
+await client.settleMessage(key, process, "timer 1 echo late");
+const { value: timer } = await client.subscribeLog(process, { from: 6n }).next();
+assert.equal(timer?.message.kind, "timer");
+for (const member of client.registry.getCommittee(getShard(process)))
+  await publishFraudProof(cluster, client.registry.nodes[member]?.name ?? "");
+
+test("true messages and timers of convicted units are not refuted", async () => {
+  for (const level of ["segment", "full"] as const)
+    assert.deepEqual((await verifyProcess(client, process, { level })).refutedSlots, []);
+  assert.deepEqual((await verifyCascade(client, timer.messageId)).refutedSlots, []);
+});
+
+test("an altered message, an invented one and a false timer are refuted", async (context) => {
+  const readLog = client.readLog.bind(client);
+  const forgeEntry = (entry: HashedEntry) => {
+    const message = { ...entry.message, ...(entry.slot === 4n && { sourceSlot: 99n }) };
+    const isForged = [3n, 4n, 6n].includes(entry.slot);
+    return isForged ? { ...entry, message, messageId: `0${entry.slot}`.repeat(32) } : entry;
+  };
+  context.mock.method(client, "readLog", async (id: string, range?: LogRange) => {
+    const page = await readLog(id, range);
+    return { ...page, entries: page.entries.map(forgeEntry) };
+  });
+  assert.deepEqual((await findRefutedMessages(client, process)).refutedSlots, [3n, 4n, 6n]);
+  const { refutedMessages } = await findRefutedMessages(client, process, { from: 4n, to: 5n });
+  assert.deepEqual(
+    refutedMessages.map(({ sourceSlot, attesters }) => [sourceSlot, attesters.length]),
+    [[99n, 2]],
+  );
+});
