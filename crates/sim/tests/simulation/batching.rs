@@ -1,0 +1,69 @@
+//! Work that is shared under load, and never delayed without it.
+
+use veract_protocol::{MILLISECOND, ProcessId};
+use veract_sim::Layout;
+
+use crate::support::Simulation;
+
+const BLOCK_WAIT_COUNTER: &str = "stage_proposal_to_block_sum_microseconds";
+
+/// Returns a simulation, and two processes of one lane that have different schedulers.
+fn start_simulation() -> (Simulation, [ProcessId; 2]) {
+    let layout = Layout { network_delay: 50, round_delay: 20, ..Layout::default() };
+    let simulation = Simulation::with_layout(1, layout);
+    let (processes, registry) =
+        ([0, 2].map(|index| simulation.workload.stress[index]), simulation.world.oracle.registry());
+    let [first, second] = processes.map(|process| process.shard());
+    assert_eq!(registry.get_lane(first), registry.get_lane(second));
+    assert_ne!(registry.get_home(first), registry.get_home(second));
+    (simulation, processes)
+}
+
+/// Sends to `processes` in turn, one message per `interval`. Returns how much each of `counters` has
+/// grown during the last 100 of 400 ms.
+fn measure_load<const N: usize>(
+    Simulation { world, workload, .. }: &mut Simulation,
+    (processes, interval): (&[ProcessId], u64),
+    counters: [&str; N],
+) -> [u64; N] {
+    let (mut targets, mut counts) = (processes.iter().cycle(), [0; N]);
+    for _ in 0..4 {
+        let initial_counts = counters.map(|name| world.get_count(name));
+        for target in targets.by_ref().take((100 * MILLISECOND / interval) as usize) {
+            let message = workload.sign_message(world, *target, "");
+            world.submit_messages([message]);
+            world.run_for(interval);
+        }
+        counts =
+            std::array::from_fn(|index| world.get_count(counters[index]) - initial_counts[index]);
+    }
+    counts
+}
+
+#[test]
+fn busy_schedulers_share_blocks_and_a_silent_one_is_not_awaited() {
+    let (mut simulation, processes) = start_simulation();
+    // The first scheduler's proposals get a phase of their own.
+    let counters = ["scheduler_proposals", BLOCK_WAIT_COUNTER];
+    let [_, wait_time] = measure_load(&mut simulation, (&processes[..1], 250), counters);
+    assert!(wait_time < MILLISECOND, "one scheduler's proposals waited {wait_time} µs");
+
+    let counters = ["scheduler_proposals", "storage_certified_blocks"];
+    let [proposal_count, block_count] = measure_load(&mut simulation, (&processes, 125), counters);
+    assert!(
+        3 * block_count < 2 * proposal_count,
+        "{block_count} blocks, {proposal_count} proposals"
+    );
+
+    let [wait_time] = measure_load(&mut simulation, (&processes[1..], 250), [BLOCK_WAIT_COUNTER]);
+    assert!(wait_time < MILLISECOND, "proposals waited {wait_time} µs for a silent scheduler");
+    assert_eq!(simulation.world.get_count("storage_slow_scheduler_moves"), 0);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn frequent_proposals_of_single_messages_wait_for_no_other() {
+    let (mut simulation, processes) = start_simulation();
+    let [wait_time] = measure_load(&mut simulation, (&processes, 700), [BLOCK_WAIT_COUNTER]);
+    assert!(wait_time < MILLISECOND, "proposals waited {wait_time} µs");
+}
