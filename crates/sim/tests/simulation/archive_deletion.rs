@@ -212,14 +212,17 @@ fn removal_waits_until_each_file_has_spare_fragments() {
 #[test]
 fn drained_nodes_are_needed_until_the_files_are_encoded_again() {
     let (mut simulation, nodes) = create_simulation_after_deletion(11, 7);
-    let (world, (staying, drained)) = (&mut simulation.world, nodes.split_at(3));
+    let (world, (members, drained)) = (&mut simulation.world, nodes.split_at(5));
+    // This delays the new versions by 10 s.
+    world.start_fault(Fault::Kill(vec![members[4]]));
+    let staying = &members[..4];
     for node in drained {
         world.wait_until("the previous drain", 5 * SECOND, |world| world.client.is_idle());
         world.change_membership(MembershipChange::Drain(*node));
     }
     world.wait_until("the drains", 20 * SECOND, |world| {
         let (registry, status) = (world.oracle.registry(), world.get_archive_status(staying[0]));
-        registry.get_replicas(LaneId::CUTS) == staying
+        registry.get_replicas(LaneId::CUTS) == members
             && status.check_spare_fragments(registry, None, 1).is_ok()
     });
     for version in world.archive.complete_versions.values() {
