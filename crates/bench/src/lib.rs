@@ -15,6 +15,7 @@ mod latency;
 mod load;
 mod neighbor;
 mod network;
+mod old_results;
 mod options;
 mod queries;
 mod replay;
@@ -27,6 +28,7 @@ pub use error::{BenchError, Result};
 pub use fault_report::{FaultReport, PhaseReport};
 pub use latency::Percentiles;
 pub use load::{run_chain, run_market, run_single, run_state};
+pub use old_results::OldResultReport;
 pub use options::{
     Fault, LoadOptions, MarketOptions, Neighbor, Phase, ReplayOptions, SingleOptions, StateOptions,
 };

@@ -13,6 +13,7 @@ use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run
 use crate::fault_report::{FaultReport, InjectedFault};
 use crate::neighbor::NeighborProcess;
 use crate::network::{BYTES_PER_MESSAGE, Network};
+use crate::old_results::read_old_results;
 use crate::queries::run_queries;
 use crate::workload::{
     Arrivals, ChainWorkload, MarketWorkload, Popularity, RunIdentity, SingleWorkload,
@@ -90,7 +91,7 @@ impl<'a> Run<'a> {
         // A spawn is about twice the size of another message.
         let message_count = message_count
             + 2 * options.get_process_count() as u64
-            + ColdAuctions::MESSAGES_PER_AUCTION * u64::from(options.cold_auctions.unwrap_or(0));
+            + ColdAuctions::estimate_message_count(options);
         let network = match &environment.network_file {
             Some(file) => Network::open_existing(environment, file, message_count)?,
             None => Network::start_cluster(
@@ -112,7 +113,9 @@ impl<'a> Run<'a> {
 
     fn measure_workload(&self, mut workload: impl Workload) -> Result<LoadReport> {
         self.options.get_fault_offsets_us(workload.get_duration_us())?;
-        let spawn_cold = |count| ColdAuctions::spawn(&self.network, &self.identity, count as usize);
+        let spawn_cold = |count| {
+            ColdAuctions::spawn(&self.network, &self.identity, self.options, count as usize)
+        };
         let cold_auctions = self.options.cold_auctions.map(spawn_cold).transpose()?;
         let (clock, neighbor) = self.set_up_processes(&mut workload)?;
         let setup_s = self.setup_start.elapsed().as_secs_f64();
@@ -137,6 +140,10 @@ impl<'a> Run<'a> {
             Ok(report)
         })?;
         let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };
+        if let Some(count) = self.options.old_results {
+            let random = self.identity.derive_random("old results");
+            report.old_results = Some(read_old_results(&self.network, hot_process, count, random)?);
+        }
         if !self.options.skip_audit {
             // The measurements are worth reporting even if the network has failed since.
             let findings = self
@@ -251,7 +258,11 @@ impl<'a> Run<'a> {
             });
             let cold_auctions = scope.spawn(move || {
                 let period_us = u64::from(self.options.cold_duration) * SECOND;
-                let requests = cold_auctions?.generate_requests(duration_us / 2, period_us);
+                let start_us = self
+                    .options
+                    .cold_at
+                    .map_or(duration_us / 2, |seconds| u64::from(seconds) * SECOND);
+                let requests = cold_auctions?.generate_requests(start_us, period_us);
                 Some(run_open_loop(network, clock, timeout, requests).into())
             });
             let requests = self.options.select_share(workload.generate_requests());

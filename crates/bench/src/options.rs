@@ -88,7 +88,7 @@ pub struct LoadOptions {
     #[arg(long, help_heading = "Uneven traffic", value_name = "RATE", default_value_t = 0)]
     #[arg(value_parser = value_parser!(u32).range(..=1_000_000))]
     pub query_rate: u32,
-    /// Halfway, also bid once on each of this many auctions that no compute unit has loaded
+    /// Also bid once on each of this many auctions that no compute unit has loaded
     #[arg(long, help_heading = "Uneven traffic", value_name = "N")]
     #[arg(value_parser = value_parser!(u32).range(1..=1_000_000))]
     pub cold_auctions: Option<u32>,
@@ -96,6 +96,18 @@ pub struct LoadOptions {
     #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 4)]
     #[arg(requires = "cold_auctions", value_parser = value_parser!(u32).range(..=3_600))]
     pub cold_duration: u32,
+    /// Time of the first of those bids from the start of the load [default: halfway]
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS")]
+    #[arg(requires = "cold_auctions", value_parser = value_parser!(u32).range(..=86_400))]
+    pub cold_at: Option<u32>,
+    /// Bids that each of those auctions gets before the load
+    #[arg(long, help_heading = "Uneven traffic", value_name = "N", default_value_t = 0)]
+    #[arg(requires = "cold_auctions", value_parser = value_parser!(u64).range(..=10_000))]
+    pub cold_history: u64,
+    /// After the load, read the results of this many random slots of the hot process
+    #[arg(long, help_heading = "Uneven traffic", value_name = "N")]
+    #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]
+    pub old_results: Option<u64>,
 
     /// Number of generators that share this run, all with the same workload options
     #[arg(long, help_heading = "Several generators", value_name = "N", default_value_t = 1)]

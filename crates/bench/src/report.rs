@@ -8,7 +8,7 @@ use veract_protocol::SECOND;
 use crate::audit::Findings;
 use crate::driver::{Nonces, Recording};
 use crate::latency::{convert_to_ms, find_longest_gap_us};
-use crate::{Fault, FaultReport, Percentiles};
+use crate::{Fault, FaultReport, OldResultReport, Percentiles};
 
 const MAX_REPORTED_VIOLATIONS: usize = 100;
 
@@ -45,6 +45,7 @@ pub struct LoadReport {
     pub queries: Option<SideLoadReport>,
     pub neighbor: Option<SideLoadReport>,
     pub cold_auctions: Option<SideLoadReport>,
+    pub old_results: Option<OldResultReport>,
     pub audit: AuditStatus,
     pub violations: Vec<String>,
     /// This generator's bids that got no assignment.
@@ -196,11 +197,12 @@ impl LoadReport {
 
     fn list_side_loads(&self) -> impl Iterator<Item = (&str, &SideLoadReport)> {
         let loads = [
-            ("queries", &self.queries),
-            ("neighbor", &self.neighbor),
-            ("cold auctions", &self.cold_auctions),
+            ("queries", self.queries.as_ref()),
+            ("neighbor", self.neighbor.as_ref()),
+            ("cold auctions", self.cold_auctions.as_ref()),
+            ("old results", self.old_results.as_ref().map(|report| &report.reads)),
         ];
-        loads.into_iter().filter_map(|(name, load)| Some((name, load.as_ref()?)))
+        loads.into_iter().filter_map(|(name, load)| Some((name, load?)))
     }
 }
 
@@ -258,6 +260,8 @@ impl fmt::Display for LoadReport {
                 format!("{} sent, {} failed, {}", load.count, load.failed_count, load.latency_ms),
             )
         }));
+        let cpu_ms = self.old_results.as_ref().and_then(|report| report.cpu_ms_per_read);
+        rows.extend(cpu_ms.map(|cpu_ms| ("their node CPU", format!("{cpu_ms:.1} ms per read"))));
         rows.push(("audit", format!("{:?}", self.audit).to_lowercase()));
         write_rows(formatter, rows, &self.violations)
     }

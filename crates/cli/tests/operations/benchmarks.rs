@@ -56,10 +56,12 @@ fn market_measures_the_end_of_a_fault() {
 #[test]
 fn cold_auctions_are_reported_beside_the_phases() {
     let report = run_standalone(
-        "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1",
+        "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1 \
+        --cold-at 0 --cold-history 3 --old-results 20",
     );
     assert_fields(&report, json!({"bid_count": 150, "message_count": 1800, "audit": "passed"}));
     assert_fields(&report["cold_auctions"], json!({"count": 30, "failed_count": 0}));
+    assert_fields(&report["old_results"], json!({"count": 20, "failed_count": 0}));
 }
 
 #[test]
