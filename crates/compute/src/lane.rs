@@ -217,6 +217,7 @@ impl LaneUnit {
             self.standby.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
+            self.executor.writer.get_deadline(),
             self.executor.get_policy_deadline(),
             self.results.get_deadline(),
             self.reads.get_deadline(),
@@ -277,6 +278,7 @@ impl LaneUnit {
         self.continue_recovery(context);
         self.leave_expired_shard(context);
         self.executor.start_loads();
+        self.executor.write_states(context.now);
         self.executor.evict_states(context.now);
         self.executor.report_usage(context.now);
         self.executor.report_stalls(context.now);

@@ -1,6 +1,6 @@
 //! The compute role: executes certified logs, delivers their outboxes and answers reads.
 //!
-//! A unit keeps nothing on disk. `docs/compute.md` describes its behaviour and limits.
+//! A unit's disk is only a cache. `docs/compute.md` describes its behaviour and limits.
 
 mod channel_positions;
 mod checkpoint;
@@ -9,6 +9,8 @@ mod cursor;
 mod delivery;
 mod execution;
 mod lane;
+mod local_states;
+mod log_tails;
 mod memory_pool;
 mod modules;
 mod options;
@@ -28,6 +30,7 @@ mod tasks;
 mod tentative_blocks;
 mod workload;
 
+pub use local_states::{MemoryStateStore, StateRecord, StateRecords, StateStore};
 pub use options::ComputeOptions;
 pub use role::{ComputeMachine, ComputeRole};
 pub use stalls::{Stall, StallCause, StallTracker};

@@ -8,6 +8,8 @@ pub struct ComputeOptions {
     pub max_concurrent_loads: usize,
     /// Whether to execute blocks before they are certified (journal/speculation.md).
     pub is_speculative: bool,
+    /// The cache of states that outlives a restart.
+    pub state_store: Option<std::sync::Arc<dyn crate::local_states::StateStore>>,
     /// Receives the count of executed slots by process and owner.
     pub workload: std::sync::Arc<crate::WorkloadTracker>,
     /// Receives the processes that make no progress.
@@ -20,6 +22,7 @@ impl Default for ComputeOptions {
             memory_budget_bytes: 4 << 30,
             max_concurrent_loads: 32,
             is_speculative: true,
+            state_store: None,
             workload: Default::default(),
             stalls: Default::default(),
         }

@@ -5,24 +5,22 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use futures::{StreamExt, future::join_all, stream};
-use veract_packets::{EntryRange, Request, Response};
+use veract_packets::{Request, Response};
 use veract_protocol::{
-    Hash, HashedEntry, NodeId, ProcessId, Result, ShardId, Slot, limits::MAX_BATCH_ITEMS,
+    Hash, NodeId, ProcessId, Registry, Result, ShardId, Slot, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, TaskKind};
 
 use crate::{
-    checkpoint::ChainLink,
     execution::Executor,
-    replay::{Replay, Snapshot},
-    storage::{self, REQUEST_TIMEOUT, unpack_response},
+    log_tails::{LogTail, ReplayStart, find_local_states, read_log_tails, take_request},
+    replay::{LoadedState, Replay},
+    storage::{REQUEST_TIMEOUT, unpack_response},
     tasks::Io,
 };
 
 /// Bounds the list of one member to a million processes.
 const MAX_PAGE_COUNT: usize = 256;
-/// A longer log may have a checkpoint, so it is not read from its start.
-const MAX_BATCHED_SLOTS: Slot = 256;
 const LOADS_PER_BATCH: usize = 128;
 const MAX_CONCURRENT_REPLAYS: usize = 16;
 /// The time for which one replay may continue. A message for its process loads it in any case.
@@ -39,8 +37,7 @@ pub struct Hint {
 }
 
 pub struct PreloadedState {
-    pub snapshot: Snapshot,
-    pub link: Option<ChainLink>,
+    pub state: LoadedState,
     /// The number of convictions at the start of the load.
     pub conviction_count: usize,
 }
@@ -89,7 +86,7 @@ impl Preloader {
                 (self.hints, self.is_running, self.failure_count) = (hints.into(), false, 0);
             }
             PreloadEvent::Loaded(state) => {
-                if self.active.contains(&state.snapshot.state.id().shard()) {
+                if self.active.contains(&state.state.snapshot.state.id().shard()) {
                     executor.install_preloaded_state(*state);
                 }
             }
@@ -182,34 +179,35 @@ fn merge_heads(lists: Vec<Heads>, threshold: usize) -> Vec<Hint> {
 }
 
 async fn load_batch(io: Io, mut hints: Vec<Hint>) {
-    let get_range = |&Hint { process, slot, log_hash }: &Hint| {
-        let log_hash = log_hash.filter(|_| slot <= MAX_BATCHED_SLOTS)?;
-        Some(EntryRange { process, first_slot: 1, last_slot: slot, log_hash })
+    // A revocation after this may affect the local states.
+    let registry = io.registry();
+    hints.sort_by_key(|hint| hint.log_hash.is_none());
+    let agreed = || hints.iter().map_while(|hint| Some((hint.process, hint.slot, hint.log_hash?)));
+    let queries = agreed().map(|(process, slot, _)| (process, 1..=slot)).collect();
+    let bases = find_local_states(&io, queries).await;
+    let build_tail = |((process, last_slot, log_hash), base)| {
+        (LogTail { process, last_slot, log_hash, base }, ())
     };
-    hints.sort_by_key(|hint| get_range(hint).is_none());
-    let ranges: Vec<_> = hints.iter().map_while(get_range).collect();
-    // A load that gets no entries reads them by itself.
-    let mut logs = Vec::new();
-    if !ranges.is_empty() {
-        logs = storage::read_ranges(&io, TaskKind::Background, ranges).await.unwrap_or_default();
+    let (mut tails, mut starts) = (agreed().zip(bases).map(build_tail).collect(), Vec::new());
+    while let Some((request, _)) = take_request(&mut tails) {
+        starts.extend(read_log_tails(&io, TaskKind::Background, request).await);
     }
-    logs.resize_with(hints.len(), Vec::new);
+    starts.resize_with(hints.len(), ReplayStart::default);
+    let loads = hints.into_iter().zip(starts);
     let loads: Vec<_> =
-        hints.into_iter().zip(logs).map(|(hint, entries)| load_state(&io, hint, entries)).collect();
+        loads.map(|(hint, start)| load_state(&io, &registry, hint, start)).collect();
     let results: Vec<_> =
         stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REPLAYS).collect().await;
     let failure_count = results.iter().filter(|result| result.is_err()).count();
     io.emit_event(PreloadEvent::BatchFinished { failure_count });
 }
 
-async fn load_state(io: &Io, hint: Hint, entries: Vec<HashedEntry>) -> Result<()> {
-    let registry = io.registry();
-    let mut replay = Replay::new(Snapshot::new(&registry, hint.process), TaskKind::Background);
-    (replay.rebuilds_checkpoints, replay.prefetch_hash) = (true, hint.log_hash);
-    (replay.entries, replay.deadline) = (entries.into(), io.now() + REPLAY_TIMEOUT);
+async fn load_state(io: &Io, registry: &Registry, hint: Hint, start: ReplayStart) -> Result<()> {
+    let mut replay = Replay::for_load(registry, hint.process, start, TaskKind::Background);
+    (replay.prefetch_hash, replay.deadline) = (hint.log_hash, io.now() + REPLAY_TIMEOUT);
     replay.advance_to(io, hint.slot, hint.slot).await?;
     let conviction_count = registry.convictions().len();
-    let state = PreloadedState { snapshot: replay.snapshot, link: replay.link, conviction_count };
+    let state = PreloadedState { state: replay.finish_load().0, conviction_count };
     io.emit_event(PreloadEvent::Loaded(Box::new(state)));
     Ok(())
 }

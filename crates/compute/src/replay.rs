@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeSet, VecDeque},
     mem,
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -22,6 +23,8 @@ use crate::{
     checkpoint::{self, ChainLink},
     delivery::{estimate_delivery_size, estimate_result_size},
     execution::{SliceEnd, SliceLimits, run_slice},
+    local_states::{Ancestry, LocalState},
+    log_tails::{ReplayStart, find_local_states},
     modules::load_module,
     reads::ResultRun,
     replay_gate::{MAX_SMALL_ENTRY_FUEL, MAX_SMALL_REPLAY_BYTES, OwnerGate},
@@ -143,6 +146,13 @@ impl ReplayProgress {
     }
 }
 
+/// The outcome of [`Replay::for_load`], with the fields of the replay.
+pub struct LoadedState {
+    pub snapshot: Snapshot,
+    pub link: Option<ChainLink>,
+    pub local_slot: Slot,
+}
+
 /// A replay in progress. After an error, `snapshot` is still a valid state.
 pub struct Replay {
     pub snapshot: Snapshot,
@@ -152,6 +162,10 @@ pub struct Replay {
     pub link: Option<ChainLink>,
     /// Whether to store the checkpoints that the replay crosses. Finding a damaged one sets it.
     pub rebuilds_checkpoints: bool,
+    /// Whether the replay may skip to a state of the local store. It looks for one only once.
+    pub uses_local_states: bool,
+    /// The slot of the local state to which it has skipped, or 0.
+    local_slot: Slot,
     pub collector: ResultCollector,
     pub deadline: Instant,
     /// Set once nobody waits for this replay.
@@ -174,6 +188,8 @@ impl Replay {
             snapshot,
             entries: VecDeque::new(),
             rebuilds_checkpoints: false,
+            uses_local_states: false,
+            local_slot: 0,
             collector: ResultCollector::default(),
             deadline: Instant::MAX,
             is_cancelled: None,
@@ -184,6 +200,28 @@ impl Replay {
             next_search: 0,
             has_executed: false,
         }
+    }
+
+    /// Starts the load of the state of `process`, which publishes the checkpoints that it crosses.
+    pub fn for_load(
+        registry: &Registry,
+        process: ProcessId,
+        start: ReplayStart,
+        kind: TaskKind,
+    ) -> Self {
+        let mut replay = Self::new(Snapshot::new(registry, process), kind);
+        (replay.rebuilds_checkpoints, replay.entries) = (true, start.entries);
+        match start.base {
+            Some(base) => replay.skip_to_local_state(*base),
+            None => replay.uses_local_states = true,
+        }
+        replay
+    }
+
+    /// Returns the state, and the entries that follow it.
+    pub fn finish_load(self) -> (LoadedState, VecDeque<HashedEntry>) {
+        let Self { snapshot, link, local_slot, entries, .. } = self;
+        (LoadedState { snapshot, link, local_slot }, entries)
     }
 
     pub fn get_progress(&self) -> ReplayProgress {
@@ -228,6 +266,9 @@ impl Replay {
     ) -> Result<()> {
         let process = self.snapshot.state.id();
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
+        if mem::take(&mut self.uses_local_states) {
+            self.restore_local_state(io, restore_limit, prefetch_slot, permit).await?;
+        }
         let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
         let initial_bytes = self.snapshot.state.resident_bytes();
         while self.snapshot.slot() < slot && !self.collector.is_full() {
@@ -247,10 +288,8 @@ impl Replay {
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
             {
-                let started_at = io.now();
-                self.restore_checkpoint(io, restore_limit, prefetch_slot, permit).await?;
-                // Searches that wait for unreachable holders take at most half of the time.
-                self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL.max(io.now() - started_at);
+                self.restore_checkpoint(io, next_slot..=restore_limit, prefetch_slot, permit)
+                    .await?;
             } else if self.entries.is_empty() {
                 self.entries = storage::read_entries_to_hash(
                     io,
@@ -335,19 +374,68 @@ impl Replay {
         }
     }
 
-    /// Moves `snapshot` forward to a usable checkpoint at or before `last_slot`, if there is one.
-    async fn restore_checkpoint(
+    /// Moves `snapshot` forward to a local state at or before `last_slot` that the certified log
+    /// continues, or to a checkpoint after that state.
+    async fn restore_local_state(
         &mut self,
         io: &Io,
         last_slot: Slot,
         prefetch_slot: Slot,
         permit: &mut ReplayPermit,
     ) -> Result<()> {
-        let slots = self.snapshot.slot() + 1..=last_slot;
+        let process = self.snapshot.state.id();
+        let query = (process, self.get_buffered_slot() + 1..=last_slot);
+        let Some(local) = find_local_states(io, vec![query]).await.remove(0) else {
+            return Ok(());
+        };
+        let (slot, next_search) = (local.state.slot(), self.next_search);
+        if last_slot > slot + MAX_DIRECT_REPLAY_SLOTS && next_search <= io.now() {
+            self.restore_checkpoint(io, slot + 1..=last_slot, prefetch_slot, permit).await?;
+            if self.snapshot.slot() > slot {
+                return Ok(());
+            }
+        }
+        let (mut entries, mut log_hash) = (VecDeque::new(), self.prefetch_hash);
+        if slot < prefetch_slot || log_hash.is_none() {
+            let slots = slot..=prefetch_slot;
+            entries = storage::read_entries_to_hash(io, self.kind, process, slots, log_hash)
+                .await?
+                .into();
+            log_hash = entries.pop_front().map(|entry| entry.log_hash());
+        }
+        if log_hash == Some(local.state.log_hash()) {
+            io.count("compute_local_restores", 1);
+            self.entries = entries;
+            self.skip_to_local_state(local);
+        } else {
+            io.count("compute_failed_local_reads", 1);
+            self.next_search = next_search;
+        }
+        Ok(())
+    }
+
+    fn skip_to_local_state(&mut self, LocalState { state, ancestry }: LocalState) {
+        let Ancestry { parent, origin, .. } = ancestry;
+        self.local_slot = state.slot();
+        (self.snapshot, self.link) =
+            (Snapshot { state, parent }, Some(ChainLink::from_counted(parent, origin)));
+    }
+
+    /// Moves `snapshot` forward to the last usable checkpoint in `slots`, if there is one.
+    async fn restore_checkpoint(
+        &mut self,
+        io: &Io,
+        slots: RangeInclusive<Slot>,
+        prefetch_slot: Slot,
+        permit: &mut ReplayPermit,
+    ) -> Result<()> {
+        let started_at = io.now();
         let later_head = self.prefetch_hash.map(|hash| (prefetch_slot, hash));
         let process = self.snapshot.state.id();
         let search =
             checkpoint::restore_latest(io, self.kind, process, slots, later_head, permit).await?;
+        // Searches that wait for unreachable holders take at most half of the time.
+        self.next_search = io.now() + CHECKPOINT_SEARCH_INTERVAL.max(io.now() - started_at);
         self.rebuilds_checkpoints |= search.has_found_damage;
         if let Some((state, link)) = search.restored {
             if search.entries.last().is_some_and(|entry| entry.slot > self.get_buffered_slot()) {

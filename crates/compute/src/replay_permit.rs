@@ -167,7 +167,7 @@ mod tests {
         ));
         let (identity, gate) =
             (network.get_identity(NodeId(0)), ReplayGate::new(&UnitMemory::default()));
-        let io = Io::new(identity, LaneId(0), modules, gate, &network.registry, 0);
+        let io = Io::new(identity, LaneId(0), modules, None, gate, &network.registry, 0);
         (io.clone(), Tasks::new(io), Context::new(0, 0, network.registry.into()))
     }
 

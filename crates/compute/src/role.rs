@@ -70,6 +70,7 @@ impl Role for ComputeRole {
             self.identity.clone(),
             lane,
             modules.clone()?,
+            self.options.state_store.clone(),
             ReplayGate::new(&self.memory),
             registry,
             seed,

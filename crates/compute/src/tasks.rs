@@ -23,6 +23,7 @@ use veract_vm::{HostError, Vm};
 
 use crate::{
     Context,
+    local_states::{LocalStates, StateStore},
     modules::{ModuleCache, ModuleLocks},
     replay_gate::ReplayGate,
     replicas::ReplicaSelector,
@@ -96,6 +97,7 @@ pub struct Environment {
     pub identity: Identity,
     pub lane: LaneId,
     pub modules: Arc<ModuleCache>,
+    pub local_states: Option<LocalStates>,
     pub module_locks: ModuleLocks,
     pub replay_gate: ReplayGate,
     pub replicas: Mutex<ReplicaSelector>,
@@ -104,7 +106,7 @@ pub struct Environment {
     mailbox: Mutex<Mailbox>,
 }
 
-/// A task's handle to its machine. Worker closures use only `identity` and [`Io::vm`].
+/// A task's handle to its machine. Worker closures use only `identity`, `local_states` and [`Io::vm`].
 #[derive(Clone)]
 pub struct Io(Arc<Environment>);
 
@@ -121,6 +123,7 @@ impl Io {
         identity: Identity,
         lane: LaneId,
         modules: Arc<ModuleCache>,
+        state_store: Option<Arc<dyn StateStore>>,
         replay_gate: ReplayGate,
         registry: &Registry,
         seed: u64,
@@ -140,6 +143,7 @@ impl Io {
         };
         let replicas = ReplicaSelector::new(identity.node_id).into();
         Self(Arc::new(Environment {
+            local_states: state_store.map(|store| LocalStates::new(store, &identity)),
             identity,
             lane,
             modules,

@@ -41,6 +41,8 @@ pub struct Settings {
     pub thread_count: Option<NonZeroU16>,
     /// A compute unit's budget for process states, queues and caches.
     pub compute_memory_mib: Option<NonZeroU32>,
+    /// A compute unit's disk space for states, which shorten its replays. At 0 it keeps none.
+    pub compute_disk_mib: Option<u32>,
     /// Whether a storage node sends, and a compute unit executes, uncertified blocks. It is on by
     /// default unless lanes are many or wide, where it is slower (journal/scale.md).
     pub speculation: Option<bool>,

@@ -22,6 +22,7 @@ mod resources;
 mod restored_disk;
 mod retention;
 mod roles;
+mod state_store;
 mod stop_signals;
 
 pub use checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};

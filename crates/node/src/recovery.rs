@@ -1,6 +1,6 @@
 //! Starts a scheduler or compute unit over once the network has recovered from a loss of data.
 //!
-//! All that it holds may follow from lost blocks, and none of it is on its disk.
+//! All that it holds may follow from lost blocks, and it uses no local state of an earlier history.
 
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};

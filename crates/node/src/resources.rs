@@ -3,7 +3,7 @@
 use std::num::{NonZero, NonZeroU32};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use veract_config::Settings;
+use veract_config::{NodeConfig, Settings};
 use veract_transport::Limits;
 
 use crate::NodeError;
@@ -18,6 +18,9 @@ const MIN_OPEN_FILE_LIMIT: usize = 512;
 const ROLE_COUNT: usize = 3;
 const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
 const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
+/// By default, the local states of colocated nodes take one in this many parts of their file system.
+const STATE_STORE_DIVISOR: u64 = 10;
+const MAX_DEFAULT_STATE_STORE_BYTES: u64 = 32 << 30;
 
 pub(crate) struct Resources {
     /// Threads in each CPU-bound pool: 10 for 14 nodes on 32 cores, 2 for 25 nodes on 8.
@@ -72,6 +75,18 @@ pub(crate) fn get_disk_reserve_bytes(settings: &Settings) -> u64 {
     let configured =
         settings.disk_reserve_mib.map_or(0, |mebibytes| u64::from(mebibytes.get()) << 20);
     configured.max(veract_log_store::StoreOptions::default().reserve_bytes)
+}
+
+/// Returns the disk space for a compute unit's local states.
+pub(crate) fn get_state_store_bytes(config: &NodeConfig) -> u64 {
+    if let Some(mebibytes) = config.settings.compute_disk_mib {
+        return u64::from(mebibytes) << 20;
+    }
+    let node_count = config.settings.colocated_node_count.map_or(1, |count| count.get().into());
+    let total_bytes = rustix::fs::statvfs(&config.data_directory)
+        .map_or(0, |statistics| statistics.f_blocks.saturating_mul(statistics.f_frsize));
+    let unit_count = u64::div_ceil(node_count, ROLE_COUNT as u64);
+    (total_bytes / STATE_STORE_DIVISOR / unit_count).min(MAX_DEFAULT_STATE_STORE_BYTES)
 }
 
 /// Returns the lowest of the machine's memory and the limits of this process's control groups, which a

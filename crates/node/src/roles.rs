@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use veract_compute::{ComputeOptions, ComputeRole};
+use veract_compute::{ComputeOptions, ComputeRole, StateStore};
 use veract_config::NodeConfig;
 use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 use veract_protocol::{LaneId, NodeId, NodeRole, PublicKey, Registry, SECOND};
@@ -14,8 +14,9 @@ use crate::host::CertificateQuerier;
 use crate::log_positions::track_log_positions;
 use crate::pid_file::retry_while_busy;
 use crate::refill_markers::{has_refill_markers, remove_refill_marker};
-use crate::resources::get_disk_reserve_bytes;
+use crate::resources::{get_disk_reserve_bytes, get_state_store_bytes};
 use crate::restored_disk::read_disk_origin;
+use crate::state_store::{self, DiskStateStore, StateStoreLimits};
 use crate::{Node, NodeError};
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
@@ -37,6 +38,7 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
             let options = ComputeOptions {
                 memory_budget_bytes,
                 is_speculative,
+                state_store: open_state_store(config)?,
                 workload: node.sources.workload.clone(),
                 stalls: node.sources.process_stalls.clone(),
                 ..ComputeOptions::default()
@@ -134,6 +136,21 @@ fn find_contradicting_registry(
         && !stored.is_compatible_with(registry)
         && get_key(&stored) == get_key(registry))
     .then_some(stored)
+}
+
+fn open_state_store(config: &NodeConfig) -> Result<Option<Arc<dyn StateStore>>, NodeError> {
+    let directory = config.data_directory.join(state_store::DIRECTORY_NAME);
+    let max_bytes = get_state_store_bytes(config);
+    if max_bytes == 0 {
+        _ = std::fs::remove_dir_all(directory);
+        return Ok(None);
+    }
+    // The cache leaves before a storage node on the same disk refuses blocks.
+    let min_free_bytes = 2 * get_disk_reserve_bytes(&config.settings);
+    let store = DiskStateStore::open(directory, StateStoreLimits { max_bytes, min_free_bytes })
+        .map_err(NodeError::Runtime)?;
+    store.mark_on_panic();
+    Ok(Some(store))
 }
 
 fn open_disk(config: &NodeConfig) -> Result<DirectoryDisk, NodeError> {

@@ -26,7 +26,7 @@ mod world;
 pub use client::Client;
 pub use costs::Costs;
 pub use dishonest::Lie;
-pub use fault::{DiskDamage, Fault, FaultId};
+pub use fault::{DiskDamage, Fault, FaultId, StateDamage};
 pub use layout::Layout;
 pub use load::{CascadeLoad, LoadShape};
 pub use network::{Conditions, CutKind};

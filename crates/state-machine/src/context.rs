@@ -63,6 +63,8 @@ pub enum TaskKind {
     Bulk,
     /// The encoding or verification of a file of the archive, which takes up to seconds.
     Coding,
+    /// A read or write of a compute unit's local states. A hung disk blocks only these.
+    StateStore,
 }
 
 pub enum Effect<C> {

@@ -72,6 +72,18 @@ impl ProcessMemory {
         self.packed.as_ref().map_or(0, |packed| size_of_val(&*packed.lines))
     }
 
+    /// Returns the number of packed chunks, and their lines with the descriptors.
+    pub fn get_packed_lines(&self) -> (u8, &[u8]) {
+        let packed = self.packed.as_ref();
+        packed.map_or((0, &[]), |packed| (packed.chunk_count, packed.lines.as_flattened()))
+    }
+
+    /// The inverse of [`Self::get_packed_lines`].
+    pub fn from_packed_lines(chunk_count: u8, lines: &[u8]) -> Self {
+        let build_chunks = || PackedChunks { chunk_count, lines: lines.as_chunks().0.into() };
+        Self { tree: SparseMemory::default(), packed: (!lines.is_empty()).then(build_chunks) }
+    }
+
     pub fn prefetch_packed(&self) {
         self.packed.iter().for_each(|packed| prefetch_value(&*packed.lines));
     }
@@ -84,7 +96,7 @@ impl ProcessMemory {
             None => (&[], &[]),
         };
         descriptors.iter().map(move |descriptor| {
-            let descriptor = u32::from_ne_bytes(*descriptor);
+            let descriptor = u32::from_le_bytes(*descriptor);
             let (index, mask) = ((descriptor >> u16::BITS) as usize, descriptor as u16);
             let (chunk_lines, rest) = lines.split_at(mask.count_ones() as usize);
             lines = rest;
@@ -117,7 +129,7 @@ impl ProcessMemory {
         let (output, mut length) = (Arc::make_mut(&mut lines), 1);
         for (rank, (&index, mask)) in indexes.iter().zip(masks).enumerate() {
             output[0].as_chunks_mut().0[rank] =
-                ((index as u32) << u16::BITS | u32::from(mask)).to_ne_bytes();
+                ((index as u32) << u16::BITS | u32::from(mask)).to_le_bytes();
             for position in iterate_bits(mask) {
                 output[length] = chunks[index].as_chunks().0[position];
                 length += 1;

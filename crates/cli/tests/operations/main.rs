@@ -29,6 +29,7 @@ mod histories;
 mod host_faults;
 mod interfaces;
 mod load;
+mod local_states;
 mod logging;
 mod membership;
 mod mistakes;

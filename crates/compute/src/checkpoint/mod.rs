@@ -66,6 +66,18 @@ impl ChainLink {
         self.uploads.is_uploading()
     }
 
+    /// Returns the link of the counted `checkpoint`, of whose objects nothing is known.
+    pub fn from_counted(
+        checkpoint: Option<Parent>,
+        origin: Option<Arc<CountedCheckpoint>>,
+    ) -> Self {
+        Self { checkpoint, origin, ..Self::default() }
+    }
+
+    pub fn get_origin(&self) -> Option<Arc<CountedCheckpoint>> {
+        self.origin.clone()
+    }
+
     /// Returns the checkpoint at which this chain starts. Chains with equal starts have equal states.
     pub fn get_restored(&self) -> Option<Parent> {
         self.origin.as_ref().map(|counted| publish::to_parent(&counted.checkpoint))

@@ -9,7 +9,7 @@ use veract_state_machine::TaskKind;
 use veract_vm::{PatchBase, Process};
 
 use super::{ChainLink, is_committee_member, upload_queue::HashedState};
-use crate::{memory_pool::Reservation, storage, tasks::Io};
+use crate::{local_states::count_revocations, memory_pool::Reservation, storage, tasks::Io};
 
 const MIN_SUBMISSION_DELAY: u64 = 20 * MILLISECOND;
 const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
@@ -54,11 +54,11 @@ fn start_submission(
     let previous = link.submission.replace(receiver.shared());
     let (process, origin) = (checkpoint.process, link.origin.clone());
     let restored = link.get_restored();
-    let revocation_count = count_revocations(io, process);
+    let revocation_count = count_revocations(&io.registry(), process);
     // A new committee, or the rebuild after a revocation, takes over.
     let is_current = move |io: &Io| {
         is_committee_member(io, process)
-            && count_revocations(io, process) == revocation_count
+            && count_revocations(&io.registry(), process) == revocation_count
             && origin.as_ref().is_none_or(|origin| !io.registry().is_revoked(origin))
     };
     io.start_task(async move |io| {
@@ -74,13 +74,6 @@ fn start_submission(
         _ = sender.send(());
     });
     ChainLink { checkpoint: Some(to_parent(&checkpoint)), ..link }
-}
-
-fn count_revocations(io: &Io, process: ProcessId) -> usize {
-    let registry = io.registry();
-    let revoked =
-        registry.convictions().iter().filter_map(|(_, conviction)| conviction.revoked_checkpoint);
-    revoked.filter(|(other, _)| *other == process).count()
 }
 
 pub(super) fn to_parent(checkpoint: &Checkpoint) -> Parent {
@@ -121,7 +114,7 @@ async fn submit_checkpoint(
 /// learned of a revocation reports a revoked checkpoint as counted.
 async fn is_unrevoked(io: &Io, checkpoint: Checkpoint) -> bool {
     let Checkpoint { process, slot, .. } = checkpoint;
-    if count_revocations(io, process) == 0 {
+    if count_revocations(&io.registry(), process) == 0 {
         return true;
     }
     let response =

@@ -21,7 +21,7 @@ const CHEAP_REPLAY_SLOTS: u64 = 32;
 const WITHIN_SHARE_SCAN_PERIOD: usize = 32;
 
 impl Executor {
-    /// Updates the size of a process's state and protects it from the next eviction scans.
+    /// Updates the size of a process's state, protects it from the next eviction scans and plans its write.
     pub(super) fn record_state_use(&mut self, key: ProcessKey) {
         let record = &mut self.records[key];
         let Some(snapshot) = &record.snapshot else { return };
@@ -32,6 +32,7 @@ impl Executor {
         let is_over_budget = self.owners.state_bytes > self.budget.states;
         self.largest_state_bytes =
             if is_over_budget { self.largest_state_bytes.max(size) } else { 0 };
+        self.plan_state_write(key, size);
     }
 
     /// Drops unused states while the lane is over its budget.

@@ -3,12 +3,11 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use foldhash::HashMap;
-use veract_protocol::{Hash, HashedEntry, ProcessId, Slot};
+use veract_protocol::{Hash, ProcessId, Slot};
 
 use super::{OwnerKey, ProcessKey};
+use crate::log_tails::ReplayStart;
 
-/// Converts a budget of bytes to a number of entries to read.
-pub const TYPICAL_ENTRY_BYTES: usize = 512;
 /// One in this many loads goes to recovery while live traffic also waits.
 const RECOVERY_LOAD_PERIOD: usize = 4;
 /// An owner may run this many loads although other owners have reached the concurrency limit.
@@ -28,12 +27,14 @@ pub struct Load {
     /// Whether `end_hash` comes from a tentative entry instead.
     pub is_tentative: bool,
     /// The log up to `gap_end`, if it was prefetched.
-    pub entries: VecDeque<HashedEntry>,
+    pub start: ReplayStart,
 }
 
 impl Load {
     pub fn estimate_size(&self) -> usize {
-        self.entries.iter().map(|entry| entry.message.estimate_size()).sum()
+        let base_bytes = self.start.base.as_ref().map_or(0, |base| base.state.resident_bytes());
+        let entry_sizes = self.start.entries.iter().map(|entry| entry.message.estimate_size());
+        base_bytes + entry_sizes.sum::<usize>()
     }
 }
 

@@ -7,17 +7,16 @@ use veract_state_machine::TaskKind;
 
 use super::{
     ExecutionEvent, Executor, OwnerKey, ProcessKey,
-    load_queue::{
-        Backlog, Load, LoadPool, OwnerCounts, TYPICAL_ENTRY_BYTES, TurnQueue, WaitingLoads,
-    },
+    load_queue::{Backlog, Load, LoadPool, OwnerCounts, TurnQueue, WaitingLoads},
     owner_lookup::OwnerLookups,
     prefetch::{MAX_LOADS_PER_REQUEST, PrefetchedLoad, Prefetcher},
     record::{CheckpointQueue, Hold},
 };
 use crate::{
     checkpoint::ChainLink,
+    log_tails::{ReplayStart, TYPICAL_ENTRY_BYTES},
     modules::{get_module_retry_delay, load_module},
-    replay::{Replay, Snapshot},
+    replay::{LoadedState, Replay, Snapshot},
     replay_gate::OwnerGate,
     storage::{self, RETRY_DELAY},
     tasks::Io,
@@ -43,7 +42,7 @@ pub struct LoadTicket {
 
 pub struct Loaded {
     /// The state before the backlog, if it was requested.
-    state: Option<(Snapshot, Option<ChainLink>)>,
+    state: Option<LoadedState>,
     /// The first entries of the backlog.
     entries: VecDeque<HashedEntry>,
 }
@@ -54,7 +53,7 @@ pub struct Loader {
     waiting: TurnQueue<WaitingLoads>,
     /// The loads that have left `waiting` and have not ended.
     planned: OwnerCounts,
-    prefetcher: Prefetcher,
+    pub prefetcher: Prefetcher,
     /// The two kinds of load have separate limits, so that long replays do not block short ones.
     fetched: LoadPool,
     unfetched: LoadPool,
@@ -192,7 +191,7 @@ impl Executor {
             gap_end,
             end_hash: record.get_gap_end_hash().filter(|_| gap_end == record.get_gap_end()),
             is_tentative: record.is_head_tentative,
-            entries: VecDeque::new(),
+            start: ReplayStart::default(),
         })
     }
 
@@ -218,17 +217,19 @@ impl Executor {
     }
 
     /// Ends those of `loads` that have their state, and queues the others.
-    pub(super) fn finish_prefetch(&mut self, loads: Vec<PrefetchedLoad>) {
-        self.loader.prefetcher.finish_request();
+    pub(super) fn apply_prefetched_loads(&mut self, loads: Vec<PrefetchedLoad>) {
         let (mut load_count, mut slot_count) = (0, 0);
-        for (load, snapshot) in loads {
-            let Some(snapshot) = snapshot else {
-                self.loader.fetched.push_load(load);
-                continue;
-            };
-            (load_count, slot_count) = (load_count + 1, slot_count + snapshot.slot());
-            let loaded = Loaded { state: Some((snapshot, None)), entries: load.entries };
-            self.apply_load(load.key, load.owner, Some(loaded));
+        for prefetched in loads {
+            match prefetched {
+                PrefetchedLoad::Long(load) => self.loader.unfetched.push_load(load),
+                PrefetchedLoad::Fetched(load) => self.loader.fetched.push_load(load),
+                PrefetchedLoad::Replayed(load, state) => {
+                    load_count += 1;
+                    slot_count += state.snapshot.slot() - state.local_slot;
+                    let loaded = Loaded { state: Some(*state), entries: load.start.entries };
+                    self.apply_load(load.key, load.owner, Some(loaded));
+                }
+            }
         }
         self.io.count("compute_process_loads", load_count);
         self.io.count("compute_replayed_slots", slot_count);
@@ -252,7 +253,8 @@ impl Executor {
                     .set_queued_bytes(record, record.queued_bytes + entry.message.estimate_size());
                 record.queue.push_front(entry);
             }
-            if let Some((snapshot, link)) = loaded.state {
+            if let Some(LoadedState { snapshot, link, local_slot }) = loaded.state {
+                record.write_position.slot = local_slot;
                 self.install_state(key, snapshot, link);
             }
         }
@@ -303,12 +305,11 @@ async fn load_process(
     kind: TaskKind,
     owner_gate: OwnerGate,
 ) -> Result<Loaded> {
-    let Load { process, needs_state, next_slot, gap_end, end_hash, is_tentative, entries, .. } =
-        load;
+    let Load { process, needs_state, next_slot, gap_end, end_hash, is_tentative, start, .. } = load;
     if !needs_state {
         io.count("compute_backlog_reads", 1);
-        if !entries.is_empty() {
-            return Ok(Loaded { state: None, entries });
+        if !start.entries.is_empty() {
+            return Ok(Loaded { state: None, entries: start.entries });
         }
         let entries = storage::read_entries_to_hash(
             io,
@@ -320,11 +321,10 @@ async fn load_process(
         .await?;
         return Ok(Loaded { state: None, entries: entries.into() });
     }
-    let mut replay = Replay::new(Snapshot::new(&io.registry(), process), kind);
-    (replay.rebuilds_checkpoints, replay.is_tentative) = (true, is_tentative);
+    let mut replay = Replay::for_load(&io.registry(), process, start, kind);
+    replay.is_tentative = is_tentative;
     replay.owner_gate = Some(owner_gate);
     replay.prefetch_hash = end_hash;
-    replay.entries = entries;
     let mut reached_slot = 0;
     // A long replay keeps its progress across the failure of a storage node.
     while let Err(error) = replay.advance_to(io, next_slot - 1, gap_end).await {
@@ -336,5 +336,6 @@ async fn load_process(
         io.sleep(RETRY_DELAY).await;
     }
     io.count("compute_process_loads", 1);
-    Ok(Loaded { state: Some((replay.snapshot, replay.link)), entries: replay.entries })
+    let (state, entries) = replay.finish_load();
+    Ok(Loaded { state: Some(state), entries })
 }

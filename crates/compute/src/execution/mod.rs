@@ -24,6 +24,7 @@ mod slice;
 mod slot_usage;
 mod speculation;
 mod speculative_worker;
+mod state_writes;
 mod statistics;
 mod worker;
 
@@ -43,6 +44,7 @@ pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
 use speculation::WaitingProcesses;
 use speculative_worker::SpeculativeOutput;
+use state_writes::StateWriter;
 use veract_protocol::{
     ExecutionResult, Hash, HashedEntry, Height, Parent, ProcessId, ShardId, Slot,
     admission::PartitionedMap, policy::Policy,
@@ -64,6 +66,7 @@ const MAX_SPARE_QUEUE_COUNT: usize = 4_096;
 /// What tasks report to the executor.
 pub enum ExecutionEvent {
     Prefetched(Vec<PrefetchedLoad>),
+    PrefetchEnded,
     OwnersFound(OwnerLookup),
     Loaded(LoadTicket, Option<Box<Loaded>>),
     /// An attempt to load the module has ended.
@@ -76,6 +79,7 @@ pub enum ExecutionEvent {
     /// A message of this slot, which an output rule holds, is in its target's log.
     OutputScheduled(ProcessKey, Slot),
     UsageReported,
+    StatesWritten,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -131,6 +135,7 @@ pub struct Executor {
     eviction_step_count: usize,
     waiting: WaitingProcesses,
     progress: progress::ProgressScan,
+    pub writer: StateWriter,
     pub outbox: Outbox,
     pub log: ExecutionLog,
 }
@@ -162,6 +167,7 @@ impl Executor {
             eviction_step_count: 0,
             waiting: WaitingProcesses::default(),
             progress: progress::ProgressScan::default(),
+            writer: StateWriter::default(),
             log: ExecutionLog::default(),
         }
     }
@@ -262,7 +268,9 @@ impl Executor {
 
     pub fn handle_event(&mut self, context: &mut Context, event: ExecutionEvent) {
         match event {
-            ExecutionEvent::Prefetched(loads) => self.finish_prefetch(loads),
+            ExecutionEvent::Prefetched(loads) => self.apply_prefetched_loads(loads),
+            ExecutionEvent::PrefetchEnded => self.loader.prefetcher.finish_request(),
+            ExecutionEvent::StatesWritten => self.writer.finish_batch(),
             ExecutionEvent::OwnersFound(lookup) => self.finish_owner_lookup(lookup),
             ExecutionEvent::Loaded(ticket, loaded) => self.finish_load(ticket, loaded),
             ExecutionEvent::UsageReported => self.meters.finish_report(),

@@ -4,7 +4,7 @@ use veract_packets::Response;
 use veract_protocol::{Height, ProcessId, ShardId, Slot, limits::MAX_BATCH_ITEMS};
 
 use super::{Executor, record::Activity};
-use crate::preload::PreloadedState;
+use crate::{preload::PreloadedState, replay::LoadedState};
 
 impl Executor {
     /// Returns the heads of the processes of `shards` in one page of the resident states.
@@ -36,7 +36,8 @@ impl Executor {
     /// Keeps `state` for the next entry of its process. If the state is outdated, that entry has a gap
     /// before it, which is read like any backlog.
     pub fn install_preloaded_state(&mut self, state: PreloadedState) {
-        let PreloadedState { snapshot, link, conviction_count } = state;
+        let PreloadedState { state: LoadedState { snapshot, link, local_slot }, conviction_count } =
+            state;
         let (process, slot) = (snapshot.state.id(), snapshot.slot());
         // Every pending timer has a record, so a timer without one has been fired or replaced.
         let has_stale_timer = snapshot.state.timer().is_some()
@@ -48,6 +49,7 @@ impl Executor {
         }
         let key = self.find_or_insert_record(process, slot);
         self.records[key].head_hash = Some(snapshot.state.log_hash());
+        self.records[key].write_position.slot = local_slot;
         self.install_state(key, snapshot, link);
         self.schedule_process(key);
         self.io.count("compute_preloaded_states", 1);

@@ -9,7 +9,7 @@ use veract_protocol::{
 use veract_state_machine::Instant;
 use veract_vm::Process;
 
-use super::{OwnerKey, forks::SpeculativeFork};
+use super::{OwnerKey, forks::SpeculativeFork, state_writes::WritePosition};
 use crate::{checkpoint::ChainLink, cursor::PendingWork, replay::Snapshot};
 
 /// A process with this many bytes of unconfirmed deliveries is not executed.
@@ -137,6 +137,7 @@ pub struct ProcessRecord {
     pub checkpoints: Option<Box<CheckpointQueue>>,
     /// The slot and time of the last fork that was kept for readers.
     pub last_fork: (Slot, Instant),
+    pub write_position: WritePosition,
     /// Whether the next entries run on a worker.
     pub is_slow: bool,
     /// Whether a worker has some of its certified entries.
@@ -175,6 +176,7 @@ impl ProcessRecord {
             logged_pending_work: None,
             checkpoints: None,
             last_fork: (head_slot, 0),
+            write_position: WritePosition::default(),
             is_slow: false,
             is_on_worker: false,
             quota_releases: QuotaReleases::default(),

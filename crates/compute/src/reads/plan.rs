@@ -275,6 +275,7 @@ impl ReadSources<'_> {
         let cached =
             (base.slot() + 1..=last_slot).map_while(|slot| self.recent.get_entry(process, slot));
         let mut replay = Replay::new(base, TaskKind::Read);
+        replay.uses_local_states = true;
         let mut byte_count = 0;
         replay.entries.extend(cached.take(MAX_COPIED_ENTRIES).take_while(|entry| {
             byte_count += entry.message.payload().len();

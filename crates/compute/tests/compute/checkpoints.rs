@@ -58,6 +58,23 @@ fn forge_checkpoint(
     culprits
 }
 
+/// Forges the checkpoint at `slot`, and returns its signers and its state root.
+pub fn forge_timestamp(
+    harness: &mut Harness,
+    process: ProcessId,
+    slot: Slot,
+) -> (Vec<NodeId>, Hash) {
+    // The forged root object differs only in the timestamp, so it is bound to the true log.
+    let (state, _) = harness.replay_log(process, slot);
+    let mut root_object = harness.backend.objects[&state.get_state_root()].to_vec();
+    let offset =
+        root_object.windows(8).position(|bytes| bytes == state.timestamp().to_le_bytes()).unwrap();
+    root_object[offset] ^= 1;
+    let forged_root = hash_object(&root_object);
+    harness.backend.objects.insert(forged_root, root_object.into());
+    (forge_checkpoint(harness, process, slot, forged_root), forged_root)
+}
+
 #[test]
 fn checkpoints_are_chained_and_incremental() {
     let (mut harness, process) = build_checkpointed_process();
@@ -157,15 +174,7 @@ fn checkpoint_with_the_state_of_another_slot_is_not_used() {
 #[test]
 fn revocation_discards_derived_states_and_rebuilds_the_chain() {
     let (mut harness, process) = build_checkpointed_process();
-    // The forged root object differs only in the timestamp, so it is bound to the true log.
-    let (state, _) = harness.replay_log(process, 800);
-    let mut root_object = harness.backend.objects[&state.get_state_root()].to_vec();
-    let offset =
-        root_object.windows(8).position(|bytes| bytes == state.timestamp().to_le_bytes()).unwrap();
-    root_object[offset] ^= 1;
-    let forged_root = hash_object(&root_object);
-    harness.backend.objects.insert(forged_root, root_object.into());
-    let culprits = forge_checkpoint(&mut harness, process, 800, forged_root);
+    let (culprits, forged_root) = forge_timestamp(&mut harness, process, 800);
     let deceived = harness.list_members(process)[2];
     harness.restart_unit(deceived);
     harness.send_command(process, "echo");

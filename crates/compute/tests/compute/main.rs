@@ -9,6 +9,7 @@ mod fairness;
 mod growth;
 mod harness;
 mod known_issues;
+mod local_states;
 mod modules;
 mod owner_limits;
 mod pacing;

@@ -16,7 +16,7 @@ const MIN_BACKGROUND_THREADS: usize = 2;
 const SLOW_COMPILATION_THREADS: usize = 1;
 /// This many owners can run guest code at their limit before a further one waits for a thread.
 const CONCURRENT_OWNER_COUNT: usize = 8;
-pub(super) const POOL_COUNT: usize = 10;
+pub(super) const POOL_COUNT: usize = 11;
 /// The nice values that the threads of bulk work and of background work add to the node's.
 const BULK_NICE_INCREMENT: i32 = 10;
 const BACKGROUND_NICE_INCREMENT: i32 = 5;
@@ -45,6 +45,7 @@ impl Pools {
             create_pool("slow-compilation", TaskKind::SlowCompilation, SLOW_COMPILATION_THREADS),
             create_pool("bulk", TaskKind::Bulk, thread_count.max(MIN_BACKGROUND_THREADS)),
             create_pool("coding", TaskKind::Coding, MIN_BACKGROUND_THREADS),
+            create_pool("state-store", TaskKind::StateStore, foreground_count),
             create_pool("block-check", TaskKind::BlockCheck, owner_limit),
             Pool::new(
                 "execution",

@@ -9,7 +9,9 @@ use rand::{
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 use veract_state_machine::Peer;
 
-use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, Random, World, layout::choose_value};
+use crate::{
+    Conditions, CutKind, DiskDamage, Fault, Lie, Random, StateDamage, World, layout::choose_value,
+};
 
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 const DURATIONS: [u64; 6] =
@@ -71,6 +73,12 @@ impl FaultGenerator {
             11 => return restart_majority_with_override(world),
             12 => add_collusion(world),
             13 if world.random.random_bool(FLOOD_PROBABILITY) => add_attestation_flood(world),
+            14..=15 => {
+                let damage = choose_value(&mut world.random, &StateDamage::ALL);
+                let units = choose_group(world, NodeRole::Compute);
+                units.iter().for_each(|unit| world.damage_local_states(*unit, damage));
+                return world.inject_fault(Fault::Kill(units), MILLISECOND);
+            }
             _ => {}
         }
         let fault = self.draw_fault(world);

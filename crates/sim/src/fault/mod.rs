@@ -2,6 +2,7 @@
 
 mod collusion;
 mod generator;
+mod local_states;
 mod membership;
 mod overload;
 mod replicas;
@@ -14,6 +15,7 @@ use veract_protocol::{LaneId, NodeId, ProcessId};
 use veract_state_machine::Peer;
 
 pub(crate) use self::generator::{FaultGenerator, ROLES};
+pub use self::local_states::StateDamage;
 use crate::{
     Conditions, CutKind, Lie, World, client::CONNECTION_COUNT, network::Cut, world::Event,
 };

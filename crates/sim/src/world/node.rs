@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
 
 use rand::RngExt;
-use veract_compute::{ComputeOptions, ComputeRole};
+use veract_compute::{ComputeOptions, ComputeRole, MemoryStateStore, StateRecords};
 use veract_log_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
 use veract_scheduler::SchedulerRole;
@@ -23,6 +23,9 @@ pub(crate) struct Node {
     pub role: NodeRole,
     pub disk: MemoryDisk,
     pub backup: DiskSnapshot,
+    /// The disk of a compute unit, and its contents at an earlier start.
+    pub states: Arc<MemoryStateStore>,
+    pub earlier_states: StateRecords,
     /// Rises at each start and stop.
     pub generation: u64,
     pub process: Option<Process>,
@@ -121,6 +124,8 @@ impl World {
                 role: registered.role,
                 disk: MemoryDisk::new(self.random.random()),
                 backup: DiskSnapshot::default(),
+                states: Arc::default(),
+                earlier_states: StateRecords::new(),
                 generation: 0,
                 process: None,
                 lie: None,
@@ -155,7 +160,11 @@ impl World {
             NodeRole::Scheduler => Box::new(SchedulerRole::new(identity)),
             NodeRole::Compute => {
                 let memory_budget_bytes = self.layout.compute_memory_bytes;
-                let options = ComputeOptions { memory_budget_bytes, ..ComputeOptions::default() };
+                let options = ComputeOptions {
+                    memory_budget_bytes,
+                    state_store: Some(node.states.clone()),
+                    ..ComputeOptions::default()
+                };
                 Box::new(ComputeRole::with_vm(
                     identity,
                     options,

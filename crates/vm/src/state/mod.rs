@@ -2,6 +2,7 @@
 //! changed memory, and a leaf for each 16 KiB. Pages of timers and of early messages are children of the root.
 
 mod export;
+mod flat;
 mod inspect;
 mod objects;
 mod patch;

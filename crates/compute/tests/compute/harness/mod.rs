@@ -6,10 +6,10 @@ mod workload;
 use std::{collections::BTreeMap, sync::Arc};
 
 use backend::Backend;
-use veract_compute::{Completion, ComputeMachine, ComputeOptions, ComputeRole};
+use veract_compute::{Completion, ComputeMachine, ComputeOptions, ComputeRole, MemoryStateStore};
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{testing::START_TIME, *};
-use veract_state_machine::{Address, Context, Effect, Instant, Machine, Peer, Role};
+use veract_state_machine::{Address, Context, Effect, Instant, Machine, Peer, Role, TaskKind};
 use veract_vm::Vm;
 
 const STEP: u64 = MILLISECOND;
@@ -34,9 +34,13 @@ pub struct Harness {
     pub lagging_replicas: Vec<NodeId>,
     /// No feed starts at or below this height, as after an accepted loss of segments.
     pub lost_height: Height,
-    pub task_kinds: Vec<veract_state_machine::TaskKind>,
+    pub task_kinds: Vec<TaskKind>,
     /// The results, escalations and peer reports that units sent.
     pub recorded: Vec<(NodeId, Packet)>,
+    /// Each unit's own store, which replaces that of `options`, if they have one.
+    pub state_stores: BTreeMap<NodeId, Arc<MemoryStateStore>>,
+    /// Whether no task of a store ends.
+    pub is_state_store_hung: bool,
     options: ComputeOptions,
     pub vm: Arc<Vm>,
     machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
@@ -63,6 +67,8 @@ impl Harness {
             lost_height: 0,
             task_kinds: Vec::new(),
             recorded: Vec::new(),
+            state_stores: BTreeMap::new(),
+            is_state_store_hung: false,
             options,
             vm: Arc::new(Vm::new(&parameters).unwrap()),
             machines: BTreeMap::new(),
@@ -113,11 +119,12 @@ impl Harness {
 
     pub fn restart_unit(&mut self, unit: NodeId) {
         self.stop_unit(unit);
-        let role = ComputeRole::with_vm(
-            self.backend.network.get_identity(unit),
-            self.options.clone(),
-            self.vm.clone(),
-        );
+        let mut options = self.options.clone();
+        if let Some(store) = &mut options.state_store {
+            *store = self.state_stores.entry(unit).or_default().clone();
+        }
+        let role =
+            ComputeRole::with_vm(self.backend.network.get_identity(unit), options, self.vm.clone());
         for lane in self.registry().parameters().lanes() {
             let machine = role.create_machine(lane, self.registry(), self.now << 20).unwrap();
             self.machines.insert((unit, lane), (machine, vec![Input::Disconnect(Peer::Operator)]));
@@ -257,6 +264,7 @@ impl Harness {
             match effect {
                 Effect::Send(to, packet) if (self.is_lost)(id.0, to, &packet) => {}
                 Effect::Send(to, packet) => self.handle_packet(id, to, packet),
+                Effect::Spawn(TaskKind::StateStore, _) if self.is_state_store_hung => {}
                 Effect::Spawn(kind, task) => {
                     self.task_kinds.push(kind);
                     self.push_input(id, Input::Completion(task()))
