@@ -19,6 +19,8 @@ pub const RETRY_DELAY: u64 = 100 * MILLISECOND;
 const MAX_ATTEMPT_COUNT: u32 = 4;
 /// Limits the memory and the worker time of one log page.
 const MAX_PAGE_SLOTS: u64 = 8_192;
+/// Entries of this size are hashed faster than a worker is woken.
+const MAX_INLINE_ENTRY_BYTES: usize = 16 << 10;
 /// The replicas from which one unit loads processes.
 pub const LOAD_REPLICA_COUNT: usize = 5;
 
@@ -267,9 +269,13 @@ pub async fn read_ranges(
         verify_entries(&registry, range.process, range.first_slot, entries, range.log_hash)
             .unwrap_or_default()
     };
-    Ok(io
-        .run_on_worker(kind, |_| ranges.into_iter().zip(answers).map(verify_range).collect())
-        .await)
+    let byte_count: usize =
+        answers.iter().flatten().map(|entry| entry.message.estimate_size()).sum();
+    let verify_ranges = |_: &Io| ranges.into_iter().zip(answers).map(verify_range).collect();
+    Ok(match byte_count <= MAX_INLINE_ENTRY_BYTES {
+        true => verify_ranges(io),
+        false => io.run_on_worker(kind, verify_ranges).await,
+    })
 }
 
 /// Returns a verified, non-empty prefix of the feed of the ascending `shards` in `heights`.

@@ -58,6 +58,9 @@ impl<T> Backlog for VecDeque<T> {
 pub struct WaitingLoads {
     /// Processes with new entries, in order of arrival.
     live: VecDeque<ProcessKey>,
+    /// Those whose entry starts a cascade. They come last, so that a cascade waits in a long queue
+    /// once and not at each hop.
+    starting: VecDeque<ProcessKey>,
     /// Processes that only recovery needs. The other members have usually done their work.
     recovery: BTreeSet<ProcessKey>,
     started_count: usize,
@@ -65,7 +68,7 @@ pub struct WaitingLoads {
 
 impl WaitingLoads {
     pub fn load_count(&self) -> usize {
-        self.live.len() + self.recovery.len()
+        self.live.len() + self.starting.len() + self.recovery.len()
     }
 
     pub fn recovery_count(&self) -> usize {
@@ -77,6 +80,14 @@ impl WaitingLoads {
             true => self.live.push_back(key),
             false => _ = self.recovery.insert(key),
         }
+    }
+
+    pub fn push_starting_load(&mut self, key: ProcessKey) {
+        self.starting.push_back(key);
+    }
+
+    pub fn has_only_starting_loads(&self) -> bool {
+        self.load_count() > 0 && self.load_count() == self.starting.len()
     }
 
     pub fn pop_live_load(&mut self) -> Option<ProcessKey> {
@@ -97,8 +108,9 @@ impl Backlog for WaitingLoads {
 
     fn pop_item(&mut self) -> Option<Self::Item> {
         let is_recovery_turn = self.started_count.is_multiple_of(RECOVERY_LOAD_PERIOD);
-        let is_live = self.recovery.is_empty() || !(is_recovery_turn || self.live.is_empty());
-        let key = if is_live { self.live.pop_front() } else { self.recovery.pop_first() }?;
+        let live = if self.live.is_empty() { &mut self.starting } else { &mut self.live };
+        let is_live = self.recovery.is_empty() || !(is_recovery_turn || live.is_empty());
+        let key = if is_live { live.pop_front() } else { self.recovery.pop_first() }?;
         self.started_count += 1;
         Some((key, is_live))
     }
@@ -135,9 +147,12 @@ impl<B: Backlog> TurnQueue<B> {
     }
 
     /// Returns the next item of the next owner that `is_eligible`. The others keep their turn.
-    pub fn pop_item(&mut self, is_eligible: impl Fn(OwnerKey) -> bool) -> Option<B::Item> {
+    pub fn pop_item(&mut self, is_eligible: impl Fn(OwnerKey, &B) -> bool) -> Option<B::Item> {
         loop {
-            let index = self.rotation.iter().position(|owner| is_eligible(*owner))?;
+            let index = self
+                .rotation
+                .iter()
+                .position(|owner| is_eligible(*owner, &self.backlogs[owner]))?;
             let owner = self.rotation.remove(index)?;
             if let Some(item) = self.backlogs.get_mut(&owner)?.pop_item() {
                 self.rotation.push_back(owner);
@@ -201,7 +216,7 @@ impl LoadPool {
         if active.total >= limit + reserve {
             return None;
         }
-        let load = self.queue.pop_item(|owner| {
+        let load = self.queue.pop_item(|owner, _| {
             active.total < limit || active.get_count(owner) < RESERVED_LOADS_PER_OWNER
         })?;
         self.queued_count -= 1;

@@ -98,8 +98,11 @@ impl Loader {
             return None;
         }
         let has_capacity = self.has_capacity(1);
-        let is_eligible =
-            |owner| has_capacity || self.planned.get_count(owner) < RESERVED_PLANNED_LOADS;
+        // Each planned load of a new cascade delays the next hop of all others.
+        let is_eligible = |owner, loads: &WaitingLoads| {
+            (has_capacity && !loads.has_only_starting_loads())
+                || self.planned.get_count(owner) < RESERVED_PLANNED_LOADS
+        };
         let load = self.waiting.pop_item(is_eligible);
         let load = load.or_else(|| {
             (self.planned.total < limit).then(|| self.lookups.waiting.pop_item()).flatten()
@@ -139,9 +142,14 @@ impl Executor {
     /// Like [`Self::enqueue_load`], without a lookup of the owner.
     pub(super) fn enqueue_owned_load(&mut self, key: ProcessKey, is_live: bool) {
         let record = &self.records[key];
-        match self.is_paused(record) {
-            true => self.hold_process(key, Hold::Pause),
-            false => self.loader.waiting.open_backlog(record.owner).push_load(key, is_live),
+        if self.is_paused(record) {
+            return self.hold_process(key, Hold::Pause);
+        }
+        let entry = record.queue.front().or(record.tentative.front().map(|(_, entry)| entry));
+        let loads = self.loader.waiting.open_backlog(record.owner);
+        match is_live && entry.is_some_and(|entry| entry.message.source().is_none()) {
+            true => loads.push_starting_load(key),
+            false => loads.push_load(key, is_live),
         }
     }
 

@@ -31,7 +31,10 @@ const CHEAP_REPLAY: SliceLimits = SliceLimits {
     output_bytes: usize::MAX,
     growth_bytes: MAX_SMALL_REPLAY_BYTES,
 };
-/// So are those after this much for one request. It bounds their wait and their memory.
+/// A request with at most this many entries is first tried on the lane's thread.
+const MAX_INLINE_SLOTS: usize = 32;
+const INLINE_REPLAY: SliceLimits = SliceLimits { total_fuel: INLINE_ENTRY_FUEL, ..CHEAP_REPLAY };
+/// The loads of one request get tasks of their own after this much fuel. It bounds their wait and their memory.
 const MAX_REQUEST_FUEL: u64 = 16 * MAX_SMALL_ENTRY_FUEL;
 
 pub enum PrefetchedLoad {
@@ -104,35 +107,60 @@ async fn prefetch_loads(io: Io, loads: Vec<Load>) {
 
 async fn replay_tails(io: &Io, tails: Vec<LogTail>, loads: Vec<Load>) -> Vec<PrefetchedLoad> {
     let (starts, registry) = (read_log_tails(io, TaskKind::Compute, tails).await, io.registry());
-    let has_entries = starts.iter().any(|start| !start.entries.is_empty());
+    // A short replay takes less time than the wake-up of a worker.
+    let slot_count: usize = starts.iter().map(|start| start.entries.len()).sum();
+    let mut loads = Vec::from_iter(
+        loads
+            .into_iter()
+            .zip(starts)
+            .map(|(load, start)| PrefetchedLoad::Fetched(Load { start, ..load })),
+    );
+    if slot_count <= MAX_INLINE_SLOTS {
+        loads = replay_cheap_logs(io.vm(), &registry, loads, &INLINE_REPLAY, INLINE_ENTRY_FUEL);
+    }
+    let has_entries = |prefetched: &PrefetchedLoad| matches!(prefetched, PrefetchedLoad::Fetched(load) if load.needs_state && !load.start.entries.is_empty());
+    if !loads.iter().any(has_entries) {
+        return loads;
+    }
     let work = move |io: &Io| {
-        let mut cost = 0;
-        let replay_load =
-            |(load, start)| replay_cheap_log(io.vm(), &registry, load, start, &mut cost);
-        loads.into_iter().zip(starts).map(replay_load).collect()
+        replay_cheap_logs(io.vm(), &registry, loads, &CHEAP_REPLAY, MAX_REQUEST_FUEL)
     };
-    if has_entries { io.run_on_worker(TaskKind::Compute, work).await } else { work(io) }
+    io.run_on_worker(TaskKind::Compute, work).await
 }
 
-/// Adds the state that `load` needs if its replay from `start` is cheap. `cost` is the fuel that the
-/// loads of its request have used.
+/// Replays each of `loads` within `limits`, until they have used `max_fuel` together.
+fn replay_cheap_logs(
+    vm: &Vm,
+    registry: &Registry,
+    loads: Vec<PrefetchedLoad>,
+    limits: &SliceLimits,
+    max_fuel: u64,
+) -> Vec<PrefetchedLoad> {
+    let mut cost = 0;
+    let replay_load = |prefetched| match prefetched {
+        PrefetchedLoad::Fetched(load) if load.needs_state && cost < max_fuel => {
+            replay_cheap_log(vm, registry, load, limits, &mut cost)
+        }
+        other => other,
+    };
+    loads.into_iter().map(replay_load).collect()
+}
+
+/// Adds the state that `load` needs if its replay stays within `limits`, and adds the fuel to `cost`.
 fn replay_cheap_log(
     vm: &Vm,
     registry: &Registry,
-    load: Load,
-    start: ReplayStart,
+    mut load: Load,
+    limits: &SliceLimits,
     cost: &mut u64,
 ) -> PrefetchedLoad {
-    if !load.needs_state || *cost >= MAX_REQUEST_FUEL {
-        return PrefetchedLoad::Fetched(Load { start, ..load });
-    }
+    let start = std::mem::take(&mut load.start);
     let (base, last_slot) = (start.base.clone(), load.next_slot - 1);
     let (mut state, mut entries) =
         Replay::for_load(registry, load.process, start, TaskKind::Compute).finish_load();
     let mut executed = VecDeque::with_capacity(entries.len());
     let sink = |entry, _, _| executed.push_back(entry);
-    let slice =
-        run_slice(vm, &mut state.snapshot.state, &mut entries, last_slot, &CHEAP_REPLAY, sink);
+    let slice = run_slice(vm, &mut state.snapshot.state, &mut entries, last_slot, limits, sink);
     *cost += slice.cost;
     // Only a `Replay` stores the checkpoint that it crosses.
     if state.snapshot.slot() == last_slot && matches!(slice.end, SliceEnd::Limit) {

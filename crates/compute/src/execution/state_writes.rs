@@ -115,16 +115,20 @@ impl Executor {
         // A unit that started from this state would not submit its last checkpoint again.
         let is_counted = parent.map_or(0, |parent| parent.slot) == state.checkpoint_slot()
             && link.is_none_or(|link| link.is_some_and(|link| link.checkpoint == parent));
+        let (slot, byte_count, position) =
+            (state.slot(), state.resident_bytes(), record.write_position);
+        let is_retained = position.is_retention_due(slot, byte_count);
+        // This state would replace the only one that a recovery can use.
+        let is_needed = matches!(record.logged_pending_work, Some(PendingWork::Replay(_)));
         if !is_counted
             || self.writer.waiting_bytes >= MAX_WAITING_BYTES
-            || matches!(record.logged_pending_work, Some(PendingWork::Replay(_)))
+            || (is_needed && !is_retained)
             // A reader's replay waits only for the spawns that it passes.
-            || self.outbox.has_unconfirmed_spawn(record.id, state.slot())
+            || self.outbox.has_unconfirmed_spawn(record.id, slot)
         {
             return false;
         }
-        let (slot, byte_count, now) = (state.slot(), state.resident_bytes(), self.io.now());
-        let is_retained = record.write_position.is_retention_due(slot, byte_count);
+        let now = self.io.now();
         let ancestry = Ancestry {
             parent,
             origin: link.flatten().and_then(|link| link.get_origin()),

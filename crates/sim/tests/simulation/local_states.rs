@@ -24,6 +24,8 @@ fn restart_units(simulation: &mut Simulation) {
 fn restarted_units_use_only_intact_local_states() {
     let mut simulation = Simulation::new(1);
     write_state(&mut simulation);
+    // The states of the idle processes are written too.
+    simulation.world.run_for(30 * SECOND);
     restart_units(&mut simulation);
     assert!(simulation.world.get_count("compute_local_restores") >= 3);
     assert_eq!(simulation.world.get_count("compute_failed_local_reads"), 0);
@@ -48,7 +50,8 @@ fn restarted_units_use_only_intact_local_states() {
 fn unit_that_misses_a_revocation_does_not_return_to_its_deceived_state() {
     let mut simulation = Simulation::new(4);
     let (process, committee) = (simulation.process, simulation.get_committee());
-    write_state(&mut simulation);
+    // A shorter log is replayed without a checkpoint.
+    (0..4).for_each(|_| write_state(&mut simulation));
     let forgery = Fault::ForgedCheckpoint(process, [committee[0], committee[1]]);
     let forgery = simulation.world.start_fault(forgery);
     simulation.world.run_for(3 * SECOND);
