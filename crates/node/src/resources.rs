@@ -20,6 +20,7 @@ const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
 const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
 /// By default, the local states of colocated nodes take one in this many parts of their file system.
 const STATE_STORE_DIVISOR: u64 = 10;
+const MAX_STATE_FILE_COUNT: usize = 2_048;
 const MAX_DEFAULT_STATE_STORE_BYTES: u64 = 32 << 30;
 
 pub(crate) struct Resources {
@@ -28,6 +29,8 @@ pub(crate) struct Resources {
     pub compute_memory_bytes: usize,
     pub transport_limits: Limits,
     pub max_http_connections: usize,
+    /// The files that a compute unit's local store keeps open.
+    pub max_state_file_count: usize,
 }
 
 impl Resources {
@@ -62,6 +65,7 @@ impl Resources {
                 max_handshakes: select_limit(None, defaults.max_handshakes),
                 ..defaults
             },
+            max_state_file_count: select_limit(None, MAX_STATE_FILE_COUNT),
             max_http_connections: select_limit(
                 settings.max_http_connections,
                 DEFAULT_MAX_HTTP_CONNECTIONS,

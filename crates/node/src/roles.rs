@@ -38,7 +38,7 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
             let options = ComputeOptions {
                 memory_budget_bytes,
                 is_speculative,
-                state_store: open_state_store(config)?,
+                state_store: open_state_store(config, node.resources.max_state_file_count)?,
                 workload: node.sources.workload.clone(),
                 stalls: node.sources.process_stalls.clone(),
                 ..ComputeOptions::default()
@@ -138,7 +138,10 @@ fn find_contradicting_registry(
     .then_some(stored)
 }
 
-fn open_state_store(config: &NodeConfig) -> Result<Option<Arc<dyn StateStore>>, NodeError> {
+fn open_state_store(
+    config: &NodeConfig,
+    max_open_file_count: usize,
+) -> Result<Option<Arc<dyn StateStore>>, NodeError> {
     let directory = config.data_directory.join(state_store::DIRECTORY_NAME);
     let max_bytes = get_state_store_bytes(config);
     if max_bytes == 0 {
@@ -147,8 +150,11 @@ fn open_state_store(config: &NodeConfig) -> Result<Option<Arc<dyn StateStore>>, 
     }
     // The cache leaves before a storage node on the same disk refuses blocks.
     let min_free_bytes = 2 * get_disk_reserve_bytes(&config.settings);
-    let store = DiskStateStore::open(directory, StateStoreLimits { max_bytes, min_free_bytes })
-        .map_err(NodeError::Runtime)?;
+    let store = DiskStateStore::open(
+        directory,
+        StateStoreLimits { max_bytes, min_free_bytes, max_open_file_count },
+    )
+    .map_err(NodeError::Runtime)?;
     store.mark_on_panic();
     Ok(Some(store))
 }

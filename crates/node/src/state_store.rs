@@ -21,8 +21,7 @@ const DATABASE_NAME: &str = "database";
 const MEMTABLE_BYTES: u64 = 4 << 20;
 /// The least that fjall accepts. A start replays the journals.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
-const BLOCK_CACHE_BYTES: u64 = 16 << 20;
-const MAX_OPEN_FILE_COUNT: usize = 64;
+const BLOCK_CACHE_BYTES: u64 = 32 << 20;
 /// The time between a failure and the next attempt to create the database.
 const REOPEN_DELAY: Duration = Duration::from_secs(10);
 
@@ -32,6 +31,7 @@ pub(crate) struct StateStoreLimits {
     pub max_bytes: u64,
     /// The store deletes itself if the file system has less free space.
     pub min_free_bytes: u64,
+    pub max_open_file_count: usize,
 }
 
 /// The records of one kind. When the newer keyspace is full, the older one is deleted.
@@ -88,7 +88,7 @@ struct OpenDatabase {
 }
 
 impl OpenDatabase {
-    fn open(directory: &Path) -> fjall::Result<Self> {
+    fn open(directory: &Path, limits: StateStoreLimits) -> fjall::Result<Self> {
         let marker = directory.join(SUSPECT_MARKER_NAME);
         if marker.try_exists()? {
             fs::remove_dir_all(directory)?;
@@ -100,7 +100,7 @@ impl OpenDatabase {
             .manual_journal_persist(true)
             .max_journaling_size(MAX_JOURNAL_BYTES)
             .cache_size(BLOCK_CACHE_BYTES)
-            .max_cached_files(Some(MAX_OPEN_FILE_COUNT))
+            .max_cached_files(Some(limits.max_open_file_count))
             .open()?;
         let latest = Generations::open(&database, "latest-")?;
         let retained = Generations::open(&database, "retained-")?;
@@ -152,7 +152,7 @@ impl DiskStateStore {
         std::thread::Builder::new().name("state-store".to_owned()).spawn(move || {
             let mut database = opened.database.write();
             drop(sender);
-            *database = OpenDatabase::open(&opened.directory)
+            *database = OpenDatabase::open(&opened.directory, limits)
                 .inspect_err(|error| tracing::warn!(%error, "cannot open the local states"))
                 .ok();
         })?;
@@ -180,7 +180,7 @@ impl DiskStateStore {
             return Err(io::Error::new(io::ErrorKind::StorageFull, reason).into());
         }
         if self.database.read().is_none() {
-            let database = OpenDatabase::open(&self.directory)?;
+            let database = OpenDatabase::open(&self.directory, self.limits)?;
             *self.database.write() = Some(database);
         }
         let is_full = |generations: &Generations| {
@@ -240,7 +240,8 @@ mod tests {
 
     use super::*;
 
-    const NO_LIMITS: StateStoreLimits = StateStoreLimits { max_bytes: u64::MAX, min_free_bytes: 0 };
+    const NO_LIMITS: StateStoreLimits =
+        StateStoreLimits { max_bytes: u64::MAX, min_free_bytes: 0, max_open_file_count: 64 };
 
     fn open_store(parent: &Path, limits: StateStoreLimits) -> Arc<DiskStateStore> {
         DiskStateStore::open(parent.join(DIRECTORY_NAME), limits).unwrap()

@@ -45,7 +45,7 @@ impl Pools {
             create_pool("slow-compilation", TaskKind::SlowCompilation, SLOW_COMPILATION_THREADS),
             create_pool("bulk", TaskKind::Bulk, thread_count.max(MIN_BACKGROUND_THREADS)),
             create_pool("coding", TaskKind::Coding, MIN_BACKGROUND_THREADS),
-            create_pool("state-store", TaskKind::StateStore, foreground_count),
+            create_pool("state-store", TaskKind::StateStore, MIN_FOREGROUND_THREADS),
             create_pool("block-check", TaskKind::BlockCheck, owner_limit),
             Pool::new(
                 "execution",
