@@ -2,7 +2,10 @@
 //!
 //! The members name only processes and log positions. States come from replay, as in any load.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::RangeInclusive,
+};
 
 use futures::{StreamExt, future::join_all, stream};
 use veract_packets::{Request, Response};
@@ -21,6 +24,9 @@ use crate::{
 
 /// Bounds the list of one member to a million processes.
 const MAX_PAGE_COUNT: usize = 256;
+/// A process whose local state lacks so few slots is not preloaded. Its next message loads it about as
+/// fast, and most processes get none while the unit returns.
+const SKIPPED_SLOT_COUNTS: RangeInclusive<Slot> = 1..=32;
 const LOADS_PER_BATCH: usize = 128;
 const MAX_CONCURRENT_REPLAYS: usize = 16;
 /// The time for which one replay may continue. A message for its process loads it in any case.
@@ -178,24 +184,27 @@ fn merge_heads(lists: Vec<Heads>, threshold: usize) -> Vec<Hint> {
     hints
 }
 
-async fn load_batch(io: Io, mut hints: Vec<Hint>) {
+async fn load_batch(io: Io, hints: Vec<Hint>) {
     // A revocation after this may affect the local states.
     let registry = io.registry();
-    hints.sort_by_key(|hint| hint.log_hash.is_none());
-    let agreed = || hints.iter().map_while(|hint| Some((hint.process, hint.slot, hint.log_hash?)));
-    let queries = agreed().map(|(process, slot, _)| (process, 1..=slot)).collect();
-    let bases = find_local_states(&io, queries).await;
-    let build_tail = |((process, last_slot, log_hash), base)| {
-        (LogTail { process, last_slot, log_hash, base }, ())
-    };
-    let (mut tails, mut starts) = (agreed().zip(bases).map(build_tail).collect(), Vec::new());
-    while let Some((request, _)) = take_request(&mut tails) {
-        starts.extend(read_log_tails(&io, TaskKind::Background, request).await);
+    let queries = hints.iter().map(|hint| (hint.process, 1..=hint.slot)).collect();
+    let (mut tails, mut starts) = (Vec::new(), Vec::new());
+    for (base, hint) in find_local_states(&io, queries).await.into_iter().zip(hints) {
+        let Hint { process, slot: last_slot, log_hash } = hint;
+        let missing_count = base.as_ref().map(|base| last_slot - base.state.slot());
+        match log_hash {
+            _ if missing_count.is_some_and(|count| SKIPPED_SLOT_COUNTS.contains(&count)) => {}
+            Some(log_hash) => tails.push((LogTail { process, last_slot, log_hash, base }, hint)),
+            None => starts.push((hint, ReplayStart::default())),
+        }
     }
-    starts.resize_with(hints.len(), ReplayStart::default);
-    let loads = hints.into_iter().zip(starts);
+    while let Some((request, hints)) = take_request(&mut tails) {
+        starts.extend(
+            hints.into_iter().zip(read_log_tails(&io, TaskKind::Background, request).await),
+        );
+    }
     let loads: Vec<_> =
-        loads.map(|(hint, start)| load_state(&io, &registry, hint, start)).collect();
+        starts.into_iter().map(|(hint, start)| load_state(&io, &registry, hint, start)).collect();
     let results: Vec<_> =
         stream::iter(loads).buffer_unordered(MAX_CONCURRENT_REPLAYS).collect().await;
     let failure_count = results.iter().filter(|result| result.is_err()).count();

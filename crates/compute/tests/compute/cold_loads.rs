@@ -43,3 +43,25 @@ fn slow_loads_run_in_their_owners_pool() {
     assert_eq!(count_execution_tasks(&harness), 3 * 9);
     harness.check_state_root(harness.list_members(processes[9])[0], processes[9], 3);
 }
+
+#[test]
+fn next_hop_of_a_cascade_is_loaded_before_a_wave_of_new_cascades() {
+    let mut harness = Harness::new();
+    let processes = harness.spawn_processes("owner", 3_000, "");
+    let (&[source, target], wave) = processes.split_first_chunk().unwrap();
+    harness.run_for(3 * SECOND);
+    harness.restart_all_units();
+    harness.run_for(SECOND);
+    harness.send_command(source, "echo");
+    harness.run_for(SECOND);
+    let key = testing::derive_key("client");
+    let messages =
+        wave.iter().map(|id| harness.backend.network.sign_message(&key, *id, b"").into());
+    let messages = messages.collect();
+    harness.backend.schedule_messages(messages);
+    harness.send_command(source, &format!("send {target} send self echo"));
+    let expected_slot = harness.get_head_slot(target) + 2;
+    harness.run_until(SECOND, |harness| harness.get_head_slot(target) == expected_slot);
+    let load_count = harness.get_counter("compute_process_loads");
+    assert!(load_count < 3 * 1_500, "the hop has waited for {load_count} loads");
+}

@@ -250,3 +250,18 @@ fn hung_disk_delays_one_load() {
         harness.run_until(timeout, |harness| harness.get_head_slot(process) == expected_slot);
     }
 }
+
+#[test]
+fn returning_member_preloads_only_the_states_that_are_current_or_far_behind() {
+    let mut harness = start_harness(20_000);
+    let processes = [0, 5, 100].map(|slot_count| (harness.spawn_process("owner", 0), slot_count));
+    harness.run_for(WRITE_TIME);
+    let unit = harness.list_members(processes[0].0)[0];
+    harness.stop_unit(unit);
+    processes.iter().for_each(|(process, count)| harness.send_commands(*process, "echo", *count));
+    harness.run_for(3 * SECOND);
+    harness.restart_unit(unit);
+    harness.run_for(SECOND);
+    assert_eq!(harness.get_counter("compute_preloaded_states"), 2);
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 100);
+}

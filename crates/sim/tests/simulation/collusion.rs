@@ -1,7 +1,7 @@
 //! Two colluders make a false checkpoint count, and are convicted.
 
 use veract_protocol::{LaneId, MILLISECOND, SECOND};
-use veract_sim::{CutKind, Fault, Layout};
+use veract_sim::{CutKind, Fault, Layout, StateDamage};
 use veract_state_machine::Peer;
 
 use crate::support::Simulation;
@@ -20,6 +20,7 @@ fn deceived_unit_signs_no_descendant_of_a_checkpoint_that_is_revoked_during_its_
     let forgery = Fault::ForgedCheckpoint(process, [committee[0], committee[1]]);
     let forgery = simulation.world.start_fault(forgery);
     simulation.world.run_for(3 * SECOND);
+    simulation.world.damage_local_states(committee[2], StateDamage::Empty);
     simulation.world.inject_fault(Fault::Kill(vec![committee[2]]), MILLISECOND);
     simulation.assign_command("", SECOND);
     simulation.world.run_for(SECOND);
