@@ -293,6 +293,11 @@ impl Store {
         _ = self.shared.archive.reader.set(reader);
     }
 
+    /// Returns how many of a lane's last deleted blocks have their hashes on this node.
+    pub fn get_kept_hash_count(&self) -> Height {
+        self.shared.options.archived_hash_count
+    }
+
     /// Returns the disk, for the files of the archive. Does no I/O.
     pub fn get_archive_disk(&self) -> ArchiveDisk {
         let SharedResources { files, options, .. } = &*self.shared;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 use veract_packets::{
     CutPacket, MAX_POLLED_CHANNELS, Packet, Penalty, Request, Response, ValidatorPacket,
 };
-pub use veract_protocol::admission::verify_scheduler_signatures;
 use veract_protocol::{
     Attested, Error, Hash, Height, LaneHead, LaneId, Message, MessageId, NodeId, NodeRole,
     Proposal, ProposalHeader, Registry, RegistryVersion, Result, ShardId,
-    admission::{PageKey, verify_client_messages, verify_deliveries, verify_proposal},
+    admission::{
+        PageKey, verify_client_messages, verify_deliveries, verify_proposal,
+        verify_scheduler_signatures,
+    },
     ensure,
     limits::{
         MAX_BATCH_ITEMS, MAX_BLOB_BYTES, MAX_ESCALATION_BATCH_ITEMS, MAX_MODULE_BYTES,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::RwLockUpgradableReadGuard;
 use veract_packets::{LaneBase, Packet};
 use veract_protocol::{
-    Block, BlockId, Error, GenerationNumber, HashedBlock, LaneId, NodeId, Result, Term, ensure,
+    Block, Error, GenerationNumber, HashedBlock, LaneId, NodeId, Result, Term, ensure,
     limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Address, Instant, LatencyHistogram, Peer, define_histogram};
@@ -15,7 +15,7 @@ use crate::{
     Completion, Context,
     commits::{commit_state_machine, notify_waiting_machines},
     input::{LaneInput, LeaderInput},
-    leader::Leader,
+    leader::{Leader, PremiseChecker},
     penalties::Penalties,
     shared_lane::{SharedLane, SharedNode},
     state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
@@ -283,15 +283,14 @@ impl Lane {
             matches!(input, LeaderInput::Heartbeat { .. } | LeaderInput::Subscribe { .. });
         match (&mut self.leader, self.shared.get_reader(state_machine)) {
             (Some(leader), Ok(reader)) => {
-                let (lane_count, store) =
-                    (context.registry.parameters().lane_count, &self.node.store);
-                let has_block = |id: &BlockId| {
-                    id.lane.0 < lane_count
-                        && store.open_lane(id.lane).read_block_hash(id.height) == Ok(id.hash)
-                };
+                let premises = PremiseChecker::new(
+                    &self.node.store,
+                    &context.registry,
+                    self.node.get_max_premise_age(&context.registry),
+                );
                 let (is_proposal, queued_bytes) =
                     (matches!(input, LeaderInput::Propose(_)), leader.queued_bytes());
-                leader.handle_input(context, state_machine, &reader, has_block, from, input);
+                leader.handle_input(context, state_machine, &reader, &premises, from, input);
                 if is_proposal
                     && leader.queued_bytes() > queued_bytes
                     && self.proposal_times.len() < MAX_BATCH_ITEMS

@@ -9,11 +9,17 @@ use veract_protocol::{BatchSigners, BlockMetadata, BlockSummary, Bytes, HashedBl
 pub struct ListedBlock {
     pub summary: Arc<BlockSummary>,
     pub byte_count: usize,
+    /// Whether this node has made every admission check on it, and so may sign for it.
+    pub is_checked: bool,
 }
 
 impl ListedBlock {
     pub fn new(block: &HashedBlock) -> Self {
-        Self { summary: BlockSummary::new(block).into(), byte_count: block.bytes().len() }
+        Self {
+            summary: BlockSummary::new(block).into(),
+            byte_count: block.bytes().len(),
+            is_checked: true,
+        }
     }
 
     pub fn metadata(&self) -> &BlockMetadata {
@@ -48,7 +54,7 @@ impl LaneBlock {
         match self {
             Self::Decoded(block) => ListedBlock::new(block),
             Self::Opaque { summary, bytes, .. } => {
-                ListedBlock { summary: summary.clone(), byte_count: bytes.len() }
+                ListedBlock { summary: summary.clone(), byte_count: bytes.len(), is_checked: false }
             }
         }
     }

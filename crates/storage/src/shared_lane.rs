@@ -55,6 +55,12 @@ impl SharedNode {
         self.archive.as_ref().filter(|archive| archive.options.is_enabled(registry))
     }
 
+    /// Returns how far below the last cut's head of its lane a premise may lie. With an archive, replicas
+    /// may have deleted older hashes, and no vote waits for a fetch from the archive.
+    pub fn get_max_premise_age(&self, registry: &Registry) -> Option<Height> {
+        self.get_archive(registry).map(|_| self.store.get_kept_hash_count() - 1)
+    }
+
     /// Opens the Raft log of `lane`. Blocking.
     pub fn open_replica(&self, registry: &Registry, lane: LaneId, seed: u64) -> Replica {
         Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)

@@ -103,6 +103,8 @@ pub struct LaneStateMachine {
     /// The last block that [`LaneStateMachine::append_block`] added. A later leader's generation has other
     /// grants, so the proposals up to it need no receipts.
     followed_height: Height,
+    /// No later uncommitted block has a correction that was admitted without a lookup in the index.
+    unchecked_height: Height,
     /// The highest registry version that a block has named since the snapshot.
     named_version: RegistryVersion,
     /// False while a damaged block keeps `state` behind the log, and while the lane is opaque.
@@ -159,6 +161,7 @@ impl LaneStateMachine {
             leader_generation: None,
             recent_proposals: BTreeMap::new(),
             followed_height: 0,
+            unchecked_height: 0,
             named_version: 0,
             is_current: false,
             bytes_since_snapshot: 0,
@@ -189,6 +192,11 @@ impl LaneStateMachine {
             let apply_blocks = || {
                 blocks.into_iter().try_for_each(|block| {
                     let undo = self.state.apply_block(block.without_evidence())?;
+                    if block.height() > committed_height
+                        && block.entries().any(|entry| entry.flags.is_correction())
+                    {
+                        self.unchecked_height = block.height();
+                    }
                     self.push_block(block, undo);
                     self.commit_blocks(committed_height).map(drop)
                 })
@@ -295,8 +303,11 @@ impl LaneStateMachine {
         // Otherwise `replay_log` checks the block after the repair, before this replica serves it.
         if self.is_current {
             // With an incomplete index this replica relies on the others, so that it can catch up.
-            check_corrections(&self.log, block.entries(), block.entries())?;
+            let is_checked = check_corrections(&self.log, block.entries(), block.entries())?;
             let undo = self.state.apply_block(block.without_evidence())?;
+            if !is_checked {
+                self.unchecked_height = block.height();
+            }
             self.push_block(block.clone(), undo);
         }
         Ok(())
@@ -305,6 +316,7 @@ impl LaneStateMachine {
     /// Undoes the blocks above `height`, which the caller removes from the log.
     pub fn revert_after(&mut self, height: Height) {
         self.revert_opaque_blocks(height);
+        self.unchecked_height = self.unchecked_height.min(height);
         while let Some(TailBlock { block, undo }) =
             self.tail.pop_back_if(|last| last.block.height() > height)
         {

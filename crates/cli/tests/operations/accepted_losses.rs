@@ -168,11 +168,11 @@ fn list_storage_names(cluster: &Cluster) -> Vec<String> {
     names.filter(|name| name.starts_with("storage")).collect()
 }
 
-fn get_lane(cluster: &Cluster, process: &str) -> LaneId {
+pub fn get_lane(cluster: &Cluster, process: &str) -> LaneId {
     cluster.registry().get_lane(process.parse::<ProcessId>().unwrap().shard())
 }
 
-fn spawn_in_lane(cluster: &Cluster, user: &User, lane: LaneId) -> String {
+pub fn spawn_in_lane(cluster: &Cluster, user: &User, lane: LaneId) -> String {
     let mut processes = std::iter::repeat_with(|| user.spawn_process("example:counter --wait"));
     processes.find(|process| get_lane(cluster, process) == lane).unwrap()
 }

@@ -35,6 +35,7 @@ mod membership;
 mod mistakes;
 mod mixed_lanes;
 mod monitoring;
+mod opaque_backup;
 mod partial_replication;
 mod policy;
 mod read_errors;

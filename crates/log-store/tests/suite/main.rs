@@ -16,6 +16,7 @@ mod log_damage;
 mod log_headers;
 mod manifest_pages;
 mod model;
+mod opaque;
 mod released_segments;
 mod resources;
 mod volumes;

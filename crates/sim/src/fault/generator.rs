@@ -117,6 +117,9 @@ impl FaultGenerator {
             ),
             16 => Fault::FullDisk(storage_node, random.random_range(0..96 << 10)),
             17 => Fault::FailingDisk(storage_node, random.random_range(0..40)),
+            18 if world.oracle.registry().has_validator_subsets() && random.random() => {
+                Fault::FalseBlocks(storage_node)
+            }
             18 => Fault::InvalidVotes(storage_node),
             19 => Fault::HostFailures(choose_group(world, NodeRole::Compute)),
             20 => Fault::ReadFlood(choose_target_node(world, NodeRole::Compute)),

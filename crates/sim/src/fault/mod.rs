@@ -1,6 +1,7 @@
 //! Faults: each has a start and an end, and any may overlap.
 
 mod collusion;
+mod false_blocks;
 mod generator;
 mod local_states;
 mod membership;
@@ -54,6 +55,8 @@ pub enum Fault {
     FailingDisk(NodeId, u64),
     /// One vote in each acknowledgement of the storage node has an invalid signature.
     InvalidVotes(NodeId),
+    /// As a leader of a lane with validators, the node sends inadmissible blocks.
+    FalseBlocks(NodeId),
     /// The node's packets to the other replicas of the lane are lost. Its other lanes make progress.
     ReplicationLoss(NodeId, LaneId),
     /// An operator keeps accepting data loss on those of the storage nodes whose disks are intact.
@@ -95,6 +98,7 @@ impl Fault {
             Self::FullDisk(..) => "fault_full_disk",
             Self::FailingDisk(..) => "fault_failing_disk",
             Self::InvalidVotes(_) => "fault_invalid_votes",
+            Self::FalseBlocks(_) => "fault_false_blocks",
             Self::ReplicationLoss(..) => "fault_replication_loss",
             Self::GateOverride(_) => "fault_gate_override",
             Self::HostFailures(_) => "fault_host_failures",
@@ -182,6 +186,7 @@ impl World {
                 self.nodes[&node].disk.fail_after_operations(operation_count)
             }
             Fault::InvalidVotes(_)
+            | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_) => {}
@@ -228,6 +233,7 @@ impl World {
             Fault::SlowCores(node, _) => self.set_cpu_speed(node, 1.0),
             Fault::BitRot(_)
             | Fault::InvalidVotes(_)
+            | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_)

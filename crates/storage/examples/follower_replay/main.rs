@@ -12,10 +12,11 @@ use cpu_time::ThreadTime;
 use veract_log_store::{DirectoryDisk, Store, StoreOptions};
 use veract_packets::CutPacket;
 use veract_protocol::{
-    Bytes, HashedBlock, LaneId, MILLISECOND, NodeId, Parameters, Registry, SECOND, decode, encode,
-    get_encoded_size, testing::build_genesis,
+    BatchContent, BatchHeader, Bytes, HashedBlock, LaneId, MILLISECOND, NodeId, Parameters,
+    Registry, SECOND, Signed, Statement, ValidatedBatch, decode, encode, get_encoded_size,
+    testing::{build_genesis, build_identity},
 };
-use veract_storage::{LaneStateMachine, verify_scheduler_signatures};
+use veract_storage::{LaneStateMachine, ReceivedBlocks};
 
 use crate::market::{BLOCK_INTERVAL, Market};
 
@@ -45,6 +46,9 @@ struct Arguments {
     duration: u64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Replays a node that validates no lane: the pushes have two signatures, and stay encoded.
+    #[arg(long)]
+    opaque: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -87,12 +91,19 @@ struct Round {
     proposal_count: usize,
     attestation_count: usize,
     canonical_bytes: usize,
+    /// The lane, height and message count of each block.
+    block_sizes: Vec<(LaneId, u64, usize)>,
 }
 
 impl Round {
-    fn new(blocks: &[HashedBlock]) -> Self {
+    fn new(registry: &Registry, blocks: Vec<HashedBlock>, is_opaque: bool) -> Self {
+        let blocks = Vec::from_iter(blocks.into_iter().map(Arc::new));
         let build_push = |lane| {
             let blocks = blocks.iter().filter(|block| block.metadata.lane == lane);
+            if is_opaque {
+                return encode(&build_validated_push(registry, &Vec::from_iter(blocks.cloned())))
+                    .into();
+            }
             let blocks = blocks.map(|block| block.bytes().clone()).collect();
             encode(&CutPacket::Push { lane, blocks, forward_to: Vec::new() }).into()
         };
@@ -102,8 +113,35 @@ impl Round {
             message_count: blocks.iter().flat_map(|block| block.entries()).count(),
             proposal_count: proposals.clone().count(),
             attestation_count: proposals.map(|(_, proposal)| proposal.evidence.len()).sum(),
-            canonical_bytes: blocks.iter().map(|block| get_encoded_size(&**block)).sum(),
+            canonical_bytes: blocks.iter().map(|block| get_encoded_size(&***block)).sum(),
+            block_sizes: blocks
+                .iter()
+                .map(|block| (block.metadata.lane, block.height(), block.entries().count()))
+                .collect(),
         }
+    }
+}
+
+fn build_validated_push(registry: &Registry, blocks: &[Arc<HashedBlock>]) -> CutPacket {
+    let (first, content) = (blocks[0].metadata, BatchContent::new(blocks));
+    let header = BatchHeader {
+        lane: first.lane,
+        generation: first.term.to_generation(),
+        first_height: first.height,
+        // Only the check of a cut reads the roots.
+        roots: blocks.iter().map(|block| block.hash()).collect(),
+        content_hash: content.compute_hash(),
+    };
+    let [leader, validator] = [0, 1].map(|offset| {
+        let index = 5 * usize::from(first.lane.0) + offset;
+        build_identity(registry, registry.get_replicas(LaneId::CUTS)[index])
+    });
+    let signature = validator.sign(header.compute_digest());
+    let batch = ValidatedBatch::new(Signed::new(&leader, header), validator.node_id, signature);
+    CutPacket::PushValidated {
+        batch: batch.into(),
+        content: content.into(),
+        forward_to: Vec::new(),
     }
 }
 
@@ -117,31 +155,41 @@ struct Follower {
 }
 
 impl Follower {
-    fn open(registry: &Registry, directory: &tempfile::TempDir) -> Self {
+    fn open(registry: &Registry, directory: &tempfile::TempDir, is_opaque: bool) -> Self {
         let node = registry.get_replicas(LaneId::CUTS)[0];
         let disk = Arc::new(DirectoryDisk::open(directory.path(), &[]).unwrap());
         let options =
             StoreOptions::for_node(node, LANE_COUNT.into(), registry.get_replicas(LaneId(0)).len());
         let store = Store::open(disk, registry.network_id(), options).unwrap();
-        let open_state_machine = |lane| open_state_machine(&store, registry, lane, node);
+        let open_state_machine = |lane| open_state_machine(&store, registry, lane, node, is_opaque);
         let state_machines = registry.parameters().lanes().map(open_state_machine).collect();
         let (round_heights, times) = Default::default();
         Self { registry: registry.clone(), store, state_machines, round_heights, times }
     }
 
+    fn count_sealed_messages(&self, rounds: &[Round]) -> usize {
+        let blocks = rounds.iter().flat_map(|round| &round.block_sizes);
+        let sealed = blocks
+            .filter(|(lane, height, _)| *height <= self.store.open_lane(*lane).get_sealed_height());
+        sealed.map(|(.., message_count)| message_count).sum()
+    }
+
     fn replay_round(&mut self, round: &Round) {
         let Self { registry, store, state_machines, round_heights, times } = self;
         for (state_machine, packet) in state_machines.iter_mut().zip(&round.packets) {
-            let mut blocks = times.measure(Stage::Decoding, || decode_push(packet));
+            let mut received = [times.measure(Stage::Decoding, || {
+                ReceivedBlocks::decode(decode(packet).unwrap(), |_| state_machine.is_opaque())
+                    .unwrap()
+            })];
             times.measure(Stage::Signatures, || {
-                verify_scheduler_signatures(registry, blocks.iter()).unwrap();
+                ReceivedBlocks::verify_signatures(registry, &received).unwrap()
             });
-            let blocks = times.measure(Stage::Decoding, || {
-                blocks.iter_mut().for_each(HashedBlock::release_evidence);
-                Vec::from_iter(blocks.into_iter().map(Arc::new))
-            });
+            times.measure(Stage::Decoding, || received[0].release_evidence());
             times.measure(Stage::LaneStateMachine, || {
-                blocks.into_iter().for_each(|block| state_machine.append_block(block).unwrap());
+                let [ReceivedBlocks { pushed, .. }] = received;
+                pushed
+                    .into_iter()
+                    .for_each(|block| drop(state_machine.append_lane_block(block).unwrap()));
             });
         }
         times.measure(Stage::WriteAheadLog, || store.sync().unwrap());
@@ -172,25 +220,21 @@ fn open_state_machine(
     registry: &Registry,
     lane: LaneId,
     node: NodeId,
+    is_opaque: bool,
 ) -> LaneStateMachine {
-    let mut state_machine =
-        LaneStateMachine::open(store.open_lane(lane), registry, lane, node).unwrap();
+    let open = if is_opaque { LaneStateMachine::open_opaque } else { LaneStateMachine::open };
+    let mut state_machine = open(store.open_lane(lane), registry, lane, node).unwrap();
     state_machine.replay_log().unwrap();
     state_machine
 }
 
-fn decode_push(packet: &[u8]) -> Vec<HashedBlock> {
-    let Ok(CutPacket::Push { blocks, .. }) = decode(packet) else { panic!("expected a push") };
-    HashedBlock::decode_all(blocks).unwrap()
-}
-
 fn generate_rounds(registry: &Registry, arguments: &Arguments) -> Vec<Round> {
     let mut market = Market::new(registry, arguments.seed);
-    let mut rounds = vec![Round::new(&market.build_setup_blocks())];
+    let mut rounds = vec![Round::new(registry, market.build_setup_blocks(), arguments.opaque)];
     for index in 0..(arguments.warm_up + arguments.duration) * SECOND / PUSH_INTERVAL {
         let [start, end] = [index, index + 1].map(|index| index * PUSH_INTERVAL / BLOCK_INTERVAL);
         let blocks = (start..end).flat_map(|_| market.build_next_blocks(arguments.rate));
-        rounds.push(Round::new(&Vec::from_iter(blocks)));
+        rounds.push(Round::new(registry, blocks.collect(), arguments.opaque));
     }
     rounds
 }
@@ -202,23 +246,24 @@ fn main() {
     let parameters =
         Parameters { lane_count: LANE_COUNT, shard_count: SHARD_COUNT, ..Parameters::default() };
     let registry = Registry::new(build_genesis(parameters, 400, 500, 100)).unwrap();
-    let rounds = generate_rounds(&registry, &arguments);
+    let all_rounds = generate_rounds(&registry, &arguments);
     let (warm_up, rounds) =
-        rounds.split_at((1 + arguments.warm_up * SECOND / PUSH_INTERVAL) as usize);
+        all_rounds.split_at((1 + arguments.warm_up * SECOND / PUSH_INTERVAL) as usize);
 
     let directory = tempfile::tempdir_in(&arguments.directory).unwrap();
-    let mut follower = Follower::open(&registry, &directory);
+    let mut follower = Follower::open(&registry, &directory, arguments.opaque);
     warm_up.iter().for_each(|round| follower.replay_round(round));
     eprintln!("process {} starts the measurement", std::process::id());
     follower.times = StageTimes::default();
     let before = follower.store.get_statistics();
+    let initial_sealed_count = follower.count_sealed_messages(&all_rounds);
     rounds.iter().for_each(|round| follower.replay_round(round));
     let after = follower.store.get_statistics();
 
     let sum_rounds =
         |get_count: fn(&Round) -> usize| rounds.iter().map(get_count).sum::<usize>() as f64;
     let message_count = sum_rounds(|round| round.message_count);
-    let sealed_count = (after.sealed_entry_count - before.sealed_entry_count) as f64;
+    let sealed_count = (follower.count_sealed_messages(&all_rounds) - initial_sealed_count) as f64;
     println!(
         "{message_count} messages, {sealed_count} sealed; {:.2} per proposal, {:.2} attestations each",
         message_count / sum_rounds(|round| round.proposal_count),
@@ -242,7 +287,7 @@ fn main() {
     }
     drop(follower);
     let start = ThreadTime::now();
-    let _follower = Follower::open(&registry, &directory);
+    let _follower = Follower::open(&registry, &directory, arguments.opaque);
     println!("restart: {:.2?} of CPU time", start.elapsed());
     let core_count = total * arguments.rate as f64 / 1e6;
     println!("total: {total:.2} µs per message, {core_count:.2} cores");

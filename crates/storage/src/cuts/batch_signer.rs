@@ -72,7 +72,7 @@ fn is_admitted(request: &ValidationRequest, cut: &Cut, lane: &FollowedLane) -> b
     let mut blocks = (header.first_height..).zip(&header.roots).zip(&request.content.summaries);
     header.generation == cut.generation.number
         && request.header.signer == cut.generation.leaders[usize::from(header.lane.0)].node
-        && lane.is_current()
+        && lane.has_checked_blocks(header.last_height())
         && blocks.all(|((height, root), summary)| {
             lane.log.get_root(height) == Ok(*root) && lane.has_block(height, summary.hash)
         })

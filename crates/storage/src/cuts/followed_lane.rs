@@ -133,6 +133,12 @@ impl FollowedLane {
         self.can_append && !self.is_opaque()
     }
 
+    /// Whether this node has made every admission check on the uncommitted blocks up to `height`.
+    pub fn has_checked_blocks(&self, height: Height) -> bool {
+        let mut blocks = self.tail.iter().take_while(|block| block.metadata().height <= height);
+        self.is_current() && blocks.all(|block| block.is_checked)
+    }
+
     pub fn tail_bytes(&self) -> usize {
         self.tail_bytes
     }

@@ -235,6 +235,7 @@ impl Cuts {
         context: &mut Context,
         replica: &mut Replica,
         lanes: &mut [FollowedLane],
+        max_premise_age: Option<Height>,
     ) {
         let term = replica.get_leading_term().filter(|_| replica.is_ready());
         if self.proposer.as_ref().map(Proposer::term) != term {
@@ -243,6 +244,7 @@ impl Cuts {
             self.proposer = term.map(create_proposer);
         }
         if let Some(proposer) = &mut self.proposer {
+            proposer.max_premise_age = max_premise_age;
             proposer.propose_cut(context, replica, &mut self.log, lanes);
         }
     }

@@ -9,6 +9,7 @@ mod escalation_queue;
 mod escalations;
 mod grants;
 mod handover;
+mod premise_checker;
 mod receipts;
 mod recovery;
 mod renewals;
@@ -25,6 +26,7 @@ use control::ControlLeader;
 use escalations::Escalations;
 use grants::GrantManager;
 use handover::{Handovers, send_page};
+pub use premise_checker::PremiseChecker;
 use receipts::{repeat_receipt, send_receipts};
 use recovery::is_recovery_due;
 use renewals::Renewals;
@@ -220,7 +222,7 @@ impl Leader {
         context: &mut Context,
         state_machine: &LaneStateMachine,
         reader: &Reader,
-        has_block: impl Fn(&BlockId) -> bool,
+        premises: &PremiseChecker,
         from: Address,
         input: LeaderInput,
     ) {
@@ -268,7 +270,7 @@ impl Leader {
                 }
             }
             LeaderInput::Propose(proposal) => {
-                self.handle_proposal(context, state_machine, reader, has_block, proposal)
+                self.handle_proposal(context, state_machine, reader, premises, proposal)
             }
             LeaderInput::ForgedProposal(header) => {
                 context.count("storage_forged_proposals", 1);
@@ -582,7 +584,7 @@ impl Leader {
         context: &mut Context,
         state_machine: &LaneStateMachine,
         reader: &Reader,
-        has_block: impl Fn(&BlockId) -> bool,
+        premises: &PremiseChecker,
         proposal: Proposal,
     ) {
         let header = proposal.header;
@@ -614,6 +616,7 @@ impl Leader {
         }
         let generation =
             context.registry.parameters().has_cuts().then_some(self.term.to_generation());
+        let has_block = |id: &BlockId| premises.has_block(id);
         let check_distrusted = |attestation: &Evidence| {
             let signer = attestation.signer;
             ensure!(
@@ -625,6 +628,7 @@ impl Leader {
             Ok(())
         };
         let checked = proposal.evidence.iter().try_for_each(check_distrusted);
+        let checked = checked.and_then(|()| premises.check_ages(&proposal));
         match checked.and_then(|()| check_premises(&proposal, generation, has_block)) {
             // A scheduler that exceeds its window loses the proposal and resends it.
             Ok(()) => {

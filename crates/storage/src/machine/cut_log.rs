@@ -120,7 +120,8 @@ impl CutMachine {
         let leads_lane = lanes.iter().any(FollowedLane::has_active_leader);
         self.node.roles.exchange_for_cuts(&mut self.replica, leads_lane);
         cuts.sign_batches(context, lanes);
-        cuts.run_proposer(context, &mut self.replica, lanes);
+        let max_premise_age = self.node.get_max_premise_age(&context.registry);
+        cuts.run_proposer(context, &mut self.replica, lanes, max_premise_age);
         self.replica.flush(context, &mut self.committed);
         self.follow_replica(context);
         let Lanes { lanes, cuts } = &mut self.committed;

@@ -54,12 +54,12 @@ impl LaneStateMachine {
     pub(crate) fn list_tail(&self) -> Vec<ListedBlock> {
         match &self.opaque_tail {
             Some(tail) => tail.blocks.iter().cloned().collect(),
-            None => self.tail().map(|block| ListedBlock::new(block)).collect(),
+            None => self.tail().map(|block| self.mark_unchecked(ListedBlock::new(block))).collect(),
         }
     }
 
     /// Checks the next `block` as far as the mode allows, and appends it to the log.
-    pub(crate) fn append_lane_block(&mut self, block: LaneBlock) -> Result<ListedBlock> {
+    pub fn append_lane_block(&mut self, block: LaneBlock) -> Result<ListedBlock> {
         let block = match block {
             // It was received before the lane's mode changed.
             LaneBlock::Opaque { bytes, .. } if !self.is_opaque() => {
@@ -77,7 +77,14 @@ impl LaneStateMachine {
                 self.log.append_opaque(&listed.summary, block.bytes().clone());
             }
         }
-        Ok(listed)
+        Ok(self.mark_unchecked(listed))
+    }
+
+    fn mark_unchecked(&self, block: ListedBlock) -> ListedBlock {
+        ListedBlock {
+            is_checked: block.is_checked && block.metadata().height > self.unchecked_height,
+            ..block
+        }
     }
 
     /// Reads the last committed block and the later ones.

@@ -1,4 +1,4 @@
-//! Five storage nodes with one lane, whose leader does not lead the cuts.
+//! Five or more storage nodes with one lane, whose leader does not lead the cuts.
 
 use std::sync::Arc;
 
@@ -40,19 +40,51 @@ impl Cluster {
 
     /// Like [`Self::start`]; `open_store` takes the first blocks and the index of the node.
     pub fn start_on(open_store: impl Fn(&TestNetwork, usize) -> Arc<Store>) -> Self {
+        Self::start_tier(5, None, open_store)
+    }
+
+    /// Returns once the replicas that do not validate the lane have made it opaque.
+    pub fn start_with_validators(node_count: usize, validator_count: u16) -> Self {
+        Self::start_tier(node_count, Some(validator_count), |network, _| build_store(network))
+    }
+
+    fn start_tier(
+        node_count: usize,
+        validator_count: Option<u16>,
+        open_store: impl Fn(&TestNetwork, usize) -> Arc<Store>,
+    ) -> Self {
         let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
-        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, 5));
+        let mut network = TestNetwork::from_genesis(build_genesis(parameters, 1, 3, node_count));
+        if let Some(count) = validator_count {
+            let (registry, change) =
+                (&network.registry, MembershipChange::SetValidatorCount(count));
+            let command = AdministratorCommand::sign(
+                registry.history_id(),
+                &derive_key("administrator"),
+                registry.command_count(),
+                change,
+            );
+            network.change_registry(RegistryChange::Membership(command), None);
+        }
         let module = network.upload_module(b"module");
         let spawn = network.sign_spawn(&derive_key("client"), ShardId(0), module, b"");
         network.append_messages(vec![spawn.clone().into()]);
-        let (registry, stores) =
-            (&network.registry, Vec::from_iter((0..5).map(|index| open_store(&network, index))));
+        let (registry, stores) = (
+            &network.registry,
+            Vec::from_iter((0..node_count).map(|index| open_store(&network, index))),
+        );
         let start_node = |(id, store): (&NodeId, &Arc<Store>)| {
             Node::start(store.clone(), registry, *id, LANE, id.0.into())
         };
         let mut nodes =
             Vec::from_iter(registry.get_replicas(LANE).iter().zip(&stores).map(start_node));
         run_network(&mut nodes, SECOND, |_| true);
+        // A replica keeps a lane decoded for five seconds after its last duty.
+        for _ in 0..validator_count.map_or(0, |_| 6) {
+            network.time += SECOND;
+            nodes.iter_mut().for_each(|node| node.context.wall_time = network.time);
+            run_network(&mut nodes, SECOND, |_| true);
+        }
         let leads_cuts = |node: &Node| {
             node.machines[&LaneId::CUTS].get_status().gauges.contains(&("replication_is_leader", 1))
         };

@@ -44,8 +44,12 @@ pub fn build_proposal(
 }
 
 pub fn build_store(network: &TestNetwork) -> Arc<Store> {
+    build_store_with(network, StoreOptions::default())
+}
+
+pub fn build_store_with(network: &TestNetwork, options: StoreOptions) -> Arc<Store> {
     let disk = Arc::new(MemoryDisk::new(0));
-    let store = Store::open(disk, network.registry.network_id(), StoreOptions::default()).unwrap();
+    let store = Store::open(disk, network.registry.network_id(), options).unwrap();
     for (lane, blocks) in &network.lanes {
         blocks.iter().for_each(|block| store.open_lane(*lane).append(block.clone()));
     }
@@ -96,6 +100,11 @@ impl Harness {
     /// Starts the machine, and returns once it leads and has certified its log.
     pub fn start_leader(store: Arc<Store>, registry: &Registry, lane: LaneId) -> Self {
         let node = Node::start(store.clone(), registry, registry.get_replicas(lane)[0], lane, 0);
+        Self::start_node(store, node, lane)
+    }
+
+    /// Like [`Self::start_leader`], for a `node` on `store`.
+    pub fn start_node(store: Arc<Store>, node: Node, lane: LaneId) -> Self {
         let mut harness = Self { store, sent_packets: Vec::new(), lane, node };
         harness.run_for(300 * MILLISECOND);
         for machine in harness.machines.values() {

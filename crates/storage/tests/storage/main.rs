@@ -17,3 +17,5 @@ mod node;
 mod non_validators;
 mod premises;
 mod replicas;
+mod validated_cuts;
+mod validation;

@@ -50,6 +50,16 @@ impl Node {
         seed: u64,
     ) -> Self {
         let role = StorageRole::new(testing::build_identity(registry, id), store);
+        Self::start_role(role, registry, id, lane, seed)
+    }
+
+    pub fn start_role(
+        role: StorageRole,
+        registry: &Registry,
+        id: NodeId,
+        lane: LaneId,
+        seed: u64,
+    ) -> Self {
         let lane = registry.parameters().get_committing_lane(lane);
         Self {
             id,
@@ -92,14 +102,8 @@ impl Node {
         if self.paused_machines.contains(&id) {
             return;
         }
+        self.handle_events(id, max_event_count);
         let (machine, context) = (self.machines.get_mut(&id).unwrap(), &mut self.context);
-        let inbox = self.inboxes.entry(id).or_default();
-        for event in inbox.drain(..max_event_count.min(inbox.len())) {
-            match event {
-                Event::Input(from, input) => machine.handle_input(context, from, input),
-                Event::Completion(completion) => machine.handle_completion(context, completion),
-            }
-        }
         machine.flush(context);
         let mut from = Address::for_node(self.id, id);
         for effect in mem::take(&mut context.effects) {
@@ -118,6 +122,18 @@ impl Node {
                 Effect::Spawn(_, task) => self.tasks.push((id, task)),
                 Effect::Halt(reason) => panic!("the node halted: {reason}"),
                 Effect::PublishRegistry(_) | Effect::Count(..) => {}
+            }
+        }
+    }
+
+    /// Runs the first part of a round, without its flush.
+    pub fn handle_events(&mut self, id: LaneId, max_event_count: usize) {
+        let (machine, context) = (self.machines.get_mut(&id).unwrap(), &mut self.context);
+        let inbox = self.inboxes.entry(id).or_default();
+        for event in inbox.drain(..max_event_count.min(inbox.len())) {
+            match event {
+                Event::Input(from, input) => machine.handle_input(context, from, input),
+                Event::Completion(completion) => machine.handle_completion(context, completion),
             }
         }
     }

@@ -1,14 +1,20 @@
 //! Proposals whose attestations depend on a block.
 
+use veract_log_store::StoreOptions;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
     *,
 };
+use veract_storage::{ArchiveOptions, StorageRole};
 
-use crate::harness::{CLIENT, Harness, LANE, SCHEDULER};
+use crate::{
+    harness::{CLIENT, Harness, LANE, SCHEDULER, build_store_with},
+    node::Node,
+};
 
 const SOURCE_LANE: LaneId = LaneId(1);
+const KEPT_HASH_COUNT: Height = 9;
 
 /// A network with one process in each of two lanes.
 #[derive(Clone)]
@@ -69,6 +75,31 @@ impl Fixture {
         let mut lanes = TwoLanes::new(1);
         let harness = Harness::new(&mut lanes.network, LANE);
         Self { lanes, harness }
+    }
+
+    /// Returns a node with an archive, which keeps the hashes of [`KEPT_HASH_COUNT`] deleted blocks.
+    fn with_archive() -> Self {
+        let mut lanes = TwoLanes::new(1);
+        let options =
+            StoreOptions { archived_hash_count: KEPT_HASH_COUNT, ..StoreOptions::default() };
+        let (store, registry) =
+            (build_store_with(&lanes.network, options), &lanes.network.registry);
+        let id = registry.get_replicas(LANE)[0];
+        let role = StorageRole::new(lanes.network.get_identity(id), store.clone())
+            .with_archive(ArchiveOptions { min_tier_size: 1, ..ArchiveOptions::default() });
+        let harness =
+            Harness::start_node(store, Node::start_role(role, registry, id, LANE, 0), LANE);
+        harness.copy_new_blocks(&mut lanes.network);
+        Self { lanes, harness }
+    }
+
+    fn extend_source_lane(&mut self, block_count: Height) {
+        for _ in 0..block_count {
+            let proposal = self.build_message_proposal(SOURCE_LANE);
+            self.send_proposal(SOURCE_LANE, proposal);
+            self.harness.run_for(5 * MILLISECOND);
+        }
+        self.harness.sent_packets.clear();
     }
 
     fn get_last_block(&self, lane: LaneId) -> Premise {
@@ -189,5 +220,42 @@ fn attestations_with_different_premises_are_refused() {
         let mut fixture = Fixture::new();
         fixture.send_proposals(premises);
         assert_eq!(fixture.collect_answers(5 * MILLISECOND), (0, true), "{premises:?}");
+    }
+}
+
+#[test]
+fn leader_refuses_a_premise_beyond_half_of_the_kept_hashes() {
+    for (age, expected) in [(KEPT_HASH_COUNT / 2, (2, false)), (KEPT_HASH_COUNT / 2 + 1, (0, true))]
+    {
+        let mut fixture = Fixture::with_archive();
+        let premise = fixture.get_last_block(SOURCE_LANE);
+        fixture.extend_source_lane(age);
+        fixture.send_proposals([Some(premise); 2]);
+        assert_eq!(fixture.collect_answers(5 * MILLISECOND), expected, "age {age}");
+    }
+}
+
+/// Another replica may have deleted its hash, and could not vote.
+#[test]
+fn premise_that_expires_after_its_admission_is_voided_and_blames_nobody() {
+    for (age, expected_count) in [(KEPT_HASH_COUNT - 1, 2), (KEPT_HASH_COUNT, 0)] {
+        let mut fixture = Fixture::with_archive();
+        let premise = fixture.get_last_block(SOURCE_LANE);
+        fixture.send_proposals([Some(premise); 2]);
+        // The lane's machine checks the proposals, and builds its block only after the pause.
+        fixture.harness.handle_events(LANE, usize::MAX);
+        fixture.harness.paused_machines.insert(LANE);
+        fixture.extend_source_lane(age);
+        fixture.harness.paused_machines.clear();
+        fixture.harness.run_for(300 * MILLISECOND);
+        let is_blame = |packet: &Packet| matches!(packet, Packet::DistrustedUnits(_));
+        assert!(!fixture.harness.sent_packets.iter().any(is_blame), "the units are blamed");
+        assert_eq!(fixture.collect_answers(0), (expected_count, false), "age {age}");
+        let log = fixture.harness.store.open_lane(LANE);
+        assert_eq!(
+            log.get_committed_height(),
+            log.get_last_height(),
+            "the premise blocks the lane"
+        );
     }
 }

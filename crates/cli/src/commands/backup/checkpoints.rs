@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use veract_client::Client;
 use veract_log_store::{Disk, OfflineObjects, StoreImage};
 use veract_node::{CheckpointCopier, CopyError, CopySources};
-use veract_protocol::{LaneId, Registry};
+use veract_protocol::{Height, LaneId, ProcessId, Registry, Slot};
 
 use super::create_client;
 use crate::commands::block_on;
@@ -27,13 +28,23 @@ pub fn fetch_checkpoints(
 ) -> CommandResult<FetchedCheckpoints> {
     let objects = OfflineObjects::open(destination, registry.network_id()).or_unavailable()?;
     let initial_bytes = objects.count_stored_bytes();
-    let copy_lanes = |copier: &mut CheckpointCopier| {
-        let mut is_complete = true;
+    let copy_lanes = |client: &Client| {
+        let (mut copier, mut is_complete) = (CheckpointCopier::new(client, &objects), true);
         for lane in lanes {
-            let has_slot = |process, slot| match image.find_slot_height(lane, process, slot) {
-                // A slot in a lost segment precedes the end of the log.
-                Err(error) if image.store().open_lane(lane).is_accepted_loss(&error) => Ok(true),
-                height => Ok(height?.is_some()),
+            let log = image.store().open_lane(lane);
+            let has_index = log.is_index_complete();
+            let has_slot = |process, slot| {
+                // The image would index all blocks of an opaque lane in memory.
+                if !has_index {
+                    return Ok(
+                        fetch_slot_height(client, process, slot) <= Some(log.get_last_height())
+                    );
+                }
+                match image.find_slot_height(lane, process, slot) {
+                    // A slot in a lost segment precedes the end of the log.
+                    Err(error) if log.is_accepted_loss(&error) => Ok(true),
+                    height => Ok(height?.is_some()),
+                }
             };
             for shard in registry.parameters().get_shards(lane) {
                 match copier.copy_shard(shard, CopySources::AllNodes, has_slot) {
@@ -50,10 +61,17 @@ pub fn fetch_checkpoints(
         if client.refresh_registry().await.is_err() {
             return Ok(false);
         }
-        tokio::task::block_in_place(|| copy_lanes(&mut CheckpointCopier::new(&client, &objects)))
+        tokio::task::block_in_place(|| copy_lanes(&client))
     })?;
     Ok(FetchedCheckpoints {
         written_bytes: objects.count_stored_bytes() - initial_bytes,
         is_complete,
     })
+}
+
+/// Returns the height of the block with `slot` of `process`, or `None` if the network cannot tell.
+fn fetch_slot_height(client: &Client, process: ProcessId, slot: Slot) -> Option<Height> {
+    let entries =
+        tokio::runtime::Handle::current().block_on(client.read_log(process, slot..=slot, false));
+    Some(entries.ok()?.into_page().anchor?.proof.header.metadata.height)
 }

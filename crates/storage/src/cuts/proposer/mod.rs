@@ -5,6 +5,7 @@ mod false_premises;
 mod leader_instances;
 mod leader_monitor;
 mod placement;
+mod recent_premises;
 mod supervisor;
 mod validator_selection;
 
@@ -24,14 +25,10 @@ use veract_state_machine::Instant;
 use self::{
     false_premises::find_false_signers,
     leader_monitor::LeaderMonitor,
+    recent_premises::RecentPremises,
     supervisor::{NextGeneration, Supervisor},
 };
-use super::{
-    adoption::Adoption,
-    fetcher::Target,
-    followed_lane::FollowedLane,
-    log::{CutLog, LaneGraph},
-};
+use super::{adoption::Adoption, fetcher::Target, followed_lane::FollowedLane, log::CutLog};
 use crate::{Context, reader::convert_store_error};
 
 /// A large block is cut after this long even if no majority has reported it.
@@ -61,6 +58,8 @@ pub struct Proposer {
     /// The largest closed cut that is known.
     closed_heights: Vec<Height>,
     pub adoption: Adoption,
+    /// See [`RecentPremises`].
+    pub max_premise_age: Option<Height>,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
     /// They follow the records of the next cut, which repeats the last if no lane has new blocks.
@@ -85,6 +84,7 @@ impl Proposer {
             backlogs,
             closed_heights,
             adoption: Adoption::default(),
+            max_premise_age: None,
             has_ticked: false,
             archive_records: Vec::new(),
         }
@@ -176,7 +176,9 @@ impl Proposer {
         if self.has_ticked {
             let is_certified = log.certified_generation() == self.supervisor.generation;
             self.supervisor.run_tick(context, replica, is_certified);
-            self.check_premises(context, replica, lanes);
+            if let Some(cut) = log.last() {
+                self.check_premises(context, replica, cut, lanes);
+            }
         }
         let base_heights = match log.last() {
             Some(cut) => cut.list_heights(),
@@ -309,7 +311,8 @@ impl Proposer {
             }
         }
         let previous_heights = self.closed_heights.clone();
-        extend_closed_heights(&LaneGraph(lanes), &mut self.closed_heights, &limits);
+        let graph = RecentPremises { lanes, last, max_age: self.max_premise_age };
+        extend_closed_heights(&graph, &mut self.closed_heights, &limits);
         for (index, backlog) in self.backlogs.iter_mut().enumerate() {
             let (closed_height, last_height) =
                 (self.closed_heights[index], backlog.validated_height);
@@ -319,8 +322,25 @@ impl Proposer {
         }
     }
 
-    /// Ends the generation if the next block of a lane has a false premise, and so can never be cut.
-    fn check_premises(&mut self, context: &mut Context, replica: &Replica, lanes: &[FollowedLane]) {
+    /// Ends the generation if the next block of a lane has a false or expired premise, and so can never be cut.
+    fn check_premises(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        last: &Cut,
+        lanes: &[FollowedLane],
+    ) {
+        let graph = RecentPremises { lanes, last, max_age: self.max_premise_age };
+        let mut backlogs = self.backlogs.iter().zip(lanes).zip(&self.closed_heights);
+        let has_expired_premise = backlogs.any(|((backlog, lane), height)| {
+            let premises = backlog.blocked_since.and_then(|_| lane.get_premises(height + 1));
+            premises
+                .is_some_and(|premises| premises.iter().any(|premise| graph.is_expired(premise)))
+        });
+        // This node may lack its hash, so it blames no unit.
+        if has_expired_premise {
+            return self.supervisor.require_rollback("a premise has expired");
+        }
         let find_signers = |(index, backlog): (usize, &LaneBacklog)| {
             let block = (&lanes[index], self.closed_heights[index] + 1);
             Some(find_false_signers(

@@ -141,6 +141,13 @@ impl Supervisor {
         self.monitors[index].set_received_height(self.uptime, height);
     }
 
+    /// Voids the uncut blocks, and blames no node.
+    pub fn require_rollback(&mut self, reason: &str) {
+        if !std::mem::replace(&mut self.is_rollback_due, true) {
+            tracing::warn!(reason, "the uncut blocks must be voided");
+        }
+    }
+
     /// Voids the blocks that depend on the false premises of `units`, whose premises no longer count.
     pub fn distrust_units(
         &mut self,

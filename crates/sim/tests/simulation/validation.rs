@@ -1,0 +1,119 @@
+//! Blocks on their way through the validators, on tiers of 5, 11 and 100 storage nodes.
+
+use veract_packets::{CutPacket, LaneReadiness, Packet};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
+use veract_sim::{DiskDamage, Fault, Layout};
+use veract_state_machine::Peer;
+
+use crate::support::Simulation;
+
+/// Returns once the nodes that do not validate a lane have made it opaque.
+fn start_simulation(storage_count: usize, validator_count: u16) -> Simulation {
+    let layout = Layout { storage_count, ..Layout::default() }.with_validators(validator_count);
+    let mut simulation = Simulation::with_layout(1, layout);
+    let lane = simulation.lane;
+    simulation.world.wait_until("opaque lanes", 20 * SECOND, |world| {
+        let is_opaque = |node: &&NodeId| {
+            world.get_gauge(**node, lane, "storage_validator_readiness")
+                == Some(LaneReadiness::Opaque as u64)
+        };
+        world.oracle.registry().get_replicas(lane).iter().filter(is_opaque).count()
+            == storage_count - usize::from(validator_count)
+    });
+    simulation.world.counters.clear();
+    simulation
+}
+
+fn list_other_validators(simulation: &Simulation) -> Vec<NodeId> {
+    let validators = simulation.world.oracle.registry().get_validators(simulation.lane).iter();
+    validators.copied().filter(|node| *node != simulation.get_leader()).collect()
+}
+
+/// The oracle replays each certified block, so it would notice the repeated proposal.
+#[test]
+fn lone_lying_leader_gets_no_certificate_and_loses_its_lane() {
+    for (storage_count, validator_count) in [(5, 3), (11, 5), (100, 5)] {
+        let mut simulation = start_simulation(storage_count, validator_count);
+        let liar = simulation.get_leader();
+        simulation.world.start_fault(Fault::FalseBlocks(liar));
+        simulation.assign_command("echo", SECOND);
+        assert!(simulation.world.get_count("sim_false_blocks") > 0);
+        assert_ne!(simulation.get_leader(), liar);
+        assert_eq!(simulation.world.get_count("storage_generations"), 1);
+        simulation.heal_and_verify();
+    }
+}
+
+#[test]
+fn leader_of_a_hundred_replicas_sends_five_copies_and_outlasts_three_validators() {
+    let mut simulation = start_simulation(100, 5);
+    let (leader, validators) =
+        (Peer::Node(simulation.get_leader()), list_other_validators(&simulation));
+    simulation.world.recorded_packets = Some(Vec::new());
+    simulation.run_hot_load(100 * MILLISECOND);
+    let packets = simulation.world.recorded_packets.take().unwrap();
+    let count_copies = |is_request: bool| {
+        let sent = packets.iter().filter(|(from, ..)| from.peer == leader);
+        sent.filter(|(.., packet)| match packet {
+            Packet::Cuts(CutPacket::Validate { header, .. }) => {
+                is_request && header.statement.lane == simulation.lane
+            }
+            Packet::Cuts(CutPacket::PushValidated { batch, .. }) => {
+                !is_request && batch.header.lane == simulation.lane
+            }
+            _ => false,
+        })
+        .count()
+    };
+    assert!(count_copies(true) > 0 && 4 * count_copies(false) <= count_copies(true) + 4);
+    assert_eq!(simulation.world.get_count("storage_block_fetches"), 0);
+    let cut_leader = simulation.world.find_leader(LaneId::CUTS);
+    for node in validators.into_iter().filter(|node| Some(*node) != cut_leader).take(3) {
+        simulation.world.start_fault(Fault::Pause(node));
+        let gap = simulation.run_hot_load(200 * MILLISECOND);
+        assert!(gap < 120 * MILLISECOND, "no slot for {gap} µs");
+    }
+    assert_eq!(simulation.world.get_count("storage_generations"), 0);
+    simulation.heal_and_verify();
+}
+
+/// Its lanes are decoded again at first, and its cuts have long lost their signatures.
+#[test]
+fn empty_and_restarted_nodes_catch_up_through_several_generations() {
+    let mut simulation = start_simulation(11, 5);
+    let registry = simulation.world.oracle.registry().clone();
+    let is_validator = |node: &NodeId| registry.get_validators(simulation.lane).contains(node);
+    let others = Vec::from_iter(
+        registry.get_replicas(LaneId::CUTS).iter().copied().filter(|node| !is_validator(node)),
+    );
+    simulation.world.start_fault(Fault::DiskDamage(others[0], DiskDamage::Empty));
+    simulation.world.start_fault(Fault::PowerLoss(vec![others[1]]));
+    for _ in 0..2 {
+        simulation.world.run_for(SECOND);
+        simulation.run_hot_load(100 * MILLISECOND);
+        simulation
+            .world
+            .inject_fault(Fault::Kill(vec![simulation.get_leader()]), 200 * MILLISECOND);
+        simulation.assign_command("echo", SECOND);
+    }
+    assert!(simulation.world.get_count("storage_generations") >= 2);
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn tier_of_five_sends_no_signature() {
+    let mut simulation = Simulation::new(1);
+    simulation.world.recorded_packets = Some(Vec::new());
+    simulation.world.inject_fault(Fault::Kill(vec![simulation.get_leader()]), 200 * MILLISECOND);
+    simulation.run_hot_load(300 * MILLISECOND);
+    let packets = simulation.world.recorded_packets.take().unwrap();
+    let mut cut_packets = packets.iter().filter_map(|(.., packet)| match packet {
+        Packet::Cuts(packet) => Some(packet),
+        _ => None,
+    });
+    assert!(cut_packets.clone().any(|packet| matches!(packet, CutPacket::Push { .. })));
+    assert!(!cut_packets.any(|packet| matches!(
+        packet,
+        CutPacket::Validate { .. } | CutPacket::PushValidated { .. }
+    )));
+}
