@@ -231,7 +231,8 @@ impl LaneStateMachine {
         let result = self.log.install_outline(outline).map_err(convert_store_error);
         let open = if is_opaque { Self::open_opaque } else { Self::open };
         *self = open(self.log.clone(), registry, lane, node)?;
-        result.and(self.replay_log())
+        // An opaque lane reads its last block, which the repair has yet to fetch.
+        result.and(self.replay_log().or_else(|error| if is_opaque { Ok(()) } else { Err(error) }))
     }
 
     /// Makes a snapshot due after every `byte_count` bytes of blocks, however large the state is.

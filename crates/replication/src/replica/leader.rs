@@ -33,6 +33,9 @@ const INTERVAL_PER_UNCERTIFIED_CUT: u64 = 1_500;
 const INTERVAL_LATENCY_PERCENT: u64 = 30;
 /// Limits the effect of one stall on that average.
 const MAX_LATENCY_SAMPLE: u64 = 40 * MILLISECOND;
+/// A term's first commit may wait for a refill. It would then be the only sample, and lengthen the
+/// timeouts that have to end before the next commit.
+const MAX_BASE_LATENCY: u64 = 2_000 * MILLISECOND;
 /// Microseconds between blocks, for each voter beyond `UNPACED_VOTER_COUNT`. Packets, not bytes,
 /// limit a wide quorum (journal/replication-pipeline.md).
 const INTERVAL_PER_VOTER: u64 = 100;
@@ -94,7 +97,7 @@ impl Leadership {
             if byte_count > 0 {
                 self.transfer_rate.record_transfer(byte_count, latency);
             }
-            self.base_commit_latency.add_sample(now, latency);
+            self.base_commit_latency.add_sample(now, latency.min(MAX_BASE_LATENCY));
             self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
             context.count("replication_committed_blocks", 1);
             context.count("replication_commit_microseconds", latency);

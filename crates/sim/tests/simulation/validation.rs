@@ -5,11 +5,18 @@ use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout};
 use veract_state_machine::Peer;
 
-use crate::support::Simulation;
+use crate::{
+    archive::{archive_files, send_messages_until},
+    support::Simulation,
+};
 
 /// Returns once the nodes that do not validate a lane have made it opaque.
 fn start_simulation(storage_count: usize, validator_count: u16) -> Simulation {
-    let layout = Layout { storage_count, ..Layout::default() }.with_validators(validator_count);
+    start_layout(Layout { storage_count, ..Layout::default() }, validator_count)
+}
+
+fn start_layout(layout: Layout, validator_count: u16) -> Simulation {
+    let (storage_count, layout) = (layout.storage_count, layout.with_validators(validator_count));
     let mut simulation = Simulation::with_layout(1, layout);
     let lane = simulation.lane;
     simulation.world.wait_until("opaque lanes", 20 * SECOND, |world| {
@@ -116,4 +123,31 @@ fn tier_of_five_sends_no_signature() {
         packet,
         CutPacket::Validate { .. } | CutPacket::PushValidated { .. }
     )));
+}
+
+/// No replay crosses the lost blocks, and the outline of an opaque cut leader has no snapshot.
+#[test]
+fn accepted_loss_of_deleted_blocks_ends_while_one_validator_survives() {
+    let mut layout = Layout { storage_count: 7, ..Layout::default() }.with_deletion(SECOND);
+    layout.parameters.lane_count = 1;
+    let mut simulation = start_layout(layout, 3);
+    let (registry, lane) = (simulation.world.oracle.registry().clone(), simulation.lane);
+    let (validators, nodes) = (registry.get_validators(lane), registry.get_replicas(lane));
+    archive_files(&mut simulation, 4);
+    let height =
+        simulation.world.archive.complete_versions.values().last().unwrap().file.first_height;
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) >= height)
+    });
+    simulation.heal_and_verify();
+    let others = Vec::from_iter(nodes.iter().copied().filter(|node| !validators.contains(node)));
+    let world = &mut simulation.world;
+    for node in validators[1..].iter().chain(&others[2..]) {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
+    }
+    world.inject_fault(Fault::Kill(others[..2].to_vec()), SECOND);
+    // It returns once another node leads the cuts.
+    world.inject_fault(Fault::Kill(validators[..1].to_vec()), 3 * SECOND);
+    world.start_fault(Fault::GateOverride(nodes.to_vec()));
+    assert!(simulation.is_assigned_within(35 * SECOND), "progress: the lane has no leader");
 }

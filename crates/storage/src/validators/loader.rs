@@ -69,6 +69,10 @@ impl LaneLoader {
             let pair;
             (self.compared_nodes, pair) = self.pairs.pop().unzip();
             let replay = pair.map(Replay::Decode).or_else(|| self.download_snapshots(context));
+            let replay = replay.map(|replay| match replay {
+                Replay::Open => self.take_only_snapshot(node).unwrap_or(Replay::Open),
+                replay => replay,
+            });
             self.replay = replay.map(|replay| (replay, 0));
         }
         if let Some((replay, _)) = self.replay.take_if(|(_, due_at)| *due_at <= context.now) {
@@ -129,6 +133,15 @@ impl LaneLoader {
             tracing::warn!(lane = %self.lane, nodes = ?self.compared_nodes, %error, "the snapshots of two validators are not used");
             context.count("storage_snapshots_refused", 1);
         }
+    }
+
+    /// No replay crosses an accepted loss. If only one validator has a later snapshot, this node trusts
+    /// it, as a follower trusts the snapshot in an outline. Otherwise the lane would never get a leader.
+    fn take_only_snapshot(&mut self, node: &SharedNode) -> Option<Replay> {
+        let lost_heights = node.store.open_lane(self.lane).list_lost_ranges().pop()?;
+        self.snapshots.retain(|(_, height, _)| height >= lost_heights.end());
+        let [(_, _, bytes)] = <[_; 1]>::try_from(std::mem::take(&mut self.snapshots)).ok()?;
+        Some(Replay::Decode([bytes.clone(), bytes]))
     }
 
     /// Returns the replay without a snapshot once no further pair can come.
