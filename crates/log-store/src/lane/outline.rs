@@ -55,7 +55,9 @@ impl LaneLog {
     /// Returns the outline up to the snapshot, or without one up to the committed height. It is `None`
     /// unless it covers every accepted loss. Blocking.
     pub fn read_outline(&self) -> Result<Option<LaneOutline>> {
-        let (height, snapshot) = self.read_snapshot()?.filter(|_| self.is_indexed()).unzip();
+        // The snapshot of an opaque lane is from an earlier time.
+        let (height, snapshot) =
+            if self.is_indexed() { self.read_snapshot()?.unzip() } else { (None, None) };
         let height = height.unwrap_or(self.get_committed_height());
         if height < self.get_loss_horizon().max(1) {
             return Ok(None);

@@ -71,7 +71,12 @@ impl LaneLog {
             files.damage_counter.record_damage();
             return Ok(None);
         };
-        let is_current = height <= self.get_last_height() && self.get_root(height)? == root;
+        let is_current = height <= self.get_last_height()
+            && match self.get_root(height) {
+                // No replay could continue it. A lane that has become opaque keeps such a snapshot.
+                Err(error) if self.is_accepted_loss(&error) => false,
+                own_root => own_root? == root,
+            };
         self.0
             .archived
             .snapshot_height

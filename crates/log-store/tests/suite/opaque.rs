@@ -131,3 +131,23 @@ fn opaque_lane_may_delete_all_but_its_last_segment_without_a_snapshot() {
     log.set_indexed(true);
     assert_eq!(log.find_deletable_height(model.get_height()), 0);
 }
+
+/// The node has written it while it validated the lane.
+#[test]
+fn snapshot_within_an_accepted_loss_prevents_no_outline() {
+    let disk = MemoryDisk::new(0);
+    let (store, mut model) = (open_store(&disk), LaneModel::new(LANE));
+    extend_lane(&store, &mut model, 3);
+    store.open_lane(LANE).write_snapshot(3, b"state").unwrap();
+    extend_opaque_lane(&store, &mut model, 60);
+    drop(store);
+    disk.remove_file(FIRST_SEGMENT_NAME).unwrap();
+    let store = open_store(&disk);
+    let log = store.open_lane(LANE);
+    log.set_indexed(false);
+    log.accept_lost_segments();
+    finish_maintenance(&store);
+    assert_eq!(log.read_snapshot(), Ok(None));
+    let outline = log.read_outline().unwrap().unwrap();
+    assert_eq!((outline.get_height(), outline.has_snapshot()), (model.get_height(), false));
+}
