@@ -207,6 +207,7 @@ async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
     let is_copying = |answer: &Answer| {
         is_copying_checkpoints(answer, &registry, source)
             || needs_drained_fragments(answer, &registry)
+            || is_becoming_validator(answer, &registry)
     };
     while node.role == NodeRole::Storage
         && fetch_active_answers(&prober, &registry).await.iter().any(is_copying)
@@ -242,6 +243,11 @@ fn needs_drained_fragments(answer: &Answer, registry: &Registry) -> bool {
     let report = &answer.observation.report;
     report.get_lane_unready_reason().is_none()
         && report.archive.is_some_and(|archive| archive.drained_version < Some(registry.version()))
+}
+
+/// A further drain could otherwise take a lane's last validators before their successors are ready.
+fn is_becoming_validator(answer: &Answer, registry: &Registry) -> bool {
+    !veract_health::list_unready_lanes(registry, &answer.observation.report).is_empty()
 }
 
 /// Whether `lane` has applied `registry`, in which `node` is drained.
