@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use veract_packets::{VALIDATOR_STATUS_INTERVAL, ValidatorPacket};
-use veract_protocol::{Bytes, Height, LaneId, NodeId, NodeStatus, SECOND};
+use veract_protocol::{Bytes, Height, LaneId, NodeId, NodeStatus, Registry, SECOND};
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::Instant;
 
@@ -24,6 +24,10 @@ use crate::{
 const RELEASE_DELAY: u64 = 5 * SECOND;
 /// A new cut leader drops what arrives before its first commit, so it gets this many early statuses.
 const EARLY_STATUS_COUNT: u32 = 8;
+
+fn is_suspended(registry: &Registry, node: NodeId) -> bool {
+    registry.get_node(node).is_ok_and(|node| node.status == NodeStatus::Suspended)
+}
 
 pub struct ValidatorDuties {
     node: Arc<SharedNode>,
@@ -122,7 +126,7 @@ impl ValidatorDuties {
         let is_needed = registry.has_validator_subsets()
             || log.last().is_some_and(|cut| cut.validators.is_named())
             || lanes.iter().any(FollowedLane::is_opaque)
-            || registry.get_node(node_id).is_ok_and(|node| node.status == NodeStatus::Suspended);
+            || is_suspended(registry, node_id);
         if !is_needed {
             // The cut leader may hold a status in which a lane is opaque.
             if self.next_status.take().is_some() {
@@ -168,8 +172,11 @@ impl ValidatorDuties {
             self.loaders.remove(&id);
         }
         if is_loading {
-            let create_loader =
-                || LaneLoader::new(id, lane.shared.list_other_validators(&context.registry));
+            let create_loader = || {
+                let mut sources = lane.shared.list_other_validators(&context.registry);
+                sources.retain(|node| !is_suspended(&context.registry, *node));
+                LaneLoader::new(id, sources)
+            };
             self.loaders.entry(id).or_insert_with(create_loader).advance(context, &self.node);
         }
         if has_duty || lane.is_opaque() || !is_current {
