@@ -54,7 +54,7 @@ fn returning_nodes_fetch_from_no_leader_and_relay_nothing() {
     assert!(count_fetches(false) >= 8);
     let count_pushes = |is_relayed: bool| {
         let pushes = packets.iter().filter(|(_, to, packet)| {
-            matches!(packet, Packet::Cuts(CutPacket::Push { forward_to, .. }) if forward_to.is_empty() != is_relayed)
+            matches!(packet, Packet::Cuts(CutPacket::Push { forward_to, .. } | CutPacket::PushValidated { forward_to, .. }) if forward_to.is_empty() != is_relayed)
                 && is_among(to, &followers)
         });
         pushes.count()
