@@ -29,6 +29,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// One seed in this many also runs the scenarios of `--recovery` and `--repair`.
 const RECOVERY_PERIOD: u64 = 10;
+/// Without options, one seed in this many has three or four validators per lane, and frequent snapshots.
+const VALIDATOR_PERIOD: u64 = 10;
 
 /// Runs the production protocol code under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -101,17 +103,17 @@ impl Arguments {
             None if self.archive => layout.with_archive(),
             None => layout,
         };
+        let is_default =
+            !(self.full_size || self.three_regions || self.archive) && self.validators.is_none();
         let layout = match self.validators {
             Some(count) => layout.with_validators(count),
+            None if is_default && seed % VALIDATOR_PERIOD == VALIDATOR_PERIOD / 2 => {
+                layout.with_archive().with_validators(3 + (seed / VALIDATOR_PERIOD % 2) as u16)
+            }
             None => layout,
         };
         let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
-        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1
-            && !self.full_size
-            && !self.three_regions
-            && !self.archive
-            && self.validators.is_none()
-        {
+        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && is_default {
             let reports = catch_unwind(|| [run_recovery_scenario(seed), run_repair_scenario(seed)]);
             for (name, count) in reports.ok()?.into_iter().flat_map(|report| report.counters) {
                 *report.counters.entry(name).or_default() += count;

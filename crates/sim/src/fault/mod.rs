@@ -59,6 +59,8 @@ pub enum Fault {
     FalseBlocks(NodeId),
     /// The node's packets to the other replicas of the lane are lost. Its other lanes make progress.
     ReplicationLoss(NodeId, LaneId),
+    /// One bit is wrong in each part of a snapshot that the storage node sends to a new validator.
+    FalseSnapshots(NodeId),
     /// An operator keeps accepting data loss on those of the storage nodes whose disks are intact.
     GateOverride(Vec<NodeId>),
     /// The execution engine of the compute units fails in a quarter of their transactions.
@@ -100,6 +102,7 @@ impl Fault {
             Self::InvalidVotes(_) => "fault_invalid_votes",
             Self::FalseBlocks(_) => "fault_false_blocks",
             Self::ReplicationLoss(..) => "fault_replication_loss",
+            Self::FalseSnapshots(_) => "fault_false_snapshots",
             Self::GateOverride(_) => "fault_gate_override",
             Self::HostFailures(_) => "fault_host_failures",
             Self::ReadFlood(_) => "fault_read_flood",
@@ -188,6 +191,7 @@ impl World {
             Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
+            | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_) => {}
             Fault::ReadFlood(unit) => self.flood_reads(unit),
@@ -235,6 +239,7 @@ impl World {
             | Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
+            | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_)
             | Fault::ReadFlood(_)

@@ -1,6 +1,7 @@
-//! Invalid votes, lost blocks, and the operator who overrides the restart gate.
+//! Invalid votes, false snapshots, lost blocks, and the operator who overrides the restart gate.
 
-use veract_packets::{CutPacket, Packet};
+use rand::RngExt;
+use veract_packets::{CutPacket, Packet, ValidatorPacket};
 use veract_protocol::{Bytes, Height, LaneId, NodeId, Signature, decode};
 use veract_state_machine::{Address, Peer};
 
@@ -39,6 +40,19 @@ impl World {
             let mut bytes = message.to_vec();
             bytes[message.len() - LIST_PREFIX_BYTES - size_of::<Signature>()] ^= 1;
             *message = bytes.into();
+        }
+    }
+
+    /// Changes the outgoing `packet` if it is part of a snapshot, and a fault of `sender` requires it.
+    pub(crate) fn apply_snapshot_fault(&mut self, sender: NodeId, packet: &mut Packet) {
+        if let Packet::Validators(ValidatorPacket::SnapshotPart { bytes, .. }) = packet
+            && !bytes.is_empty()
+            && self
+                .has_fault(|fault| matches!(fault, Fault::FalseSnapshots(node) if *node == sender))
+        {
+            let mut changed = bytes.to_vec();
+            changed[self.random.random_range(0..bytes.len())] ^= 1;
+            *bytes = changed.into();
         }
     }
 

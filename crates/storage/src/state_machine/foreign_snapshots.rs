@@ -20,12 +20,16 @@ pub(crate) fn decode_foreign_snapshot(
     let Snapshot { version, root, state, .. } = decode(bytes)?;
     let height = state.metadata().height;
     ensure!(
+        height <= log.get_committed_height(),
+        Unavailable,
+        "block {height} is not committed here"
+    );
+    ensure!(
         READABLE_SNAPSHOT_VERSIONS.contains(&version)
             && state.metadata().lane == lane
-            && height <= log.get_committed_height()
             && log.get_root(height).map_err(convert_store_error)? == root,
         Inadmissible,
-        "the snapshot at height {height} is not of a committed block of lane {lane}"
+        "the snapshot at height {height} is not of the blocks of lane {lane}"
     );
     Ok(state)
 }

@@ -131,7 +131,7 @@ impl LaneLoader {
             self.restart_at = Some(context.now + RETRY_DELAY);
         } else {
             tracing::warn!(lane = %self.lane, nodes = ?self.compared_nodes, %error, "the snapshots of two validators are not used");
-            context.count("storage_snapshots_refused", 1);
+            context.count("storage_snapshots_refused", u64::from(!error.is_retryable()));
         }
     }
 
