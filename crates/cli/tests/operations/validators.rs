@@ -38,8 +38,10 @@ fn lane_keeps_every_message_when_all_its_validators_are_erased() {
     let load = Load::start(&cluster);
     let original = wait_for_validators(path, 5);
     load.wait_for_progress();
+    cluster
+        .stop_nodes(&Vec::from_iter(original.iter().map(|name| cluster.find_node(name).unwrap())))
+        .unwrap();
     for name in &original {
-        cluster.kill_node(name).unwrap();
         std::fs::remove_dir_all(path.join("data").join(name)).unwrap();
     }
     let substitutes = wait_for_validators(path, 5);

@@ -1,7 +1,7 @@
 //! Suspends the validators that are silent, so that the registry gives their lanes substitutes, and
 //! resumes them once they can take those lanes back.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use veract_packets::{LaneReadiness, VALIDATOR_STATUS_INTERVAL};
 use veract_protocol::{LaneId, NodeId, NodeStatus, Registry, SECOND};
@@ -14,6 +14,8 @@ use crate::clock::Uptime;
 const SUSPENSION_TIMEOUT: u64 = 60 * SECOND;
 /// The silence after which a node does not count among the two that its lanes need.
 const URGENT_TIMEOUT: u64 = 5 * VALIDATOR_STATUS_INTERVAL;
+/// Nodes that fail together sent their last statuses at different times, and are suspended together.
+const JOINT_FAILURE_TIMEOUT: u64 = 3 * VALIDATOR_STATUS_INTERVAL;
 
 #[derive(Clone, Copy, Default)]
 struct NodeState {
@@ -57,18 +59,26 @@ impl ValidatorLiveness {
         if 2 * members.iter().filter(is_heard).count() <= members.len() {
             return None;
         }
-        let (mut suspended, mut is_urgent) = (BTreeSet::new(), false);
-        for lane in registry.parameters().lanes().filter(|_| registry.has_validator_subsets()) {
-            let validators = registry.get_validators(lane);
-            let lacks_two = validators.iter().filter(is_heard).count() < 2;
-            let timeout = if lacks_two { URGENT_TIMEOUT } else { SUSPENSION_TIMEOUT };
-            suspended.extend(validators.iter().filter(|node| get_silence(node) >= timeout));
-            is_urgent |= lacks_two;
-        }
+        let lanes = || registry.parameters().lanes().map(|lane| registry.get_validators(lane));
+        let has_status = |node: &NodeId, status| {
+            registry.get_node(*node).is_ok_and(|node| node.status == status)
+        };
+        let is_urgent = lanes().any(|validators| validators.iter().filter(is_heard).count() < 2);
+        // After such a failure every silent node is suspended, so that none becomes a substitute.
+        let is_due = |node: &&NodeId| match is_urgent {
+            true => {
+                get_silence(node) >= JOINT_FAILURE_TIMEOUT && has_status(node, NodeStatus::Active)
+            }
+            false => {
+                get_silence(node) >= SUSPENSION_TIMEOUT
+                    && lanes().any(|validators| validators.contains(node))
+            }
+        };
+        let suspended = members.iter().filter(is_due).copied().collect();
         let has_returned = |node: &&NodeId| {
             let NodeState { heard_at, ready_since } = get_state(node);
             let delay = if is_urgent { 0 } else { STABILITY_PERIOD };
-            registry.get_node(**node).is_ok_and(|node| node.status == NodeStatus::Suspended)
+            has_status(node, NodeStatus::Suspended)
                 && now < heard_at + URGENT_TIMEOUT
                 && ready_since.is_some_and(|since| heard_at >= since + delay)
         };
