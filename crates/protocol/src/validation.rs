@@ -9,6 +9,7 @@ use bytes::Bytes;
 use crate::{
     BlockId, BlockMetadata, Domain, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId,
     NodeRole, Registry, Result, Signature, SignatureBatch, Signed, Statement, ensure, hash_value,
+    work::{Operation, record_work},
 };
 
 /// The validators of each lane in one generation. By default every replica validates every lane.
@@ -103,6 +104,21 @@ impl BatchHeader {
         self.roots.get(usize::try_from(height.checked_sub(self.first_height)?).ok()?).copied()
     }
 
+    /// Adds to `batch` the `signatures` of storage nodes for this header.
+    pub fn queue_signatures(
+        &self,
+        registry: &Registry,
+        signatures: impl IntoIterator<Item = (NodeId, Signature)>,
+        batch: &mut SignatureBatch,
+    ) -> Result<()> {
+        let digest = self.compute_digest();
+        for (signer, signature) in signatures {
+            batch.push(registry.get_key(signer, NodeRole::Storage)?, digest, signature);
+            record_work(Operation::HeaderSignatureCheck, 1);
+        }
+        Ok(())
+    }
+
     /// Checks that `content` has the blocks that this header names.
     pub fn check_content(&self, content: &BatchContent) -> Result<()> {
         let positions = content
@@ -159,10 +175,10 @@ impl ValidatedBatch {
 
     /// Adds both signatures to `batch`. Only the generation tells whether the signers are validators.
     pub fn queue_signatures(&self, registry: &Registry, batch: &mut SignatureBatch) -> Result<()> {
-        let digest = self.header.compute_digest();
-        for (signer, signature) in self.signers.0.into_iter().zip(self.signatures) {
-            batch.push(registry.get_key(signer, NodeRole::Storage)?, digest, signature);
-        }
-        Ok(())
+        self.header.queue_signatures(
+            registry,
+            self.signers.0.into_iter().zip(self.signatures),
+            batch,
+        )
     }
 }

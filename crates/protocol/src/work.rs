@@ -7,6 +7,8 @@ pub enum Operation {
     /// One call of the verifier, whatever its number of signatures.
     SignatureBatch,
     SignatureCheck,
+    /// Those of the checks that are of a batch header, whose number does not follow that of records.
+    HeaderSignatureCheck,
     /// Decoding or encoding one record of a block, and hashing it.
     RecordHashing,
     RecordAdmission,

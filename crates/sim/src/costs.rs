@@ -16,10 +16,11 @@ const BYTE_COST: f64 = 0.011;
 /// Each side's part of a new connection.
 pub(crate) const HANDSHAKE_COST: f64 = 500.0;
 pub(crate) const TRANSACTION_COST: f64 = 15.0;
-const OPERATION_COSTS: [(Operation, f64); 5] = [
+const OPERATION_COSTS: [(Operation, f64); 6] = [
     (Operation::Signing, 15.0),
     (Operation::SignatureBatch, 25.0),
     (Operation::SignatureCheck, 16.0),
+    (Operation::HeaderSignatureCheck, 16.0),
     (Operation::RecordHashing, 10.0),
     (Operation::RecordAdmission, 9.0),
 ];
@@ -36,9 +37,15 @@ pub struct Costs {
 
 /// Returns the cost of this thread's operations since the last call.
 pub(crate) fn take_operation_cost(scale: f64) -> f64 {
-    let counts = take_work();
+    let mut counts = take_work();
+    let header_count = counts[Operation::HeaderSignatureCheck as usize];
+    let check_count = &mut counts[Operation::SignatureCheck as usize];
+    *check_count = check_count.saturating_sub(header_count);
     let compute_cost = |(operation, cost): (Operation, f64)| {
-        let is_fixed = matches!(operation, Operation::Signing | Operation::SignatureBatch);
+        let is_fixed = matches!(
+            operation,
+            Operation::Signing | Operation::SignatureBatch | Operation::HeaderSignatureCheck
+        );
         counts[operation as usize] as f64 * cost * if is_fixed { 1.0 } else { scale }
     };
     OPERATION_COSTS.into_iter().map(compute_cost).sum()

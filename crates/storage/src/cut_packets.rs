@@ -6,7 +6,7 @@ use veract_log_store::LaneLog;
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
     BatchContent, BatchHeader, Bytes, Error, Hash, HashedBlock, Height, LaneHead, LaneId, NodeId,
-    NodeRole, Registry, Result, SignatureBatch, Signed, Statement, ValidatedBatch,
+    Registry, Result, SignatureBatch, Signed, ValidatedBatch,
     admission::queue_scheduler_signatures,
     ensure,
     limits::{MAX_BATCH_ITEMS, check_limit},
@@ -192,8 +192,11 @@ impl ReceivedBlocks {
                 .iter()
                 .try_for_each(|batch| batch.queue_signatures(registry, &mut signatures))?;
             if let Some(ValidationRequest { header, .. }) = &packet.request {
-                let key = registry.get_key(header.signer, NodeRole::Storage)?;
-                signatures.push(key, header.statement.compute_digest(), header.signature);
+                header.statement.queue_signatures(
+                    registry,
+                    [(header.signer, header.signature)],
+                    &mut signatures,
+                )?;
             }
         }
         let blocks = packets.iter().flat_map(Self::decoded_blocks);

@@ -7,7 +7,7 @@ use veract_log_store::LaneLog;
 use veract_packets::CutPacket;
 use veract_protocol::{
     BatchContent, BatchHeader, HashedBlock, Height, Identity, LaneId, NodeId, Registry, SECOND,
-    Signed, ValidatedBatch,
+    SignatureBatch, Signed, ValidatedBatch,
 };
 use veract_replication::timing::HEARTBEAT_INTERVAL;
 use veract_state_machine::{Instant, LatencyHistogram, define_histogram};
@@ -151,13 +151,20 @@ impl BatchSender {
         }
         let index =
             self.batches.iter().position(|batch| batch.header.statement == answer.statement);
-        let is_valid =
-            |_: &usize| answer.signer == from && answer.verify(&context.registry).is_ok();
+        let is_valid = |_: &usize| {
+            let (registry, signature) = (&context.registry, [(from, answer.signature)]);
+            let mut batch = SignatureBatch::new(registry.network_id());
+            answer
+                .statement
+                .queue_signatures(registry, signature, &mut batch)
+                .and_then(|()| batch.verify())
+                .is_ok()
+        };
         let Some(sent) = index.filter(is_valid).and_then(|index| self.batches.remove(index)) else {
             return;
         };
         context.observe_latencies(&VALIDATION_TIME, [sent.sent_at]);
-        let batch = Arc::new(ValidatedBatch::new(sent.header, answer.signer, answer.signature));
+        let batch = Arc::new(ValidatedBatch::new(sent.header, from, answer.signature));
         context.select_lane(LaneId::CUTS);
         push_to_groups(context, sent.own_groups, |forward_to| CutPacket::PushValidated {
             batch: batch.clone(),
