@@ -11,6 +11,7 @@ use veract_cluster::Cluster;
 use veract_protocol::policy::{PolicyAction, PolicyCommand};
 use veract_protocol::{Hash, Height, LaneId, NodeRole, SecretKey, decode};
 
+use crate::local_states::{copy_directory, get_counter};
 use crate::restore_inputs::remove_registry_files;
 use crate::support::*;
 
@@ -457,4 +458,25 @@ async fn later_backup_keeps_a_module_that_the_restore_of_an_earlier_one_has_lost
     }
     run_json(path, &format!("dispute export {process} --out process.bundle"));
     assert_eq!(run_json(path, "audit")["violations"], Value::Array(Vec::new()));
+}
+
+#[test]
+fn units_use_no_local_state_from_before_a_restore() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    let (process, unit) = (spawn_process(path), cluster.find_node("compute-0").unwrap());
+    wait_until("the unit writes a state", || {
+        settle_command(path, &process, "relay 20");
+        get_counter(&unit, "local_writes") > 0
+    });
+    create_backup(path, "saved");
+    run_json(path, "cluster down --dir .");
+    copy_directory(&unit.data_directory, &path.join("unit"));
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    copy_directory(&path.join("unit"), &unit.data_directory);
+    run_json(path, "cluster up --dir .");
+    settle_command(path, &process, "relay 1");
+    wait_until("the unit rejects its state", || get_counter(&unit, "failed_local_reads") > 0);
+    assert_eq!(get_counter(&unit, "local_restores"), 0);
+    run_json(path, &format!("verify {process} --level full"));
 }

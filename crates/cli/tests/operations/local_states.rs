@@ -11,7 +11,7 @@ use crate::load::Load;
 use crate::monitoring::fetch_path;
 use crate::support::*;
 
-fn get_counter(unit: &LocalNode, name: &str) -> u64 {
+pub fn get_counter(unit: &LocalNode, name: &str) -> u64 {
     let (metrics, prefix) =
         (fetch_path(unit, "/metrics").1, format!("veract_compute_{name}_total"));
     let lines = metrics.lines().filter(|line| line.starts_with(&prefix));
@@ -29,7 +29,7 @@ fn restart_units(cluster: &Cluster, units: &[LocalNode], change_disks: impl FnOn
     cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
 }
 
-fn copy_directory(source: &Path, target: &Path) {
+pub fn copy_directory(source: &Path, target: &Path) {
     _ = fs::remove_dir_all(target);
     assert!(Command::new("cp").arg("-r").args([source, target]).status().unwrap().success());
 }

@@ -31,7 +31,8 @@ const WRITE_DELAY: u64 = 2_500 * MILLISECOND;
 const BATCH_INTERVAL: u64 = 100 * MILLISECOND;
 /// Limits the time that one flush spends on forks.
 const MAX_FORKS_PER_BATCH: usize = 1_024;
-/// No state is forked while those that wait for their write have this size. It limits the write rate too.
+/// No state is forked while those that wait for their write have this size, or that of the lane's
+/// budget for forks. It limits the write rate too.
 const MAX_WAITING_BYTES: usize = 64 << 20;
 
 /// What the local store has of one process.
@@ -121,7 +122,7 @@ impl Executor {
         // This state would replace the only one that a recovery can use.
         let is_needed = matches!(record.logged_pending_work, Some(PendingWork::Replay(_)));
         if !is_counted
-            || self.writer.waiting_bytes >= MAX_WAITING_BYTES
+            || self.writer.waiting_bytes >= MAX_WAITING_BYTES.min(self.budget.snapshots)
             || (is_needed && !is_retained)
             // A reader's replay waits only for the spawns that it passes.
             || self.outbox.has_unconfirmed_spawn(record.id, slot)

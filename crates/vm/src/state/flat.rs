@@ -1,7 +1,8 @@
 //! A state as one byte string, for a cache of the host that has computed it.
 //!
 //! Unlike the state DAG it needs no hash of the memory, and a packed memory stays packed. It is no
-//! public format, and nothing ties it to a state root: the caller authenticates the bytes.
+//! public format, and nothing ties it to a state root: the caller authenticates the bytes, and
+//! needs a new version of its own format when this one, or the layout of a packed memory, changes.
 
 use std::sync::Arc;
 
