@@ -23,6 +23,7 @@ use crate::{
     standby::Standby,
     subscription::{GapRead, Subscription},
     tasks::{Io, Tasks},
+    warm_up::WarmUp,
 };
 
 /// The longest time for which deliveries postpone the machine's other work.
@@ -51,6 +52,7 @@ pub struct LaneUnit {
     site: SiteMonitor,
     standby: Standby,
     preloader: Preloader,
+    warm_up: WarmUp,
     tasks: Tasks,
     subscription: Subscription,
     executor: Executor,
@@ -96,6 +98,7 @@ impl LaneUnit {
             site: SiteMonitor::default(),
             standby: Standby::new(io.identity.node_id),
             preloader: Preloader::default(),
+            warm_up: WarmUp::default(),
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
             executor: Executor::new(io.clone(), options),
@@ -277,6 +280,10 @@ impl LaneUnit {
         self.executor.outbox.start_polls(context.now);
         self.continue_recovery(context);
         self.leave_expired_shard(context);
+        // A unit on standby is prepared only once it has no loads.
+        if self.preloader.is_idle() && self.standby.shards().next().is_none() {
+            self.warm_up.flush(&self.io, &mut self.executor);
+        }
         self.executor.start_loads();
         self.executor.write_states(context.now);
         self.executor.evict_states(context.now);
@@ -322,6 +329,7 @@ impl LaneUnit {
                     event.dispatch(|CursorAppended| self.cursors.finish_append(context.now))
                 })
                 .or_else(|event| event.dispatch(|probe| self.site.finish_probe(context.now, probe)))
+                .or_else(|event| event.dispatch(|page| self.warm_up.add_page(page)))
                 .or_else(|event| event.dispatch(|monitor| self.monitor = Some(monitor)));
             assert!(result.is_ok(), "a task emitted an event of a type that has no handler");
         }

@@ -28,6 +28,7 @@ mod storage;
 mod subscription;
 mod tasks;
 mod tentative_blocks;
+mod warm_up;
 mod workload;
 
 pub use local_states::{MemoryStateStore, StateRecord, StateRecords, StateStore};

@@ -81,6 +81,10 @@ impl Preloader {
         !self.unlisted.contains(&shard) && !self.active.contains(&shard)
     }
 
+    pub fn is_idle(&self) -> bool {
+        self.unlisted.is_empty() && self.active.is_empty()
+    }
+
     pub fn count_hints(&self) -> usize {
         self.hints.len()
     }

@@ -232,6 +232,15 @@ impl StateStore for DiskStateStore {
             records.next_back().map(fjall::Guard::value).transpose()
         })
     }
+
+    fn list_processes(&self, first: ProcessId, max_count: usize) -> io::Result<Vec<ProcessId>> {
+        let Some(open) = &*self.database.read() else { return Ok(Vec::new()) };
+        let parse_key = |record: fjall::Guard| {
+            let key = record.key().map_err(io::Error::other)?;
+            key[..].try_into().map(ProcessId).map_err(io::Error::other)
+        };
+        open.latest.get_newest().range(first.0..).take(max_count).map(parse_key).collect()
+    }
 }
 
 #[cfg(test)]
@@ -285,6 +294,7 @@ mod tests {
         let get_bytes = |slot| Some(build_record(2, slot, false, 1).bytes);
         assert_eq!(store.read_latest(build_process(2)).unwrap(), get_bytes(302));
         assert_eq!(store.read_latest(build_process(3)).unwrap(), None);
+        assert_eq!(store.list_processes(build_process(1), 5).unwrap(), [1, 2].map(build_process));
         let actual = [9, 299, 301].map(|slot| store.read_retained(build_process(2), slot).unwrap());
         assert_eq!(actual, [None, get_bytes(10), get_bytes(300)]);
     }

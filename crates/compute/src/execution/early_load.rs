@@ -3,7 +3,7 @@
 //! A unit that has no record of the process takes the head of its log from the tentative entry. Until
 //! a certified entry confirms that head, only speculation uses the record.
 
-use veract_protocol::HashedEntry;
+use veract_protocol::{Hash, HashedEntry, ProcessId, Slot, admission::Head};
 
 use super::{Executor, ProcessKey, record::Activity};
 use crate::{delivery::build_timer_hint, replay::Snapshot};
@@ -14,9 +14,30 @@ impl Executor {
         if let Some(key) = self.keys.get(&entry.process()) {
             return *key;
         }
-        let key = self.find_or_insert_record(entry.process(), entry.slot.saturating_sub(1));
+        self.insert_tentative_head(entry.process(), entry.slot.saturating_sub(1), entry.previous)
+    }
+
+    /// Starts to load `process` up to the unproven `head`, unless it has a record. Returns whether it has started.
+    pub fn start_tentative_load(&mut self, process: ProcessId, head: &Head) -> bool {
+        if self.keys.get(&process).is_some() || head.slot >= Slot::MAX / 2 {
+            return false;
+        }
+        let key = self.insert_tentative_head(process, head.slot, head.log_hash);
+        self.records[key].activity = Activity::Waiting;
+        self.io.count("compute_warm_up_loads", 1);
+        self.enqueue_load(key, true);
+        true
+    }
+
+    fn insert_tentative_head(
+        &mut self,
+        process: ProcessId,
+        slot: Slot,
+        log_hash: Hash,
+    ) -> ProcessKey {
+        let key = self.find_or_insert_record(process, slot);
         let record = &mut self.records[key];
-        (record.head_hash, record.is_head_tentative) = (Some(entry.previous), true);
+        (record.head_hash, record.is_head_tentative) = (Some(log_hash), true);
         // The next cursor removes the record if it gets no state.
         self.cursor_candidates.insert(key);
         key

@@ -114,6 +114,10 @@ impl Loader {
 }
 
 impl Executor {
+    pub fn count_loads(&self) -> usize {
+        self.loader.count_loads()
+    }
+
     pub fn has_pending_loads(&self) -> bool {
         self.loader.count_loads() > 0
     }

@@ -173,6 +173,7 @@ impl LaneUnit {
         context.count("compute_recovered_shards", shards.len() as u64);
         self.cursors.adopt_cursors(context.now, own_cursors);
         self.preloader.add_shards(&shards);
+        self.warm_up.add_shards(&self.io, &shards);
         for shard in shards {
             let mut sink = build_sink(context.now, &mut self.executor, &mut self.cursors);
             self.subscription.start_shard(shard, height, &mut sink);
@@ -248,6 +249,7 @@ impl LaneUnit {
         self.unstarted.retain(|other| *other != shard);
         self.standby.remove_lease(shard);
         self.preloader.remove_shard(shard);
+        self.warm_up.remove_shard(shard);
         self.subscription.remove_shard(shard);
         self.cursors.remove_shard(now, shard, &self.executor);
         self.executor.remove_shard(shard);

@@ -109,6 +109,14 @@ impl LocalStates {
         }))
     }
 
+    pub fn list_processes(
+        &self,
+        first: ProcessId,
+        max_count: usize,
+    ) -> std::io::Result<Vec<ProcessId>> {
+        self.store.list_processes(first, max_count)
+    }
+
     fn decode_record(&self, bytes: &[u8]) -> Option<LocalState> {
         let (mut bytes, mac) = bytes.split_last_chunk::<MAC_BYTES>()?;
         hmac::verify(&self.key, bytes, mac).ok()?;

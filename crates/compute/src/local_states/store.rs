@@ -24,6 +24,9 @@ pub trait StateStore: Debug + Send + Sync {
 
     /// Returns the last retained record of `process` at or before `max_slot`.
     fn read_retained(&self, process: ProcessId, max_slot: Slot) -> io::Result<Option<Vec<u8>>>;
+
+    /// Returns up to `max_count` processes with a recent latest record, in ascending order from `first`.
+    fn list_processes(&self, first: ProcessId, max_count: usize) -> io::Result<Vec<ProcessId>>;
 }
 
 /// The contents of a [`MemoryStateStore`], by process and slot. A latest record has no slot.
@@ -55,5 +58,11 @@ impl StateStore for MemoryStateStore {
     fn read_retained(&self, process: ProcessId, max_slot: Slot) -> io::Result<Option<Vec<u8>>> {
         let keys = (process, Some(0))..=(process, Some(max_slot));
         Ok(self.records.lock().range(keys).next_back().map(|(_, bytes)| bytes.clone()))
+    }
+
+    fn list_processes(&self, first: ProcessId, max_count: usize) -> io::Result<Vec<ProcessId>> {
+        let records = self.records.lock();
+        let keys = records.range((first, None)..).filter(|((_, slot), _)| slot.is_none());
+        Ok(keys.map(|((process, _), _)| *process).take(max_count).collect())
     }
 }

@@ -263,5 +263,24 @@ fn returning_member_preloads_only_the_states_that_are_current_or_far_behind() {
     harness.restart_unit(unit);
     harness.run_for(SECOND);
     assert_eq!(harness.get_counter("compute_preloaded_states"), 2);
-    assert_eq!(harness.get_counter("compute_replayed_slots"), 100);
+    assert_eq!(harness.get_counter("compute_warm_up_loads"), 1);
+    assert_eq!(harness.get_counter("compute_replayed_slots"), 105);
+}
+
+#[test]
+fn restart_loads_the_recently_active_processes_before_their_messages() {
+    let mut harness = start_harness(20_000);
+    let idle = harness.spawn_processes("owner", 10, "");
+    harness.run_for(121 * SECOND);
+    let recent = harness.spawn_processes("owner", 300, "");
+    harness.run_for(WRITE_TIME);
+    harness.restart_all_units();
+    harness.run_for(2 * SECOND);
+    assert_eq!(harness.get_counter("compute_process_loads"), 3 * 300);
+    for (process, expected_count) in [(recent[0], 3 * 300), (idle[0], 3 * 301)] {
+        harness.send_command(process, "relay 1");
+        harness.run_until(SECOND, |harness| harness.get_head_slot(process) == 3);
+        assert_eq!(harness.get_counter("compute_process_loads"), expected_count);
+    }
+    harness.check_exactly_once();
 }
