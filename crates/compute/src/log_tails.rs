@@ -5,7 +5,9 @@ use std::{collections::VecDeque, ops::RangeInclusive, pin::pin, sync::atomic::Or
 
 use futures::future::{Either, select};
 use veract_packets::EntryRange;
-use veract_protocol::{Hash, HashedEntry, ProcessId, SECOND, Slot, limits::TARGET_BATCH_BYTES};
+use veract_protocol::{
+    Hash, HashedEntry, ProcessId, Registry, SECOND, Slot, limits::TARGET_BATCH_BYTES,
+};
 use veract_state_machine::TaskKind;
 
 use crate::{
@@ -71,14 +73,25 @@ pub async fn find_local_states(
 
 /// The log of `process` after `base`, up to a slot whose log hash is known.
 pub struct LogTail {
-    pub process: ProcessId,
-    pub last_slot: Slot,
-    pub log_hash: Hash,
+    process: ProcessId,
+    last_slot: Slot,
+    log_hash: Hash,
     /// Without it, the tail starts at slot 1.
-    pub base: Option<LocalState>,
+    base: Option<LocalState>,
 }
 
 impl LogTail {
+    /// Drops a `base` before a checkpoint. A replay would publish that again, or fail if it is tentative.
+    pub fn new(
+        registry: &Registry,
+        process: ProcessId,
+        (last_slot, log_hash): (Slot, Hash),
+        base: Option<LocalState>,
+    ) -> Self {
+        let base = base.filter(|base| !base.precedes_checkpoint(registry, last_slot));
+        Self { process, last_slot, log_hash, base }
+    }
+
     fn get_base_slot(&self) -> Slot {
         self.base.as_ref().map_or(0, |base| base.state.slot())
     }

@@ -198,7 +198,9 @@ async fn load_batch(io: Io, hints: Vec<Hint>) {
         let missing_count = base.as_ref().map(|base| last_slot - base.state.slot());
         match log_hash {
             _ if missing_count.is_some_and(|count| SKIPPED_SLOT_COUNTS.contains(&count)) => {}
-            Some(log_hash) => tails.push((LogTail { process, last_slot, log_hash, base }, hint)),
+            Some(log_hash) => {
+                tails.push((LogTail::new(&registry, process, (last_slot, log_hash), base), hint))
+            }
             None => starts.push((hint, ReplayStart::default())),
         }
     }

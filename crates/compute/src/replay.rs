@@ -389,7 +389,9 @@ impl Replay {
             return Ok(());
         };
         let (slot, next_search) = (local.state.slot(), self.next_search);
-        if last_slot > slot + MAX_DIRECT_REPLAY_SLOTS && next_search <= io.now() {
+        let is_far = last_slot > slot + MAX_DIRECT_REPLAY_SLOTS
+            || local.precedes_checkpoint(&io.registry(), last_slot);
+        if is_far && next_search <= io.now() {
             self.restore_checkpoint(io, slot + 1..=last_slot, prefetch_slot, permit).await?;
             if self.snapshot.slot() > slot {
                 return Ok(());

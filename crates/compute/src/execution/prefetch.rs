@@ -86,9 +86,10 @@ async fn prefetch_loads(io: Io, loads: Vec<Load>) {
     // The slots from `next_slot` on may have unscheduled messages, so they are executed again.
     let queries = loads.iter().map(|load| (load.process, 1..=load.next_slot - 1)).collect();
     let bases = find_local_states(&io, queries).await;
+    let registry = io.registry();
     let add_tail = |(load, base): (Load, _)| {
         let log_hash = load.end_hash.expect("`add_load` has checked it");
-        (LogTail { process: load.process, last_slot: load.gap_end, log_hash, base }, load)
+        (LogTail::new(&registry, load.process, (load.gap_end, log_hash), base), load)
     };
     let (short, long): (Vec<_>, Vec<_>) =
         loads.into_iter().zip(bases).map(add_tail).partition(|(tail, _)| tail.is_short());

@@ -27,6 +27,13 @@ pub struct LocalState {
     pub ancestry: Ancestry,
 }
 
+impl LocalState {
+    /// Whether the log has a checkpoint after this state and up to `slot`, by its length alone.
+    pub fn precedes_checkpoint(&self, registry: &Registry, slot: Slot) -> bool {
+        slot - self.state.checkpoint_slot() >= registry.parameters().checkpoint_slots
+    }
+}
+
 /// The checkpoints from which a state follows.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Ancestry {

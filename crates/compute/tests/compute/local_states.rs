@@ -120,14 +120,17 @@ fn chain_of_checkpoints_continues_from_a_local_state() {
 
 #[test]
 fn old_local_state_gives_way_to_a_later_checkpoint() {
-    let (mut harness, process) = build_written_process(200, 100);
-    for store in harness.state_stores.values() {
-        *store.write_error.lock() = Some(std::io::ErrorKind::StorageFull);
+    for (local_slot, head_slot) in [(100, 850), (390, 450)] {
+        let (mut harness, process) = build_written_process(200, local_slot);
+        for store in harness.state_stores.values() {
+            *store.write_error.lock() = Some(std::io::ErrorKind::StorageFull);
+        }
+        harness.send_commands(process, "echo", head_slot - local_slot);
+        harness.run_for(WRITE_TIME);
+        assert!(harness.get_counter("compute_failed_local_writes") > 0);
+        assert_eq!(relay_after_restart(&mut harness, process), 50);
+        assert_eq!(harness.get_counter("compute_checkpoint_rebuilds"), 0);
     }
-    harness.send_commands(process, "echo", 750);
-    harness.run_for(WRITE_TIME);
-    assert!(harness.get_counter("compute_failed_local_writes") > 0);
-    assert_eq!(relay_after_restart(&mut harness, process), 50);
 }
 
 #[test]
