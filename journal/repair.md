@@ -25,8 +25,8 @@ The price is that nothing is repaired unless somebody asks. `dispute submit` the
 - **The lane's leader decides what is a correction.** A scheduler has no index, and would lose its grant by proposing a repetition. The leader looks a message up only after the
   number that displaces it is certified, because a rollback could otherwise give that number to the true message.
 - **A replica whose index is incomplete accepts a correction**, so that it can catch up. A leader refuses it. A repetition then needs a dishonest scheduler and leader, and a majority of such replicas.
-- **A committee without an unconvicted threshold keeps its cursors.** Before, its successor replayed the shards from slot 1, and live messages waited for that. So any two members could stall
-  their shards by convicting themselves.
+- **Each conviction lowers the threshold of a committee's cursors.** Before, the successor of two convicted members replayed the shards from slot 1, and live messages waited for that. A first rule lowered it
+  only once no threshold was left. Two members that logged no cursors and were convicted one by one still forced the replay.
 
 ## Refuted messages are derived
 
@@ -41,8 +41,22 @@ The price is that replay, and a read of the evidence of each entry from an affec
 A bundle carries the same evidence as one more object of its segment, so the file format is unchanged. It proves nothing about a slot that the source lacks: a storage majority's
 denial could be obtained before the source sends a predictable message, and would then frame it.
 
+## Measurements
+
+One machine with a load average of 120 to 175 on 32 cores, the dev profile, 11 nodes, and no other traffic. Two members lied, and the auditor started afterwards. Times run from its start until the last true message had its slot.
+
+| Case | Time |
+| --- | --- |
+| 10,000 displaced messages of one source; 10,000 hidden ones | 1.6 s; 1.2 s |
+| 5,000 displaced messages of 5,000 sources | 17.6 to 20.3 s in four runs |
+| The same, once a call skips a committee that has been silent for 2 s | 5.0, 5.9 and 9.8 s |
+
+The auditor's first call had begun before the convictions, and waited 2 s for the convicted units in each round of 32 requests. About 4 s still pass before its next call. Concurrent replays within
+a request changed nothing before that fix, and were not measured alone after it; they save up to 15 round trips per request. A repair under 60,000 messages/s was not measured.
+
 ## Limits
 
 - Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too.
+- Two unconvicted members that log no cursors force a replay of the shard on any member that restarts.
 - A correction arrives after later messages of its source.
 - Nothing undoes the effects of a false message.

@@ -52,6 +52,8 @@ pub enum Lie {
     AlterMessages,
     /// A unit delivers nothing and logs cursors without exceptions, but its results are true.
     WithholdMessages,
+    /// A unit logs no cursor.
+    OmitCursors,
     /// A unit is honest except in the attestations that a test makes it sign.
     InventMessages,
     /// A scheduler gives a delivery a second slot as a correction, in the same proposal or a later one.
@@ -100,7 +102,7 @@ impl Lie {
             Self::FloodAttestations => "lie_flood_attestations",
             Self::ForgeCheckpoint => "lie_forge_checkpoint",
             Self::AlterMessages => "lie_alter_messages",
-            Self::WithholdMessages => "lie_withhold_messages",
+            Self::WithholdMessages | Self::OmitCursors => "lie_withhold_messages",
             Self::InventMessages => "lie_invent_messages",
             Self::RepeatAsCorrection | Self::CorrectEarly => "lie_false_correction",
         }
@@ -165,6 +167,11 @@ impl<'a> ByzantineNode<'a> {
                 if matches!(**request, Request::AppendCursor(_)) =>
             {
                 self.falsify_request(request)?
+            }
+            (Lie::OmitCursors, Packet::Request { request, .. })
+                if matches!(**request, Request::AppendCursor(_)) =>
+            {
+                *packet = Packet::Watch(Vec::new())
             }
             (Lie::WithholdMessages, packet) => {
                 find_attested_messages(packet)?;

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
 use veract_protocol::{Error, ProcessId, Slot, limits::MAX_BATCH_ITEMS};
 use veract_verifier::{Level, RefutedMessages};
@@ -16,7 +17,7 @@ use crate::{ClientError, Result};
 
 /// The requests in flight, each of which goes to a whole committee.
 const MAX_CONCURRENT_REQUESTS: usize = 32;
-/// A member that is down must not delay the requests behind it for longer.
+/// A committee without a threshold of answers in this time gets no further request in one call.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
 
 type SourceSlot = (ProcessId, Slot);
@@ -66,19 +67,25 @@ impl Requester {
     pub async fn request_repair(&self, slots: &[SourceSlot]) -> Result<Vec<SourceSlot>> {
         let registry = self.refresh_registry().await?;
         slots.iter().try_for_each(|(process, _)| self.get_process_lane(*process).map(drop))?;
+        // Such a committee is often one that a conviction has just replaced, which the next call finds.
+        let silent_committees = &Mutex::new(BTreeSet::new());
         let ask_committee = |mut slots: Vec<SourceSlot>| {
             let registry = registry.clone();
             async move {
-                let shard = slots[0].0.shard();
+                let (shard, deadline) = (slots[0].0.shard(), Instant::now() + MEMBER_TIMEOUT);
+                let committee = registry.get_committee(shard).to_vec();
+                if silent_committees.lock().contains(&committee) {
+                    return slots;
+                }
                 let ask_member = |member| {
                     let request = Request::RepairOutboxes(slots.clone());
                     let (requester, lane) = (self.clone(), registry.get_lane(shard));
                     // The request continues once the threshold has answered.
                     tokio::spawn(async move { requester.request_node(member, lane, request).await })
                 };
-                let members = registry.get_committee(shard).iter().copied();
+                let members = committee.iter().copied();
                 let pending = stream::FuturesUnordered::from_iter(members.map(ask_member));
-                let answers = pending.take_until(tokio::time::sleep(MEMBER_TIMEOUT));
+                let answers = pending.take_until(tokio::time::sleep_until(deadline.into()));
                 let answers = answers.filter_map(|response| {
                     std::future::ready(match response {
                         Ok(Ok(Response::UnrepairedSlots(slots))) => {
@@ -90,6 +97,8 @@ impl Requester {
                 let answers: Vec<_> = answers.take(registry.threshold()).collect().await;
                 if answers.len() == registry.threshold() {
                     slots.retain(|slot| answers.iter().any(|answer| answer.contains(slot)));
+                } else if Instant::now() >= deadline {
+                    silent_committees.lock().insert(committee);
                 }
                 slots
             }

@@ -147,9 +147,10 @@ fn get_recent_committees(registry: &Registry, shard: ShardId) -> &[Committee] {
 /// Chooses the committee whose threshold of cursors reaches highest. Cursors of different
 /// committees never count together, because each committee may have a dishonest member.
 ///
-/// A committee that convictions have left without a threshold counts only until a later one has
-/// logged its cursors. Its other members then suffice, or else the convicted ones: the alternative
-/// is to execute the shard's whole history, and an auditor's repair delivers what they hide.
+/// Each convicted member lowers its committee's threshold, since it is one of the dishonest members
+/// that the threshold allows for. If there are more, an auditor's repair delivers what they hide, and
+/// they cannot force a replay of the shard's whole history. So such a committee counts only until
+/// each member of a later one without convictions has logged a cursor.
 fn select_cursors(
     registry: &Registry,
     shard: ShardId,
@@ -159,17 +160,18 @@ fn select_cursors(
     for committee in get_recent_committees(registry, shard).iter().rev() {
         let mut members = committee.members.clone();
         members.retain(|unit| !registry.is_convicted(*unit));
-        let is_credible = members.len() >= registry.threshold();
+        let convicted_count = committee.members.len() - members.len();
+        let is_credible = convicted_count == 0;
         if members.is_empty() {
             members.clone_from(&committee.members);
         }
-        let threshold = registry.threshold().min(members.len());
+        let threshold = registry.threshold().saturating_sub(convicted_count).max(1);
         let mut found: Vec<_> =
             members.iter().filter_map(|unit| cursors.get(unit)?.get(&shard)).collect();
         found.sort_by_key(|cursor| std::cmp::Reverse(cursor.height));
         if is_credible || !has_credible_cursors {
-            has_credible_cursors |= is_credible && found.len() >= threshold;
-            candidates.push((found, threshold.max(1)));
+            has_credible_cursors |= is_credible && found.len() == members.len();
+            candidates.push((found, threshold));
         }
     }
     let best = (candidates.into_iter().rev())

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
 use veract_protocol::{
     Attested, Delivery, Error, LaneId, Message, MessageId, Parent, ProcessId, Result, Slot, ensure,
@@ -70,14 +70,16 @@ impl RepairPlan {
 
     /// Returns the response, and adds to `progress` where each replay that it starts has ended.
     pub async fn execute(self, io: &Io, progress: &mut Vec<ReplayProgress>) -> Result<Response> {
-        let Self { requested: mut unrepaired, replays } = self;
+        let Self { requested: mut unrepaired, mut replays } = self;
         check_membership(io, &unrepaired)?;
-        let (mut outboxes, mut leaves) = (Vec::new(), Vec::new());
-        for mut replay in replays {
-            let last_slot = *replay.collector.slots.last().expect("a planned replay has a slot");
-            let mut permit = ReplayPermit::new(None);
-            // The slots that a failed replay does not reach stay unrepaired.
-            _ = replay.advance_with_permit(io, last_slot, last_slot, &mut permit).await;
+        let run_small = |replay| run_replay(io, replay, ReplayPermit::for_small_replay());
+        let are_large = join_all(replays.iter_mut().map(run_small)).await;
+        // The read holds each state until it ends, so only one may be large.
+        if let Some(index) = are_large.iter().position(|is_large| *is_large) {
+            run_replay(io, &mut replays[index], ReplayPermit::new(None)).await;
+        }
+        let (mut outboxes, mut leaves, mut timers) = (Vec::new(), Vec::new(), Vec::new());
+        for replay in replays {
             progress.push(replay.get_progress());
             let Replay { snapshot, collector, .. } = replay;
             let (process, owner) = (snapshot.state.id(), snapshot.state.owner());
@@ -94,13 +96,10 @@ impl RepairPlan {
                     other != process || slot > last_slot || !collector.slots.contains(&slot)
                 });
                 outboxes.push(ReplayedOutbox { deliveries, origin: snapshot.parent });
-                leaves.extend(find_current_timer(io, &snapshot).await?);
-            }
-            // The read holds each state until it ends.
-            if permit.has_memory() {
-                break;
+                timers.push(find_current_timer(io, snapshot));
             }
         }
+        leaves.extend(try_join_all(timers).await?.into_iter().flatten());
         let scheduled = find_scheduled(io, &outboxes).await;
         for ReplayedOutbox { mut deliveries, origin } in outboxes {
             deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));
@@ -116,8 +115,16 @@ impl RepairPlan {
     }
 }
 
+/// Returns whether the replay needs more memory than `permit` allows. The slots that a failed one does
+/// not reach stay unrepaired.
+async fn run_replay(io: &Io, replay: &mut Replay, mut permit: ReplayPermit) -> bool {
+    let last_slot = *replay.collector.slots.last().expect("a planned replay has a slot");
+    _ = replay.advance_with_permit(io, last_slot, last_slot, &mut permit).await;
+    permit.is_refused
+}
+
 /// Returns the timer of `snapshot`, if the log has no later slot that could have replaced it.
-async fn find_current_timer(io: &Io, snapshot: &Snapshot) -> Result<Option<Leaf>> {
+async fn find_current_timer(io: &Io, snapshot: Snapshot) -> Result<Option<Leaf>> {
     let Some(timer) = snapshot.state.timer() else { return Ok(None) };
     let request = Request::GetHeads(vec![timer.process]);
     let response = storage::request_from_replicas(io, io.lane, request).await?;

@@ -62,6 +62,30 @@ fn altered_messages_are_corrected_once_and_marked() {
 }
 
 #[test]
+fn message_of_a_source_with_a_large_state_is_corrected() {
+    let (mut simulation, committee, target) = start_simulation(12);
+    (0..5).for_each(|_| run_command(&mut simulation, "grow 4096"));
+    set_lies(&mut simulation, &committee[..2], Lie::AlterMessages);
+    run_command(&mut simulation, &format!("send {target} echo"));
+    wait_for_repair(&mut simulation);
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.count_corrections(), 1);
+}
+
+#[test]
+fn corrections_need_only_the_indexes_of_the_validators() {
+    let layout = Layout { compute_count: 7, storage_count: 7, ..Layout::default() };
+    let mut simulation = Simulation::with_layout(13, layout.with_validators(3));
+    let (committee, target) = (simulation.get_committee(), simulation.find_remote_process());
+    simulation.world.run_for(10 * SECOND);
+    set_lies(&mut simulation, &committee[..2], Lie::AlterMessages);
+    run_command(&mut simulation, &format!("fanout 5 {target} echo"));
+    wait_for_repair(&mut simulation);
+    simulation.heal_and_verify();
+    assert_eq!(simulation.world.oracle.count_corrections(), 5);
+}
+
+#[test]
 fn messages_and_timers_that_a_whole_committee_has_hidden_arrive_without_a_replay_of_the_shard() {
     let (mut simulation, committee, target) = start_simulation(2);
     simulation.run_hot_load(SECOND);
@@ -86,7 +110,7 @@ fn messages_and_timers_that_a_whole_committee_has_hidden_arrive_without_a_replay
 }
 
 #[test]
-fn cursor_of_the_unconvicted_member_delivers_withheld_messages_without_an_auditor() {
+fn unconvicted_member_delivers_withheld_messages_without_an_auditor() {
     let (mut simulation, committee, target) = start_simulation(3);
     set_lies(&mut simulation, &committee[..2], Lie::WithholdMessages);
     run_command(&mut simulation, &format!("fanout 5 {target} echo"));
@@ -95,6 +119,21 @@ fn cursor_of_the_unconvicted_member_delivers_withheld_messages_without_an_audito
         .iter()
         .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
     simulation.heal_and_verify();
+}
+
+#[test]
+fn cursor_of_the_unconvicted_member_saves_a_replay_of_the_shard() {
+    let (mut simulation, committee, target) = start_simulation(14);
+    set_lies(&mut simulation, &committee[..2], Lie::OmitCursors);
+    simulation.run_hot_load(SECOND);
+    run_command(&mut simulation, &format!("send {target} echo"));
+    let executed_count = simulation.world.get_count("compute_executed_slots");
+    committee[..2]
+        .iter()
+        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    wait_for_convictions(&mut simulation, &committee[..2]);
+    simulation.world.run_for(3 * SECOND);
+    assert!(simulation.world.get_count("compute_executed_slots") < executed_count + 100);
 }
 
 #[test]
