@@ -101,6 +101,9 @@ struct CollusionArguments {
     /// Run no load, so that only one message shows the lie, and no client can convict
     #[arg(long)]
     idle: bool,
+    /// The state of the process about which they lie, which a proof must hold
+    #[arg(long, default_value_t = 0, value_name = "KIB")]
+    state_kib: u32,
     #[command(flatten)]
     load: LoadOptions,
 }
@@ -191,7 +194,7 @@ fn measure_alerts(
 }
 
 fn measure_collusion(arguments: CollusionArguments) -> Result<ExitCode> {
-    let CollusionArguments { behavior, colluder_count, idle, load } = arguments;
+    let CollusionArguments { behavior, colluder_count, idle, state_kib, load } = arguments;
     let (executable, runtime) = (std::env::current_exe()?, tokio::runtime::Runtime::new()?);
     let layout = Layout { compute_count: COLLUSION_UNIT_COUNT, ..Layout::default() };
     let mut injector =
@@ -199,7 +202,7 @@ fn measure_collusion(arguments: CollusionArguments) -> Result<ExitCode> {
     let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
     let _load = (!idle).then(|| runtime.block_on(Load::start(&client, load))).transpose()?;
     let _context = runtime.enter();
-    let report = injector.run_collusion(&client, behavior, colluder_count)?;
+    let report = injector.run_collusion(&client, behavior, colluder_count, state_kib)?;
     println!("{}", serde_json::to_string(&report)?);
     Ok(if report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -6,13 +6,14 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use veract_client::{Client, get_wall_time};
 use veract_examples::STRESS;
-use veract_protocol::{HashedEntry, MILLISECOND, NodeStatus, SecretKey};
+use veract_protocol::{HashedEntry, MILLISECOND, NodeStatus, SecretKey, Slot};
 
 use super::{FaultInjector, READY_TIMEOUT, wait_until};
 use crate::dishonest::Behavior;
 
 /// Three convictions leave a committee and a substitute.
 pub const COLLUSION_UNIT_COUNT: usize = 7;
+const GROWTH_KIB: u32 = 4_096;
 const CONVICTION_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -28,20 +29,31 @@ pub struct CollusionReport {
     /// From the start of the collusion to the slot of the true message.
     pub delivery_ms: Option<u64>,
     pub true_slot_count: usize,
+    /// The proofs that the network has not accepted, as above its size limit.
+    pub unpublished_proof_count: u32,
 }
 
 impl FaultInjector {
-    /// Restarts `count` members of a new process's committee with `behavior`. Once they are back in it, they
+    /// Spawns a process with `state_kib` of state, and restarts `count` of its members with `behavior`.
+    /// Once they are back in it, they
     /// start to lie, and the process gets one message that sends another. No client reads its results.
     pub fn run_collusion(
         &mut self,
         client: &Client,
         behavior: Behavior,
         count: usize,
+        state_kib: u32,
     ) -> Result<CollusionReport> {
         let (runtime, key) = (tokio::runtime::Handle::current(), SecretKey::generate());
         let module = runtime.block_on(client.upload_module(STRESS.bytes))?;
         let process = runtime.block_on(client.spawn(&key, module, None, ""))?;
+        for _ in 0..state_kib.div_ceil(GROWTH_KIB) {
+            runtime.block_on(client.settle(client.sign_message(
+                &key,
+                process,
+                format!("grow {GROWTH_KIB}"),
+            )))?;
+        }
         let registry = self.cluster.registry().clone();
         let members =
             registry.get_committee(process.shard()).get(..count).context("too many colluders")?;
@@ -85,7 +97,8 @@ impl FaultInjector {
             conviction_ms = is_complete.then(|| start_time.elapsed().as_millis() as u64);
         }
         let count_true_slots = || {
-            let entries = runtime.block_on(client.read_log(process, 1..=16, false))?.entries;
+            let entries =
+                runtime.block_on(client.read_log(process, 1..=Slot::MAX - 1, false))?.entries;
             let is_true = |entry: &&HashedEntry| {
                 entry.message.source() == Some(process) && entry.message.payload() == b"echo paid"
             };
@@ -101,6 +114,8 @@ impl FaultInjector {
         self.wait_until_audited(client)?;
         let convicted_nodes = list_convicted()?;
         let true_slot_count = count_true_slots()?;
+        let audit = runtime.block_on(veract_health::fetch_assessment(client)).audit;
+        let unpublished_proof_count = audit.map_or(0, |audit| audit.unpublished_proof_count);
         let passed = conviction_ms.and(delivery_ms).is_some()
             && convicted_nodes.len() == expected.len()
             && true_slot_count == 1;
@@ -111,6 +126,7 @@ impl FaultInjector {
             conviction_ms,
             delivery_ms,
             true_slot_count,
+            unpublished_proof_count,
         })
     }
 

@@ -1,28 +1,37 @@
 //! Committees that lie about an idle process, against the auditor.
 
 use veract_blackbox::dishonest::Behavior;
-use veract_blackbox::local::collusion::COLLUSION_UNIT_COUNT;
+use veract_blackbox::local::collusion::{COLLUSION_UNIT_COUNT, CollusionReport};
 use veract_blackbox::run::connect_client;
 use veract_cluster::Layout;
 
 use crate::start_with_layout;
 
-async fn assert_repaired(behavior: Behavior, colluder_count: usize) {
-    let (scheduler_count, compute_count, storage_count) = (2, COLLUSION_UNIT_COUNT, 1);
+/// Also returns the auditor's log.
+async fn run_collusion(
+    behavior: Behavior,
+    colluder_count: usize,
+    state_kib: u32,
+) -> (CollusionReport, String) {
     let mut injector = start_with_layout(&Layout {
-        scheduler_count,
-        compute_count,
-        storage_count,
+        scheduler_count: 2,
+        compute_count: COLLUSION_UNIT_COUNT,
+        storage_count: 1,
+        checkpoint_slots: Some(4),
         ..Layout::default()
     });
     let client = connect_client(&injector.cluster.network_file()).await.unwrap();
-    let report =
-        tokio::task::block_in_place(|| injector.run_collusion(&client, behavior, colluder_count))
-            .unwrap();
-    let log = std::fs::read_to_string(injector.cluster.get_auditor_state().log_file).unwrap();
+    let run = || injector.run_collusion(&client, behavior, colluder_count, state_kib);
+    let report = tokio::task::block_in_place(run).unwrap();
+    (report, std::fs::read_to_string(injector.cluster.get_auditor_state().log_file).unwrap())
+}
+
+async fn assert_repaired(behavior: Behavior, colluder_count: usize) {
+    let (report, log) = run_collusion(behavior, colluder_count, 0).await;
     assert!(
         report.passed && log.contains("convicts") != report.convicted_nodes.is_empty(),
-        "{report:#?}\n{log}"
+        "{report:#?}
+{log}"
     );
 }
 
@@ -49,4 +58,11 @@ async fn members_that_invent_a_sender_are_convicted() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn message_that_is_only_withheld_arrives() {
     assert_repaired(Behavior::WithholdMessages, 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn proof_above_the_size_limit_is_reported_as_unpublished() {
+    let (report, log) = run_collusion(Behavior::AlterMessages, 2, 28 << 10).await;
+    assert_eq!((report.unpublished_proof_count, report.convicted_nodes.len()), (1, 0), "{log}");
+    assert!(log.contains("--as-administrator"), "{log}");
 }

@@ -99,6 +99,7 @@ impl Follower {
         let mut overdue = self.scan_saved_messages(registry)?;
         let is_overdue =
             |item: &Undelivered| self.position.is_overdue(registry, item.target(), item.due_time);
+        overdue.retain(is_overdue);
         let resident = self.partitions.iter().flat_map(|cached| {
             let messages = (cached.partition.unmatched.iter())
                 .filter(|(_, message)| message.side == Side::Sent)

@@ -83,8 +83,9 @@ impl Follower {
             }
             for (message_id, message) in &cached.partition.unmatched {
                 let registry = &cached.partition.registry;
+                // The target's lane may be unavailable, so the age is that in the source's.
                 if message.side == Side::Sent
-                    && self.position.is_overdue(registry, message.target, message.timestamp)
+                    && self.position.is_overdue(registry, message.source, message.timestamp)
                 {
                     let undelivered = cached.describe_message(*message_id, message);
                     changes.insert(undelivered.build_key(), Some(encode(&undelivered)));
