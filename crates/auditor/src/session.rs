@@ -23,7 +23,7 @@ fn join_task<T>(task: ScopedJoinHandle<T>) -> T {
 }
 
 impl Service<'_> {
-    /// Probes and investigations run beside the polls, so a silent unit delays no replay.
+    /// Probes, slow processes and investigations run beside the polls, so a silent unit delays no replay.
     pub fn run_session(
         &self,
         client: &Client,
@@ -38,7 +38,7 @@ impl Service<'_> {
         let verifier = &verifier;
         thread::scope(|scope| {
             let mut investigations = Vec::<(Suspect, ScopedJoinHandle<Resolution>)>::new();
-            let (mut probe, mut next_probe) = (None, Instant::now());
+            let (mut slow_batch, mut probe, mut next_probe) = (None, None, Instant::now());
             loop {
                 let start_time = Instant::now();
                 let outcome = follower.poll(verifier, client.get_network_time());
@@ -56,6 +56,21 @@ impl Service<'_> {
                 }
                 if let Some(task) = probe.take_if(|task| is_last || task.is_finished()) {
                     follower.apply_probe(&mut join_task(task));
+                }
+                if let Some(task) = slow_batch
+                    .take_if(|task: &mut ScopedJoinHandle<_>| is_last || task.is_finished())
+                {
+                    follower.apply_slow_batch(verifier, join_task(task))?;
+                }
+                if slow_batch.is_none()
+                    && let Some(batch) = follower.plan_slow_batch(&registry)?
+                {
+                    match is_last {
+                        true => {
+                            follower.apply_slow_batch(verifier, verifier.run_slow_batch(batch))?
+                        }
+                        false => slow_batch = Some(scope.spawn(|| verifier.run_slow_batch(batch))),
+                    }
                 }
                 for suspect in follower.suspects.select_due().take(MAX_INVESTIGATION_COUNT) {
                     if investigations.len() < MAX_INVESTIGATION_COUNT

@@ -107,6 +107,11 @@ impl Status {
                 audited_time as f64 / 1e6,
             ),
             ("lag_seconds", "The age of the audited time.", self.lag_ms as f64 / 1e3),
+            (
+                "slow_processes",
+                "Processes that are replayed apart.",
+                self.progress.slow_process_count as f64,
+            ),
             ("slots_total", "Replayed slots.", slot_count as f64),
             (
                 "skipped_slots_total",

@@ -16,8 +16,8 @@ use super::{
     backlog::{Queue, Traffic, estimate_slot_bytes, is_late},
 };
 use crate::{
-    Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, execution::create_empty_state,
-    process::CheckpointRoots,
+    Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
+    execution::create_empty_state, process::CheckpointRoots,
 };
 
 #[derive(Clone, Copy)]
@@ -165,13 +165,24 @@ pub(super) struct Partition {
     /// The unmatched spawns and control messages, which a rule may hold, without their payloads.
     pub restricted_bodies: HashMap<MessageId, Body>,
     pub traffic: Traffic,
+    /// If set, a slot that needs more fails with [`Error::Inconclusive`]. Each slot uses some up.
+    pub fuel_credit: Option<u64>,
 }
 
 impl Partition {
     pub fn new(registry: Registry) -> Self {
         let (processes, unmatched, unreplayed, report, restricted_bodies, traffic) =
             Default::default();
-        Self { registry, processes, unmatched, unreplayed, report, restricted_bodies, traffic }
+        Self {
+            registry,
+            processes,
+            unmatched,
+            unreplayed,
+            report,
+            restricted_bodies,
+            traffic,
+            fuel_credit: None,
+        }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {
@@ -238,8 +249,13 @@ impl Partition {
                 self.traffic.add_delivery(queue, due_time, entry.timestamp);
             }
         }
-        let Some(applied) =
-            apply_if_compilable(verifier, &mut audited.state, entry, &mut self.report)?
+        let Some(applied) = apply_if_compilable(
+            verifier,
+            &mut audited.state,
+            entry,
+            &mut self.fuel_credit,
+            &mut self.report,
+        )?
         else {
             self.processes.remove(&source);
             self.unreplayed.insert(source);
@@ -280,7 +296,7 @@ impl Partition {
 
     /// Replay yields an id once, since it covers the channel sequence number. A correction that repeats
     /// a message stays unmatched, and so is reported.
-    fn match_message(&mut self, message_id: MessageId, unmatched: Unmatched) {
+    pub fn match_message(&mut self, message_id: MessageId, unmatched: Unmatched) {
         match self.unmatched.entry(message_id) {
             hash_map::Entry::Vacant(vacant) => _ = vacant.insert(unmatched),
             hash_map::Entry::Occupied(occupied)
@@ -385,13 +401,26 @@ fn apply_if_compilable(
     verifier: &Verifier,
     state: &mut Process,
     entry: &HashedEntry,
+    fuel_credit: &mut Option<u64>,
     report: &mut AuditReport,
 ) -> Result<Option<Applied>> {
     loop {
-        let hash = match verifier.vm.apply(state, entry) {
-            Err(HostError::ModuleNotLoaded(hash)) => hash,
-            result => return Ok(Some(result?)),
-        };
+        let hash =
+            match verifier.vm.apply_with_budget(state, entry, fuel_credit.unwrap_or(u64::MAX)) {
+                Err(HostError::ModuleNotLoaded(hash)) => hash,
+                Err(HostError::BudgetExceeded) => {
+                    *fuel_credit = fuel_credit.and(Some(0));
+                    return Err(build_inconclusive(format!(
+                        "slot {} exceeds the fuel credit",
+                        entry.slot
+                    )));
+                }
+                result => {
+                    let (applied, cost) = result?;
+                    *fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
+                    return Ok(Some(applied));
+                }
+            };
         if let Some(module) = report.uncompilable_modules.get_mut(&hash) {
             module.process_count += 1;
             return Ok(None);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use veract_examples::STRESS;
 use veract_protocol::*;
 use veract_verifier::{
     AuditStore, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome, Resolution,
     StoreChange, StoreError, Suspect, testing::MemorySource,
 };
 
-use crate::network::Network;
+use crate::network::{CHECKPOINT_SLOTS, Network};
 
 const OPTIONS: FollowerOptions = FollowerOptions { share: LaneShare::ALL, memory_budget: 1 << 30 };
 /// Every poll saves and evicts every state.
@@ -67,6 +68,17 @@ fn open_follower(
 fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) {
     network.chain.time += seconds * SECOND;
     assert!(network.with_verifier(|verifier| follower.poll(verifier, network.chain.time)).unwrap());
+}
+
+fn replay_slow_processes(network: &mut Network, follower: &mut Follower) {
+    while let Some(batch) = follower.plan_slow_batch(network.registry()).unwrap() {
+        network
+            .with_verifier(|verifier| {
+                follower.apply_slow_batch(verifier, verifier.run_slow_batch(batch))
+            })
+            .unwrap();
+    }
+    poll_after(network, follower, 10);
 }
 
 fn run_probe(network: &Network, source: &MemorySource, follower: &mut Follower) -> ProbeOutcome {
@@ -273,6 +285,9 @@ fn lost_rows_cost_a_replay_and_accuse_nobody() {
     network.extend_log(delivery.source, 25);
     poll_after(&mut network, &mut follower, 3);
     assert_eq!(follower.take_warnings().len(), 2);
+    replay_slow_processes(&mut network, &mut follower);
+    assert_eq!(follower.get_progress().slot_count, network.results.len() as u64);
+    assert_eq!(run_probe(&network, &network.build_source(), &mut follower).overdue_slots, []);
     assert!(matches!(follower.suspects.select_due().next(), Some(Suspect::Message { .. })));
     let source = network.build_source();
     assert_eq!(convict_suspects(&mut network, &source, &mut follower), []);
@@ -336,4 +351,54 @@ fn rolled_back_lane_ends_the_saved_audit_and_a_lagging_replica_does_not() {
         other.with_verifier(|verifier| follower.poll(verifier, 0)),
         Err(FollowError::HistoryLost(_))
     ));
+}
+
+#[test]
+fn expensive_process_delays_no_other_and_is_audited_apart() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        let ((mut network, delivery), store) = (build_network(), Arc::default());
+        network.vm.load_module(STRESS.bytes).unwrap();
+        let module = network.chain.upload_module(STRESS.bytes);
+        let spawn = network.chain.sign_spawn(&network.key, ShardId(2), module, b"");
+        let slow = network.schedule_message(spawn.into()).process();
+        let first_time = network.send_message(slow, b"spin 20000000").timestamp;
+        network.outbox.clear();
+        for _ in 0..2 * CHECKPOINT_SLOTS {
+            network.send_message(slow, format!("send {} x", delivery.target).as_bytes());
+        }
+        let displaced = network.outbox.pop_back().unwrap();
+        network.deliver_all();
+        network.schedule_message(forge_payload(&displaced));
+        network.schedule_message(forge_payload(&delivery));
+        let list_sources = |follower: &Follower| {
+            Vec::from_iter(follower.suspects.select_due().map(|suspect| match suspect {
+                Suspect::Message { source, .. } => *source,
+                suspect => panic!("{suspect} is true"),
+            }))
+        };
+
+        let mut follower = open_follower(&network, &store, options);
+        poll_after(&mut network, &mut follower, 3);
+        let progress = follower.get_progress();
+        assert_eq!(
+            (progress.slow_process_count, progress.audited_time, progress.read_time),
+            (1, first_time, network.chain.time)
+        );
+        assert_eq!(
+            (follower.suspects.count(), list_sources(&follower)),
+            (1, vec![delivery.source])
+        );
+        follower.save().unwrap();
+
+        let mut follower = open_follower(&network, &store, options);
+        let source = network.build_source();
+        convict_suspects(&mut network, &source, &mut follower);
+        replay_slow_processes(&mut network, &mut follower);
+        assert_eq!((follower.suspects.count(), list_sources(&follower)), (1, vec![slow]));
+        let progress = follower.get_progress();
+        assert_eq!(
+            (progress.slot_count, progress.audited_time),
+            (network.results.len() as u64, network.chain.time)
+        );
+    }
 }

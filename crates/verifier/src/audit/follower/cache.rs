@@ -1,23 +1,31 @@
 //! A partition whose states are loaded from the store on demand.
 
+use std::collections::btree_map::Entry;
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
-use veract_protocol::{Hash, HashedEntry, Message, ProcessId, Registry, Slot, Timestamp};
+use veract_protocol::{
+    CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, Registry, Slot, Timestamp,
+};
 
 use super::{
     FollowError,
-    store::{AuditStore, Undelivered, build_state_key, decode_process},
+    slow::Backlog,
+    store::{AuditStore, StoreError, Undelivered, build_state_key, decode_process},
     suspects::Suspect,
 };
 use crate::{
-    Error, Level, Verifier,
+    Error, Verifier,
     audit::partition::{AuditedProcess, Partition, WorkItem},
     execution::create_empty_state,
 };
 
 /// What the maps hold for a resident process besides its state.
 const PROCESS_OVERHEAD_BYTES: usize = 256;
+/// A slot waits for a [`Backlog`] if it needs more fuel than its partition has saved up: about 0.4 ms
+/// for each slot, up to 20 ms.
+const FUEL_PER_SLOT: u64 = 2_000_000;
+const MAX_FUEL_CREDIT: u64 = 100_000_000;
 /// The roots that a process keeps for checkpoints which have not counted yet. Units keep 32 waiting.
 const MAX_ROOT_COUNT: usize = 64;
 /// The slots of one partition whose results one probe compares.
@@ -29,6 +37,7 @@ pub(super) struct Sample {
     pub process: ProcessId,
     pub slot: Slot,
     pub timestamp: Timestamp,
+    /// Zero if the state was restored, and has executed no slot since.
     pub leaf: Hash,
 }
 
@@ -51,6 +60,7 @@ pub(super) struct CachedPartition {
     /// A uniform sample of the `sampled_count` latest slots, which no unit can predict.
     samples: Vec<Sample>,
     sampled_count: u64,
+    pub backlogs: HashMap<ProcessId, Backlog>,
     pub suspects: Vec<Suspect>,
     pub skipped_slot_count: u64,
     pub warnings: Vec<String>,
@@ -59,7 +69,7 @@ pub(super) struct CachedPartition {
 impl CachedPartition {
     pub fn new(registry: Registry) -> Self {
         let (residents, resident_bytes, timers, samples, sampled_count) = Default::default();
-        let (suspects, skipped_slot_count, warnings) = Default::default();
+        let (backlogs, suspects, skipped_slot_count, warnings) = Default::default();
         Self {
             partition: Partition::new(registry),
             residents,
@@ -67,6 +77,7 @@ impl CachedPartition {
             timers,
             samples,
             sampled_count,
+            backlogs,
             suspects,
             skipped_slot_count,
             warnings,
@@ -80,6 +91,7 @@ impl CachedPartition {
         store: &dyn AuditStore,
         items: Vec<WorkItem>,
     ) -> Result<(), FollowError> {
+        self.partition.fuel_credit = Some(MAX_FUEL_CREDIT);
         for item in items {
             let process = item.process();
             let outcome = match self.partition.unreplayed.contains(&process) {
@@ -88,8 +100,7 @@ impl CachedPartition {
             };
             match outcome {
                 Err(FollowError::Network(error)) if !is_retryable(&error) => {
-                    self.warnings.push(format!("process {process} is not replayed: {error}"));
-                    self.partition.unreplayed.insert(process);
+                    self.skip_process(process, &error)
                 }
                 outcome => outcome?,
             }
@@ -103,6 +114,16 @@ impl CachedPartition {
         Ok(())
     }
 
+    /// Ignores `process` until the next save.
+    pub fn skip_process(&mut self, process: ProcessId, cause: &Error) {
+        self.warnings.push(format!("process {process} is not replayed: {cause}"));
+        self.partition.unreplayed.insert(process);
+        let backlog = self.backlogs.remove(&process);
+        self.skipped_slot_count +=
+            backlog.map_or(0, |backlog| backlog.last_slot + 1 - backlog.first_slot);
+        self.evict_process(process);
+    }
+
     fn apply_item(
         &mut self,
         verifier: &Verifier,
@@ -110,43 +131,81 @@ impl CachedPartition {
         item: WorkItem,
     ) -> Result<(), FollowError> {
         let process = item.process();
-        if !matches!(item, WorkItem::MatchDelivery(..)) && !self.residents.contains_key(&process) {
-            self.load_process(store, process)?;
-        }
-        if let WorkItem::Execute(entry) = item {
-            self.rebuild_unless_continued(verifier, entry)?;
-        }
-        let is_false = self.partition.apply_item(verifier, item)?.is_some();
-        match item {
-            WorkItem::Execute(entry) => {
-                if let Message::Timer(timer) = &entry.message
-                    && is_false
-                {
-                    let (message_id, slot) = (entry.message_id(), timer.source_slot);
-                    self.suspects.push(Suspect::from_message(message_id, process, slot, process));
-                }
-                self.record_slot(process);
+        match (item, self.backlogs.get_mut(&process)) {
+            (WorkItem::MatchDelivery(..), _) => _ = self.partition.apply_item(verifier, item)?,
+            (WorkItem::Execute(entry), Some(backlog)) => backlog.last_slot = entry.slot,
+            (WorkItem::Execute(entry), None) => self.execute_entry(verifier, store, entry)?,
+            (WorkItem::Compare(counted), Some(backlog)) => {
+                backlog.checkpoints.push(counted.clone())
             }
-            WorkItem::Compare(counted) if is_false => {
-                self.suspects.push(Suspect::Checkpoint(counted.clone()))
+            (WorkItem::Compare(counted), None) => {
+                self.load_process(store, process)?;
+                self.compare_checkpoint(verifier, counted)?
             }
-            WorkItem::Compare(counted) => {
-                if let Some(audited) = self.partition.processes.get_mut(&process)
-                    && !self.partition.registry.is_revoked(counted)
-                {
-                    audited.checkpoint_roots.retain(|slot, _| *slot >= counted.checkpoint.slot);
-                }
-            }
-            WorkItem::MatchDelivery(..) => {}
         }
         Ok(())
     }
 
-    fn load_process(
+    /// Starts a backlog if `entry` is expensive, or does not continue the saved state.
+    fn execute_entry(
+        &mut self,
+        verifier: &Verifier,
+        store: &dyn AuditStore,
+        entry: &HashedEntry,
+    ) -> Result<(), FollowError> {
+        let process = entry.process();
+        if self.load_process(store, process)?.state.log_hash() != entry.previous {
+            self.warnings.push(format!("process {process} is replayed again from slot 1"));
+            let state = create_empty_state(&self.partition.registry, process);
+            self.partition.processes.insert(process, AuditedProcess::new(state).into());
+            self.record_slot(process);
+        } else {
+            let credit = self.partition.fuel_credit.get_or_insert(0);
+            *credit = (*credit + FUEL_PER_SLOT).min(MAX_FUEL_CREDIT);
+            match (self.partition.apply_item(verifier, WorkItem::Execute(entry)), &entry.message) {
+                (Err(Error::Inconclusive(_)), _) => {}
+                (outcome, message) => {
+                    if let (Some(_), Message::Timer(timer)) = (outcome?, message) {
+                        self.suspects.push(Suspect::from_timer(entry.message_id(), timer));
+                    }
+                    self.record_slot(process);
+                    return Ok(());
+                }
+            }
+        }
+        let (first_slot, last_slot, timestamp) = (entry.slot, entry.slot, entry.timestamp);
+        let backlog =
+            Backlog { first_slot, last_slot, timestamp, checkpoints: Vec::new(), batch_number: 0 };
+        self.backlogs.insert(process, backlog);
+        Ok(())
+    }
+
+    /// The process of `counted` must be resident.
+    pub fn compare_checkpoint(
+        &mut self,
+        verifier: &Verifier,
+        counted: &CountedCheckpoint,
+    ) -> Result<(), Error> {
+        if self.partition.apply_item(verifier, WorkItem::Compare(counted))?.is_some() {
+            self.suspects.push(Suspect::Checkpoint(counted.clone()));
+        } else if let Some(audited) = self.partition.processes.get_mut(&counted.checkpoint.process)
+            && !self.partition.registry.is_revoked(counted)
+        {
+            audited.checkpoint_roots.retain(|slot, _| *slot >= counted.checkpoint.slot);
+        }
+        Ok(())
+    }
+
+    /// Makes `process` resident, with the empty state if the store has no intact one.
+    pub fn load_process(
         &mut self,
         store: &dyn AuditStore,
         process: ProcessId,
-    ) -> Result<(), FollowError> {
+    ) -> Result<&AuditedProcess, StoreError> {
+        let vacant = match self.partition.processes.entry(process) {
+            Entry::Occupied(occupied) => return Ok(occupied.into_mut()),
+            Entry::Vacant(vacant) => vacant,
+        };
         let saved = store.get_value(&build_state_key(process))?;
         let audited =
             saved.and_then(|bytes| decode_process(process, &bytes)).unwrap_or_else(|| {
@@ -158,32 +217,12 @@ impl CachedPartition {
         self.residents.insert(process, Residency { is_dirty: false, saved_due_time, byte_count });
         self.resident_bytes += byte_count;
         self.timers.extend(timer.map(|timer| (process, timer)));
-        self.partition.processes.insert(process, audited.into());
-        Ok(())
+        Ok(vacant.insert(audited.into()))
     }
 
-    /// Replays the process of `entry` from slot 1 if its state was lost, or its slots were skipped.
-    fn rebuild_unless_continued(
-        &mut self,
-        verifier: &Verifier,
-        entry: &HashedEntry,
-    ) -> Result<(), Error> {
-        let process = entry.process();
-        let audited = self.partition.processes.get_mut(&process).expect("the process is resident");
-        if audited.state.log_hash() != entry.previous {
-            let state = match entry.slot {
-                0 | 1 => create_empty_state(&self.partition.registry, process),
-                slot => verifier.load_state(process, slot - 1, Level::Full)?.0,
-            };
-            self.warnings.push(format!("process {process} was replayed again from slot 1"));
-            **audited = AuditedProcess::new(state);
-        }
-        Ok(())
-    }
-
-    fn record_slot(&mut self, process: ProcessId) {
+    pub fn record_slot(&mut self, process: ProcessId) {
         let Some(audited) = self.partition.processes.get_mut(&process) else { return };
-        if audited.checkpoint_roots.len() > MAX_ROOT_COUNT {
+        while audited.checkpoint_roots.len() > MAX_ROOT_COUNT {
             audited.checkpoint_roots.pop_first();
         }
         let residency = self.residents.get_mut(&process).expect("the process is resident");

@@ -1,13 +1,14 @@
 //! The audit that never ends: it replays the lanes as they grow, and finds what compute units have
 //! signed falsely. It trusts the certificates, so it checks no other signature and no admission rule.
 //!
-//! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes, and investigates
+//! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes and slow batches, and investigates
 //! its [`Suspects`], which stay in the store until they are resolved.
 
 mod cache;
 mod position;
 mod probe;
 mod saving;
+mod slow;
 mod store;
 mod suspects;
 
@@ -28,10 +29,12 @@ use self::{
     cache::CachedPartition,
     position::Position,
     saving::PendingSave,
+    slow::Backlog,
     store::{MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
 };
 pub use self::{
     probe::{Probe, ProbeOutcome},
+    slow::SlowBatch,
     store::{AuditStore, StoreChange, StoreError, Undelivered},
     suspects::{Resolution, Suspect, Suspects},
 };
@@ -75,12 +78,17 @@ struct SavedFollower {
     position: Position,
     unmatched: Vec<(MessageId, Unmatched)>,
     suspects: Vec<Suspect>,
+    backlogs: Vec<(ProcessId, Backlog)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FollowerProgress {
     /// Every block that was certified before this time has been replayed. 0 before the first.
     pub audited_time: Timestamp,
+    /// The same for all but the slow processes.
+    pub read_time: Timestamp,
+    /// The processes that are replayed apart, because they are expensive or their state was lost.
+    pub slow_process_count: usize,
     /// The last replayed block of each lane.
     pub heights: BTreeMap<LaneId, Height>,
     pub slot_count: u64,
@@ -122,16 +130,22 @@ impl Follower {
         options: FollowerOptions,
     ) -> Result<Self, FollowError> {
         let (network_id, share) = (registry.network_id(), options.share);
-        let SavedFollower { position, unmatched, suspects } =
+        let SavedFollower { position, unmatched, suspects, backlogs } =
             match store.get_value(POSITION_KEY)?.as_deref() {
                 Some([SAVE_FORMAT_VERSION, bytes @ ..]) => decode_value(bytes)?,
                 Some(_) => return Err(StoreError::Damaged("unknown format version".into()).into()),
                 None => {
-                    let (lanes, slot_count, skipped_slot_count, unmatched, suspects) =
+                    let (lanes, slot_count, skipped_slot_count, unmatched, suspects, backlogs) =
                         Default::default();
-                    let position =
-                        Position { network_id, share, lanes, slot_count, skipped_slot_count };
-                    SavedFollower { position, unmatched, suspects }
+                    let position = Position {
+                        network_id,
+                        share,
+                        lanes,
+                        slot_count,
+                        skipped_slot_count,
+                        batch_count: 0,
+                    };
+                    SavedFollower { position, unmatched, suspects, backlogs }
                 }
             };
         if (position.network_id, position.share) != (network_id, share) {
@@ -161,14 +175,24 @@ impl Follower {
         for (message_id, message) in unmatched {
             follower.get_partition(message.source).partition.unmatched.insert(message_id, message);
         }
+        for (process, backlog) in backlogs {
+            follower.get_partition(process).backlogs.insert(process, backlog);
+        }
         suspects.into_iter().for_each(|suspect| follower.suspects.insert_suspect(suspect));
         Ok(follower)
     }
 
     pub fn get_progress(&self) -> FollowerProgress {
         let Position { lanes, slot_count, skipped_slot_count, .. } = &self.position;
+        let read_time = lanes.values().map(|lane| lane.audited_time).min().unwrap_or(0);
+        let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.values());
         FollowerProgress {
-            audited_time: lanes.values().map(|lane| lane.audited_time).min().unwrap_or(0),
+            audited_time: backlogs
+                .clone()
+                .map(|backlog| backlog.timestamp)
+                .fold(read_time, u64::min),
+            read_time,
+            slow_process_count: backlogs.count(),
             heights: lanes.iter().map(|(lane, position)| (*lane, position.height)).collect(),
             slot_count: *slot_count,
             skipped_slot_count: *skipped_slot_count,
@@ -264,7 +288,9 @@ impl Follower {
         for (cached, mut items) in
             self.partitions.iter_mut().zip(distribute_work(blocks, PARTITION_COUNT))
         {
-            items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
+            if share != LaneShare::ALL {
+                items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
+            }
             cached.partition.registry = registry.clone();
             tasks.extend((!items.is_empty()).then_some((cached, items)));
         }
@@ -292,7 +318,7 @@ impl Follower {
         blocks: &[HashedBlock],
     ) -> Result<(), StoreError> {
         let (mut suspects, mut signers) = (Vec::new(), HashMap::default());
-        for CachedPartition { partition, suspects: found, .. } in &mut self.partitions {
+        for CachedPartition { partition, suspects: found, backlogs, .. } in &mut self.partitions {
             suspects.append(found);
             let is_decided = |message_id: &MessageId, message: &mut Unmatched| {
                 let Unmatched { source, source_slot, timestamp, side, .. } = *message;
@@ -304,6 +330,9 @@ impl Follower {
                         .get(&source)
                         .is_some_and(|found| found.state.slot() >= source_slot)
                         || self.position.is_overdue(registry, source, timestamp)
+                            && backlogs.get(&source).is_none_or(|backlog| {
+                                !(backlog.first_slot..=backlog.last_slot).contains(&source_slot)
+                            })
                 }
             };
             for (message_id, message) in partition.unmatched.extract_if(is_decided) {

@@ -34,6 +34,8 @@ pub(super) struct Position {
     pub lanes: BTreeMap<LaneId, LanePosition>,
     pub slot_count: u64,
     pub skipped_slot_count: u64,
+    /// Of slow processes.
+    pub batch_count: u64,
 }
 
 impl Position {

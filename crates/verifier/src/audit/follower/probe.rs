@@ -95,7 +95,8 @@ impl Follower {
     pub fn plan_probe(&mut self, registry: &Registry, now: Timestamp) -> Result<Probe, StoreError> {
         let mut samples =
             Vec::from_iter(self.partitions.iter_mut().flat_map(CachedPartition::take_samples));
-        samples.retain(|sample| sample.timestamp + MAX_SAMPLE_AGE > now);
+        samples
+            .retain(|sample| sample.timestamp + MAX_SAMPLE_AGE > now && sample.leaf != Hash::ZERO);
         let mut overdue = self.scan_saved_messages(registry)?;
         let is_overdue =
             |item: &Undelivered| self.position.is_overdue(registry, item.target(), item.due_time);
@@ -128,6 +129,11 @@ impl Follower {
             row_count < MAX_OVERDUE_COUNT
         })?;
         self.next_timer_key = next_key;
+        // The timer of a state that is behind may have fired.
+        overdue.retain(|item| {
+            let cached = &self.partitions[get_partition_index(item.source, self.partitions.len())];
+            item.message.is_some() || !cached.backlogs.contains_key(&item.source)
+        });
         overdue.sort_unstable();
         overdue.dedup();
         Ok(Probe { time: now, samples, overdue })

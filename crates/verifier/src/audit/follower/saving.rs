@@ -99,7 +99,9 @@ impl Follower {
         }
         removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
         let (position, suspects) = (self.position.clone(), self.suspects.list_all());
-        let saved = (SAVE_FORMAT_VERSION, SavedFollower { position, unmatched, suspects });
+        let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.clone()).collect();
+        let saved =
+            (SAVE_FORMAT_VERSION, SavedFollower { position, unmatched, suspects, backlogs });
         let (store, start_time) = (self.store.clone(), Instant::now());
         let task = thread::spawn(move || {
             changes.insert(POSITION_KEY.to_vec(), Some(encode(&saved)));

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     Attestable, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, ProcessId, Registry,
-    Slot, Statement,
+    Slot, Statement, Timer,
 };
 
 use super::cache::is_retryable;
@@ -47,6 +47,10 @@ impl Suspect {
         target: ProcessId,
     ) -> Self {
         Self::Message { message_id, source, source_slot, target, signers: Vec::new() }
+    }
+
+    pub(super) fn from_timer(message_id: MessageId, timer: &Timer) -> Self {
+        Self::from_message(message_id, timer.process, timer.source_slot, timer.process)
     }
 
     fn get_keys(&self) -> (GroupKey, (Slot, Hash)) {
