@@ -129,7 +129,7 @@ impl AuditStore for DiskStore {
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> Result<(), StoreError> {
         let (keyspace, database) = self.get_engine()?;
-        // An fsync would delay those of the nodes on this disk, and a lost batch costs only time.
+        // A lost batch costs only time. The engine still syncs whenever it starts a new journal.
         let mut batch = database.batch().durability(Some(PersistMode::Buffer));
         for (key, value) in changes {
             match value {

@@ -1,0 +1,60 @@
+# The continuous auditor
+
+## Problem
+
+Two members of a committee turned a payment of 5 into 1,735,552,870 on real nodes, and after 90 s nothing had noticed. `audit` would have, but it starts at slot 1 and holds every state in memory.
+`audit --follow PROCESS` needs the victim's id. With 800 committees, ten units probably share one.
+
+## Choices
+
+| Question | Chosen | Rejected, without building it |
+| --- | --- | --- |
+| Source | Whole blocks, five times a second | Logs by process: storage reads a block for each |
+| Checks | Certificates and hash chains, then the partitions of `audit` | Also signatures and admission: a validator has checked them, the admission state grows with every channel, and no compute fraud shows there |
+| Results, which no log holds | A random sample of 512 slots a second, and the slot of each message that is 2 s late | All: 180,000 signed results a second |
+| Proofs | Built from the network's data, like `dispute refute` | From the auditor's states, which would make its disk a way to accuse honest units |
+| Saves | One atomic batch of position, changed states and open suspects, in fjall | States written one by one: after a crash they are ahead of the position, and their outboxes are lost |
+| A lost block | Start again | Rewind: every later state is unknown, and so are the pending messages |
+| Status | An anonymous report to five storage nodes, only displayed; alerts read the auditor itself | A registry entry, which needs a key; health problems, which any stranger could then raise |
+| Several auditors | Each replays some lanes and reads all | Reading only its own: an invented message can go to any lane |
+
+## Measurements
+
+`scripts/measure-auditor.py`, release build, an idle 32-core machine, the market at 60,000 messages/s among 200,000 processes for 30 s, three alternating runs.
+
+| | Without | With |
+| --- | --- | --- |
+| Nodes' CPU per message, µs | 222, 216, 221 | 214, 209, 212 |
+| Settlement p50, ms | 37.6, 36.5, 38.7 | 37.0, 36.2, 37.2 |
+| p99 | 49.2, 46.9, 52.0 | 54.6, 52.1, 53.3 |
+| p99.9 | 56, 55, 59 | 119, 116, 82 |
+| Worst second's p99 | 59, 58, 59 | 137, 133, 98 |
+| Auditor's CPU per message, µs | | 11.9, 10.3, 10.4 |
+| Its largest lag, ms | | 311, 366, 597 |
+
+The reads do not show in the nodes' CPU time. **The p99 is at the edge of the 10% that was the target:** 8% by the medians, and 11%, 11% and 2% by pairs. The tail is clearly worse.
+The likely cause is a save: the store syncs its whole journal and then a table of the same size, on the disk that the storage nodes sync. That was not isolated, and is not fixed. Paced batches need two versions of each
+state, or a crash leaves states ahead of the position.
+
+A kill under that load, after 1.3 million slots, cost 2.0 s until the lag was below 2 s again. One run; no longer history was tried. A start reads one record and the store's journal.
+
+| Colluders in that load, one run each | Last conviction |
+| --- | --- |
+| Two alter payloads under true results; three | 0.30 s; 0.39 s |
+| Two invent senders | 0.28 s |
+| Three forge messages and results | 0.56 s |
+| Three hide outboxes | 1.40 s |
+
+In the last two rows the load's own client sees conflicting results, and may have been first. The black-box tests use an idle process, whose results no client reads.
+
+## Failures and wrong guesses
+
+- **The first version replayed every slot in the round that read it** ("Add the continuous auditor, and run it by default"). A scheduler never waits for execution, so one sender could have queued hours of work in a second, and
+  colluders would have gone unnoticed meanwhile. A budget per process fails too, because processes are free. So a partition has one fuel credit, and a process that exceeds it is replayed apart.
+  With 60 queued slots of about 0.2 s each, its audit was up to 8.8 s behind, and that of all others at most 0.08 s. The figures above include this change.
+- Overdue messages left the memory by the time of their target's lane. That time stands still while the lane is down, which is when they pile up. It is now the source's.
+- Messages that are only withheld were expected to yield a proof. They cannot: the results are true, and silence has no signature. The auditor requests a repair, and raises an alert if that is refused too.
+- The log keeps two attestations, so a third colluder is asked for its result before the proofs are submitted. One that signs true results escapes on an idle process.
+- With an auditor beside it, the black-box test would have passed even if clients no longer convicted a lone liar. So it stops the auditor until they have.
+- Damage was expected to make the store panic, which aborts a release build, so the attempts to open it are counted. In 72 runs with a flipped bit, a truncated or a deleted file none did, and each reached the full slot count without a suspect.
+  That store had flushed no table of states.
