@@ -287,3 +287,12 @@ fn suspended_validators_get_lasting_substitutes_and_return() {
     assert_eq!(list_validators(&returned), list_validators(&registry));
     assert!(!returned.is_assigned_validator(lane, substitute));
 }
+
+#[test]
+fn tier_of_ten_has_five_validators_by_default() {
+    for (storage_count, expected) in [(5, 5), (9, 9), (10, 5), (100, 5)] {
+        let registry =
+            Registry::new(build_genesis(Parameters::default(), 4, 5, storage_count)).unwrap();
+        assert_eq!(registry.get_validators(LaneId(0)).len(), expected);
+    }
+}

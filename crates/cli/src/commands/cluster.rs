@@ -69,7 +69,7 @@ struct LayoutArguments {
     #[arg(long, env = "VERACT_NO_AUDITOR", value_parser = clap::builder::FalseyValueParser::new())]
     no_auditor: bool,
     /// Storage nodes that decode, check and serve each lane. It also changes an existing cluster
-    /// [default: every storage node]
+    /// [default: 5 on ten or more storage nodes, and otherwise all]
     #[arg(long, value_name = "N", value_parser = build_count_parser(), conflicts_with = "replication_factor")]
     validator_count: Option<u16>,
 }

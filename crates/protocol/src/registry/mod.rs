@@ -19,7 +19,7 @@ use placement::Placement;
 use recovery::History;
 pub use recovery::Recovery;
 pub use sites::{SiteAssignment, SiteId};
-pub use validators::{DEFAULT_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
+pub use validators::MIN_VALIDATOR_COUNT;
 
 use crate::{
     CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,

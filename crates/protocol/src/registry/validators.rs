@@ -11,15 +11,18 @@ use super::{
 use crate::{LaneId, NodeId, NodeRole, Parameters, Result, ensure};
 
 /// Validators per lane until the administrator sets another count.
-pub const DEFAULT_VALIDATOR_COUNT: u16 = u16::MAX;
+const DEFAULT_VALIDATOR_COUNT: u16 = 5;
+/// Without a set count, every node of a smaller tier validates. Few would save the work, and a tier
+/// of five that replaces a node would pay for second signatures meanwhile.
+const MIN_DEFAULT_TIER_SIZE: usize = 10;
 /// A block needs two validators, so with fewer than three a restart would stop its lane.
 pub const MIN_VALIDATOR_COUNT: u16 = 3;
 /// The validators of a lane in its home site, and again in its fallback site.
 const VALIDATORS_PER_LANE_SITE: usize = 2;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub(super) struct ValidatorPlacement {
-    count: u16,
+    count: Option<u16>,
     /// Each lane's validators while no node is suspended. It is empty if every node validates.
     base: Groups,
     /// The active nodes of `base`, and a substitute for each suspended one.
@@ -27,20 +30,9 @@ pub(super) struct ValidatorPlacement {
     had_subsets: bool,
 }
 
-impl Default for ValidatorPlacement {
-    fn default() -> Self {
-        Self {
-            count: DEFAULT_VALIDATOR_COUNT,
-            base: Groups::new(),
-            current: Groups::new(),
-            had_subsets: false,
-        }
-    }
-}
-
 impl Registry {
-    /// The configured number of validators per lane. It may exceed the number of storage nodes.
-    pub fn validator_count(&self) -> u16 {
+    /// The number of validators per lane, if the administrator has set one. It may exceed the number of storage nodes.
+    pub fn validator_count(&self) -> Option<u16> {
         self.placement.validators.count
     }
 
@@ -79,7 +71,7 @@ impl Registry {
             Malformed,
             "validator count is {count}, below the minimum of {MIN_VALIDATOR_COUNT}"
         );
-        Arc::make_mut(&mut self.placement).validators.count = count;
+        Arc::make_mut(&mut self.placement).validators.count = Some(count);
         Ok(())
     }
 }
@@ -88,9 +80,12 @@ impl ValidatorPlacement {
     /// Adapts the placement to `nodes`. A new validator reads its lane's whole history, so few move.
     pub fn update(&mut self, parameters: &Parameters, nodes: &[Node], lane_sites: &[LaneSites]) {
         let members = group_members(nodes, NodeRole::Storage);
-        let count = usize::from(self.count);
+        let node_count: usize = members.values().map(Vec::len).sum();
+        let default_count =
+            (node_count >= MIN_DEFAULT_TIER_SIZE).then_some(DEFAULT_VALIDATOR_COUNT);
+        let count = self.count.or(default_count).map_or(node_count, usize::from);
         let previous = std::mem::take(&mut self.base);
-        if !parameters.has_cuts() || members.values().map(Vec::len).sum::<usize>() <= count {
+        if !parameters.has_cuts() || node_count <= count {
             return self.current.clear();
         }
         self.had_subsets = true;

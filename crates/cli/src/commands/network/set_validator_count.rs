@@ -44,7 +44,7 @@ pub async fn apply_count(
 ) -> CommandResult<RegistryVersion> {
     let command = administrator.sign_change(MembershipChange::SetValidatorCount(count))?;
     match administrator.client.registry() {
-        registry if registry.validator_count() == count => Ok(registry.version()),
+        registry if registry.validator_count() == Some(count) => Ok(registry.version()),
         _ => administrator.apply_command(command).await,
     }
 }
