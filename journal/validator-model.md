@@ -60,6 +60,8 @@ Each is a test, and so is each row above.
 - Two Byzantine nodes that are validators at different times. A snapshot that one signed could later get the other's signature, so both signers should be of one generation.
 - Timeouts, and the 5 ms or so that the second signature adds to a cascade.
 
+The product [simplifies some of these rules](validators.md#rules-that-became-simpler).
+
 ## Bounds
 
 All are safe. Times are of `check_byzantine validators` with four threads on a busy machine.

@@ -55,6 +55,8 @@ anyway: it is what lets a node discard those cuts after a recovery. Election vot
 The model has no recoveries. Its mutation for them gives one member a base of an earlier epoch from the start. Nor does it check where a base comes from: the peaks
 and hashes must be verified against the record's lane root.
 
+The product [simplifies some of these rules](validators.md#rules-that-became-simpler).
+
 ## Bounds
 
 All are safe. Times are with four threads on a busy machine.

@@ -1,5 +1,6 @@
 //! Blocks on their way through the validators, on tiers of 5, 11 and 100 storage nodes.
 
+use veract_examples::chain::encode_route;
 use veract_packets::{CutPacket, LaneReadiness, Packet};
 use veract_protocol::{LaneId, MILLISECOND, NodeId, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout};
@@ -49,6 +50,27 @@ fn lone_lying_leader_gets_no_certificate_and_loses_its_lane() {
         assert_eq!(simulation.world.get_count("storage_generations"), 1);
         simulation.heal_and_verify();
     }
+}
+
+/// The units have executed the true block, and the cut leader holds the false one.
+#[test]
+fn false_block_gets_no_honest_unit_distrusted() {
+    let mut simulation = start_simulation(11, 5);
+    for lane in [LaneId(0), LaneId(1)] {
+        let Simulation { world, workload, .. } = &mut simulation;
+        let fault = world.start_fault(Fault::FalseBlocks(world.find_leader(lane).unwrap()));
+        let route = encode_route(workload.chain.iter().cycle().skip(1).take(8));
+        let message = workload.sign_message(world, workload.chain[0].process, route);
+        world.submit_messages([message]);
+        world.wait_until_settled();
+        world.end_fault(fault);
+    }
+    assert!(simulation.world.get_count("sim_false_blocks") > 0);
+    assert_eq!(
+        simulation.world.get_count("storage_distrusted_units"),
+        0,
+        "honest units are distrusted"
+    );
 }
 
 #[test]

@@ -23,7 +23,8 @@ pub fn find_false_signers(
     let is_false = |id: &BlockId| {
         let index = usize::from(id.lane.0);
         let Some(lane) = lanes.get(index) else { return true };
-        match id.height <= lane.last_height() {
+        // A block without two signatures may be a lying leader's second one for its height.
+        match id.height <= monitors[index].received_height {
             true => lane.log.read_block_hash(id.height) != Ok(id.hash),
             false => {
                 monitors[index].has_reported_since(received_at)
