@@ -8,8 +8,8 @@ use crate::support::Simulation;
 const BLOCK_WAIT_COUNTER: &str = "stage_proposal_to_block_sum_microseconds";
 
 /// Returns a simulation, and two processes of one lane that have different schedulers.
-fn start_simulation() -> (Simulation, [ProcessId; 2]) {
-    let layout = Layout { network_delay: 50, round_delay: 20, ..Layout::default() };
+fn start_simulation(is_speculative: bool) -> (Simulation, [ProcessId; 2]) {
+    let layout = Layout { network_delay: 50, round_delay: 20, is_speculative, ..Layout::default() };
     let simulation = Simulation::with_layout(1, layout);
     let (processes, registry) =
         ([0, 2].map(|index| simulation.workload.stress[index]), simulation.world.oracle.registry());
@@ -42,7 +42,7 @@ fn measure_load<const N: usize>(
 
 #[test]
 fn busy_schedulers_share_blocks_and_a_silent_one_is_not_awaited() {
-    let (mut simulation, processes) = start_simulation();
+    let (mut simulation, processes) = start_simulation(true);
     // The first scheduler's proposals get a phase of their own.
     let counters = ["scheduler_proposals", BLOCK_WAIT_COUNTER];
     let [_, wait_time] = measure_load(&mut simulation, (&processes[..1], 250), counters);
@@ -62,8 +62,19 @@ fn busy_schedulers_share_blocks_and_a_silent_one_is_not_awaited() {
 }
 
 #[test]
+fn busy_lane_pushes_less_often_unless_its_hops_wait_for_that() {
+    let [speculative_wait, other_wait] = [true, false].map(|is_speculative| {
+        let (mut simulation, processes) = start_simulation(is_speculative);
+        let counters = ["stage_block_to_push_sum_microseconds", "storage_certified_blocks"];
+        let [wait_time, block_count] = measure_load(&mut simulation, (&processes, 125), counters);
+        wait_time / block_count
+    });
+    assert!(speculative_wait > other_wait + 500, "{speculative_wait} µs and {other_wait} µs");
+}
+
+#[test]
 fn frequent_proposals_of_single_messages_wait_for_no_other() {
-    let (mut simulation, processes) = start_simulation();
+    let (mut simulation, processes) = start_simulation(true);
     let [wait_time] = measure_load(&mut simulation, (&processes, 700), [BLOCK_WAIT_COUNTER]);
     assert!(wait_time < MILLISECOND, "proposals waited {wait_time} µs");
 }

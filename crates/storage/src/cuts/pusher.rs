@@ -30,6 +30,9 @@ const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
 /// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
 const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
+/// The same while the lane is busy and its hops wait for no commit. A cascade then waits for only one
+/// push, but each push takes CPU time from all of its hops (journal/proposal-gathering.md).
+const MIN_BUSY_PUSH_INTERVAL: u64 = 5 * MILLISECOND;
 
 /// From the building of a block until its push, and until its leader has its certificate.
 const PUSH_WAIT: LatencyHistogram = define_histogram!("stage_block_to_push");
@@ -212,7 +215,11 @@ impl Pusher {
             return;
         }
         self.has_unpushed_blocks = false;
-        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, MIN_PUSH_INTERVAL);
+        let minimum = match lane.leader().is_some_and(Leader::is_busy_speculating) {
+            true => MIN_BUSY_PUSH_INTERVAL,
+            false => MIN_PUSH_INTERVAL,
+        };
+        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, minimum);
         self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,

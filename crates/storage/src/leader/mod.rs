@@ -343,6 +343,11 @@ impl Leader {
         }
     }
 
+    /// Whether several schedulers are busy, and the units get each block before its certificate.
+    pub fn is_busy_speculating(&self) -> bool {
+        self.builder.credits.busy_schedulers().len() > 1 && self.subscriptions.is_speculating()
+    }
+
     pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
         self.subscriptions.send_due_feeds(context, reader);
     }

@@ -103,6 +103,10 @@ impl Subscriptions {
         self.subscriptions.remove(&unit);
     }
 
+    pub fn is_speculating(&self) -> bool {
+        self.subscriptions.values().any(|item| item.first_tentative_height.is_some())
+    }
+
     /// Makes later feeds carry their entries, because subscribers lack a tentative block or hold void ones.
     pub fn interrupt_tentative_blocks(&mut self) {
         self.subscriptions.values_mut().for_each(|item| item.first_tentative_height = None);
