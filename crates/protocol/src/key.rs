@@ -11,6 +11,9 @@ use crate::{
     Error, Hash, NetworkId, NodeId, PROTOCOL_VERSION, Registry, Result,
     encoding::define_byte_array,
     ensure,
+    signature_cache::{
+        ALL_SIGNATURES, HAS_SIGNATURE_CACHE, RECENT_SIGNATURES, SignatureCache, verify_uncached,
+    },
     work::{Operation, record_work},
     zip215::Equation,
 };
@@ -157,16 +160,25 @@ impl SignatureBatch {
     }
 
     /// Succeeds if every signature is valid; otherwise names the key of an invalid one.
-    pub fn verify(mut self) -> Result<()> {
+    pub fn verify(self) -> Result<()> {
+        self.verify_with_cache(None)
+    }
+
+    /// Like [`Self::verify`], but skips the signatures that recent calls have found valid.
+    pub(crate) fn verify_unless_recent(self) -> Result<()> {
+        let cache = (self.items.len() < 2 * MIN_CHUNK_SIZE).then_some(&RECENT_SIGNATURES);
+        self.verify_with_cache(cache)
+    }
+
+    fn verify_with_cache(mut self, cache: Option<&SignatureCache>) -> Result<()> {
         self.items.sort_unstable();
         self.items.dedup();
+        // The counts ignore the cache, which simulations share.
         record_work(Operation::SignatureBatch, self.items.len().min(1));
         record_work(Operation::SignatureCheck, self.items.len());
-        if crate::HAS_SIGNATURE_CACHE {
+        if let Some(cache) = HAS_SIGNATURE_CACHE.then_some(&ALL_SIGNATURES).or(cache) {
             let items = std::mem::take(&mut self.items);
-            return crate::signature_cache::verify_uncached(items, |items| {
-                self.verify_chunk(items)
-            });
+            return verify_uncached(cache, items, |items| self.verify_chunk(items));
         }
         if self.items.len() < 2 * MIN_CHUNK_SIZE {
             return self.verify_on_this_thread();

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use smallvec::SmallVec;
 use veract_packets::Packet;
 use veract_protocol::{
-    Attested, Hash, Identity, MILLISECOND, Message, Parent, Premise, ShardId,
-    limits::MAX_BATCH_ITEMS,
+    Attested, Hash, Identity, LaneId, MILLISECOND, Message, Origins, Parent, Premise, ShardId,
+    bind_origin, compute_attestation_digest, limits::MAX_BATCH_ITEMS, merkle::Tree,
 };
-use veract_state_machine::{Address, Instant};
+use veract_state_machine::{Address, Instant, Peer};
 
 use super::{channel::Channel, is_attester, split_batches};
 use crate::Context;
@@ -22,15 +22,24 @@ const TAKEN_ONCE: &str = "a leaf is in one packet";
 /// A message with its id and origin.
 pub type Leaf = (Hash, Message, Option<Parent>);
 
+/// A packet's premise and receiver, with the lane first, so that the packets to one lane are adjacent.
+type PacketKey = (Option<Premise>, LaneId, Peer);
+
 /// The messages of the next packet for each premise and address.
 #[derive(Default)]
 pub struct Batches {
     /// The indexes in `leaves` of each packet's messages. A leaf is too large to move while sorting.
-    messages: BTreeMap<(Option<Premise>, Address), SmallVec<[u32; 12]>>,
+    messages: BTreeMap<PacketKey, SmallVec<[u32; 12]>>,
     /// An item is `None` once it is in a packet.
     leaves: Vec<Option<Leaf>>,
     /// The shards whose committee membership this unit has just lost, and until when it still attests for them.
     former_committee_memberships: BTreeMap<ShardId, Instant>,
+}
+
+/// One block's packets to one lane share a signature, which that lane's leader then verifies once. Each
+/// further packet would add proof hashes to the log (journal/deferred-verification.md).
+fn shares_signature(left: PacketKey, right: PacketKey) -> bool {
+    left.0.is_some() && (left.0, left.1) == (right.0, right.1)
 }
 
 impl Batches {
@@ -44,7 +53,10 @@ impl Batches {
 
     #[inline]
     pub fn add_message(&mut self, premise: Option<Premise>, holder: Address, leaf: Leaf) {
-        self.messages.entry((premise, holder)).or_default().push(self.leaves.len() as u32);
+        self.messages
+            .entry((premise, holder.lane, holder.peer))
+            .or_default()
+            .push(self.leaves.len() as u32);
         self.leaves.push(Some(leaf));
     }
 
@@ -57,7 +69,9 @@ impl Batches {
 
     /// Signs and sends all messages.
     pub fn send_packets(&mut self, context: &mut Context, identity: &Identity) {
-        while let Some(((premise, address), mut indexes)) = self.messages.pop_first() {
+        let mut group = Vec::<(Address, u32)>::new();
+        while let Some((key @ (premise, lane, peer), mut indexes)) = self.messages.pop_first() {
+            let address = Address { peer, lane };
             indexes.retain(|index| {
                 let message = self.get_message(*index);
                 let until = message
@@ -71,16 +85,46 @@ impl Batches {
             indexes.sort_by_cached_key(|index| {
                 Some(context.registry.get_committee(self.get_message(*index).source()?.shard()))
             });
-            for batch in split_batches(&indexes, |index| self.get_message(*index).estimate_size()) {
-                let take_leaf =
-                    |index: &u32| self.leaves[*index as usize].take().expect(TAKEN_ONCE);
-                let attested =
-                    Attested::sign_with_origins(identity, premise, batch.iter().map(take_leaf));
-                context.send(address, Packet::Deliver(attested));
+            group.extend(indexes.into_iter().map(|index| (address, index)));
+            let next = self.messages.first_key_value().map(|(key, _)| *key);
+            if next.is_some_and(|next| shares_signature(key, next)) {
+                continue;
             }
+            for batch in split_batches(&group, |item| self.get_message(item.1).estimate_size()) {
+                self.send_batch(context, identity, premise, batch);
+            }
+            group.clear();
         }
         self.leaves.clear();
         self.leaves.shrink_to(MAX_BATCH_ITEMS);
+    }
+
+    /// Signs `batch`, which is sorted by address, once, and sends each address's part.
+    fn send_batch(
+        &mut self,
+        context: &mut Context,
+        identity: &Identity,
+        premise: Option<Premise>,
+        batch: &[(Address, u32)],
+    ) {
+        let leaves =
+            batch.iter().map(|(_, index)| self.leaves[*index as usize].as_ref().expect(TAKEN_ONCE));
+        let origins: Origins = (0..).zip(leaves.clone().map(|leaf| leaf.2)).collect();
+        let tree = Tree::new(leaves.map(|leaf| bind_origin(leaf.0, leaf.2)).collect());
+        let digest = compute_attestation_digest(true, premise, batch.len() as u16, tree.root());
+        let (signer, signature) = (identity.node_id, identity.sign_in_history(digest));
+        let mut first_index = 0;
+        for part in batch.chunk_by(|left, right| left.0 == right.0) {
+            let take_message = |(_, index): &(Address, u32)| {
+                self.leaves[*index as usize].take().expect(TAKEN_ONCE).1
+            };
+            let indexes = first_index..first_index + part.len() as u16;
+            first_index = indexes.end;
+            let batch = tree.prune(indexes.zip(part.iter().map(take_message)).collect());
+            let origins = Some(origins.select(&batch));
+            let attested = Attested { signer, signature, origins, premise, batch };
+            context.send(part[0].0, Packet::Deliver(attested));
+        }
     }
 
     fn get_message(&self, index: u32) -> &Message {

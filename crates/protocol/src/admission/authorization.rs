@@ -10,7 +10,8 @@ use crate::{
 pub fn verify_proposal(registry: &Registry, proposal: &Proposal) -> Result<()> {
     let mut batch = SignatureBatch::new(registry.network_id());
     check_proposal(registry, proposal, &mut batch)?;
-    batch.verify()
+    // The proposals of a lane's schedulers contain parts of the same attestations.
+    batch.verify_unless_recent()
 }
 
 /// Like [`verify_proposal`], but leaves the signatures in `batch` for the caller to verify.
