@@ -17,6 +17,10 @@ use crate::Context;
 /// takes a heartbeat and a round trip.
 const COMMITTEE_MEMBERSHIP_OVERLAP: u64 = 250 * MILLISECOND;
 
+/// The average number of messages from which packets share a signature. The proof hashes of smaller
+/// ones would add more bytes to the log than their messages.
+const MIN_SHARING_PACKET_SIZE: usize = 4;
+
 const TAKEN_ONCE: &str = "a leaf is in one packet";
 
 /// A message with its id and origin.
@@ -90,8 +94,12 @@ impl Batches {
             if next.is_some_and(|next| shares_signature(key, next)) {
                 continue;
             }
-            for batch in split_batches(&group, |item| self.get_message(item.1).estimate_size()) {
-                self.send_batch(context, identity, premise, batch);
+            let packet_count = group.chunk_by(|left, right| left.0 == right.0).count();
+            let is_shared = group.len() >= MIN_SHARING_PACKET_SIZE * packet_count;
+            for part in group.chunk_by(|left, right| is_shared || left.0 == right.0) {
+                for batch in split_batches(part, |item| self.get_message(item.1).estimate_size()) {
+                    self.send_batch(context, identity, premise, batch);
+                }
             }
             group.clear();
         }
