@@ -31,4 +31,5 @@ The method is that of [the event loop](event-loop.md). Stored bytes vary by abou
 
 The batch saves 4%. One signature per lane saves 2% and 3 ms, for a tenth more bytes in the log, because each packet needs proof hashes.
 
-**Those bytes matter on a slow link.** In the simulator's burst on links of 250 kB/s, the p99 rose from below 250 ms to 330 to 409 ms.
+**Those bytes matter on a slow link.** In the simulator's burst on links of 250 kB/s, the p99 rose from below 250 ms to between 330 and 409 ms.
+So packets share a signature only if they average four messages, with which that test passes again. The table was measured without this limit, and the gain with it is probably smaller.

@@ -32,14 +32,14 @@ Not built: Tokio's multi-threaded runtime wakes a second worker whenever two soc
 | With 0.5 ms, pushes 5 ms apart and shared signatures, in runs of 5 s | 199, 194, 195 | 35 / 57, 34 / 49, 34 / 47 |
 | The same with 0.25 ms | 216, 209, 207 | 36 / 48, 35 / 47, 36 / 49 |
 
-**The loop saves a third of the CPU time, and costs latency.** Switches fell to about 60,000 a second. Schedulers' connections had taken 5.7 cores and now take 2.3, with their rounds.
+**The loop saves a third of the CPU time, and costs latency.** Switches fell to about 45,000 a second. Schedulers' connections had taken 5.7 cores and now take 2.3, with their rounds.
 But the loops of the units and lane leaders were 94% busy with 1 ms of rounds, and those of the leaders still are 85%. Part of the gain is that a busy loop makes larger batches.
 
 **Both targets are missed by these changes: 195 µs against 177, and a p99 of about 48 ms against 30. That p99 is worse than before.**
 
 ### Costs elsewhere
 
-One run each of the last build but one row above, with all packets to a lane sharing a signature. The earlier figures are those that docs/performance.md had, from other runs, some of them longer.
+One run each, with all these changes, and a shared signature for packets of any size. The earlier figures are those that docs/performance.md had, from other runs, some of them longer.
 
 | Load | Before | Now |
 | --- | --- | --- |
@@ -73,7 +73,7 @@ The profile is flat. With call graphs at 12,000 messages/s on a busy machine wit
 ## Tried and not adopted
 
 The commit "Add switches for experiments on a hop's timing" has these. The host withheld CPU time during half of the runs, which are left out.
-The first five rows are on a base of 218 to 220 µs and 40 / 52 ms, which includes the first row's rule.
+Rows two to five include the first row's rule, so their reference is 220 µs and 40 / 52 ms.
 
 | Attempt | Result |
 | --- | --- |
