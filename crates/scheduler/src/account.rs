@@ -91,10 +91,7 @@ impl CreditAccount {
     /// for as long as the credit is reduced, and delay proposals for seconds afterwards.
     pub fn record_proposal(&mut self, now: Instant) {
         if now >= self.next_proposal_at() {
-            self.pacer.record_batch(
-                now,
-                self.credit.proposal_interval.max(veract_state_machine::get_setting!("PROP", 0)),
-            );
+            self.pacer.record_batch(now, self.credit.proposal_interval);
         }
     }
 

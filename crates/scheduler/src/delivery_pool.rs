@@ -58,7 +58,7 @@ impl Deliveries {
         let message_ids = check_deliveries(registry, &attested)?;
         let (history_id, digest) = (registry.history_id(), attested.compute_digest(&message_ids)?);
         let key = registry.get_key(attested.signer, NodeRole::Compute)?;
-        if is_escalated || veract_state_machine::get_setting!("EAGER", 0) > 0 {
+        if is_escalated {
             key.verify(history_id, digest, &attested.signature)?;
         }
         Ok(Self {
@@ -200,8 +200,6 @@ pub struct DeliveryPool {
     /// The units that have sent a false signature, and until when only their escalations count.
     ignored_signers: BTreeMap<NodeId, Instant>,
     unreported_forgery_count: u64,
-    pub wave_lanes: u64,
-    pub incomplete_count: u64,
 }
 
 fn has_capacity(account: &CreditAccount, (owner, cascade): (PublicKey, CascadeId)) -> bool {
@@ -256,8 +254,7 @@ impl DeliveryPool {
             attested,
             message_ids,
             signed,
-            is_verified: (is_escalated || veract_state_machine::get_setting!("EAGER", 0) > 0)
-                .into(),
+            is_verified: is_escalated.into(),
             are_corrections,
             received_at: now,
             byte_count,
@@ -278,14 +275,6 @@ impl DeliveryPool {
                 }
             }
             attestations.push(Attestation { batch: batch.clone(), item_index });
-            if let Some(premise) = batch.attested.premise {
-                self.wave_lanes |= 1 << (premise.block.lane.0 % 64);
-                match attestations.len() {
-                    1 => self.incomplete_count += 1,
-                    2 => self.incomplete_count = self.incomplete_count.saturating_sub(1),
-                    _ => {}
-                }
-            }
             if is_escalated {
                 self.escalated.push_back(position);
             } else if attestations.len() >= threshold {

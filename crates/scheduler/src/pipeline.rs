@@ -78,8 +78,6 @@ pub struct Pipeline {
     /// Whether the first of `pending` was [`MAX_TIME_IN_FLIGHT`] old at the last flush.
     is_stalled: bool,
     resend_at: Instant,
-    pub next_tick: Instant,
-    pub proposed_at: Instant,
 }
 
 impl Pipeline {
@@ -110,7 +108,7 @@ impl Pipeline {
             return Some(0);
         }
         (self.byte_count < MAX_BYTES_IN_FLIGHT && !self.is_stalled)
-            .then_some(self.account.next_proposal_at().max(self.next_tick))
+            .then_some(self.account.next_proposal_at())
     }
 
     pub fn update_stall(&mut self, now: Instant) {
@@ -137,12 +135,6 @@ impl Pipeline {
         }
         context.send(leader, Packet::Propose(pending.proposal.clone()));
         self.account.record_proposal(context.now);
-        self.proposed_at = context.now;
-        self.next_tick = context.now + veract_state_machine::get_setting!("WMAX", 0);
-        let tick = veract_state_machine::get_setting!("TICK", 0);
-        if tick > 0 && pending.proposal.entries.len() < 1_000 {
-            self.next_tick = context.now + tick - context.wall_time % tick;
-        }
         context.count("scheduler_proposals", 1);
         self.next_sequence += 1;
         self.last_link = Some(pending.proposal.compute_link(&pending.tree));

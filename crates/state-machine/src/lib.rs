@@ -116,13 +116,3 @@ pub trait Machine: Send + 'static {
         Vec::new()
     }
 }
-
-#[macro_export]
-macro_rules! get_setting {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var($name).ok().and_then(|text| text.parse().ok()).unwrap_or($default)
-        });
-        *VALUE
-    }};
-}

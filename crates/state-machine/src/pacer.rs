@@ -19,10 +19,6 @@ impl Pacer {
         self.next_batch_at
     }
 
-    pub fn delay_until(&mut self, time: Instant) {
-        self.next_batch_at = time;
-    }
-
     /// Records a batch. On average, batches are then at least `interval` microseconds apart.
     pub fn record_batch(&mut self, now: Instant, interval: u64) {
         self.refilled_at = self.refilled_at.max(now) + interval;

@@ -95,10 +95,6 @@ impl Session {
         Ok(())
     }
 
-    pub fn delay_acknowledgements(&self) {
-        _ = SockRef::from(self.socket.as_ref()).set_tcp_quickack(false);
-    }
-
     /// Gives the connection the stall timeout of nodes, until it fails.
     pub async fn detect_stalls(&self) -> TransportError {
         let Err(error) = follow_writes(self.socket.as_ref(), &self.writes).await;

@@ -145,8 +145,7 @@ impl ResultSender {
             self.next_batch = now + ROUTE_WAIT_INTERVAL;
             return;
         }
-        self.pacer
-            .record_batch(now, veract_state_machine::get_setting!("RESULT", MIN_BATCH_INTERVAL));
+        self.pacer.record_batch(now, MIN_BATCH_INTERVAL);
         self.next_batch = self.pacer.next_batch_at();
         let results = Arc::new(routed);
         self.send_results(context, &results, byte_count);

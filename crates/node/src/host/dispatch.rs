@@ -130,7 +130,7 @@ impl<R: Role> Dispatcher<R> {
             pending.insert(lane);
         }
         // A round on a worker would delay the frames of other nodes, without a standby.
-        if !matches!(peer, Peer::Node(_)) || veract_state_machine::get_setting!("WINLINE", 0) > 0 {
+        if !matches!(peer, Peer::Node(_)) {
             pending.run_or_request_rounds();
         }
         Ok(())

@@ -35,20 +35,6 @@ thread_local! {
     static READS_STARTED_AT: Cell<Option<std::time::Instant>> = const { Cell::new(None) };
 }
 
-thread_local! {
-    /// The last change between waiting and working, and the moving average of the working share.
-    static UTILIZATION: Cell<Option<(std::time::Instant, f32)>> = const { Cell::new(None) };
-}
-
-fn update_utilization(was_working: bool) -> f32 {
-    let now = std::time::Instant::now();
-    let (since, average) = UTILIZATION.get().unwrap_or((now, 0.0));
-    let weight = 1.0 - (-(now - since).as_secs_f32() / 0.01).exp();
-    let average = average + (f32::from(u8::from(was_working)) - average) * weight;
-    UTILIZATION.set(Some((now, average)));
-    average
-}
-
 fn record_start_of_reads() {
     READS_STARTED_AT.set(Some(std::time::Instant::now()));
 }
@@ -59,12 +45,9 @@ pub(super) fn is_loop_thread() -> bool {
 
 /// Whether the calling thread should itself prepare frames of `byte_count` bytes.
 pub(super) fn has_time_for_frames(byte_count: usize) -> bool {
-    let is_recent = |start: std::time::Instant| {
-        start.elapsed()
-            < Duration::from_micros(veract_state_machine::get_setting!("READ", MAX_INLINE_TIME))
-    };
-    byte_count <= veract_state_machine::get_setting!("BYTES", MAX_INLINE_BYTES as u64) as usize
-        && READS_STARTED_AT.get().is_some_and(is_recent)
+    let is_recent =
+        |start: std::time::Instant| start.elapsed() < Duration::from_micros(MAX_INLINE_TIME);
+    byte_count <= MAX_INLINE_BYTES && READS_STARTED_AT.get().is_some_and(is_recent)
 }
 
 pub(super) struct EventLoop {
@@ -91,11 +74,7 @@ struct State {
 impl EventLoop {
     pub fn new(worker_count: usize) -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
-            .on_thread_park(|| _ = update_utilization(true))
-            .on_thread_unpark(|| {
-                update_utilization(false);
-                record_start_of_reads()
-            })
+            .on_thread_unpark(record_start_of_reads)
             .enable_all()
             .build()?;
         let standby_runtime = Builder::new_current_thread().enable_all().build()?;
@@ -225,19 +204,12 @@ impl<R: Role> Host<R> {
             let mut lanes = Vec::from_iter(lanes.map(|lane| (lane.get_average_round_time(), lane)));
             lanes.sort_by_key(|(round_time, _)| *round_time);
             let mut total_time = 0;
-            let is_busy = update_utilization(true) * 100.0
-                > veract_state_machine::get_setting!("BUSY", 100) as f32;
-            let budget = if is_busy {
-                80
-            } else {
-                veract_state_machine::get_setting!("INLINE", MAX_INLINE_TIME)
-            };
             lanes.retain(|(round_time, lane)| {
                 total_time += round_time;
-                if total_time > budget {
+                if total_time > MAX_INLINE_TIME {
                     lane.wake_thread();
                 }
-                total_time <= budget
+                total_time <= MAX_INLINE_TIME
             });
             if lanes.is_empty() {
                 continue;
@@ -251,14 +223,6 @@ impl<R: Role> Host<R> {
             }
             lanes.iter().for_each(|(_, lane)| lane.run_due_round());
             event_loop.set_running_rounds(false);
-            let lead = veract_state_machine::get_setting!("NAP", 0);
-            if lead > 0 && std::any::type_name::<R>().contains("Scheduler") {
-                let next = event_loop.state.lock().due_times.values().copied().min().unwrap_or(0);
-                let now = self.read_clock();
-                if next > now + lead + 100 && next < now + 2_600 {
-                    std::thread::sleep(Duration::from_micros(next - now - lead));
-                }
-            }
         }
     }
 

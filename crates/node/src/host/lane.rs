@@ -111,10 +111,7 @@ impl<R: Role> Lane<R> {
         if schedule.is_running || schedule.inbox.is_empty() {
             return;
         }
-        if !is_loop_thread()
-            && schedule.average_round_time
-                <= veract_state_machine::get_setting!("BORROW", MAX_BORROWED_ROUND_TIME)
-        {
+        if !is_loop_thread() && schedule.average_round_time <= MAX_BORROWED_ROUND_TIME {
             self.run_round(&mut schedule);
         }
         let is_for_loop = is_loop_thread() || schedule.get_due_time() > self.host.read_clock();
@@ -204,9 +201,7 @@ impl<R: Role> Lane<R> {
                 self.wakeup.wait(&mut schedule);
             } else if due_time <= now {
                 self.run_round(&mut schedule);
-            } else if schedule.average_round_time
-                <= veract_state_machine::get_setting!("INLINE", MAX_INLINE_TIME)
-            {
+            } else if schedule.average_round_time <= MAX_INLINE_TIME {
                 schedule.is_thread_responsible = false;
                 self.host.event_loop.set_due_time(self.id, due_time, now);
             } else {

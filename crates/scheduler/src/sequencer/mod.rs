@@ -240,17 +240,6 @@ impl Sequencer {
         {
             context.count("scheduler_batches_over_quota", 1);
         }
-        if veract_state_machine::get_setting!("WMAX", 0) > 0
-            && self.pool.wave_lanes == 3
-            && self.pool.incomplete_count == 0
-        {
-            let earliest =
-                self.pipeline.proposed_at + veract_state_machine::get_setting!("WMIN", 0);
-            if context.now >= earliest || veract_state_machine::get_setting!("SOFT", 0) > 0 {
-                self.pipeline.next_tick = self.pipeline.next_tick.min(earliest);
-            }
-            self.pool.wave_lanes = 0;
-        }
     }
 
     /// Returns when a proposal is next due.
@@ -289,7 +278,6 @@ impl Sequencer {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {
                 self.pipeline.send_proposal(context, view.leader, pending);
-                (self.pool.wave_lanes, self.pool.incomplete_count) = (0, 0);
             }
         }
         self.pool.report_forgeries(context);

@@ -124,10 +124,7 @@ impl BlockChecker {
         context: &mut Context,
         generation: Option<OpenGeneration>,
     ) -> Option<CheckResults> {
-        if self.queue.is_empty()
-            || self.queued_bytes as u64
-                > veract_state_machine::get_setting!("CHECK", MAX_INLINE_BYTES as u64)
-        {
+        if self.queue.is_empty() || self.queued_bytes > MAX_INLINE_BYTES {
             return None;
         }
         let (arrival_times, packets) = self.take_batch();

@@ -215,15 +215,12 @@ impl Pusher {
             return;
         }
         self.has_unpushed_blocks = false;
-        let interval = scale_interval(
-            context,
-            PUSH_INTERVAL_PER_REPLICA,
-            veract_state_machine::get_setting!("PUSH", MIN_PUSH_INTERVAL),
-        );
-        match veract_state_machine::get_setting!("PTICK", 0) {
-            0 => self.push_pacer.record_batch(now, interval),
-            tick => self.push_pacer.delay_until(now + tick - context.wall_time % tick),
-        }
+        let minimum = match lane.leader().is_some_and(Leader::is_busy_speculating) {
+            true => MIN_BUSY_PUSH_INTERVAL,
+            false => MIN_PUSH_INTERVAL,
+        };
+        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, minimum);
+        self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,
             self.build_times.iter().rev().take(blocks.len()).copied(),

@@ -35,8 +35,7 @@ impl EntryRateMeter {
     fn record_entries(&mut self, now: Instant, entry_count: usize) {
         let elapsed = now - self.period_start;
         if elapsed >= ENTRY_RATE_PERIOD {
-            let limit = veract_state_machine::get_setting!("SPEC", MAX_SPECULATIVE_ENTRY_RATE) / 4
-                * if self.is_above_limit { 3 } else { 4 };
+            let limit = MAX_SPECULATIVE_ENTRY_RATE / 4 * if self.is_above_limit { 3 } else { 4 };
             let is_above_limit = self.entry_count * SECOND / elapsed > limit;
             *self = Self { period_start: now, entry_count: 0, is_above_limit };
         }
@@ -152,10 +151,8 @@ impl Subscriptions {
         if is_certificate_due {
             let interval =
                 std::mem::take(&mut self.unsent_entry_count) * CERTIFICATE_INTERVAL_PER_ENTRY;
-            self.certificate_pacer.record_batch(
-                context.now,
-                interval.min(veract_state_machine::get_setting!("CERT", MAX_CERTIFICATE_INTERVAL)),
-            );
+            self.certificate_pacer
+                .record_batch(context.now, interval.min(MAX_CERTIFICATE_INTERVAL));
         }
         for (unit, subscription) in &mut self.subscriptions {
             if (subscription.has_unsent_entries

@@ -233,13 +233,8 @@ impl LinkTask {
         worker_task: &mut JoinSet<Result<(), TransportError>>,
     ) -> Result<Infallible, TransportError> {
         let source = Peer::Node(self.peer);
-        let mut read_count = 0_u64;
         loop {
             let frames = receiver.receive_batch().await?;
-            read_count += 1;
-            if veract_state_machine::get_setting!("ACK", 0) > 0 && read_count % 64 == 0 {
-                receiver.session.delay_acknowledgements();
-            }
             if self.endpoint.handler.has_time_for_frames(frames.iter().map(Bytes::len).sum()) {
                 self.endpoint.deliver_frames(source, frames).await?;
                 continue;

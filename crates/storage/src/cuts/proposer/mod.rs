@@ -62,8 +62,6 @@ pub struct Proposer {
     pub max_premise_age: Option<Height>,
     /// Whether the last call of `propose_cut` ran the supervisor's timers.
     has_ticked: bool,
-    gather_deadline: Option<Instant>,
-    is_gathering: bool,
     /// They follow the records of the next cut, which repeats the last if no lane has new blocks.
     archive_records: Vec<Bytes>,
 }
@@ -88,8 +86,6 @@ impl Proposer {
             adoption: Adoption::default(),
             max_premise_age: None,
             has_ticked: false,
-            gather_deadline: None,
-            is_gathering: false,
             archive_records: Vec::new(),
         }
     }
@@ -99,9 +95,7 @@ impl Proposer {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.supervisor
-            .get_next_tick()
-            .min(self.gather_deadline.filter(|_| self.is_gathering).unwrap_or(Instant::MAX))
+        self.supervisor.get_next_tick()
     }
 
     pub fn handle_packet(
@@ -202,21 +196,10 @@ impl Proposer {
         let next = next.filter(|next| {
             next.validators.is_named() || !lanes.iter().any(FollowedLane::is_opaque)
         });
-        self.is_gathering = false;
         if !has_new_blocks && next.is_none() {
             return;
         }
-        self.is_gathering = next.is_none()
-            && context.now
-                < *self
-                    .gather_deadline
-                    .get_or_insert(context.now + veract_state_machine::get_setting!("CGATHER", 0))
-            && self.backlogs.iter().any(|backlog| backlog.blocked_since.is_some());
-        if self.is_gathering {
-            return;
-        }
         let Some(mut block) = replica.begin_block(context) else { return };
-        self.gather_deadline = None;
         let cut = match (next, log.last()) {
             (Some(next), _) => {
                 // All lanes wait until these have the certificate, and no later cut would carry it.

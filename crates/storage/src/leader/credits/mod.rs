@@ -332,7 +332,7 @@ impl Credits {
         let elapsed = now - std::mem::replace(&mut self.period_start, now);
         let samples = std::mem::take(&mut self.proposal_samples);
         let busy = samples.values().filter(|samples| {
-            4 * samples.proposal_count * Credit::FULL.proposal_interval >= elapsed
+            2 * samples.proposal_count * Credit::FULL.proposal_interval >= elapsed
                 && samples.entry_count >= MIN_BUSY_BATCH_SIZE * samples.proposal_count
         });
         self.busy_schedulers = busy.map(|samples| samples.scheduler).collect();
