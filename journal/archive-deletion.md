@@ -49,6 +49,18 @@ no failed disk could be replaced, and the tier would have lost them one by one.
 The first simulation discarded nothing, because its node had no snapshot: each commit of the refill made another one due, which replaced the one that waited for that commit.
 On real nodes, two empty disks of 800 MiB were refilled at once with a history of about 970 MiB in 40 s, and had at least 324 MiB free in samples 3 s apart. Five other disks were then erased, and `audit` passed.
 
+### Two holes in that rule
+
+The discard was the only deletion without a model. Adding it showed two ways to lose a file while an operator replaces disks and waits for `/ready` each time.
+Neither occurred on real nodes. The simulator reproduces the unsafe state of each.
+
+| Hole | Fix |
+| --- | --- |
+| An empty node was `/ready` by its full copy before its check of the fragments had ended. It could still discard that copy, on reports up to 3 s old. | It is not `/ready` while it may discard. |
+| A refill ended, and deletions began, without the fragment of a file's open new version. The node's signature from before its disk loss then completed that version, which had one holder too few (a loss in 16 steps with three members). | The refill waits for those fragments. A file's first version needs no wait, since the node has its blocks; waiting would delay each restart that interrupts a sealer by 10 s. |
+
+The second hole was a wrong guess: the model's readiness had that rule, and `/ready` had been given a weaker one. The model omits the discard's condition on a majority's reports, and is safe without it.
+
 ## After the loss of a majority
 
 `accept-data-loss` used to leave the lanes waiting: the empty nodes were needed for a majority, and waited for blocks that no longer existed. Removing the survivors'

@@ -95,6 +95,7 @@ All are safe. Disks fail any number of times, and each version has any `k` from 
 | 3 | 2 | 0 | 0 | 1 | `resealing miscoding full-disk progress` | 68,928 | Test |
 | 3 | 2 | 0 | 0 | 3 | `excess progress` | 208,886 | Test |
 | 3 | 2 | 0 | 0 | 3 | `recovery progress` | 29,929 | Test |
+| 3 | 2 | 0 | 0 | 1 | `discards` | 116,933 | Test |
 | 3 | 1 | 1 | 1 | 1 | `progress` | 130,957 | Test |
 | 5 | 1 | 0 | 2 | 1 | `progress` | 156,538 | Test |
 | 7 | 1 | 0 | 2 | 1 | `progress` | 2,589,249 | 13 s |

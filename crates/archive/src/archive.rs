@@ -12,6 +12,7 @@ use crate::{
     fragments::FragmentStore,
     options::ArchiveOptions,
     read_cache::{CachedFile, ReadCache},
+    refill_marker,
     status::ArchiveStatus,
     version::Version,
 };
@@ -24,8 +25,8 @@ pub struct Archive {
     pub disk: ArchiveDisk,
     pub(crate) identity: Identity,
     pub(crate) store: Arc<Store>,
-    /// Whether `store` had no block when this process began.
-    pub(crate) has_started_empty: bool,
+    /// Whether this process may discard segments until its refill ends.
+    pub(crate) may_discard: bool,
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
     pub(crate) read_cache: Arc<ReadCache>,
@@ -34,15 +35,14 @@ pub struct Archive {
 }
 
 impl Archive {
-    /// Also makes it the source of the blocks that `store` has deleted. Does no I/O.
+    /// Also makes it the source of the blocks that `store` has deleted. Blocking.
     pub fn new(identity: Identity, store: Arc<Store>, options: ArchiveOptions) -> Arc<Self> {
         let (disk, catalog) = (store.get_archive_disk(), RwLock::default());
         let fragments = FragmentStore::new(disk.clone());
         let (read_cache, (status, versions)) =
             (ReadCache::new(options.read_cache_bytes).into(), Default::default());
-        let is_empty = |lane| store.open_lane(lane).get_last_height() == 0;
         let archive = Arc::new(Self {
-            has_started_empty: store.list_lane_ids().into_iter().all(is_empty),
+            may_discard: options.delay.is_some() && refill_marker::is_disk_new(&store, &disk),
             options,
             fragments,
             disk,
@@ -56,7 +56,7 @@ impl Archive {
         let has_deleted_segments = !archive.list_deleted_heights().is_empty();
         archive.set_status(ArchiveStatus {
             has_deleted_segments,
-            is_refilling: has_deleted_segments,
+            is_refilling: has_deleted_segments || archive.may_discard,
             ..ArchiveStatus::default()
         });
         archive.store.set_archive_reader(Arc::<Self>::downgrade(&archive));

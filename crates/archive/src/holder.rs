@@ -59,11 +59,12 @@ impl Holder {
         self.lost_versions.iter().copied().collect()
     }
 
-    /// Whether this node has its fragment of each open version that started at or below `height`.
-    pub fn has_open_fragments(&self, height: Height) -> bool {
-        self.open
-            .values()
-            .all(|open| open.signature.is_some() || open.started.start_height > height)
+    /// Lists the files with an open version that started at or below `height`, of which this node lacks its fragment.
+    pub fn list_missing_open_files(&self, height: Height) -> impl Iterator<Item = FileId> {
+        let is_missing = move |open: &&OpenFragment| {
+            open.signature.is_none() && open.started.start_height <= height
+        };
+        self.open.values().filter(is_missing).map(|open| open.id.file)
     }
 
     /// Follows the catalog's open versions, fetches their fragments and repeats their signatures.

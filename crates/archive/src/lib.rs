@@ -24,6 +24,7 @@ mod placement;
 mod read_cache;
 mod record;
 mod refill;
+mod refill_marker;
 mod round;
 mod scrub;
 mod sealer;

@@ -342,8 +342,7 @@ impl ArchiveMachine {
             lost_versions: self.holder.list_lost_versions(),
         };
         self.peers.exchange_reports(round, report);
-        let has_open_fragments =
-            self.follower.gate_height.is_some_and(|height| self.holder.has_open_fragments(height));
+        let has_open_fragments = self.has_open_fragments(|_| true);
         let is_ready = self.has_inventory
             && has_open_fragments
             && self.inventory.count_missing_fragments() == 0;
@@ -354,11 +353,23 @@ impl ArchiveMachine {
         self.archive.set_status(self.build_status(round, is_ready));
     }
 
+    /// Whether this node has each fragment of the matching files for which an earlier process may have signed.
+    fn has_open_fragments(&self, is_match: impl Fn(FileId) -> bool) -> bool {
+        let has_all = |height| !self.holder.list_missing_open_files(height).any(is_match);
+        self.follower.gate_height.is_some_and(has_all)
+    }
+
     /// Whether this node has its fragment of each file with blocks that it has deleted, or has to hold none.
+    /// It also needs those of a file's later versions, which its earlier signature may complete.
     fn is_refilled(&self, round: &Round) -> bool {
         let Self { inventory, .. } = self;
         let node = round.registry.get_node(round.node_id());
-        self.has_inventory && inventory.is_checked() && !inventory.lacks_deleted_files()
+        let is_complete =
+            |file: FileId| file.number < round.catalog.get_lane(file.lane).complete_count;
+        self.has_inventory
+            && inventory.is_checked()
+            && !inventory.lacks_deleted_files()
+            && self.has_open_fragments(is_complete)
             || self.follower.has_accepted_loss && self.archive.list_deleted_heights().is_empty()
             || node.is_ok_and(|node| node.status >= NodeStatus::Draining)
     }
@@ -377,7 +388,7 @@ impl ArchiveMachine {
         ArchiveStatus {
             is_ready,
             is_refilling: !self.refill.is_complete()
-                && !self.archive.list_deleted_heights().is_empty(),
+                && (self.archive.may_discard || !self.archive.list_deleted_heights().is_empty()),
             file_count: round.catalog.count_complete_files(),
             open_version_count: round.catalog.open_versions.len() as u64,
             pending_file_count: lanes.map(count_pending_files).sum(),

@@ -2,9 +2,10 @@
 //!
 //! An empty node fetches all blocks, of which its disk may hold only a part. While it is short of space,
 //! it **discards** the segments that a majority has deleted. That needs no query: it has fetched them
-//! since its disk was lost, and the disk counts as lost until it has its fragments of them.
+//! since its disk was lost, and the disk counts as lost until it can discard no more, and has its
+//! fragments of what it has discarded.
 
-use veract_log_store::{Format, StoreError};
+use veract_log_store::StoreError;
 use veract_protocol::{Height, LaneId};
 use veract_state_machine::{Instant, TaskKind};
 
@@ -12,13 +13,11 @@ use crate::{
     archive::Archive,
     error::Result,
     peers::Peers,
+    refill_marker,
     round::{RETRY_INTERVAL, Round},
     task::TaskResult,
 };
 
-const MARKER_FORMAT: Format = Format { magic: *b"VRCT-RFL", version: 1 };
-/// Exists from an empty disk to the end of its refill, so that a restart continues to discard.
-const MARKER_NAME: &str = "archive/refill";
 /// A node is short of space if this many files would take from its reserve.
 const MIN_FREE_FILE_COUNT: u64 = 8;
 
@@ -29,14 +28,9 @@ pub struct Refill {
     due_at: Instant,
 }
 
-/// Discards the segments up to `heights` if that is allowed and needed, and returns their number. Blocking.
+/// Discards the segments up to `heights` if that is needed, and returns their number. Blocking.
 fn discard_segments(archive: &Archive, heights: &[(LaneId, Height)]) -> Result<u32> {
-    if archive.disk.read_value::<()>(MARKER_NAME, MARKER_FORMAT)?.is_none() {
-        if !archive.has_started_empty {
-            return Ok(0);
-        }
-        archive.disk.write_value(MARKER_NAME, MARKER_FORMAT, ())?;
-    }
+    refill_marker::write_marker(&archive.disk)?;
     let min_free_bytes = MIN_FREE_FILE_COUNT * archive.options.file_bytes as u64;
     let mut total_count = 0;
     if archive.disk.check_space(min_free_bytes) == Err(StoreError::Full) {
@@ -47,14 +41,6 @@ fn discard_segments(archive: &Archive, heights: &[(LaneId, Height)]) -> Result<u
         }
     }
     Ok(total_count)
-}
-
-/// Without a marker it writes nothing, so that no failed volume holds up a start. Blocking.
-fn remove_marker(archive: &Archive) -> Result<()> {
-    if archive.disk.read_value::<()>(MARKER_NAME, MARKER_FORMAT)?.is_some() {
-        archive.disk.disk().remove_file(MARKER_NAME)?;
-    }
-    Ok(())
 }
 
 impl Refill {
@@ -70,11 +56,11 @@ impl Refill {
         if is_refilled {
             self.due_at = Instant::MAX;
             return round.spawn(TaskKind::Background, |archive| {
-                TaskResult::RefillEnded(remove_marker(archive))
+                TaskResult::RefillEnded(refill_marker::remove_marker(&archive.disk))
             });
         }
         let heights = peers.list_deleted_heights(&round.registry);
-        if round.archive.options.delay.is_some() && !heights.is_empty() {
+        if round.archive.may_discard && !heights.is_empty() {
             self.due_at = Instant::MAX;
             round.spawn(TaskKind::Coding, move |archive| {
                 TaskResult::Discarded(discard_segments(archive, &heights))

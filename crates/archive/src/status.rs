@@ -9,7 +9,7 @@ pub struct ArchiveStatus {
     /// Whether the node has its fragment of every complete version, and of each open one for which an
     /// earlier process may have signed.
     pub is_ready: bool,
-    /// Whether the node has deleted blocks, and since its start is not yet known to have its fragment of each
+    /// Whether the node has deleted blocks or may discard some, and since its start is not yet known to have its fragment of each
     /// of their files. Its disk then counts as lost, as that of a node which fetches its segments does.
     pub is_refilling: bool,
     /// The files with a complete version.

@@ -6,8 +6,8 @@ use veract_models::archive::{ArchiveModel, Disk, MAX_NODE_COUNT};
 use veract_models::report_check;
 
 const DISKS: [Disk; 3] = [Disk::Empty, Disk::RolledBack, Disk::Restored];
-const OPTIONS: [&str; 6] =
-    ["excess", "recovery", "resealing", "miscoding", "full-disk", "progress"];
+const OPTIONS: [&str; 7] =
+    ["excess", "recovery", "resealing", "miscoding", "full-disk", "discards", "progress"];
 
 fn parse_model(arguments: &[String]) -> Option<ArchiveModel> {
     let (counts, options) = arguments.split_first_chunk::<5>()?;
@@ -27,6 +27,7 @@ fn parse_model(arguments: &[String]) -> Option<ArchiveModel> {
         can_lose_sealed_file,
         can_miscode,
         has_full_disk,
+        can_discard,
         checks_progress,
     ] = OPTIONS.map(|name| options.iter().any(|option| option == name));
     let is_valid = usize::from(member_count) + usize::from(max_addition_count) <= MAX_NODE_COUNT
@@ -43,6 +44,7 @@ fn parse_model(arguments: &[String]) -> Option<ArchiveModel> {
         can_lose_sealed_file,
         can_miscode,
         has_full_disk,
+        can_discard,
         checks_progress,
         mutation: None,
     })

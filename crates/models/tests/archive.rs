@@ -20,6 +20,7 @@ const VERSIONS: ArchiveModel = ArchiveModel {
     can_lose_sealed_file: false,
     can_miscode: false,
     has_full_disk: false,
+    can_discard: false,
     checks_progress: true,
     mutation: None,
 };
@@ -34,6 +35,8 @@ const REPLACEMENT: ArchiveModel = ArchiveModel {
     max_departure_count: 1,
     ..VERSIONS
 };
+const DISCARDS: ArchiveModel =
+    ArchiveModel { can_discard: true, checks_progress: false, ..VERSIONS };
 const REMOVALS: ArchiveModel =
     ArchiveModel { member_count: 5, max_version_count: 1, max_departure_count: 2, ..VERSIONS };
 
@@ -71,6 +74,13 @@ fn archive_survives_a_recovery() {
 #[test]
 fn archive_survives_a_replacement() {
     assert_safe(REPLACEMENT);
+}
+
+#[test]
+fn archive_survives_discards_until_a_refill_ends() {
+    assert_safe(DISCARDS);
+    let mutations = [Mutation::ReadyBeforeRefillEnds, Mutation::ReadyWithoutStartedVersion];
+    assert_violations(DISCARDS, FILE_SURVIVES, &mutations);
 }
 
 #[test]

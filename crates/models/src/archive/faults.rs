@@ -8,14 +8,17 @@ use super::{Action, ArchiveModel, Disk, Mutation};
 const MIN_MEMBER_COUNT: usize = 3;
 
 impl ArchiveModel {
-    fn is_disk_loss_tolerated(state: &State) -> bool {
+    fn is_disk_loss_tolerated(&self, state: &State) -> bool {
         let index_count = state.count_indexes(state.get_current_view().complete, Node::is_member);
         let max_unready_count = match state.tolerance {
             Tolerance::Exceeded | Tolerance::Zero => 0,
             Tolerance::Gate => get_rollback_tolerance(index_count),
             Tolerance::Half => index_count / 2,
         };
-        state.count_nodes(|node| node.is_running() && !node.is_ready()) <= max_unready_count
+        let has_full_copy =
+            |node: &Node| self.can_discard && node.has_fragment(BLOCKS) && !node.may_discard;
+        state.count_nodes(|node| node.is_running() && !node.is_ready() && !has_full_copy(node))
+            <= max_unready_count
     }
 
     fn get_min_log_length(&self, state: &State) -> Option<u8> {
@@ -34,7 +37,8 @@ impl ArchiveModel {
             Disk::Restored => 1 << BLOCKS,
         };
         (node.min_log_length, node.is_disk_full) = (min_log_length, false);
-        if !Self::is_disk_loss_tolerated(state) {
+        (node.may_discard, node.refilled_length) = (self.can_discard && disk == Disk::Empty, 0);
+        if !self.is_disk_loss_tolerated(state) {
             self.can_exceed_tolerance.then_some(())?;
             state.tolerance = Tolerance::Exceeded;
         }
@@ -50,6 +54,7 @@ impl ArchiveModel {
             membership: Membership::Member,
             min_log_length: self.get_min_log_length(state),
             shares_index: predecessor.is_some(),
+            may_discard: self.can_discard,
             ..Node::default()
         };
         state.addition_count += 1;
@@ -111,7 +116,7 @@ impl ArchiveModel {
             u8::MAX
         };
         for node in state.nodes.iter_mut().filter(|node| node.membership != Membership::Absent) {
-            node.fragments &= kept_versions;
+            (node.fragments, node.refilled_length) = (node.fragments & kept_versions, 0);
             (node.signatures, node.min_log_length) = (0, Some(log_length));
         }
         (state.uncertified_version, state.sealed_file) = (None, None);
@@ -135,6 +140,10 @@ impl ArchiveModel {
             && state.count_nodes(Node::is_member) > MIN_MEMBER_COUNT;
         for (node, value) in state.list_distinct_nodes().filter(|(_, node)| node.is_running()) {
             actions.extend(self.disks.iter().map(|&disk| Action::LoseDisk { node, disk }));
+            // The reports of a majority may be outdated, so they prove only that a version was complete.
+            if value.may_discard && state.get_current_view().complete != BLOCKS {
+                actions.push(Action::Discard { node });
+            }
             if can_add && state.count_nodes(|node| node.shares_index) == 0 {
                 actions.push(Action::Add { predecessor: Some(node) });
             }

@@ -71,6 +71,8 @@ pub enum Mutation {
     GuardBeforeSetChange,
     /// It permits a removal while the certified set has a removed node.
     ConcurrentRemovals,
+    /// A refilled node is ready while it may still discard its blocks.
+    ReadyBeforeRefillEnds,
 }
 
 /// What a restarting node finds on its disk. Its log may be any prefix.
@@ -109,6 +111,9 @@ pub struct ArchiveModel {
     pub can_miscode: bool,
     /// Whether one member starts with a full disk.
     pub has_full_disk: bool,
+    /// Whether an empty node may discard the blocks that it has fetched. Readiness is then the end of
+    /// a refill, for which the blocks replace a complete version's fragment, and which precedes each deletion.
+    pub can_discard: bool,
     /// Whether [`ARCHIVE_SETTLES`] is checked, which runs a whole schedule from each state.
     pub checks_progress: bool,
     /// The removed rule, if any.
@@ -122,8 +127,9 @@ pub enum Action {
     CertifyStart,
     Fetch { node: usize, version: u8 },
     Complete { version: u8 },
-    BecomeReady { node: usize },
+    BecomeReady { node: usize, log_length: u8 },
     Delete { node: usize, log_length: u8 },
+    Discard { node: usize },
     LoseDisk { node: usize, disk: Disk },
     LoseSealedFile,
     Add { predecessor: Option<usize> },
@@ -266,9 +272,11 @@ impl ArchiveModel {
 
     fn can_become_ready(&self, state: &State, node: &Node, log_length: u8) -> bool {
         let view = state.get_view(log_length);
+        let has_full_copy = self.can_discard && node.has_fragment(BLOCKS);
         let has_started_version = self.finds_fragment(state, node, view.latest)
+            || has_full_copy && [BLOCKS, view.latest].contains(&view.complete)
             || self.has_mutation(Mutation::ReadyWithoutStartedVersion);
-        self.finds_fragment(state, node, view.complete) && has_started_version
+        (self.finds_fragment(state, node, view.complete) || has_full_copy) && has_started_version
             || self.has_mutation(Mutation::NoReadiness)
     }
 
@@ -333,11 +341,15 @@ impl ArchiveModel {
             });
             actions.extend(missing.map(|version| Action::Fetch { node, version }));
             if let Some(length) = value.min_log_length
-                && (length..=max_length).any(|length| self.can_become_ready(state, value, length))
+                && let Some(log_length) = (length..=max_length)
+                    .find(|length| self.can_become_ready(state, value, *length))
             {
-                actions.push(Action::BecomeReady { node });
+                actions.push(Action::BecomeReady { node, log_length });
             }
-            let lengths = min_length.max(1)..=max_length;
+            if self.can_discard && !value.is_ready() {
+                continue;
+            }
+            let lengths = min_length.max(value.refilled_length).max(1)..=max_length;
             actions.extend(lengths.map(|log_length| Action::Delete { node, log_length }));
         }
         let completable = state.list_versions().filter(|id| self.can_complete(state, *id));
@@ -389,7 +401,13 @@ impl Model for ArchiveModel {
                 state.nodes.iter_mut().for_each(|node| node.signatures &= u8::MAX << version << 1);
                 state.sealed_file = None;
             }
-            Action::BecomeReady { node } => state.nodes[node].min_log_length = None,
+            Action::BecomeReady { node, log_length } => {
+                let node = &mut state.nodes[node];
+                node.min_log_length = None;
+                node.refilled_length = if self.can_discard { log_length } else { 0 };
+                node.may_discard &= self.has_mutation(Mutation::ReadyBeforeRefillEnds);
+            }
+            Action::Discard { node } => state.nodes[node].fragments &= !(1 << BLOCKS),
             Action::Delete { node, log_length } => {
                 self.delete_fragments(&mut state, node, log_length)?
             }

@@ -60,6 +60,10 @@ pub(super) struct Node {
     pub shares_index: bool,
     /// It answers, but stores nothing more.
     pub is_disk_full: bool,
+    /// Its disk was empty, and its refill has not ended.
+    pub may_discard: bool,
+    /// The length of its log when its refill ended. It deletes by no shorter one.
+    pub refilled_length: u8,
 }
 
 impl Node {

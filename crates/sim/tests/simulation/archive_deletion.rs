@@ -296,6 +296,66 @@ fn empty_disk_that_is_smaller_than_the_history_is_refilled() {
 }
 
 #[test]
+fn empty_node_discards_nothing_once_it_is_ready() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(15, 5);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let node = find_follower(world);
+    world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+    // The check of its fragments takes several ticks.
+    world.start_fault(Fault::SlowTasks(node, 400 * MILLISECOND));
+    world.run_for(10 * MILLISECOND);
+    world.wait_until("the refill", 60 * SECOND, |world| {
+        world.is_node_ready(node) && !world.get_archive_status(node).is_refilling
+    });
+    // An operator may now replace two further disks. The reports of those nodes have not expired.
+    world.start_fault(Fault::FullDisk(node, 100 << 10));
+    let others = Vec::from_iter(nodes.iter().copied().filter(|other| *other != node).take(2));
+    others.iter().for_each(|other| _ = world.start_fault(Fault::Pause(*other)));
+    world.run_for(SECOND);
+    assert_eq!(world.get_deleted_height(node, lane), 0, "P1: a ready node has discarded blocks");
+    world.end_all_faults();
+    for other in others {
+        world.inject_fault(Fault::DiskDamage(other, DiskDamage::Empty), MILLISECOND);
+    }
+    simulation.heal_and_verify();
+}
+
+#[test]
+fn refill_ends_only_with_the_fragment_of_a_files_open_version() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(16, 7);
+    let world = &mut simulation.world;
+    world.change_membership(MembershipChange::Drain(nodes[6]));
+    let find_version = |world: &World| {
+        let mut versions = world.archive.open_versions.values().map(|open| open.version.clone());
+        versions.find(|version| world.archive.complete_versions.contains_key(&version.id()))
+    };
+    world.wait_until("a new version", 60 * SECOND, |world| find_version(world).is_some());
+    let (version, leader) =
+        (find_version(world).unwrap(), world.find_leader(LaneId::CUTS).unwrap());
+    let mut others = nodes[..6].to_vec();
+    others.retain(|node| ![leader, version.sealer].contains(node));
+    let (node, silent_node) = (others[0], others[1]);
+    world.start_fault(Fault::Pause(silent_node));
+    world.wait_until("the fragment", SECOND, |world| world.read_fragment(node, &version).is_some());
+    world.run_for(50 * MILLISECOND);
+    world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+    world.run_for(10 * MILLISECOND);
+    world.wait_until("the blocks", 30 * SECOND, |world| world.is_node_ready(node));
+    // The fetch takes longer than the check of its fragments, and may outlast the version.
+    for peer in nodes.iter().filter(|peer| **peer != node) {
+        world.limit_link(*peer, node, 20_000, 0);
+    }
+    world.wait_until("the refill", 30 * SECOND, |world| {
+        !world.get_archive_status(node).is_refilling
+    });
+    let is_open = world.archive.open_versions.values().any(|open| open.version == version);
+    assert!(
+        !is_open || world.read_fragment(node, &version).is_some(),
+        "refill: it lacks {version:?}"
+    );
+}
+
+#[test]
 fn node_that_is_short_of_space_discards_no_earlier_copy() {
     let mut simulation = create_simulation(14, 5, SECOND);
     let (world, lane) = (&mut simulation.world, simulation.lane);
