@@ -170,6 +170,10 @@ pub struct StateOptions {
     #[arg(long, value_name = "N", default_value_t = 320)]
     #[arg(value_parser = value_parser!(u32).range(..=100_000))]
     pub changed_blocks: u32,
+    /// Iterations of a loop in each message; their fuel causes a checkpoint every 18 messages by default
+    #[arg(long, value_name = "N", default_value_t = 10_000_000)]
+    #[arg(value_parser = value_parser!(u32).range(..=1_000_000_000))]
+    pub iterations: u32,
     #[command(flatten)]
     pub load: LoadOptions,
 }

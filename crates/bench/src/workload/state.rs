@@ -29,7 +29,8 @@ impl StateWorkload {
             spawn: PlannedSpawn::with_parameters(spawn, shard, 0, payload),
             sender,
             arrivals: Arrivals::new(&options.load, 1),
-            command: format!("dirty {}", options.changed_blocks).into(),
+            command: format!("dirty {}; spin {}", options.changed_blocks, options.iterations)
+                .into(),
             state_kib,
         }
     }
