@@ -53,6 +53,9 @@ One run each, with all these changes, and a shared signature for packets of any 
 | All 14 nodes and the generator on four cores, at 10,000/s; on one core, at 1,000/s | Not run | 74 / 115 ms; 163 / 313 ms. Both audits passed. |
 | 50 payloads of 1 MiB per second | Not run | 35 / 56 ms |
 
+Idle, the 14 nodes switch threads 3,600 times a second instead of 3,400, because the standby's timer expires after each burst of heartbeats. They took 0.37 to 0.40 cores against 0.27 to 0.31, but that
+compares a development build with a release build, on a busy machine.
+
 At the peak no thread is saturated: the busiest, a unit's lane, has 0.63 cores. Slow disks have only their tests, and no run had 100 storage nodes.
 
 ## Where a hop's time goes

@@ -94,7 +94,10 @@ impl Machine for CommandMachine {
             b"block at once" => self.role.wait_for_release(),
             b"thread" => context.send(from, build_packet(std::thread::current().name().unwrap())),
             b"thread after timer" => self.thread_timer = Some((context.now + 300, from)),
-            b"spin" => self.is_always_due = true,
+            b"spin" | b"stop spinning" => {
+                self.is_always_due = command == "spin";
+                context.send(from, build_packet(std::thread::current().name().unwrap()));
+            }
             b"slow" => {
                 std::thread::sleep(Duration::from_millis(2));
                 self.ignored_count += 1;
@@ -407,12 +410,18 @@ async fn rounds_that_block_the_event_loop_delay_no_packet_or_timer_of_another_la
 async fn machine_that_is_always_due_does_not_starve_the_connections() {
     let fixture = Fixture::start();
     let mut node = fixture.connect(Some(1)).await;
-    node.wait_for_reply(0, "thread", "event-loop").await;
-    node.send_command(0, "spin");
-    for _ in 0..100 {
-        assert_eq!(node.run_command(1, "count").await, "0");
-    }
-    fixture.host.halt("the test has ended".to_owned());
+    // A preempted round moves the machine to its own thread, which would also end a starvation.
+    let repeat = async {
+        loop {
+            node.run_command(0, "spin").await;
+            if node.run_command(0, "stop spinning").await == "event-loop" {
+                break;
+            }
+            node.wait_for_reply(0, "thread", "event-loop").await;
+        }
+    };
+    let outcome = tokio::time::timeout(TEST_TIMEOUT, repeat).await;
+    outcome.expect("the loop reads no packet while it runs a machine that is always due");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
