@@ -54,9 +54,23 @@ One machine with a load average of 120 to 175 on 32 cores, the dev profile, 11 n
 The auditor's first call had begun before the convictions, and waited 2 s for the convicted units in each round of 32 requests. About 4 s still pass before its next call. Concurrent replays within
 a request changed nothing before that fix, and were not measured alone after it; they save up to 15 round trips per request. A repair under 60,000 messages/s was not measured.
 
+## Bugs that an independent test found
+
+Each was found by reading the code, and has a test that failed before its fix.
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| A displaced payment never arrived if its owner had a limit, even one of 100 MB/s. On real nodes it was still missing 40 s after the convictions. Such an owner's hidden outbox was not compared either. | The auditor skipped every source that a rule *could* hold. The simulator's auditor has no such filter. | It skips only paused sources. The units already know which slots they hold. A throttled backlog gets a separate share of each probe, and no repair request before a conviction. |
+| One storage node could make the auditor forget a missing message for good. | It believed an unproven look-up. | It checks the slot's certificate. |
+| The correction of a message to a child preceded that of the child's spawn, so the message failed. | Corrections have no common channel, and the scheduler alternates between owners. | The leader forwards no later message of that source together with a displaced spawn. Holding them in the unit would cost a request for each pair of a withheld spawn and its message. |
+| A rule against spawns held a displaced message for ever if its slot had also spawned. | The unit applied the rule to spawns that already had their slots. | It applies it to the missing messages. |
+| `verify --level full` called a log with a forged message clean. | To save a replay, it accepted a disputed message that followed from a checkpoint. With three colluders, one with an unconvicted signer can be false. | The level `full` replays from slot 1. `log` and `results` keep the shortcut, because each page would otherwise replay its sources' whole logs. |
+| The HTTP API could mark a true message from that checkpoint, and did not name it. | The response omitted `trusted_source_states`. | It has them. This was not reproduced through a gateway. |
+
 ## Limits
 
 - Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too.
 - Two unconvicted members that log no cursors force a replay of the shard on any member that restarts.
-- A correction arrives after later messages of its source.
+- A correction arrives after later messages of its source. If only a spawn was displaced, the messages to its child fail until then. The rule that orders a spawn's correction sees one batch at a time.
+- A dishonest leader of the target's lane can stall a repair. So can the replicas that two members ask, by claiming a slot. The auditor keeps asking, and reports the message as missing.
 - Nothing undoes the effects of a false message.

@@ -5,7 +5,6 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use veract_client::{Client, RefutedMessages};
 use veract_protocol::{ProcessId, Registry, Slot};
-use veract_verifier::Level;
 
 use crate::output::Output;
 use crate::verification::format_nodes;
@@ -65,7 +64,7 @@ pub async fn find_or_warn(
     slots: RangeInclusive<Slot>,
 ) -> Option<RefutedMessages> {
     let (first, last) = slots.clone().into_inner();
-    let refuted = client.find_refuted_messages(process, slots, Level::Full).await;
+    let refuted = client.find_refuted_marks(process, slots).await;
     let warn = |error: &_| {
         output.print_progress(format_args!(
             "warning: slots {first} to {last} were not checked for refuted messages: {error}"

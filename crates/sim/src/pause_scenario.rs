@@ -1,8 +1,7 @@
 //! Ledgers that are paused, upgraded and resumed while transfers are in flight and nodes fail.
 
 use rand::RngExt;
-use veract_packets::Request;
-use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
+use veract_protocol::policy::{PolicyAction, Scope};
 use veract_protocol::{MILLISECOND, SECOND, testing::derive_key};
 
 use crate::{Layout, World, fault::FaultGenerator, ledgers::Ledgers};
@@ -21,11 +20,8 @@ pub fn run_pause_scenario(seed: u64, layout: Layout) -> u64 {
     for index in 0..PAUSE_COUNT {
         let ledger = ledgers.funded[index % 2];
         for build_action in [PolicyAction::Pause, PolicyAction::Resume] {
-            let (registry, key) = (world.oracle.registry(), derive_key("ledger operator"));
-            let sequence = registry.policy().get_next_sequence(&key.public_key());
-            let action = build_action(Scope::Process(ledger));
-            let command = PolicyCommand::sign(registry.history_id(), &key, sequence, action);
-            world.client.queue_control_request(Request::ChangePolicy(command));
+            let (signer, action) = ("ledger operator", build_action(Scope::Process(ledger)));
+            let (key, sequence) = (derive_key(signer), world.change_policy(signer, action));
             generator.inject_random_fault(world);
             for _ in 0..BURSTS_PER_PHASE {
                 ledgers.submit_commands(world);

@@ -83,6 +83,27 @@ impl Verifier<'_> {
         slots: RangeInclusive<Slot>,
         level: Level,
     ) -> Result<RefutedMessages> {
+        self.judge_disputed(process, slots, level, level)
+    }
+
+    /// Like [`Self::find_refuted_messages`], at the cost of the level `Segment` for true messages. Only
+    /// a replay from slot 1 refutes one, so a false checkpoint can hide a mark but cannot cause any.
+    pub fn find_refuted_marks(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<RefutedMessages> {
+        self.judge_disputed(process, slots, Level::Segment, Level::Full)
+    }
+
+    /// Replays the sources at `search_level`, and confirms what that refutes at `level`.
+    fn judge_disputed(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        search_level: Level,
+        level: Level,
+    ) -> Result<RefutedMessages> {
         if !self.get_registry().has_disputes() {
             return Ok(RefutedMessages::default());
         }
@@ -98,7 +119,7 @@ impl Verifier<'_> {
             })
         })?;
         let judge_source = |(source, disputed)| {
-            let (refuted, trusted) = self.select_unsent(source, disputed, Level::Segment)?;
+            let (refuted, trusted) = self.select_unsent(source, disputed, search_level)?;
             match level == Level::Full && !trusted.is_empty() {
                 true => self.select_unsent(source, refuted, Level::Full),
                 false => Ok((refuted, trusted)),

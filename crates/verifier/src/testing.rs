@@ -40,6 +40,8 @@ pub struct MemorySource {
     pub is_isolated: bool,
     /// Whether only [`DataSource::find_registry_update`] returns records, as behind a deposed leader.
     pub has_stale_leader: bool,
+    /// Whether [`DataSource::find_slots`] claims a slot for every message, as a dishonest replica can.
+    pub invents_slots: bool,
     /// The storage nodes that sign denials.
     pub replicas: Vec<Identity>,
     /// Checkpoint objects by hash.
@@ -231,6 +233,15 @@ impl DataSource for MemorySource {
         let is_match = |entry: &HashedEntry| entry.message_id() == message_id;
         let block = self.list_blocks().find(|block| block.entries().any(is_match));
         Ok(block.and_then(|block| block.prove_entry(is_match, self.prove_block(block))))
+    }
+
+    fn find_slots(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Option<Slot>>> {
+        let find_slot = |(_, message_id): &(ProcessId, MessageId)| {
+            let mut entries = self.list_blocks().flat_map(|block| block.entries());
+            let entry = entries.find(|entry| entry.message_id() == *message_id);
+            entry.map(|entry| entry.slot).or(self.invents_slots.then_some(1))
+        };
+        Ok(messages.iter().map(find_slot).collect())
     }
 
     fn get_grant(&self, _: LaneId, hash: Hash) -> Result<CertifiedGrant> {

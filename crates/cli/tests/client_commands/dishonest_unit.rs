@@ -321,6 +321,7 @@ async fn forged_message_is_corrected_and_named_by_every_reader() {
         listed["refuted_messages"],
         fixture.run_json(&["verify", process])["refuted_messages"]
     );
+    assert_eq!(listed["trusted_source_states"], json!([]));
     assert_eq!(fixture.run_json(&["trace", &forged_id])["settled"], true);
     assert_eq!(fixture.run_json(&["audit"])["refuted_count"], 1);
 }

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::{join_all, try_join_all};
 use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
 use veract_protocol::{
-    Attested, Delivery, Error, LaneId, Message, MessageId, Parent, ProcessId, Result, Slot, ensure,
-    limits::MAX_BATCH_ITEMS,
+    Attested, Delivery, Error, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result,
+    Slot, ensure, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::TaskKind;
 
@@ -37,6 +37,7 @@ pub struct RepairPlan {
 struct ReplayedOutbox {
     deliveries: Vec<(MessageId, Delivery)>,
     origin: Option<Parent>,
+    owner: Option<PublicKey>,
 }
 
 impl RepairPlan {
@@ -83,27 +84,21 @@ impl RepairPlan {
             progress.push(replay.get_progress());
             let Replay { snapshot, collector, .. } = replay;
             let (process, owner) = (snapshot.state.id(), snapshot.state.owner());
-            let registry = io.registry();
-            if !registry.policy().is_paused(process, owner) {
-                let mut deliveries = collector.deliveries;
-                let held = deliveries.iter().find(|(_, sent)| {
-                    owner.is_some_and(|owner| registry.policy().is_output_held(&owner, &sent.body))
-                });
-                let last_slot =
-                    held.map_or(collector.last_outbox_slot, |(_, sent)| sent.source_slot - 1);
-                deliveries.retain(|(_, sent)| sent.source_slot <= last_slot);
+            if !io.registry().policy().is_paused(process, owner) {
+                let (deliveries, last_slot) = (collector.deliveries, collector.last_outbox_slot);
                 unrepaired.retain(|&(other, slot)| {
                     other != process || slot > last_slot || !collector.slots.contains(&slot)
                 });
-                outboxes.push(ReplayedOutbox { deliveries, origin: snapshot.parent });
+                outboxes.push(ReplayedOutbox { deliveries, origin: snapshot.parent, owner });
                 timers.push(find_current_timer(io, snapshot));
             }
         }
         leaves.extend(try_join_all(timers).await?.into_iter().flatten());
         let scheduled = find_scheduled(io, &outboxes).await;
-        for ReplayedOutbox { mut deliveries, origin } in outboxes {
+        for ReplayedOutbox { mut deliveries, origin, owner } in outboxes {
             deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));
             unrepaired.extend(deliveries.iter().map(|(_, sent)| (sent.source, sent.source_slot)));
+            deliveries.truncate(count_unheld(io, owner, &deliveries));
             deliveries.truncate(count_independent(&deliveries));
             let build_leaf =
                 |(id, sent): (MessageId, _)| (id.into(), Message::Delivery(sent), origin);
@@ -168,6 +163,16 @@ async fn look_up_messages(
     let response = storage::request_from_node(io, lane, replica, request, REQUEST_TIMEOUT).await?;
     let slots = unpack_response!(response, Response::Slots(slots) => slots)?;
     Ok(keys.iter().zip(slots).filter_map(|((_, id), slot)| slot.map(|_| *id)).collect())
+}
+
+/// Returns how many of one source's missing `deliveries` precede the first slot that the policy holds.
+fn count_unheld(io: &Io, owner: Option<PublicKey>, deliveries: &[(MessageId, Delivery)]) -> usize {
+    let registry = io.registry();
+    let held = deliveries.iter().find(|(_, sent)| {
+        owner.is_some_and(|owner| registry.policy().is_output_held(&owner, &sent.body))
+    });
+    let held_slot = held.map_or(Slot::MAX, |(_, sent)| sent.source_slot);
+    deliveries.partition_point(|(_, sent)| sent.source_slot < held_slot)
 }
 
 /// Returns how many of one source's missing `deliveries` precede the first that may carry the id of a

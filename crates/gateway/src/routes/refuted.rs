@@ -33,11 +33,21 @@ struct RefutedMessageView {
 }
 
 #[derive(Serialize, ToSchema)]
+struct TrustedStateView {
+    process: String,
+    slot: u64,
+    state_root: String,
+    signers: Vec<u16>,
+}
+
+#[derive(Serialize, ToSchema)]
 pub(super) struct RefutedResponse {
     /// The last slot that was searched. One request searches at most 1,048,576.
     to: u64,
     refuted_slots: Vec<u64>,
     refuted_messages: Vec<RefutedMessageView>,
+    /// The checkpoints from which their sources were replayed. A false one can refute a true message.
+    trusted_source_states: Vec<TrustedStateView>,
 }
 
 /// List the messages that convicted compute units have forged
@@ -68,6 +78,16 @@ pub(super) async fn list_refuted_messages(
         source_slot: message.source_slot,
         attesters: message.attesters.iter().map(|node| node.0).collect(),
     });
-    let refuted_messages = messages.collect();
-    Ok(Json(RefutedResponse { to, refuted_slots: refuted.refuted_slots, refuted_messages }))
+    let states = refuted.trusted_source_states.into_iter().map(|state| TrustedStateView {
+        process: state.process.to_string(),
+        slot: state.slot,
+        state_root: state.state_root.to_string(),
+        signers: state.signers.iter().map(|node| node.0).collect(),
+    });
+    Ok(Json(RefutedResponse {
+        to,
+        refuted_slots: refuted.refuted_slots,
+        refuted_messages: messages.collect(),
+        trusted_source_states: states.collect(),
+    }))
 }

@@ -4,6 +4,7 @@ use rand::RngExt;
 use veract_packets::Request;
 use veract_protocol::{
     AdministratorCommand, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus,
+    policy::{PolicyAction, PolicyCommand},
     testing::{build_descriptor, derive_key},
 };
 
@@ -22,6 +23,15 @@ impl World {
         );
         self.client.queue_control_request(Request::ChangeMembership(command));
         self.add_count("sim_membership_changes", 1);
+    }
+
+    /// Submits `action` under the key named `signer` until it is certified, and returns its sequence number.
+    pub fn change_policy(&mut self, signer: &str, action: PolicyAction) -> u64 {
+        let (registry, key) = (self.oracle.registry(), derive_key(signer));
+        let sequence = registry.policy().get_next_sequence(&key.public_key());
+        let command = PolicyCommand::sign(registry.history_id(), &key, sequence, action);
+        self.client.queue_control_request(Request::ChangePolicy(command));
+        sequence
     }
 
     /// Returns a draining storage node once every lane has left it. More genesis nodes remain than

@@ -64,6 +64,10 @@ impl Oracle {
         self.unscheduled.len()
     }
 
+    pub fn list_unscheduled_targets(&self) -> Vec<ProcessId> {
+        self.unscheduled.values().map(|delivery| delivery.target).collect()
+    }
+
     /// Returns a scheduled false message with an attester that is not convicted.
     pub(crate) fn find_unpunished_forgery(&self) -> Option<MessageId> {
         let is_unpunished = |(_, attesters): &&(MessageId, Vec<NodeId>)| {

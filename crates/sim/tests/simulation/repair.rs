@@ -2,6 +2,7 @@
 //! slot, and that exactly the false ones are marked.
 
 use veract_examples::STRESS;
+use veract_protocol::policy::PolicyAction;
 use veract_protocol::{MILLISECOND, Message, NodeId, NodeRole, ProcessId, SECOND};
 use veract_sim::{Fault, Layout, Lie, run_repair_scenario};
 
@@ -244,6 +245,43 @@ fn repaired_message_waits_for_the_repaired_spawn_whose_child_it_may_name() {
         );
     }
     simulation.heal_and_verify();
+}
+
+#[test]
+fn correction_for_a_child_follows_the_correction_of_its_spawn() {
+    const CHILD_COUNT: usize = 6;
+    let (mut simulation, committee, target) = start_simulation(15);
+    let (process, shard) = (simulation.process, target.shard());
+    simulation.world.invent_messages(&committee[..2], (process, 1), target, 2 * CHILD_COUNT as u64);
+    simulation.world.run_for(SECOND);
+    let spawn = format!("spawn {} {shard} echo", STRESS.hash());
+    run_command(&mut simulation, &[spawn.as_str(); CHILD_COUNT].join(";"));
+    let children = simulation.world.oracle.list_unscheduled_targets();
+    let messages = Vec::from_iter(children.iter().rev().map(|child| format!("send {child} echo")));
+    run_command(&mut simulation, &messages.join(";"));
+    wait_for_repair(&mut simulation);
+    simulation.heal_and_verify();
+    let oracle = &simulation.world.oracle;
+    assert_eq!(oracle.count_corrections(), 2 * CHILD_COUNT);
+    for child in children {
+        assert!(oracle.get_entry(child, 1).unwrap().message.spawn().is_some(), "{child}");
+    }
+}
+
+#[test]
+fn rule_against_spawns_holds_no_correction_beside_a_scheduled_spawn() {
+    let (mut simulation, committee, target) = start_simulation(16);
+    let (process, module) = (simulation.process, STRESS.hash());
+    simulation.world.invent_messages(&committee[..2], (process, 1), target, 1);
+    simulation.world.run_for(SECOND);
+    run_command(&mut simulation, &format!("send {target} echo; spawn {module} inherit echo"));
+    let world = &mut simulation.world;
+    world.change_policy("administrator", PolicyAction::SetClosed(true));
+    world.run_for(3 * SECOND);
+    assert!(world.oracle.registry().policy().has_restrictions());
+    assert_eq!(world.oracle.count_unscheduled_deliveries(), 1);
+    wait_for_repair(&mut simulation);
+    assert_eq!(simulation.world.oracle.count_corrections(), 1);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Finds which of the messages that a unit has attested again lack a slot, and why.
 
+use foldhash::HashSet;
 use veract_protocol::{Attested, Message, Result};
 
 use crate::{
@@ -21,14 +22,22 @@ pub fn plan_repairs(attested: Attested<Message>, state: &mut StateReader) -> Res
         let keys = messages.iter().map(|message| (message.target(), message.compute_id()));
         let keys = Vec::from_iter(keys);
         let are_scheduled = find_scheduled(&reader.log, &keys)?.ok_or_else(build_index_error)?;
+        // Corrections have no order, so a message that may reach a child waits for the next request.
+        let mut spawners = HashSet::default();
+        let are_waiting = Vec::from_iter(messages.iter().enumerate().map(|(index, message)| {
+            let is_spawn = message.spawn().is_some();
+            if is_spawn && are_passed[index] && !are_scheduled[index] {
+                spawners.insert(message.source());
+            }
+            !is_spawn && spawners.contains(&message.source())
+        }));
         let indexed = attested.to_item_indexes();
         let select_repair = |are_corrections: bool| {
             // A timer entry sets the timer again, so a displaced timer needs no correction.
             let select_message = |&index: &usize| {
                 let is_timer = matches!(messages[index], Message::Timer(_));
-                (!are_scheduled[index]
-                    && are_passed[index] == are_corrections
-                    && !(are_corrections && is_timer))
+                let is_due = !are_scheduled[index] && !are_waiting[index];
+                (is_due && are_passed[index] == are_corrections && !(are_corrections && is_timer))
                     .then(|| messages[index].clone())
             };
             let messages = indexed.filter_map(|index| keys[*index].1.into(), select_message)?;

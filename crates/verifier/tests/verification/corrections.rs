@@ -9,7 +9,7 @@ use crate::{
     bundle::{change_segment, export_bundle},
     file_vectors::{Files, assert_same_verdicts, build_vectors},
     load_vectors,
-    network::Network,
+    network::{CHECKPOINT_SLOTS, Network},
 };
 
 const FORGED_SLOT: Slot = 6;
@@ -77,6 +77,46 @@ fn message_from_a_slot_or_a_process_that_does_not_exist_is_refuted() {
     }
     convict_attesters(&mut network, displaced.source, 2);
     assert_eq!(list_refuted_slots(&network, target, Level::Full), [6, 7, 8, 9]);
+}
+
+/// Sends the last bytes of its memory, which only its spawn writes, to the process in its payload.
+const SENDER_MODULE: &str = r#"(module
+  (import "veract" "read_payload" (func $read_payload (param i32)))
+  (import "veract" "send" (func $send (param i32 i32 i32)))
+  (memory (export "memory") 1)
+  (func (export "veract_handle") (param $kind i32) (param $length i32)
+    (call $read_payload (i32.const 0))
+    (if (i32.eqz (local.get $kind)) (then (i32.store8 (i32.const 65535) (i32.const 5))))
+    (if (i32.eq (local.get $length) (i32.const 24))
+      (then (call $send (i32.const 0) (i32.const 65532) (i32.const 4))))))"#;
+
+#[test]
+fn full_level_trusts_no_checkpoint_of_the_third_colluder() {
+    let mut network = Network::new();
+    network.records_checkpoints = false;
+    let (target, module) = (network.spawn_process(1), wat::parse_str(SENDER_MODULE).unwrap());
+    network.vm.load_module(&module).unwrap();
+    let module = network.chain.upload_module(&module);
+    let spawn = network.chain.sign_spawn(&network.key, ShardId(0), module, b"");
+    let source = network.schedule_message(spawn.into()).process();
+    network.extend_log(source, CHECKPOINT_SLOTS);
+    let entry = network.send_message(source, &target.0);
+    let mut false_state = network.build_false_state(source, CHECKPOINT_SLOTS);
+    let counted = network.sign_checkpoint(&false_state, &network.get_committee(source)[1..]);
+    network.objects.extend(false_state.export_objects(None));
+    let lane = network.registry().get_lane(source.shard());
+    network.chain.append_block(lane, vec![Record::Checkpoint(counted)]);
+    let (_, forged) = network.vm.apply(&mut false_state, &entry).unwrap().deliveries.remove(0);
+    let displaced = network.outbox.pop_front().unwrap();
+    assert_ne!(forged, displaced);
+    let forged_slot = network.schedule_message(Message::Delivery(forged)).slot;
+    schedule_correction(&mut network, displaced);
+    convict_attesters(&mut network, source, 2);
+    assert_eq!(list_refuted_slots(&network, target, Level::Full), [forged_slot]);
+    // The checkpoint yields the forged message instead of the true one.
+    assert_eq!(list_refuted_slots(&network, target, Level::Segment), [forged_slot + 1]);
+    let marks = network.with_verifier(|verifier| verifier.find_refuted_marks(target, 1..=3));
+    assert!(!marks.unwrap().is_refuted(forged_slot + 1));
 }
 
 #[test]

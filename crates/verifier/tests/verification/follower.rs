@@ -6,7 +6,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use veract_examples::STRESS;
-use veract_protocol::*;
+use veract_protocol::{
+    policy::{OwnerLimits, PolicyAction, Scope},
+    *,
+};
 use veract_verifier::{
     AuditStore, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome, Resolution,
     StoreChange, StoreError, Suspect, testing::MemorySource,
@@ -243,6 +246,51 @@ fn hidden_outbox_of_an_old_slot_convicts_every_member_that_signs_it() {
         let source = hide_outbox(&network, &delivery, &committee);
         assert_eq!(run_probe(&network, &source, &mut follower).missing.len(), 1);
         assert_eq!(convict_suspects(&mut network, &source, &mut follower).len(), 3);
+    }
+}
+
+#[test]
+fn hidden_message_of_an_owner_with_a_rule_is_proved_and_repaired_unless_it_is_paused() {
+    let owner = build_network().0.key.public_key();
+    let limits = OwnerLimits { bytes_per_second: Some(1 << 30), ..OwnerLimits::default() };
+    let rules = [PolicyAction::SetLimits(owner, limits), PolicyAction::SetClosed(true)];
+    for (rule, options) in rules.iter().flat_map(|rule| [(rule, OPTIONS), (rule, WITHOUT_MEMORY)]) {
+        let (mut network, delivery) = build_network();
+        network.chain.change_policy("administrator", *rule).unwrap();
+        let mut follower = open_follower(&network, &Arc::default(), options);
+        poll_after(&mut network, &mut follower, 60);
+        let source = hide_outbox(&network, &delivery, &network.get_committee(delivery.source)[..2]);
+        // The rule may be what holds the message, so it is not missing.
+        let outcome = run_probe(&network, &source, &mut follower);
+        assert_eq!((outcome.overdue_slots, outcome.missing), (vec![], vec![]));
+        assert_eq!(convict_suspects(&mut network, &source, &mut follower).len(), 2);
+        let outcome = run_probe(&network, &network.build_source(), &mut follower);
+        assert_eq!(outcome.overdue_slots, [(delivery.source, delivery.source_slot)]);
+        assert_eq!(outcome.missing, []);
+
+        let pause = PolicyAction::Pause(Scope::Process(delivery.source));
+        network.chain.change_policy("administrator", pause).unwrap();
+        assert_eq!(run_probe(&network, &network.build_source(), &mut follower).overdue_slots, []);
+    }
+}
+
+#[test]
+fn missing_message_is_forgotten_only_after_a_proof_of_its_slot() {
+    for is_scheduled in [false, true] {
+        let (mut network, delivery) = build_network();
+        let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+        poll_after(&mut network, &mut follower, 60);
+        if is_scheduled {
+            network.deliver_all();
+        }
+        let mut source = network.build_source();
+        source.invents_slots = true;
+        let outcome = run_probe(&network, &source, &mut follower);
+        assert_eq!(outcome.missing.is_empty(), is_scheduled);
+        poll_after(&mut network, &mut follower, 60);
+        let outcome = run_probe(&network, &network.build_source(), &mut follower);
+        let expected = (!is_scheduled).then_some((delivery.source, delivery.source_slot));
+        assert_eq!(outcome.overdue_slots, expected.as_slice());
     }
 }
 

@@ -1,6 +1,6 @@
 //! Asks the committees for what no log holds: results, which may be false or hide an outbox.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
     Attestable, ExecutionResult, Hash, LaneId, MessageId, NodeId, ProcessId, Registry, SECOND,
@@ -21,12 +21,16 @@ use crate::{
 
 /// The overdue messages and timers that one probe takes from the memory, and from each table.
 const MAX_OVERDUE_COUNT: usize = 16_384;
+/// The saved messages that one probe takes of a source which a rule may hold. A rule holds only its latest.
+const MAX_HELD_COUNT_PER_SOURCE: usize = 64;
 /// A unit may have to replay an older slot.
 const MAX_SAMPLE_AGE: u64 = 3 * SECOND;
 /// Until the first conviction, a late message is likely to wait for a failover, which a repair would only load.
 const REPAIR_AGE: u64 = 5 * SECOND;
 /// From this age on, storage is asked whether an overdue message has a slot after all.
 const LOOKUP_AGE: u64 = 10 * SECOND;
+/// Each such slot costs a request for its proof.
+const MAX_PROVED_SLOT_COUNT: usize = 256;
 /// The overdue slots of one source whose outboxes one probe compares, and those of all sources.
 const MAX_SLOTS_PER_SOURCE: usize = 4;
 const MAX_OUTBOX_COUNT: usize = 256;
@@ -38,7 +42,7 @@ const REQUEST_THREADS_PER_CORE: usize = 4;
 pub struct Probe {
     time: Timestamp,
     samples: Vec<Sample>,
-    /// In ascending order. No rule holds them.
+    /// In ascending order. Their sources are not paused.
     overdue: Vec<Undelivered>,
 }
 
@@ -83,11 +87,13 @@ impl CachedPartition {
     }
 }
 
-fn is_held(registry: &Registry, Undelivered { source, owner, .. }: &Undelivered) -> bool {
-    match owner {
-        Some(owner) => registry.policy().describe_hold(*source, *owner).is_some(),
-        None => registry.policy().is_paused(*source, None),
-    }
+fn is_paused(registry: &Registry, Undelivered { source, owner, .. }: &Undelivered) -> bool {
+    registry.policy().is_paused(*source, *owner)
+}
+
+/// Whether a rule can delay `item`. Only its source's committee knows whether one does.
+fn may_be_held(registry: &Registry, item: &Undelivered) -> bool {
+    item.owner.is_some_and(|owner| registry.policy().describe_owner_hold(owner).is_some())
 }
 
 impl Follower {
@@ -108,7 +114,13 @@ impl Follower {
                 .map(|(message_id, sent)| cached.describe_message(*message_id, sent));
             messages.chain(cached.timers.values().copied().filter(is_overdue))
         });
-        overdue.extend(resident.filter(|item| !is_held(registry, item)).take(MAX_OVERDUE_COUNT));
+        // The backlog of a throttled owner must not take the share of the others.
+        let mut counts = [0; 2];
+        for item in resident.filter(|item| !is_paused(registry, item)) {
+            let count = &mut counts[usize::from(may_be_held(registry, &item))];
+            *count += 1;
+            overdue.extend((*count <= MAX_OVERDUE_COUNT).then_some(item));
+        }
         let mut next_key = vec![TIMER_TAG];
         let is_evicted = |timer: &Undelivered| {
             let cached = &self.partitions[get_partition_index(timer.source, self.partitions.len())];
@@ -120,7 +132,8 @@ impl Follower {
             let Some(timer) = timer.flatten().filter(|timer| timer.due_time < now) else {
                 return false;
             };
-            let is_listed = is_evicted(&timer) && is_overdue(&timer) && !is_held(registry, &timer);
+            let is_listed =
+                is_evicted(&timer) && is_overdue(&timer) && !is_paused(registry, &timer);
             overdue.extend(is_listed.then_some(timer));
             row_count += 1;
             if row_count == MAX_OVERDUE_COUNT {
@@ -148,12 +161,17 @@ impl Follower {
                 self.next_message_key = first_key;
                 break;
             }
+            let (mut source, mut source_count) = (None, 0);
             self.store.scan_rows(&first_key, &mut |key, value| {
                 let message =
                     (key[0] == MESSAGE_TAG).then(|| decode_value::<Undelivered>(value).ok());
                 let Some(message) = message.flatten() else { return false };
                 row_count += 1;
-                if is_held(registry, &message) {
+                let is_same_source = source.replace(message.source) == Some(message.source);
+                source_count = if is_same_source { source_count + 1 } else { 1 };
+                if is_paused(registry, &message)
+                    || source_count > MAX_HELD_COUNT_PER_SOURCE && may_be_held(registry, &message)
+                {
                     next_key =
                         Some(build_message_key(message.source, Slot::MAX, MessageId([0; 32])));
                 } else {
@@ -190,17 +208,23 @@ impl Follower {
 impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
     pub fn run_probe(&self, Probe { time, samples, mut overdue }: Probe) -> ProbeOutcome {
-        let delivered = self.take_delivered(&mut overdue, time);
-        let min_age = if self.get_registry().has_disputes() { 0 } else { REPAIR_AGE };
-        let repairs = overdue.iter().filter(|item| item.due_time + min_age <= time);
+        let (delivered, registry) = (self.take_delivered(&mut overdue, time), self.get_registry());
+        let has_disputes = registry.has_disputes();
+        let repairs = overdue.iter().filter(|item| {
+            has_disputes || item.due_time + REPAIR_AGE <= time && !may_be_held(&registry, item)
+        });
         let mut overdue_slots = Vec::from_iter(repairs.map(|item| (item.source, item.source_slot)));
         overdue_slots.dedup();
         let leaves = samples
             .iter()
             .map(|sample| ((sample.process, sample.slot), Expectation::Leaf(sample.leaf)));
-        let (registry, mut tasks) = (self.get_registry(), Vec::new());
-        let expectations =
-            [(leaves.collect(), 1), (select_outboxes(&overdue, time), MAX_OUTBOX_REQUESTS)];
+        let held = Vec::from_iter(overdue.extract_if(.., |item| may_be_held(&registry, item)));
+        let expectations = [
+            (leaves.collect(), 1),
+            (select_outboxes(&overdue, time), MAX_OUTBOX_REQUESTS),
+            (select_outboxes(&held, time), 1),
+        ];
+        let mut tasks = Vec::new();
         for (expectations, request_count) in &expectations {
             let mut requests = BTreeMap::<(NodeId, LaneId), Vec<_>>::new();
             for &(process, slot) in Expectations::keys(expectations) {
@@ -239,9 +263,15 @@ impl Verifier<'_> {
         let messages = Vec::from_iter(old.filter_map(|item| item.message));
         let slots = self.source.find_slots(&messages).unwrap_or_default();
         let found = messages.into_iter().zip(slots).filter(|(_, slot)| slot.is_some());
-        let found = BTreeMap::from_iter(found);
+        // Nothing lists a forgotten message again, so one replica's answer does not suffice.
+        let prove_slot = |((target, message_id), _)| {
+            self.find_message(message_id, Some(target)).ok()?.map(|_| (target, message_id))
+        };
+        let found = Vec::from_iter(found.take(MAX_PROVED_SLOT_COUNT));
+        let found = map_parallel(self.thread_count, found.into_iter(), prove_slot);
+        let found = BTreeSet::from_iter(found.into_iter().flatten());
         overdue
-            .extract_if(.., |item| item.message.is_some_and(|message| found.contains_key(&message)))
+            .extract_if(.., |item| item.message.is_some_and(|message| found.contains(&message)))
             .collect()
     }
 
