@@ -34,6 +34,20 @@ whatever its limit, and so evicted its own first chunks; that number now follows
 A first `backup` of a real node failed, because its check of completeness walks back over the last minute's blocks, and those of an idle network are deleted.
 That walk now ends at the deleted height, and is repeated on the finished copy.
 
+## Large entries
+
+A page prefetched the first KiB of up to 512 entries. With payloads of 90 kB, each entry then took its own retry, whose read-ahead fetched 512 KiB of other processes' entries
+and evicted that prefetch. A request outlasted a compute unit's timeout of 1 s, and its repeats added to the load.
+
+A scan now reads a large entry's length from its first frame and requests it whole, and charges the file's mean entry size to its limit until then. The two changes were measured only together.
+Three emptied units loaded four processes with about 500 MB of deleted entries, on a tier of 11 with five validators, once each, on a machine at a load average of 100 to 150:
+
+| Loads | Before | After |
+| --- | --- | --- |
+| One process at a time | 32 s, 4.5 GB of traffic | Not measured |
+| All at once | Unfinished after 180 s and 46 GB | 9 s, 4.0 GB |
+| All at once, with five nodes down | Unfinished after 250 s, with 600 MB | 14 s, 7.0 GB |
+
 ## A disk that is smaller than the history
 
 An empty node fetched every block, and deleted only once it was current. So as soon as deletion had let the history outgrow one disk, which is its purpose,

@@ -159,6 +159,16 @@ impl Segment {
         self.footer.first_height + block_ends.partition_point(|&end| end <= stream_offset) as u64
     }
 
+    pub fn get_frame_bytes(&self) -> u32 {
+        self.footer.frame_bytes
+    }
+
+    /// Returns the bytes of its blocks per posting.
+    pub fn get_mean_entry_bytes(&self) -> u32 {
+        let blocks_end = self.footer.block_offsets[self.footer.block_offsets.len() - 1];
+        blocks_end / (self.footer.nodes_offset.saturating_sub(blocks_end) / POSTING_BYTES).max(1)
+    }
+
     pub fn get_frame_count(&self) -> usize {
         self.footer.frame_offsets.len() - 1
     }
@@ -226,6 +236,20 @@ impl SegmentCursor<'_> {
         }
     }
 
+    /// Reads at most `max_bytes` of the entry at `stream_offset`. If it is longer, returns the end of
+    /// the field that exceeds them, which is normally its payload.
+    pub fn find_entry_end(
+        &mut self,
+        stream_offset: u32,
+        max_bytes: u32,
+    ) -> io::Result<Option<u32>> {
+        self.position = stream_offset as usize;
+        let max_position = self.position + max_bytes as usize;
+        let mut reader = PrefixReader { cursor: self, max_position, field_end: None };
+        let result = CompactEntry::deserialize_reader(&mut reader);
+        reader.field_end.map_or(result.map(|_| None), |end| Ok(Some(end as u32)))
+    }
+
     /// Reads a block of this segment.
     pub fn read_block(&mut self, height: Height) -> io::Result<Bytes> {
         let footer = &self.segment.footer;
@@ -260,6 +284,24 @@ impl SegmentCursor<'_> {
             (self.frame, self.frame_start) = (frame, frame_index * frame_bytes);
         }
         Ok(self.frame.get(self.position - self.frame_start..).unwrap_or_default())
+    }
+}
+
+/// Fails the first read that would pass `max_position`, and notes where it would end.
+struct PrefixReader<'a, 'b> {
+    cursor: &'a mut SegmentCursor<'b>,
+    max_position: usize,
+    field_end: Option<usize>,
+}
+
+impl Read for PrefixReader<'_, '_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.field_end =
+            Some(self.cursor.position + buffer.len()).filter(|end| *end > self.max_position);
+        match self.field_end {
+            Some(_) => Err(io::ErrorKind::UnexpectedEof.into()),
+            None => self.cursor.read(buffer),
+        }
     }
 }
 

@@ -1,6 +1,7 @@
 //! Tests of the store through its public API, against an in-memory model.
 
 mod archived;
+mod archived_large_entries;
 mod backlog;
 mod backup;
 mod collection;

@@ -19,6 +19,8 @@ pub struct Workload {
     pub last_slots: Vec<Slot>,
     lane: LaneId,
     last_height: Height,
+    /// Random bytes after each payload.
+    pub padding_bytes: usize,
 }
 
 impl Workload {
@@ -27,7 +29,13 @@ impl Workload {
             ProcessId::new(ShardId(index as u16 % 64), hash_object(&encode(&(lane, index))))
         };
         let processes: Vec<_> = (0..process_count).map(derive_id).collect();
-        Self { last_slots: vec![0; processes.len()], processes, lane, last_height: 0 }
+        Self {
+            last_slots: vec![0; processes.len()],
+            processes,
+            lane,
+            last_height: 0,
+            padding_bytes: 0,
+        }
     }
 
     /// Returns the next block: `records`, then proposals with `entry_count` entries in all.
@@ -67,7 +75,9 @@ impl Workload {
         let (target, source) = (self.processes[index], self.processes[source_index]);
         let (amount, bid_number) = (random.random_range(0..100_000u64), random.random::<u32>());
         let bidder = self.processes[self.sample_process(random)];
-        let body = Body::from_payload(encode(&(1u8, bidder, amount, u64::from(bid_number))));
+        let mut payload = encode(&(1u8, bidder, amount, u64::from(bid_number))).to_vec();
+        payload.extend((0..self.padding_bytes).map(|_| random.random::<u8>()));
+        let body = Body::from_payload(payload);
         let message = if random.random_ratio(1, 10) {
             let (sender, signature) = (PublicKey(random.random()), Signature(random.random()));
             let (nonce, expires_at) = (random.random(), time + 60 * SECOND);

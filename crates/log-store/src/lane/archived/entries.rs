@@ -160,22 +160,40 @@ impl ArchiveScan<'_, '_> {
         file.request_stream(
             file.segment.locate_postings(row, get_index(first_slot)..get_index(max_slot) + 1),
         );
-        let mut last_frames = 0..0;
+        let (mut last_frames, mut last_slot) = (0..0, max_slot);
+        let (mut entries, mut are_resident) = (file.segment.create_cursor(), true);
         for slot in first_slot..=max_slot {
             let offset = postings.read_posting(row, get_index(slot))?;
-            let frames = file.segment.locate_frames(offset..offset + 1);
+            let (frames, typical_end) =
+                (file.segment.locate_frames(offset..offset + 1), offset + TYPICAL_ENTRY_BYTES);
             if frames != last_frames {
                 if self.remaining_frame_count == 0 && slot > first_slot {
-                    return Ok(slot - 1);
+                    last_slot = slot - 1;
+                    break;
                 }
                 if self.may_prefetch() {
                     // The entry may continue in the next frame.
-                    file.request_stream(offset..offset + TYPICAL_ENTRY_BYTES);
+                    file.request_stream(offset..typical_end);
                 }
                 self.remaining_frame_count = self.remaining_frame_count.saturating_sub(1);
                 last_frames = frames;
             }
+            // A guess until its first frame is resident. It keeps the scan from requesting far more than one page.
+            let mut entry_bytes = file.segment.get_mean_entry_bytes();
+            // Otherwise each large entry would take its own retry.
+            if self.may_prefetch()
+                && (slot == max_slot
+                    || postings.read_posting(row, get_index(slot + 1))? > typical_end)
+                && file.request_stream(offset..typical_end)
+                && let Some(end) = entries.find_entry_end(offset, TYPICAL_ENTRY_BYTES)?
+            {
+                are_resident &= file.request_stream(offset..end + TYPICAL_ENTRY_BYTES);
+                entry_bytes = entry_bytes.max(end - offset);
+            }
+            let frame_count = (entry_bytes / file.segment.get_frame_bytes()) as usize;
+            self.remaining_frame_count = self.remaining_frame_count.saturating_sub(frame_count);
         }
-        Ok(max_slot)
+        // A read of a large entry's first absent frame would request the bytes after it, which other processes own.
+        if are_resident { Ok(last_slot) } else { Err(io::ErrorKind::WouldBlock.into()) }
     }
 }

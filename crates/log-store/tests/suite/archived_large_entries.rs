@@ -1,0 +1,89 @@
+//! Reads of deleted segments whose entries span several frames.
+
+use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use veract_log_store::*;
+use veract_protocol::{Hash, Height, LaneId, Term};
+
+use crate::model::{LANE, finish_maintenance, open_store};
+use crate::workload::Workload;
+
+/// A file of which only the bytes that were requested before the last fetch are in memory.
+struct RemoteFile {
+    file: ArchiveFile,
+    bytes: Vec<u8>,
+    are_resident: Mutex<Vec<bool>>,
+    requests: Mutex<Vec<Range<usize>>>,
+}
+
+impl ArchivedBytes for RemoteFile {
+    fn file(&self) -> ArchiveFile {
+        self.file
+    }
+
+    fn id(&self) -> Hash {
+        self.file.root
+    }
+
+    fn length(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    fn request_range(&self, range: Range<u64>) -> bool {
+        let range = range.start as usize..range.end as usize;
+        self.requests.lock().push(range.clone());
+        !self.are_resident.lock()[range].contains(&false)
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let is_resident = self.request_range(offset..offset + buffer.len() as u64);
+        is_resident.then_some(()).ok_or(ErrorKind::WouldBlock)?;
+        io::Read::read_exact(&mut &self.bytes[offset as usize..], buffer)
+    }
+}
+
+struct RemoteArchive(Arc<RemoteFile>);
+
+impl ArchiveReader for RemoteArchive {
+    fn find_file(&self, _: LaneId, _: Height) -> Result<Option<Arc<dyn ArchivedBytes>>> {
+        Ok(Some(self.0.clone()))
+    }
+}
+
+#[test]
+fn page_of_large_entries_takes_few_fetches() {
+    let (disk, mut workload) = (MemoryDisk::new(1), Workload::new(LANE, 4));
+    workload.padding_bytes = 10_000;
+    let store = open_store(&disk);
+    let log = store.open_lane(LANE);
+    (0..40).for_each(|_| log.append(workload.build_block(Term(1), 3, Vec::new())));
+    log.set_committed_height(40);
+    store.sync().unwrap();
+    finish_maintenance(&store);
+    log.write_snapshot(40, b"state").unwrap();
+    let process = workload.processes[0];
+    let expected = log.read_entries(process, 1, 20, 2 << 20).unwrap();
+    assert_eq!(expected.len(), 20);
+
+    let file = log.find_archive_file(1, 900_000).unwrap().unwrap();
+    let bytes = log.build_archive_file(&file).unwrap();
+    let (are_resident, requests) = (vec![false; bytes.len()].into(), Mutex::default());
+    let remote = Arc::new(RemoteFile { file, bytes, are_resident, requests });
+    let archive = Arc::new(RemoteArchive(remote.clone()));
+    store.set_archive_reader(Arc::<RemoteArchive>::downgrade(&archive));
+    assert!(log.delete_segments(file.last_height).unwrap() > 0);
+
+    let mut fetch_count = 0;
+    while log.read_entries(process, 1, 20, 2 << 20) == Err(StoreError::Fetching) {
+        for range in remote.requests.lock().drain(..) {
+            remote.are_resident.lock()[range].fill(true);
+        }
+        fetch_count += 1;
+    }
+    let entries = log.read_entries(process, 1, 20, 2 << 20).unwrap();
+    assert!(entries.len() >= 10 && expected.starts_with(&entries), "{} entries", entries.len());
+    assert!((1..=10).contains(&fetch_count), "{fetch_count} fetches");
+}
