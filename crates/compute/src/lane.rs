@@ -252,11 +252,7 @@ impl LaneUnit {
     /// nothing before it does, and the next hop waits. Without other work, a second flush would cost more.
     fn yield_to_deliveries(&mut self, context: &mut Context) -> bool {
         context.observe_latencies(&OUTBOX_STAGE, self.executor.log.outbox_start_times.drain(..));
-        let has_deliveries = self.executor.outbox.send_batches(context);
-        if has_deliveries {
-            self.results.join_deliveries(context);
-        }
-        has_deliveries
+        self.executor.outbox.send_batches(context)
             && self.get_work_deadline().is_some_and(|deadline| deadline <= context.now)
             && context.now < *self.deferred_since.get_or_insert(context.now) + MAX_DEFERRAL
     }

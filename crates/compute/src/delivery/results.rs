@@ -38,9 +38,6 @@ const MAX_SIGNING_TASKS: usize = 2;
 /// From the round that receives the certificate of a process's entries to the round that sends their results.
 const RESULT_STAGE: LatencyHistogram = define_histogram!("stage_unit_result");
 
-/// While a lane sends deliveries this often, its results wait as long for the next ones.
-const MAX_SHARED_WRITE_WAIT: u64 = 1_200;
-
 type RoutedResult = (ResultRoute, PendingResult);
 
 /// The results of one flush.
@@ -55,11 +52,6 @@ pub struct ResultSender {
     io: Io,
     signing_permits: Arc<Semaphore>,
     pending: Vec<PendingResult>,
-    /// Signed packets that wait to share the system calls of the next deliveries, and until when.
-    waiting: Vec<(Address, Packet)>,
-    waiting_until: Instant,
-    /// When the lane last sent deliveries.
-    delivered_at: Instant,
     /// When each slice with `pending` results was certified.
     start_times: Vec<Instant>,
     pacer: Pacer,
@@ -81,9 +73,6 @@ impl ResultSender {
             io,
             signing_permits: Arc::new(Semaphore::new(MAX_SIGNING_TASKS)),
             pending: Vec::new(),
-            waiting: Vec::new(),
-            waiting_until: 0,
-            delivered_at: 0,
             start_times: Vec::new(),
             pacer: Pacer::default(),
             next_batch: 0,
@@ -116,26 +105,11 @@ impl ResultSender {
 
     pub fn get_deadline(&self) -> Option<Instant> {
         let route_check = (!self.sent.is_empty()).then_some(self.next_route_check);
-        let wait_end = (!self.waiting.is_empty()).then_some(self.waiting_until);
-        let next_batch = (!self.pending.is_empty()).then_some(self.next_batch);
-        [next_batch, route_check, wait_end].into_iter().flatten().min()
-    }
-
-    /// Notes that the present round sends deliveries, and adds the waiting packets to it.
-    pub fn join_deliveries(&mut self, context: &mut Context) {
-        self.delivered_at = context.now;
-        self.send_waiting(context);
-    }
-
-    fn send_waiting(&mut self, context: &mut Context) {
-        self.waiting.drain(..).for_each(|(to, packet)| context.send(to, packet));
+        (!self.pending.is_empty()).then_some(self.next_batch).into_iter().chain(route_check).min()
     }
 
     pub fn flush(&mut self, context: &mut Context, outbox: &mut Outbox) {
         let (now, unit) = (context.now, self.io.identity.node_id);
-        if now >= self.waiting_until {
-            self.send_waiting(context);
-        }
         self.pending.append(&mut outbox.withheld_results.released);
         if now >= self.next_route_check {
             self.next_route_check = now + ROUTE_CHECK_INTERVAL;
@@ -182,7 +156,7 @@ impl ResultSender {
 
     /// `byte_count` is the size of `results`.
     fn send_results(
-        &mut self,
+        &self,
         context: &mut Context,
         results: &Arc<Vec<RoutedResult>>,
         byte_count: usize,
@@ -190,15 +164,8 @@ impl ResultSender {
         let is_large = byte_count >= MIN_WORKER_BYTES;
         let Some(permit) = is_large.then(|| self.signing_permits.try_acquire_arc()).flatten()
         else {
-            let is_delivering =
-                (1..2 * MAX_SHARED_WRITE_WAIT).contains(&(context.now - self.delivered_at));
-            let must_wait = is_delivering && self.waiting.is_empty();
-            self.waiting.extend(build_packets(&self.io.identity, results));
-            self.waiting_until = context.now + MAX_SHARED_WRITE_WAIT;
-            if !must_wait {
-                self.send_waiting(context);
-            }
-            return;
+            let packets = build_packets(&self.io.identity, results);
+            return packets.into_iter().for_each(|(to, packet)| context.send(to, packet));
         };
         let results = results.clone();
         self.io.start_task(async move |io| {
