@@ -5,6 +5,7 @@ mod channel;
 mod escalation;
 mod outbox;
 mod poller;
+mod reserve;
 mod results;
 mod route;
 mod spawn_order;
