@@ -5,7 +5,6 @@ mod channel;
 mod escalation;
 mod outbox;
 mod poller;
-mod reserve;
 mod results;
 mod route;
 mod spawn_order;

@@ -16,7 +16,6 @@ use super::{
     channel::{Backoff, Channel, ChannelId, PendingDelivery},
     estimate_delivery_size,
     poller::{Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers},
-    reserve::Reserve,
     route::Route,
     spawn_order::SpawnOrder,
     timers::Timers,
@@ -106,7 +105,6 @@ pub struct Outbox {
     pollers: Vec<Poller>,
     pub timers: Timers,
     batches: Batches,
-    pub reserve: Reserve,
     spawn_order: SpawnOrder,
     pub(super) withheld_results: WithheldResults,
     poll_interval: u64,
@@ -133,7 +131,6 @@ impl Outbox {
             targets: parameters.lanes().map(create_target).collect(),
             timers: Timers::default(),
             batches: Batches::default(),
-            reserve: Reserve::default(),
             spawn_order: SpawnOrder::default(),
             withheld_results: WithheldResults::default(),
             poll_interval: compute_poll_interval(&registry),
@@ -144,7 +141,6 @@ impl Outbox {
 
     pub fn update_poll_interval(&mut self, registry: &Registry) {
         self.poll_interval = compute_poll_interval(registry);
-        self.reserve.apply_registry(registry, self.io.identity.node_id);
     }
 
     pub(super) fn find_channel(&self, id @ (_, shard): ChannelId) -> Option<&Channel> {
@@ -195,8 +191,6 @@ impl Outbox {
         channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
         // The source's results wait for a spawn's confirmation.
         let is_spawn = delivery.body.spawn().is_some();
-        // A poll that finds it overdue sends it.
-        let is_sent = is_sent || self.reserve.is_silent(now, delivery.source.shard());
         channel.push_message(message, dependency, is_sent);
         self.batches
             .add_window(target.route.get_holder(self.parameters.get_shard_index(shard)), channel);
@@ -226,9 +220,6 @@ impl Outbox {
         }
         deliveries.iter().all(|(message_id, delivery)| {
             let Some(holder) = self.find_holder(now, delivery.target.shard()) else { return false };
-            if self.reserve.is_silent(now, delivery.source.shard()) {
-                return true;
-            }
             let leaf = ((*message_id).into(), Message::Delivery(delivery.clone()), origin);
             self.batches.add_message(Some(premise), holder, leaf);
             true
@@ -430,7 +421,6 @@ impl Outbox {
         }
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);
-            self.reserve.start_active_period(context.now);
         }
     }
 

@@ -123,10 +123,6 @@ impl ResultSender {
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
         let (mut routed, mut byte_count) = (Vec::with_capacity(self.pending.len()), 0);
         let (mut unrouted, mut unrouted_bytes) = (Vec::new(), 0);
-        self.pending.retain(|(result, _)| !outbox.reserve.is_silent(now, result.process.shard()));
-        if self.pending.is_empty() {
-            return;
-        }
         for pending in self.pending.drain(..) {
             let (shard, size) = (pending.0.cascade.shard(), estimate_result_size(&pending.0));
             let view = (&*context.registry, now);

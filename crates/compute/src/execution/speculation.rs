@@ -118,9 +118,7 @@ impl Executor {
         record: &ProcessRecord,
         entry: &HashedEntry,
     ) -> bool {
-        !self.outbox.reserve.is_silent(now, record.id.shard())
-            && !self.is_throttled(record)
-            && self.is_unrestricted(now, record, entry)
+        !self.is_throttled(record) && self.is_unrestricted(now, record, entry)
     }
 
     fn add_tentative_entry(
