@@ -10,7 +10,26 @@ use veract_protocol::{
 };
 use veract_state_machine::{Address, Peer};
 
-use crate::delivery_pool::Deliveries;
+use crate::{delivery_pool::Deliveries, window::Report};
+
+/// Results with all that the machine reads of them. Under a hot process its thread would otherwise
+/// wait for the memory of each, which another thread has decoded.
+pub struct SummarizedResults {
+    pub attested: Attested<ExecutionResult>,
+    /// One of each for every result.
+    pub cascades: Vec<CascadeId>,
+    pub reports: Vec<Report>,
+}
+
+impl SummarizedResults {
+    /// `sender` is the node on whose word the window counts the results.
+    fn new(sender: NodeId, attested: Attested<ExecutionResult>) -> Self {
+        let results = attested.batch.values();
+        let (cascades, reports) =
+            results.map(|result| (result.cascade, Report::new(sender, result))).unzip();
+        Self { attested, cascades, reports }
+    }
+}
 
 /// A packet whose sender's role is verified, and so are its signatures, unless a variant says otherwise.
 pub enum Input {
@@ -21,9 +40,9 @@ pub enum Input {
     Watch(Vec<CascadeId>),
     Unwatch(Vec<CascadeId>),
     /// Relayed unverified: the clients verify results.
-    Results(Attested<ExecutionResult>),
-    /// From this scheduler, to which the units have sent them.
-    ForwardedResults(NodeId, Vec<Attested<ExecutionResult>>),
+    Results(SummarizedResults),
+    /// From another scheduler, to which the units have sent them.
+    ForwardedResults(Vec<SummarizedResults>),
     /// The pool verifies the signature if a proposal needs it.
     Deliver(Deliveries),
     /// From a compute unit.
@@ -55,12 +74,13 @@ impl Input {
             Packet::Unwatch(cascades) => Self::Unwatch(check_cascades(cascades)?),
             Packet::Results(results) => {
                 require_signer(results.signer)?;
-                Self::Results(results)
+                Self::Results(SummarizedResults::new(results.signer, results))
             }
-            Packet::ForwardedResults(batches) => Self::ForwardedResults(
-                from.peer.require_role(registry, NodeRole::Scheduler)?,
-                batches,
-            ),
+            Packet::ForwardedResults(batches) => {
+                let forwarder = from.peer.require_role(registry, NodeRole::Scheduler)?;
+                let summarize = |results| SummarizedResults::new(forwarder, results);
+                Self::ForwardedResults(batches.into_iter().map(summarize).collect())
+            }
             Packet::Deliver(deliveries) => {
                 let is_escalated = from.peer.require_role(registry, NodeRole::Compute).is_err();
                 if is_escalated {

@@ -7,8 +7,8 @@ use veract_packets::{
     Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL, SNAPSHOT_TIMEOUT,
 };
 use veract_protocol::{
-    Attested, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message, MessageId,
-    NodeId, Result, SECOND, ShardId, Term, Timestamp, limits::MAX_BATCH_ITEMS,
+    Attested, CascadeId, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message,
+    MessageId, NodeId, Result, SECOND, ShardId, Term, Timestamp, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{
     Address, Instant, LaneCondition, LeaderTracker, MachineStatus, Peer, SchedulerCondition,
@@ -18,11 +18,12 @@ use veract_state_machine::{
 use crate::{
     Context, Input,
     delivery_pool::Deliveries,
+    input::SummarizedResults,
     registry_probe::RegistryProbe,
     relay::Relay,
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
-    window::{CascadeWindow, Report, Urgency},
+    window::{CascadeWindow, Urgency},
 };
 
 /// A scheduler that hears nothing for this long stops confirming its grants, so that a one-way
@@ -110,11 +111,11 @@ impl LaneScheduler {
             }
             Input::Results(results) => {
                 self.forward_results(context, &results);
-                self.relay_results(context, results.signer, results)
+                self.relay_results(context, results)
             }
-            Input::ForwardedResults(forwarder, batches) => batches
-                .into_iter()
-                .for_each(|results| self.relay_results(context, forwarder, results)),
+            Input::ForwardedResults(batches) => {
+                batches.into_iter().for_each(|results| self.relay_results(context, results))
+            }
             // A correction of a scheduled message would cost this scheduler its grant.
             Input::Deliver(deliveries)
                 if deliveries.are_corrections && self.tracker.get_leader() != Some(from) => {}
@@ -279,15 +280,14 @@ impl LaneScheduler {
 
     /// Passes `results` on to the other schedulers that hold the shards of their cascades. Units send
     /// them here to relieve a hot shard's holder, or because they do not know it yet.
-    fn forward_results(&mut self, context: &mut Context, results: &Attested<ExecutionResult>) {
+    fn forward_results(&mut self, context: &mut Context, results: &SummarizedResults) {
         let Some((status, _)) = &self.status else { return };
         let parameters = *context.registry.parameters();
-        let find_holder = |result: &ExecutionResult| {
-            let shard =
-                Some(result.cascade.shard()).filter(|id| parameters.get_lane(*id) == self.lane)?;
+        let find_holder = |cascade: &CascadeId| {
+            let shard = Some(cascade.shard()).filter(|id| parameters.get_lane(*id) == self.lane)?;
             Some((*status.holders.get(parameters.get_shard_index(shard))?)?.scheduler)
         };
-        let holders = results.batch.values().filter_map(find_holder);
+        let holders = results.cascades.iter().filter_map(find_holder);
         let others = holders.filter(|holder| *holder != self.identity.node_id);
         for peer in
             BTreeSet::from_iter(others.map(Peer::Node)).into_iter().take(MAX_FORWARDED_COPIES)
@@ -296,7 +296,7 @@ impl LaneScheduler {
                 context.now,
                 peer,
                 Urgency::Forwarded,
-                results.clone(),
+                results.attested.clone(),
             );
             self.send_results(context, peer, batches);
         }
@@ -317,26 +317,21 @@ impl LaneScheduler {
         }
     }
 
-    /// `sender` is the node on whose word the window counts `results`.
-    fn relay_results(
-        &mut self,
-        context: &mut Context,
-        sender: NodeId,
-        results: Attested<ExecutionResult>,
-    ) {
+    fn relay_results(&mut self, context: &mut Context, results: SummarizedResults) {
+        let SummarizedResults { attested, cascades, reports } = results;
         let (now, threshold) = (context.now, context.registry.threshold());
-        let add_report = |result: &ExecutionResult| {
-            let report = Report::new(sender, result);
-            self.window
-                .add_report(now, result.cascade, report, threshold)
-                .unwrap_or(Urgency::Untracked)
+        self.window.prefetch_cascades(&cascades);
+        let add_report = |(cascade, report): (&CascadeId, _)| {
+            self.window.add_report(now, *cascade, report, threshold).unwrap_or(Urgency::Untracked)
         };
-        let urgencies: Vec<_> = results.batch.values().map(add_report).collect();
+        let urgencies: Vec<_> = cascades.iter().zip(reports).map(add_report).collect();
         context.observe_latencies(
             &veract_state_machine::SETTLEMENT_LATENCY,
             self.window.finished_open_times.drain(..),
         );
-        for (peer, urgency, results) in self.relay.split_results(now, results, &urgencies) {
+        for (peer, urgency, results) in
+            self.relay.split_results(now, attested, &cascades, &urgencies)
+        {
             let batches = self.result_buffer.push_results(now, peer, urgency, results);
             self.send_results(context, peer, batches);
         }

@@ -59,18 +59,25 @@ impl Relay {
     }
 
     /// Returns each watching client's part of `results`, with the highest of that part's `urgencies`.
+    /// `cascades` are those of the results.
     pub fn split_results(
         &mut self,
         now: Instant,
         results: Attested<ExecutionResult>,
+        cascades: &[CascadeId],
         urgencies: &[Urgency],
     ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
         self.early_results.add_results(now, &results, |id| !self.watchers.contains_key(id));
         let mut selections = BTreeMap::<Peer, (Vec<usize>, Urgency)>::new();
-        for (index, (result, &urgency)) in results.batch.values().zip(urgencies).enumerate() {
-            for client in self.watchers.get(&result.cascade).into_iter().flatten() {
-                let (indexes, highest_urgency) = selections.entry(*client).or_default();
-                indexes.push(index);
+        // The cache misses of this short loop overlap.
+        let watchers = Vec::from_iter(cascades.iter().map(|id| self.watchers.get(id)));
+        let mut indexes = 0..0;
+        for run in watchers.chunk_by(|left, right| left == right) {
+            indexes = indexes.end..indexes.end + run.len();
+            let urgency = urgencies[indexes.clone()].iter().copied().max().unwrap_or_default();
+            for client in run[0].into_iter().flatten() {
+                let (selection, highest_urgency) = selections.entry(*client).or_default();
+                selection.extend(indexes.clone());
                 *highest_urgency = urgency.max(*highest_urgency);
             }
         }

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
-use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND};
+use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND, prefetch_value};
 use veract_state_machine::{Instant, Peer};
 
 /// Escalated messages pass a full window at this interval, which is well within their deadline.
@@ -158,6 +158,12 @@ impl CascadeWindow {
                 progress: Box::default(),
             }
         });
+    }
+
+    /// Loads what [`Self::add_report`] reads in one short loop, whose cache misses overlap.
+    pub fn prefetch_cascades(&self, ids: &[CascadeId]) {
+        let cascades = ids.iter().filter_map(|id| self.cascades.get(id));
+        cascades.for_each(|cascade| prefetch_value::<Progress>(&cascade.progress));
     }
 
     /// `threshold` is that of the network's committees. Returns `None` if `id` is not in this window.
