@@ -5,7 +5,7 @@ mod routes;
 use std::{collections::VecDeque, sync::Arc};
 
 use async_lock::Semaphore;
-use foldhash::HashSet;
+use foldhash::{HashMap, HashMapExt, HashSet};
 use routes::{ResultRoute, ResultRoutes};
 use veract_packets::Packet;
 use veract_protocol::{
@@ -29,6 +29,7 @@ const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 const RETENTION: u64 = 750 * MILLISECOND;
 const MAX_RETAINED_BYTES: usize = 2 << 20;
 const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
+const MAX_RESERVED_ROUTES: usize = 112;
 /// A worker hashes and signs the results of a flush from this size on, about 150 small ones. That takes
 /// several times as long as waking it, and only a busy lane has so many (journal/lane-threads.md).
 const MIN_WORKER_BYTES: usize = 48 << 10;
@@ -123,12 +124,18 @@ impl ResultSender {
         let may_wait = self.unrouted_since.is_none_or(|since| now < since + MAX_ROUTE_WAIT);
         let (mut routed, mut byte_count) = (Vec::with_capacity(self.pending.len()), 0);
         let (mut unrouted, mut unrouted_bytes) = (Vec::new(), 0);
+        // A route depends only on the shards of the result's process and cascade.
+        let mut known_routes = HashMap::with_capacity(self.pending.len().min(MAX_RESERVED_ROUTES));
         for pending in self.pending.drain(..) {
             let (shard, size) = (pending.0.cascade.shard(), estimate_result_size(&pending.0));
-            let view = (&*context.registry, now);
-            if let Some(route) = self.routes.find_route(view, outbox, unit, &pending.0) {
+            let route =
+                known_routes.entry((pending.0.process.shard(), shard)).or_insert_with(|| {
+                    let route =
+                        self.routes.find_route((&context.registry, now), outbox, unit, &pending.0);
+                    route.inspect(|route| _ = self.used_routes.insert(*route))
+                });
+            if let Some(route) = *route {
                 byte_count += size;
-                self.used_routes.insert(route);
                 routed.push((route, pending));
             } else if may_wait
                 && unrouted_bytes < TARGET_BATCH_BYTES
