@@ -63,8 +63,6 @@ pub struct LaneUnit {
     reads: Reads,
     /// When a flush first returned early to let its deliveries leave.
     deferred_since: Option<Instant>,
-    /// Whether a flush has returned early to start a worker, since the last complete one.
-    has_yielded_to_worker: bool,
 }
 
 /// Returns the consumer of the subscription's entries.
@@ -109,7 +107,6 @@ impl LaneUnit {
             monitor: Some(PeerMonitor::default()),
             reads: Reads::new(io.clone()),
             deferred_since: None,
-            has_yielded_to_worker: false,
             io,
         }
     }
@@ -188,12 +185,7 @@ impl LaneUnit {
         }
         self.poll_tasks(context);
         self.executor.release_due_processes(context.now);
-        if self.executor.run_ready_processes(context.now, !self.has_yielded_to_worker) {
-            // The host starts the task when the round ends.
-            self.poll_tasks(context);
-            self.has_yielded_to_worker = true;
-            return;
-        }
+        self.executor.run_ready_processes(context.now);
         self.executor.resume_speculation(context.now);
         let time = self.subscription.get_time(context);
         for process in self.executor.outbox.send_due_timers(context, time) {
@@ -202,16 +194,12 @@ impl LaneUnit {
         if self.yield_to_deliveries(context) {
             return;
         }
-        (self.deferred_since, self.has_yielded_to_worker) = (None, false);
+        self.deferred_since = None;
         self.flush_deferred_work(context);
     }
 
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
-        if self.deferred_since.is_some() || self.has_yielded_to_worker {
-            Some(0)
-        } else {
-            self.get_work_deadline()
-        }
+        if self.deferred_since.is_some() { Some(0) } else { self.get_work_deadline() }
     }
 
     fn get_work_deadline(&self) -> Option<Instant> {

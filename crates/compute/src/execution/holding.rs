@@ -305,7 +305,7 @@ impl Executor {
         }
     }
 
-    pub(super) fn may_hold(&self) -> bool {
+    fn may_hold(&self) -> bool {
         self.policy.has_restrictions() || self.meters.has_bulk_traffic()
     }
 

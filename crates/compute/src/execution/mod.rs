@@ -134,8 +134,6 @@ pub struct Executor {
     /// The states that eviction has examined since it last aged those of every owner.
     eviction_step_count: usize,
     waiting: WaitingProcesses,
-    /// The process whose long backlog of cheap entries runs on a worker.
-    backlog_worker: Option<ProcessKey>,
     progress: progress::ProgressScan,
     pub writer: StateWriter,
     pub outbox: Outbox,
@@ -168,7 +166,6 @@ impl Executor {
             largest_state_bytes: 0,
             eviction_step_count: 0,
             waiting: WaitingProcesses::default(),
-            backlog_worker: None,
             progress: progress::ProgressScan::default(),
             writer: StateWriter::default(),
             log: ExecutionLog::default(),
@@ -373,7 +370,6 @@ impl Executor {
             self.owners.assign_process(record, owner);
         }
         let is_paused = self.is_paused(&self.records[key]);
-        let has_worker_backlog = self.has_worker_backlog(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = if !record.has_backlog() {
             if let Some(snapshot) = record.snapshot.as_ref().filter(|_| !record.is_head_tentative) {
@@ -400,10 +396,6 @@ impl Executor {
             Activity::Throttled
         } else {
             self.owners.push_ready(record.owner, key);
-            if has_worker_backlog {
-                // Its turn only starts the worker.
-                self.owners.promote_last_ready(record.owner);
-            }
             Activity::Ready
         };
     }

@@ -177,11 +177,6 @@ impl Owners {
         ready.push_back(process);
     }
 
-    /// Makes the process that [`Owners::push_ready`] has just added the first of its owner.
-    pub fn promote_last_ready(&mut self, key: OwnerKey) {
-        self.owners[key].ready.rotate_right(1);
-    }
-
     /// Whether [`Owners::pop_ready`] has anything to examine.
     pub fn has_ready(&self) -> bool {
         !self.rotation.is_empty() && !self.is_over_budget()

@@ -33,10 +33,6 @@ const INLINE_SLICE: SliceLimits = SliceLimits {
 pub(super) const FLUSH_FUEL: u64 = 8_000_000;
 /// The cost of a turn that executes nothing.
 const TURN_OVERHEAD_FUEL: u64 = 1_000;
-/// A process with a backlog of this many entries, about a millisecond of cheap ones, runs on a worker
-/// while the lane handles the effects of its previous slice (journal/lane-threads.md).
-const MIN_WORKER_BACKLOG: usize = 256;
-const MAX_BACKLOG_SLICE_ENTRIES: usize = 1_024;
 const HOST_FAILURE_RETRY_DELAY: u64 = SECOND;
 
 /// Routes the effects of one slice, and sums their sizes.
@@ -117,29 +113,15 @@ impl Executor {
         self.owners.has_ready()
     }
 
-    /// Gives owners turns until none has work or the budget of one flush is used. Returns whether it
-    /// has stopped because a long backlog is about to start on a worker.
-    pub fn run_ready_processes(&mut self, now: Instant, may_stop: bool) -> bool {
-        let (mut cost, may_stop) = (0, may_stop && self.backlog_worker.is_none());
+    /// Gives owners turns until none has work or the budget of one flush is used.
+    pub fn run_ready_processes(&mut self, now: Instant) {
+        let mut cost = 0;
         while cost < FLUSH_FUEL
             && let Some(key) = self.owners.pop_ready()
         {
             self.prefetch_ready_processes();
             cost += TURN_OVERHEAD_FUEL + self.run_turn(now, key);
-            if may_stop && self.backlog_worker.is_some() {
-                return true;
-            }
         }
-        false
-    }
-
-    /// Whether the next slice of `record` belongs on a worker because of its length. One process of a
-    /// lane runs like that at a time, and only while no quota needs short slices.
-    pub(super) fn has_worker_backlog(&self, record: &ProcessRecord) -> bool {
-        record.queue.len() >= MIN_WORKER_BACKLOG
-            && !record.is_slow
-            && self.backlog_worker.is_none()
-            && !self.may_hold()
     }
 
     /// Returns the fuel that the turn used on this thread.
@@ -156,7 +138,6 @@ impl Executor {
         // Only a worker's fork can be discarded if the slot turns out to spawn or upgrade.
         let needs_fork = self.has_output_rules(&self.records[key]);
         let has_byte_limit = self.has_byte_limit(&self.records[key]);
-        let has_worker_backlog = self.has_worker_backlog(&self.records[key]);
         let record = &mut self.records[key];
         record.activity = Activity::Waiting;
         if record.needs_load() {
@@ -180,14 +161,8 @@ impl Executor {
             record.worker = SpeculativeWorker::Awaited;
             return 0;
         }
-        if has_worker_backlog {
-            self.backlog_worker = Some(key);
-            self.start_worker(key, MAX_BACKLOG_SLICE_ENTRIES);
-            return 0;
-        }
         if record.is_slow || needs_fork {
-            let is_limited = needs_fork || has_byte_limit;
-            self.start_worker(key, if is_limited { 1 } else { MAX_WORKER_ENTRIES });
+            self.start_worker(key);
             return 0;
         }
         let last_slot = if has_byte_limit { record.next_slot } else { Slot::MAX };
@@ -222,7 +197,10 @@ impl Executor {
     }
 
     /// Runs the next entries of a process on a fork of its state.
-    fn start_worker(&mut self, key: ProcessKey, max_entry_count: usize) {
+    fn start_worker(&mut self, key: ProcessKey) {
+        let record = &self.records[key];
+        let is_limited = self.has_output_rules(record) || self.has_byte_limit(record);
+        let max_entry_count = if is_limited { 1 } else { MAX_WORKER_ENTRIES };
         let record = &mut self.records[key];
         let access = self.owners.get_worker_access(record.owner);
         let state = record.snapshot.as_ref().expect("the state needs no load").state.fork();
@@ -237,7 +215,6 @@ impl Executor {
 
     pub(super) fn finish_worker(&mut self, now: Instant, key: ProcessKey, output: WorkerSlice) {
         let WorkerSlice { state, executed, unexecuted, slice } = output;
-        self.backlog_worker.take_if(|other| *other == key);
         let Some(record) = self.records.get_mut(key) else { return };
         record.is_on_worker = false;
         let record = &self.records[key];

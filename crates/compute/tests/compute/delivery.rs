@@ -74,23 +74,6 @@ fn only_many_results_are_signed_on_a_worker_and_each_member_sends_all() {
 }
 
 #[test]
-fn long_backlogs_run_on_a_worker_and_deliver_each_message_once() {
-    for (slot_count, has_worker) in [(100, false), (3_000, true)] {
-        let mut harness = Harness::new();
-        let [first, second, target] = [0, 0, 1].map(|shard| harness.spawn_process("owner", shard));
-        for source in [first, second] {
-            harness.send_commands(source, &format!("send {target} echo"), slot_count);
-        }
-        harness.run_until(SECOND, |harness| harness.get_head_slot(target) > 2 * slot_count as u64);
-        harness.check_exactly_once();
-        assert_eq!(harness.get_counter("compute_worker_slices") > 0, has_worker);
-        for member in harness.list_members(first) {
-            harness.check_state_root(member, first, harness.get_head_slot(first));
-        }
-    }
-}
-
-#[test]
 fn lost_delivery_is_retried() {
     let (mut harness, target) = lose_one_delivery();
     harness.run_until(400 * MILLISECOND, |harness| harness.get_head_slot(target) == 2);
