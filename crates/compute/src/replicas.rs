@@ -169,16 +169,35 @@ mod tests {
         apply_change(&registry, RegistryChange::Membership(command))
     }
 
+    /// Returns the most units that prefer one node. With `site_node` it counts only that node's site.
+    fn count_units_per_node(registry: &Registry, site_node: Option<NodeId>) -> usize {
+        let mut unit_counts = BTreeMap::<_, usize>::new();
+        for unit in list_nodes(registry, NodeRole::Compute) {
+            let replica = ReplicaSelector::new(unit).list_preferred(registry, LANE, 0)[0];
+            assert_eq!(registry.get_site(replica), registry.get_site(unit));
+            if site_node.is_none_or(|node| registry.get_site(node) == registry.get_site(unit)) {
+                *unit_counts.entry(replica).or_default() += 1;
+            }
+        }
+        *unit_counts.values().max().unwrap()
+    }
+
     #[test]
     fn units_spread_evenly_over_the_replicas_of_their_site() {
-        let (registry, mut unit_counts) = (build_registry(), BTreeMap::<_, usize>::new());
-        for unit in list_nodes(&registry, NodeRole::Compute) {
-            let replica = ReplicaSelector::new(unit).list_preferred(&registry, LANE, 0)[0];
-            assert_eq!(registry.get_site(replica), registry.get_site(unit));
-            *unit_counts.entry(replica).or_default() += 1;
-        }
-        let max_count = *unit_counts.values().max().unwrap();
+        let (registry, key) = (build_registry(), derive_key("administrator"));
+        let change = MembershipChange::SetValidatorCount(u16::MAX);
+        let command = AdministratorCommand::sign(registry.network_id(), &key, 1, change);
+        let registry = apply_change(&registry, RegistryChange::Membership(command));
+        let max_count = count_units_per_node(&registry, None);
         assert!(max_count <= 15, "one replica serves {max_count} units, and the mean is 5");
+    }
+
+    #[test]
+    fn units_of_a_lanes_site_spread_evenly_over_its_two_validators() {
+        let registry = build_registry();
+        let member = registry.get_committee(veract_protocol::ShardId(0))[0];
+        let max_count = count_units_per_node(&registry, Some(member));
+        assert!(max_count <= 100, "one validator serves {max_count} units, and the mean is 80");
     }
 
     #[test]
