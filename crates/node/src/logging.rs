@@ -2,6 +2,8 @@
 //! disk blocks no other.
 
 use std::io::{IsTerminal, stderr};
+use std::path::PathBuf;
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +22,7 @@ const MAX_QUEUED_LINES: usize = 4096;
 const EXIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 static WRITER_GUARD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
+static PANIC_MARKER: OnceLock<PathBuf> = OnceLock::new();
 
 /// Writes the queued lines when it is dropped. The process must then exit.
 pub(crate) struct Logger;
@@ -37,6 +40,11 @@ fn flush_log_before_exit() {
         std::process::exit(1);
     });
     drop(WRITER_GUARD.lock().take());
+}
+
+/// Makes a panic create the empty file `path` before it ends the process. Only the first call counts.
+pub(crate) fn set_panic_marker(path: PathBuf) {
+    _ = PANIC_MARKER.set(path);
 }
 
 /// Installs the logger, and makes a panic on any thread end the process: a node that has lost one
@@ -65,6 +73,9 @@ pub(crate) fn initialize_logging(settings: &Settings) -> Result<Logger, NodeErro
     std::panic::set_hook(Box::new(move |panic| {
         tracing::error!(%panic, "node panicked");
         flush_log_before_exit();
+        if let Some(marker) = PANIC_MARKER.get() {
+            _ = std::fs::write(marker, []);
+        }
         print_panic(panic);
         std::process::abort();
     }));

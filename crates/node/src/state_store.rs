@@ -13,9 +13,10 @@ use veract_compute::{StateRecord, StateStore};
 use veract_protocol::{ProcessId, Slot};
 
 pub(crate) const DIRECTORY_NAME: &str = "states";
-/// This file exists while the database is being opened, and after a panic. Damage that ends the
-/// process thus ends it only once.
-const SUSPECT_MARKER_NAME: &str = "suspect";
+/// A start deletes the store if either file exists, so damage that ends the process ends it only once.
+/// They are two because a compaction can panic just before the opening removes its marker.
+const OPENING_MARKER_NAME: &str = "opening";
+const PANIC_MARKER_NAME: &str = "panicked";
 const DATABASE_NAME: &str = "database";
 /// A flush writes and syncs this much at once, which delays the fsyncs of other nodes on the disk.
 const MEMTABLE_BYTES: u64 = 4 << 20;
@@ -89,8 +90,8 @@ struct OpenDatabase {
 
 impl OpenDatabase {
     fn open(directory: &Path, limits: StateStoreLimits) -> fjall::Result<Self> {
-        let marker = directory.join(SUSPECT_MARKER_NAME);
-        if marker.try_exists()? {
+        let marker = directory.join(OPENING_MARKER_NAME);
+        if marker.try_exists()? || directory.join(PANIC_MARKER_NAME).try_exists()? {
             fs::remove_dir_all(directory)?;
         }
         fs::create_dir_all(directory)?;
@@ -162,12 +163,7 @@ impl DiskStateStore {
 
     /// Makes the next start delete the database if this process panics.
     pub fn mark_on_panic(&self) {
-        let (marker, previous_hook) =
-            (self.directory.join(SUSPECT_MARKER_NAME), std::panic::take_hook());
-        std::panic::set_hook(Box::new(move |panic| {
-            previous_hook(panic);
-            _ = fs::write(&marker, []);
-        }));
+        crate::logging::set_panic_marker(self.directory.join(PANIC_MARKER_NAME));
     }
 
     fn write_or_fail(&self, records: Vec<StateRecord>) -> fjall::Result<()> {
@@ -327,6 +323,30 @@ mod tests {
         assert!(store.write_records(vec![build_record(1, 1, false, 1)]).is_err());
         assert_eq!(store.read_latest(build_process(1)).unwrap(), None);
         assert_eq!(list_files(parent.path()), [] as [PathBuf; 0]);
+    }
+
+    #[test]
+    fn start_after_a_panic_deletes_the_store() {
+        const PARENT_VARIABLE: &str = "VERACT_TEST_STORE_PARENT";
+        if let Some(parent) = std::env::var_os(PARENT_VARIABLE) {
+            let _logger = crate::logging::initialize_logging(&Default::default()).unwrap();
+            let store = open_store(parent.as_ref(), NO_LIMITS);
+            store.write_records(vec![build_record(1, 1, false, 1)]).unwrap();
+            store.mark_on_panic();
+            panic!("the record is written");
+        }
+        let parent = tempfile::tempdir().unwrap();
+        let mut child = std::process::Command::new(std::env::current_exe().unwrap());
+        child.args(["start_after_a_panic_deletes_the_store", "--nocapture"]);
+        child.env(PARENT_VARIABLE, parent.path()).current_dir(parent.path());
+        let output = child.output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stderr).contains("the record is written"));
+        let store = open_store(parent.path(), NO_LIMITS);
+        assert_eq!(store.read_latest(build_process(1)).unwrap(), None);
+        store.write_records(vec![build_record(1, 2, false, 1)]).unwrap();
+        close_store(store);
+        let store = open_store(parent.path(), NO_LIMITS);
+        assert!(store.read_latest(build_process(1)).unwrap().is_some());
     }
 
     #[test]
