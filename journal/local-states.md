@@ -58,8 +58,9 @@ A record holds the packed memory as it is. The objects of a checkpoint would nee
 - I expected 15 µs for a lookup with its MAC and decoding. It took 40 to 55 in a wave, and more in batches of one. A profile was flat. fjall spreads its limit of open files over many shards of a cache, so a limit of 64 probably reopened
   files; it is now up to 2,048, and the pool has four threads instead of ten.
 - **A panic did not delete the store.** The hook that wrote the marker first called the node's own, which aborts, and no test had a panic. Damage that panics a read or a compaction would have ended every start.
-  The node's hook now writes the marker, within its exit timeout. Of 3,256 copies of a small store with one changed byte, four ended the process, all in a manifest and while the store was being opened, and each only once:
-  three assertions, one of them on the compaction thread, and one failed allocation. None hung.
+  The node's hook now writes the marker, within its exit timeout.
+- **A damaged manifest ended a start.** Of 3,256 copies of a small store with one changed byte, four aborted the process while it opened them: three assertions, one on the compaction thread, and one failed allocation.
+  All were in a manifest, whose checksum fjall writes but does not compare. The unit now compares it, and none of 5,049 copies aborted or hung. Catching the panic is no option, since a release build aborts.
 - A hung disk would have stopped every load, which had never needed a disk. Lookups have a pool of their own and a timeout.
 
 ## Not built

@@ -91,7 +91,11 @@ struct OpenDatabase {
 impl OpenDatabase {
     fn open(directory: &Path, limits: StateStoreLimits) -> fjall::Result<Self> {
         let marker = directory.join(OPENING_MARKER_NAME);
-        if marker.try_exists()? || directory.join(PANIC_MARKER_NAME).try_exists()? {
+        if marker.try_exists()?
+            || directory.join(PANIC_MARKER_NAME).try_exists()?
+            || has_damaged_manifest(&directory.join(DATABASE_NAME))
+        {
+            tracing::warn!("deleting the local states, which may be damaged");
             fs::remove_dir_all(directory)?;
         }
         fs::create_dir_all(directory)?;
@@ -123,6 +127,22 @@ impl OpenDatabase {
         // The page cache outlives the process, and a power loss may take the records.
         batch.durability(Some(PersistMode::Buffer)).commit()
     }
+}
+
+/// Whether a keyspace's manifest differs from the checksum in its file `current`. fjall writes that
+/// checksum but does not compare it, and a damaged manifest can abort the process.
+fn has_damaged_manifest(database_directory: &Path) -> bool {
+    let is_damaged = |keyspace: fs::DirEntry| {
+        let Ok(current) = fs::read(keyspace.path().join("current")) else { return false };
+        let Ok((version, checksum, _)) = veract_protocol::decode::<(u64, u128, u8)>(&current)
+        else {
+            return true;
+        };
+        let manifest = fs::read(keyspace.path().join(format!("v{version}")));
+        !manifest.is_ok_and(|bytes| xxhash_rust::xxh3::xxh3_128(&bytes) == checksum)
+    };
+    let keyspaces = fs::read_dir(database_directory.join("keyspaces"));
+    keyspaces.into_iter().flatten().flatten().any(is_damaged)
 }
 
 fn encode_key(process: ProcessId, slot: Slot) -> Vec<u8> {
@@ -347,6 +367,28 @@ mod tests {
         close_store(store);
         let store = open_store(parent.path(), NO_LIMITS);
         assert!(store.read_latest(build_process(1)).unwrap().is_some());
+    }
+
+    #[test]
+    fn store_with_a_damaged_manifest_opens_empty() {
+        // Byte 9 is the type of the filters' hash, and byte 10 the number of levels.
+        for (index, mask) in [(9, 128), (10, 1)] {
+            let parent = tempfile::tempdir().unwrap();
+            let store = open_store(parent.path(), NO_LIMITS);
+            store.write_records(vec![build_record(1, 1, false, 1)]).unwrap();
+            close_store(store);
+            for path in list_files(&parent.path().join("states/database/keyspaces/0")) {
+                if path.file_name().unwrap().to_str().unwrap().starts_with('v') {
+                    let mut bytes = fs::read(&path).unwrap();
+                    bytes[index] ^= mask;
+                    fs::write(path, bytes).unwrap();
+                }
+            }
+            let store = open_store(parent.path(), NO_LIMITS);
+            assert!(store.database.read().is_some(), "byte {index} has failed the opening");
+            assert_eq!(store.read_latest(build_process(1)).unwrap(), None);
+            close_store(store);
+        }
     }
 
     #[test]
