@@ -67,6 +67,9 @@ Each was found by reading the code, and has a test that failed before its fix.
 | `verify --level full` called a log with a forged message clean. | To save a replay, it accepted a disputed message that followed from a checkpoint. With three colluders, one with an unconvicted signer can be false. | The level `full` replays from slot 1. `log` and `results` keep the shortcut, because each page would otherwise replay its sources' whole logs. |
 | The HTTP API could mark a true message from that checkpoint, and did not name it. | The response omitted `trusted_source_states`. | It has them. This was not reproduced through a gateway. |
 
+It found no repetition. On 11 real nodes, two members altered, forged or hid 60 of 120 payments, one run each. For 25 s nodes and the auditor were killed, files of its store were deleted,
+and two clients repeated `dispute repair`. Each payment got one slot, only the colluders were convicted, and `log`, `verify` and the HTTP API marked exactly the forged slots.
+
 ## Limits
 
 - Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too.
