@@ -48,6 +48,18 @@ Three emptied units loaded four processes with about 500 MB of deleted entries, 
 | All at once | Unfinished after 180 s and 46 GB | 9 s, 4.0 GB |
 | All at once, with five nodes down | Unfinished after 250 s, with 600 MB | 14 s, 7.0 GB |
 
+Thirty processes with payloads of 20 kB still evicted each other's pages. One run each, of 7 to 12 files, at load averages of 50 to 135:
+
+| Option | Loads of all thirty |
+| --- | --- |
+| No deletion | 4 s, 1 GB of traffic |
+| Pages of 512 frames | One had ended after 33 s, and the next not after 120 s and 28 GB. |
+| Requests limited to 4 MiB; or to 6 MiB, with pages of 128 frames | None had ended when they were stopped after about 50 s. |
+| Pages of 96 frames | 14 s, 9 GB. Not chosen: it would also shorten the pages of a single reader. |
+| Pages of 96 frames while other reads wait for 512 KiB | 25 s, 14 GB. Chosen. |
+
+That moves the limit and does not remove it. The root cause remains: nothing bounds the reads that share the cache, and one that its caller has given up keeps retrying.
+
 ## A disk that is smaller than the history
 
 An empty node fetched every block, and deleted only once it was current. So as soon as deletion had let the history outgrow one disk, which is its purpose,

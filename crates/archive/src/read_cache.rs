@@ -18,6 +18,9 @@ const READ_AHEAD_CHUNK_COUNT: u64 = 32;
 /// A file's footer precedes its last four bytes, so a read of those requests this many chunks.
 const FOOTER_CHUNK_COUNT: u64 = 4;
 
+/// The cache is busy while requests exceed this fraction of it.
+const BUSY_DIVISOR: usize = 128;
+
 /// A chunk of a data fragment: the root of its version, the fragment's index, and its own.
 type ChunkId = (Hash, u16, u32);
 
@@ -180,6 +183,10 @@ impl ArchivedBytes for CachedFile {
 
     fn length(&self) -> u64 {
         self.version.file_bytes.into()
+    }
+
+    fn is_cache_busy(&self) -> bool {
+        self.cache.state.lock().requested_bytes > self.cache.max_bytes / BUSY_DIVISOR
     }
 
     fn request_range(&self, range: Range<u64>) -> bool {

@@ -44,6 +44,11 @@ pub trait ArchivedBytes: Send + Sync {
     /// Has the absent bytes of `range` fetched, and returns whether there are none.
     fn request_range(&self, range: Range<u64>) -> bool;
 
+    /// Whether other reads wait for so many bytes that those could evict a large page.
+    fn is_cache_busy(&self) -> bool {
+        false
+    }
+
     /// Fills `buffer` from `offset`. Absent bytes are requested, and fail it with `WouldBlock`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 }

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use parking_lot::Mutex;
 use veract_log_store::*;
@@ -17,6 +18,7 @@ struct RemoteFile {
     bytes: Vec<u8>,
     are_resident: Mutex<Vec<bool>>,
     requests: Mutex<Vec<Range<usize>>>,
+    is_busy: AtomicBool,
 }
 
 impl ArchivedBytes for RemoteFile {
@@ -30,6 +32,10 @@ impl ArchivedBytes for RemoteFile {
 
     fn length(&self) -> u64 {
         self.bytes.len() as u64
+    }
+
+    fn is_cache_busy(&self) -> bool {
+        self.is_busy.load(Ordering::Relaxed)
     }
 
     fn request_range(&self, range: Range<u64>) -> bool {
@@ -54,7 +60,7 @@ impl ArchiveReader for RemoteArchive {
 }
 
 #[test]
-fn page_of_large_entries_takes_few_fetches() {
+fn page_of_large_entries_takes_few_fetches_and_is_shorter_in_a_busy_cache() {
     let (disk, mut workload) = (MemoryDisk::new(1), Workload::new(LANE, 4));
     workload.padding_bytes = 10_000;
     let store = open_store(&disk);
@@ -71,7 +77,8 @@ fn page_of_large_entries_takes_few_fetches() {
     let file = log.find_archive_file(1, 900_000).unwrap().unwrap();
     let bytes = log.build_archive_file(&file).unwrap();
     let (are_resident, requests) = (vec![false; bytes.len()].into(), Mutex::default());
-    let remote = Arc::new(RemoteFile { file, bytes, are_resident, requests });
+    let remote =
+        Arc::new(RemoteFile { file, bytes, are_resident, requests, is_busy: false.into() });
     let archive = Arc::new(RemoteArchive(remote.clone()));
     store.set_archive_reader(Arc::<RemoteArchive>::downgrade(&archive));
     assert!(log.delete_segments(file.last_height).unwrap() > 0);
@@ -86,4 +93,8 @@ fn page_of_large_entries_takes_few_fetches() {
     let entries = log.read_entries(process, 1, 20, 2 << 20).unwrap();
     assert!(entries.len() >= 10 && expected.starts_with(&entries), "{} entries", entries.len());
     assert!((1..=10).contains(&fetch_count), "{fetch_count} fetches");
+
+    remote.is_busy.store(true, Ordering::Relaxed);
+    let prefix = log.read_entries(process, 1, 20, 2 << 20).unwrap();
+    assert!((1..entries.len()).contains(&prefix.len()) && entries.starts_with(&prefix));
 }

@@ -16,6 +16,8 @@ use crate::segment::tables::{PROCESS_TABLE, SlotRangeRow};
 
 /// One call reads entries from about this many frames, so that all that it needs fits the archive's cache.
 const MAX_FRAME_COUNT: usize = 512;
+/// Replaces that limit for a call that finds the cache busy.
+const BUSY_FRAME_COUNT: usize = 96;
 /// What the footer, directory and postings of a file count for.
 const FRAMES_PER_FILE: usize = 16;
 /// The postings of one row that a call considers.
@@ -102,8 +104,15 @@ impl LaneLog {
     ) -> Result<bool> {
         let (mut height, last_height) = self.get_manifest().get_heights(number).into_inner();
         while height <= last_height && !slots.is_empty() {
+            let is_first_file = scan.remaining_frame_count == MAX_FRAME_COUNT;
             scan.remaining_frame_count = scan.remaining_frame_count.saturating_sub(FRAMES_PER_FILE);
             let result = self.read_archive_file(height, |file| {
+                // Later on, the scan's own requests make it busy.
+                if is_first_file && file.bytes.is_cache_busy() {
+                    let excess_count = MAX_FRAME_COUNT - BUSY_FRAME_COUNT;
+                    scan.remaining_frame_count -= excess_count;
+                    scan.min_prefetch_count = scan.min_prefetch_count.saturating_sub(excess_count);
+                }
                 height = file.bytes.file().last_height + 1;
                 scan.scan_file(file, &slots)
             });
