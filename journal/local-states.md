@@ -61,6 +61,8 @@ A record holds the packed memory as it is. The objects of a checkpoint would nee
   The node's hook now writes the marker, within its exit timeout.
 - **A damaged manifest ended a start.** Of 3,256 copies of a small store with one changed byte, four aborted the process while it opened them: three assertions, one on the compaction thread, and one failed allocation.
   All were in a manifest, whose checksum fjall writes but does not compare. The unit now compares it, and none of 5,049 copies aborted or hung. Catching the panic is no option, since a release build aborts.
+- **A slow disk lifted the limits of memory and space.** fjall stalls writes at four sealed memtables, but its one worker both seals and flushes them. While it waited for an fsync, the active one grew, and counted for no disk space.
+  The writer now seals it, and waits while two are unflushed. On a saturated machine, the test of the size limit failed in 14 of 18 runs before and in none of 18 after, run alternately. The cost at full load was not measured.
 - A hung disk would have stopped every load, which had never needed a disk. Lookups have a pool of their own and a timeout.
 
 ## Not built

@@ -7,7 +7,9 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 use std::{fmt, fs, io};
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode};
+use fjall::{
+    AbstractTree, Database, Keyspace, KeyspaceCreateOptions, KvSeparationOptions, PersistMode,
+};
 use parking_lot::{Mutex, RwLock};
 use veract_compute::{StateRecord, StateStore};
 use veract_protocol::{ProcessId, Slot};
@@ -20,6 +22,7 @@ const PANIC_MARKER_NAME: &str = "panicked";
 const DATABASE_NAME: &str = "database";
 /// A flush writes and syncs this much at once, which delays the fsyncs of other nodes on the disk.
 const MEMTABLE_BYTES: u64 = 4 << 20;
+const FLUSH_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// The least that fjall accepts. A start replays the journals.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
 const BLOCK_CACHE_BYTES: u64 = 32 << 20;
@@ -125,7 +128,23 @@ impl OpenDatabase {
             }
         }
         // The page cache outlives the process, and a power loss may take the records.
-        batch.durability(Some(PersistMode::Buffer)).commit()
+        batch.durability(Some(PersistMode::Buffer)).commit()?;
+        self.limit_memtables(self.latest.get_newest())?;
+        self.limit_memtables(self.retained.get_newest())
+    }
+
+    /// Waits until at most one full memtable of `keyspace` is unflushed. fjall seals a memtable on the
+    /// thread that flushes, so on a slow disk it would grow without limit, and count for no disk space.
+    fn limit_memtables(&self, keyspace: &Keyspace) -> fjall::Result<()> {
+        if keyspace.tree.active_memtable().size() > MEMTABLE_BYTES {
+            keyspace.rotate_memtable()?;
+        }
+        while keyspace.sealed_memtable_count() > 1 {
+            // This fails once a flush has failed.
+            self.database.persist(PersistMode::Buffer)?;
+            std::thread::sleep(FLUSH_POLL_INTERVAL);
+        }
+        Ok(())
     }
 }
 
