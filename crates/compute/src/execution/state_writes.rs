@@ -17,7 +17,7 @@ use crate::{
 
 /// A larger state is loaded from its checkpoint, which stores only what has changed.
 const MAX_STATE_BYTES: usize = 4 << 20;
-/// The slot counts below are multiplied by the size of the state in this unit, rounded up to a power of two.
+/// The slots between two writes are multiplied by the size of the state in this unit, rounded up to a power of two.
 const SIZE_UNIT_BYTES: usize = 8 << 10;
 /// A state with this many unwritten slots is written, at most once in each `WRITE_DELAY`.
 const BUSY_SLOT_COUNT: Slot = 16;
@@ -47,7 +47,9 @@ pub struct WritePosition {
 
 impl WritePosition {
     fn is_retention_due(&self, slot: Slot, byte_count: usize) -> bool {
-        let shift = (compute_scale(byte_count) * RETENTION_INTERVAL_SLOTS).ilog2();
+        // Like the writes of a busy process, this stores at most 512 bytes of state per slot.
+        let interval = RETENTION_INTERVAL_SLOTS.max(compute_scale(byte_count) * BUSY_SLOT_COUNT);
+        let shift = interval.ilog2();
         slot >> shift > self.slot >> shift
     }
 }

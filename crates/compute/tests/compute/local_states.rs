@@ -222,6 +222,7 @@ fn state_from_a_false_checkpoint_is_not_used_after_the_revocation() {
 fn old_result_is_replayed_from_a_retained_state() {
     let mut harness = start_harness(20_000);
     let process = harness.spawn_process("owner", 0);
+    harness.send_command(process, "grow 64");
     for _ in 0..40 {
         harness.send_commands(process, "echo", 100);
         harness.run_for(50 * MILLISECOND);
