@@ -11,7 +11,7 @@ use crate::support::Simulation;
 const REPAIR_TIMEOUT: u64 = 10 * SECOND;
 
 /// Returns a simulation, the committee of its process, and a target in another lane.
-fn start_simulation(seed: u64) -> (Simulation, Vec<NodeId>, ProcessId) {
+pub fn start_simulation(seed: u64) -> (Simulation, Vec<NodeId>, ProcessId) {
     let simulation =
         Simulation::with_layout(seed, Layout { compute_count: 7, ..Layout::default() });
     let (committee, target) = (simulation.get_committee(), simulation.find_remote_process());
@@ -23,7 +23,7 @@ fn set_lies(simulation: &mut Simulation, units: &[NodeId], lie: Lie) {
 }
 
 /// Runs `command`, and leaves time for the cursors that cover it.
-fn run_command(simulation: &mut Simulation, command: &str) {
+pub fn run_command(simulation: &mut Simulation, command: &str) {
     simulation.assign_command(command, 5 * SECOND);
     simulation.world.run_for(3 * SECOND);
 }
@@ -34,7 +34,7 @@ fn wait_for_convictions(simulation: &mut Simulation, units: &[NodeId]) {
     });
 }
 
-fn wait_for_repair(simulation: &mut Simulation) {
+pub fn wait_for_repair(simulation: &mut Simulation) {
     simulation.world.client.is_auditing = true;
     simulation.world.wait_until("the repair", REPAIR_TIMEOUT, |world| {
         world.oracle.count_unscheduled_deliveries() == 0
