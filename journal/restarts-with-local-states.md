@@ -51,7 +51,7 @@ I did not separate the cost of the loads from that of the bids.
 ## Old results
 
 The second's p99 was 210 ms, as long as a replay of a whole checkpoint interval, although a hot process should have a state every 512 slots. That interval grew with the state's size above 8 KiB, and a hot auction's state
-grows with its pending bids, most of all in an outage. This cause is a guess from the code. The interval now grows only above 256 KiB, **which was not measured on the idle machine**.
+grows with its pending bids, most of all in an outage. This cause is a guess from the code. The interval now grows only above 256 KiB, **which was not measured on the idle machine**. One pair of runs on a busy one, with 75,000 slots, an outage and 100 reads, showed no gain: 17 ms per read before and 19 after, with a p99 of 218 and 119 ms. So the cause is still open.
 The figure also includes what the idle nodes do meanwhile. A small cluster on a busy machine, with 75,000 slots and no outage, took 5.4 ms per read for 3,000 reads, some of them from the cache of replayed results.
 
 ## A committee's return: missed, and not improved
