@@ -411,11 +411,13 @@ async fn machine_that_is_always_due_does_not_starve_the_connections() {
     let fixture = Fixture::start();
     let mut node = fixture.connect(Some(1)).await;
     // A preempted round moves the machine to its own thread, which would also end a starvation.
+    // So does the standby thread now and then, and one success therefore shows nothing.
     let repeat = async {
-        loop {
+        let mut success_count = 0;
+        while success_count < 500 {
             node.run_command(0, "spin").await;
             if node.run_command(0, "stop spinning").await == "event-loop" {
-                break;
+                success_count += 1;
             }
             node.wait_for_reply(0, "thread", "event-loop").await;
         }

@@ -295,14 +295,19 @@ fn empty_disk_that_is_smaller_than_the_history_is_refilled() {
     simulation.heal_and_verify();
 }
 
+/// The delay of the node's tasks decides whether it has its blocks before or after a check.
 #[test]
 fn empty_node_discards_nothing_once_it_is_ready() {
+    [300, 400, 500, 600].map(|delay| delay * MILLISECOND).into_iter().for_each(check_ready_node);
+}
+
+fn check_ready_node(task_delay: u64) {
     let (mut simulation, nodes) = create_simulation_after_deletion(15, 5);
     let (world, lane) = (&mut simulation.world, simulation.lane);
     let node = find_follower(world);
     world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
     // The check of its fragments takes several ticks.
-    world.start_fault(Fault::SlowTasks(node, 400 * MILLISECOND));
+    world.start_fault(Fault::SlowTasks(node, task_delay));
     world.run_for(10 * MILLISECOND);
     world.wait_until("the refill", 60 * SECOND, |world| {
         world.is_node_ready(node) && !world.get_archive_status(node).is_refilling

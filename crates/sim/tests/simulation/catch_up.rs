@@ -15,8 +15,14 @@ fn is_among(address: &Address, nodes: &[NodeId]) -> bool {
     matches!(address.peer, Peer::Node(node) if nodes.contains(&node))
 }
 
+/// A node prefers the sources that it has probed, which at first are those with the next ids.
 #[test]
 fn returning_nodes_fetch_from_no_leader_and_relay_nothing() {
+    [0, 2].into_iter().for_each(check_returning_nodes);
+}
+
+/// The returning nodes are the first two followers after a rotation by `rotation` to the right.
+fn check_returning_nodes(rotation: usize) {
     let layout = Layout::create_standard_size();
     let mut tier =
         Tier::with_layout(Layout { storage_count: STORAGE_COUNT, max_fan_out: 2, ..layout });
@@ -24,6 +30,7 @@ fn returning_nodes_fetch_from_no_leader_and_relay_nothing() {
     leaders.push(tier.get_leader(LaneId::CUTS));
     let mut followers = tier.world.list_nodes(NodeRole::Storage);
     followers.retain(|node| !leaders.contains(node) && *node != tier.get_leader(LaneId::CONTROL));
+    followers.rotate_right(rotation);
     followers.truncate(2);
     tier.world.inject_fault(Fault::Kill(followers.clone()), 3 * SECOND);
     tier.run_load(3 * SECOND);
