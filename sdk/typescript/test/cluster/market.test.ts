@@ -74,6 +74,10 @@ test("a bid settles in 12 messages, which replay confirms", async () => {
       messageCount: 12,
       processCount: 5,
       replayedSlotCount: 17n,
+      refutedSlots: [],
+      refutedMessages: [],
+      disputedSlots: [],
+      trustedSourceStates: [],
     });
   }
 });

@@ -5,6 +5,7 @@ import { readFileSync } from "node:fs";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { decodeHex, decodeText, parseGenesis, type Verdict } from "@veract/sdk";
+import type { RefutedMessage } from "../../src/verifier/refutations.js";
 
 export const REPOSITORY_DIRECTORY = join(import.meta.dirname, "../../../..");
 
@@ -39,6 +40,11 @@ export function getFileVector(name: string): Uint8Array {
   return decodeHex(vector.file);
 }
 
+export function convertRefutedMessage(message: RefutedMessage): object {
+  const { slot, messageId, sourceSlot, ...others } = message;
+  return { slot: Number(slot), message_id: messageId, source_slot: Number(sourceSlot), ...others };
+}
+
 function convertVerdict(verdict: Verdict): object {
   if (verdict.kind === "assignment") {
     const entries = verdict.entries.map(({ process, slot, messageId, logHash }) => ({
@@ -62,6 +68,8 @@ function convertVerdict(verdict: Verdict): object {
       message_id: messageId,
       status: outcome.status,
       output: decodeText(outcome.output),
+      refuted_slots: verdict.refutedSlots.map(Number),
+      refuted_messages: verdict.refutedMessages.map(convertRefutedMessage),
     };
   }
   return {
@@ -83,5 +91,10 @@ export function assertSameVerdict(actual: Verdict, expected: object): void {
     evidence: undefined,
     history: undefined,
   };
-  assert.deepEqual({ ...convertVerdict(actual), ...unspecified }, { ...expected, ...unspecified });
+  // A vector omits both lists if its file has no refutations.
+  const defaults = actual.kind === "bundle" ? { refuted_slots: [], refuted_messages: [] } : {};
+  assert.deepEqual(
+    { ...convertVerdict(actual), ...unspecified },
+    { ...defaults, ...expected, ...unspecified },
+  );
 }

@@ -6,7 +6,7 @@ import { VerificationError } from "../../src/errors.js";
 import { decodeHex } from "../../src/protocol/bytes.js";
 import { parseGenesis } from "../../src/protocol/genesis.js";
 import { verifyProofFile } from "../../src/verifier/proof-file.js";
-import { readJson } from "../support/fixtures.js";
+import { convertRefutedMessage, readJson } from "../support/fixtures.js";
 
 const vectors = readJson("docs/spec/vectors/proof-files-refutations.json") as {
   genesis: unknown;
@@ -24,12 +24,7 @@ for (const { name, file, verdict: expected } of vectors.files) {
     if (!expected) return assert.rejects(verification, VerificationError);
     const verdict = await verification;
     assert(verdict.kind === "bundle" || verdict.kind === "cascade");
-    const messages = verdict.refutedMessages.map(({ slot, messageId, sourceSlot, ...others }) => ({
-      slot: Number(slot),
-      message_id: messageId,
-      source_slot: Number(sourceSlot),
-      ...others,
-    }));
+    const messages = verdict.refutedMessages.map(convertRefutedMessage);
     assert.deepEqual(messages, expected.refuted_messages ?? []);
     assert.deepEqual(verdict.disputedSlots.map(Number), expected.disputed_slots ?? []);
   });
