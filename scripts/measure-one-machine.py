@@ -53,10 +53,12 @@ def main() -> None:
     parser.add_argument("binary", help="a release build of veract")
     parser.add_argument("--load", action="append", choices=LOADS, help="run only this load; may be repeated")
     parser.add_argument("--skip-audit", action="store_true")
+    parser.add_argument("--with-auditor", action="store_true", help="run the continuous auditor beside the nodes")
     arguments = parser.parse_args()
     for name in arguments.load or LOADS:
         command = [arguments.binary, "bench", "market", "--json", *LOADS[name].split()]
         command += ["--skip-audit"] if arguments.skip_audit else []
+        command += [] if arguments.with_auditor else ["--no-auditor"]
         run = subprocess.run(command, capture_output=True, text=True, check=False)
         summary = summarize_report(json.loads(run.stdout)) if run.stdout else f"error: {run.stderr.strip()[:80]}"
         print(name, summary, flush=True)
