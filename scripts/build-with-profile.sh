@@ -2,6 +2,7 @@
 # Builds `veract` with profile-guided optimization, as target/profiled/veract.
 # Usage: scripts/build-with-profile.sh [PROFILE]
 # Without PROFILE it records one from benchmarks on a local cluster, as target/profiled/veract.profdata.
+# With Rust 1.95, rustc crashed in the build that uses the profile (journal/profile-guided-build.md).
 set -euo pipefail
 profile=${1:+$(realpath "$1")}
 cd "$(dirname "$0")/.."
