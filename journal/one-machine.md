@@ -2,6 +2,52 @@
 
 [Performance](../docs/performance.md) has the current figures and their method. This page has the comparisons and the targets.
 
+## With the event loop and local states
+
+`aefc3b0d`, with only `bench state` added, and `8a63ef41` ran the loads of the manual alternately on one idle VM without AVX-512, as plain release builds. The new version had `--no-auditor` except in one row.
+The CPUs waited 2 to 4 s for the host in each round, but 10 s in the new version's last, mostly during `kill-compute` and `kill-committee`. Every bid settled. The standard loads passed their audits, the replays found
+no violation, and the overloads and faults had no audit. Times are in ms, and ratios compare medians.
+
+| Figure | `aefc3b0d` | `8a63ef41` | Target | Result |
+| --- | --- | --- | --- | --- |
+| 60,000/s: µs per message | 355, 348, 352 | 202, 198, 189 | Half | **Missed**: 0.56 times |
+| Its settlement p50 | 32.3, 32.1, 32.6 | 35.2, 34.9, 32.9 | | 8% worse |
+| Its p99 | 39.8, 39.6, 39.9 | 45.7, 45.9, 43.3 | Three quarters | **Missed**, and 15% worse |
+| Its p99.9 | 44.6, 44.1, 45.8 | 53.1, 54.6, 51.4 | | 19% worse |
+| Its worst second's p99 | 46, 43, 48 | 54, 56, 53 | | |
+| Its memory, GB | 5.7, 5.7, 5.7 | 5.9, 5.8, 5.8 | | |
+| With the auditor: p50 / p99 / p99.9 | Has none | 34 / 49 / 85, 39 / 57 / 150, 35 / 50 / 61 | | Worst seconds of 89, 153 and 60 |
+| Its µs per message: nodes; auditor | | 187, 210, 194; 13.1, 13.6, 12.8 | | The auditor held 1.3 to 1.5 GB. |
+| 400,000/s offered: thousands/s | 252, 247, 249 | 262, 258, 266 | 1.6 times | **Missed**: 1.05 times |
+| Its µs per message | 95, 96, 95 | 90, 91, 88 | | |
+| Its memory, GB | 9.3, 9.2, 9.3 | 9.8, 9.9, 9.7 | | |
+| One auction, in `bench replay --slots 2000000`: thousand slots/s | 81, 72, 83 | 93, 75, 92 | 1.5 times | **Missed**: 1.14 times, and the ranges overlap |
+| Its restart of every node, s | 5.0, 4.7, 5.6 | 3.6, 3.3, 3.1 | | |
+| Its first read on an empty unit | 137, 102, 143 | 22, 210, 139 | | |
+| Its slowest historical read | 141, 335, 146 | 157, 257, 136 | | |
+| Its slowest segment verification | 156, 160, 165 | 158, 201, 169 | | |
+| Its full verification, s | 1.3, 1.4, 1.3 | 1.3, 1.6, 1.4 | | |
+| `kill-scheduler`: worst second's p99 | 171, 151, 162 | 161, 289, 172 | No worse | **Missed** in one run; the median is 6% worse |
+| `pause-scheduler` | 487, 484, 487 | 510, 516, 530 | No worse | **Missed**: 6% worse |
+| `kill-storage` | 135, 115, 128 | 150, 131, 154 | No worse | **Missed**: 17% worse |
+| `kill-compute` | 97, 101, 112 | 106, 97, 103 | No worse | Met, within the noise |
+| `kill-committee` | 1,771, 1,796, 1,515 | 1,812, 1,568, 1,750 | No worse | Met, within the noise |
+| Its seconds from the return until normal | 10, 10, not within the run | 3, 10, 9 | | |
+| `kill-all` | 4,012, 3,993, 4,384 | 3,771, 3,950, 3,811 | No worse | Met |
+| Its seconds from the restart until normal | Not within the run's 16 | 13, 4, 7 | | |
+
+[The event loop](event-loop.md) and [the lane threads](lane-threads.md) have the profiles and the remedies for the first four misses. The three worse faults were not traced. A [profile-guided build](profile-guided-build.md), the
+remaining remedy, did not compile. `pause-compute`, `pause-storage`, the tenfold overload and the cold processes were not run.
+
+The following ran outside those rounds, and most of them on a disturbed machine. Brackets give the seconds that the CPUs waited for the host.
+
+| Figure | `aefc3b0d` | `8a63ef41` | Target | Result |
+| --- | --- | --- | --- | --- |
+| 512 MiB after a burst of writes, two members killed: worst second, s. All audits passed. | 59.8 (73), 58.1 (44) | 11.7 (0), 17.0 (19) | 10 | **Missed** |
+| The same while a compiler ran | 59.5 (1) | 16.7 (1) | 10 | **Missed** |
+| Bursts: p99 without the hot process | Not run | 181 (26) | | `dfb8b6c` had 165 to 220. |
+| 100,000 queries/s: their p50 / p99; the bids' p99 | Not run | 18 / 94; 207 (9) | | `6605493` had a p99 of 32 to 47; 56 to 71. An [earlier build with the event loop](lane-threads.md) had 27; 55, so the host is the likely cause. |
+
 ## With jemalloc, batched queries and prepared hand-overs
 
 `e729916` and `449228b` ran `scripts/measure-one-machine.py` alternately on one idle VM. Its CPUs waited 47 s for the host in the first round of `e729916`, and 3 to 8 s in

@@ -7,21 +7,22 @@ validates no lane. [One model](validator-model.md) and [three additions](validat
 
 ## Result
 
-`follower_replay --duration 12`, alternately without and with `--opaque`, three runs each. The build is the optimized development profile, with overflow checks and no LTO.
-The machine had 32 cores and a load average above 200, so the figures are thread CPU times and probably high. No release build on an idle machine was measured.
+`follower_replay --duration 8` of the release build of `8a63ef41`, without and with `--opaque` at the same time, on an idle 32-core machine without AVX-512. Three runs each, in thread CPU time.
 
 | µs per message | Decoded | Opaque |
 | --- | --- | --- |
-| Decoding and hashing; opaque: the packet and one hash | 3.84, 3.54, 3.23 | 0.69, 0.62, 0.64 |
-| Schedulers' signatures; opaque: two per push | 5.05, 4.97, 4.60 | 0.77, 0.70, 0.74 |
-| Admission state | 2.67, 2.56, 2.21 | 0.17, 0.14, 0.14 |
-| Write-ahead log | 0.39, 0.43, 0.37 | 0.34, 0.28, 0.28 |
-| Sealing, index and snapshots | 2.89, 3.02, 2.66 | 1.31, 1.09, 1.13 |
-| Total | 14.8, 14.5, 13.1 | 3.28, 2.84, 2.93 |
-| Bytes on the wire; on disk | 369; 344 | 414; 356 |
+| Decoding and hashing; opaque: the packet and one hash | 1.99, 2.10, 1.94 | 0.50, 0.51, 0.51 |
+| Schedulers' signatures; opaque: two per push | 6.82, 6.96, 6.36 | 1.22, 1.17, 1.18 |
+| Admission state | 1.28, 1.39, 1.24 | 0.07, 0.07, 0.07 |
+| Write-ahead log | 0.26, 0.29, 0.26 | 0.17, 0.17, 0.17 |
+| Sealing, index and snapshots | 1.74, 2.03, 1.73 | 0.81, 0.83, 0.83 |
+| Total | 12.09, 12.77, 11.53 | 2.77, 2.76, 2.77 |
+| The total while a compiler and a cluster ran on that machine | 15.11, 12.24, 14.37 | 4.08, 3.46, 3.79 |
+| The total of an earlier development build for 12 s, with AVX-512 and a load average above 200 | 14.8, 14.5, 13.1 | 3.28, 2.84, 2.93 |
+| Bytes on the wire; on disk, in that build | 369; 344 | 414; 356 |
 
-Each row is the gain of one omitted step. The target is met in two runs of three. Both columns leave out the log of cuts, with its check of premises, and the opaque one also the stored signatures and
-the node's turns at the archive. Sealing is the largest rest. LZ4 gains 4% on these blocks, but stays for large payloads. Premises make up most of the further 45 bytes on the wire.
+Each stage's row is the gain of one omitted step. The target is met on the idle machine, and missed on a busy one. Both columns leave out the log of cuts, with its check of premises, and the opaque one also the stored signatures and
+the node's turns at the archive. Signatures and sealing are the largest rest. LZ4 gains 4% on these blocks, but stays for large payloads. Premises make up most of the further 45 bytes on the wire.
 
 Latency of ten-hop cascades in the simulator's busy tier, in ms, with seed 1:
 
