@@ -40,4 +40,15 @@ Only hashing now precedes the next slot. One queue for each chain of checkpoints
 - A skipped checkpoint is submitted only after the next stored one. Otherwise the last that counts would be unusable during a burst, and a restore steps back by doubling distances.
 - The queue keeps a large read's memory reservation. Without that, reads of damaged checkpoints could each leave a whole state behind.
 
+The worst second after two members are killed, in s. The runs of `bench state --rate 10 --phases 10:15,40:8,10:10 --fault kill-committee --fault-at 24` alternate on a
+32-core machine, and all passed their audits.
+
+| | `aefc3b0d` | `8a63ef41` |
+| --- | --- | --- |
+| Without other work; the host withheld CPU time in three of the four | 59.8, 58.1 | 11.7, 17.0 |
+| Beside a compiler | 59.5 | 16.7 |
+
+**The target of 10 s is missed,** and the remaining time is not traced. The likely cause is that the burst outruns the uploads, so the substitutes restore an early checkpoint
+and replay the burst. Not tried: faster uploads while no other process needs the holders, and a restore from the surviving member's memory.
+
 A first version of `bench state` caused no checkpoint at all: writes cost little fuel, and only fuel and slots cause one. Its messages now also run a loop.

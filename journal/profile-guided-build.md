@@ -32,4 +32,4 @@ And `cluster down` kills the auditor, which therefore writes no counts.
 | The flag in the repository's configuration | `-Cprofile-use` needs an absolute path in `RUSTFLAGS`, and `cargo install --git` [reads no configuration](install-speed.md) from the repository. |
 | **A script that records a new profile** | It costs two full builds and a local cluster, and needs `rustup component add llvm-tools`. |
 
-Every figure in [the manual](../docs/performance.md) is from a plain release build.
+The script is removed until it works. The commit "Add a build with profile-guided optimization" has it. Every figure in [the manual](../docs/performance.md) is from a plain release build.
