@@ -175,7 +175,7 @@ pub(crate) fn find_quorum(
         .map(|committee| {
             committee.members.iter().copied().filter(is_counted).collect::<SmallVec<_>>()
         })
-        .find(|signers| signers.len() >= registry.threshold())
+        .find(|signers| signers.len() >= registry.get_threshold(shard))
 }
 
 #[cfg(test)]

@@ -71,7 +71,9 @@ impl CascadeMessage {
         registry: &Registry,
         since_version: RegistryVersion,
     ) -> Option<AttestedResult> {
-        if self.is_attested || self.attestations.len() < registry.threshold() {
+        if self.is_attested
+            || self.attestations.len() < registry.get_threshold(self.process.shard())
+        {
             return None;
         }
         let mut candidates =

@@ -175,8 +175,7 @@ impl Client {
     }
 
     pub(crate) fn dispatch_message(&self, message: ClientMessage, subscriber: Subscriber) {
-        let parameters = *self.registry().parameters();
-        if let Err(error) = message.validate(parameters.shard_count) {
+        if let Err(error) = message.validate(self.registry().parameters().shard_count) {
             return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
         }
         self.get_dispatcher(message.target.shard()).submit(message, subscriber);

@@ -139,7 +139,7 @@ async fn list_hints(io: Io, shards: Vec<ShardId>) {
     let requests =
         shards_by_member.iter().map(|(member, shards)| fetch_heads(&io, *member, shards));
     let lists = join_all(requests).await;
-    let threshold = registry.threshold();
+    let threshold = registry.parameters().get_lane_range(io.lane).committee_threshold.into();
     let hints =
         io.run_on_worker(TaskKind::Background, move |_| merge_heads(lists, threshold)).await;
     io.emit_event(PreloadEvent::Listed(hints));

@@ -62,7 +62,8 @@ pub struct Snapshot {
 impl Snapshot {
     /// Returns the state of `process` at slot 0.
     pub fn new(registry: &Registry, process: ProcessId) -> Self {
-        let state = Process::new(registry.network_id(), registry.parameters().shard_count, process);
+        let state =
+            Process::new(registry.network_id(), registry.genesis().parameters.shard_count, process);
         Self { state, parent: None }
     }
 

@@ -124,7 +124,7 @@ fn key_file_is_never_overwritten_or_quoted_and_must_be_private() {
 #[test]
 fn example_inventory_describes_the_standard_cluster() {
     let registry = initialize_network(include_str!("../../../deploy/inventory.toml")).1.unwrap();
-    assert_eq!((registry.nodes().len(), *registry.parameters()), (14, Default::default()));
+    assert_eq!((registry.nodes().len(), registry.genesis().parameters), (14, Default::default()));
 }
 
 #[test]

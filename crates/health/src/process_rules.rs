@@ -34,7 +34,7 @@ fn list_stalled_processes<'a>(
             !stalls.contains_key(process)
                 && (stalls.len() < MAX_STALLS_PER_SHARD || stalls.range(process..).next().is_some())
         });
-        advancing.count() < status_scan.registry.threshold()
+        advancing.count() < status_scan.registry.get_threshold(shard)
     };
     let list_reports = |process| {
         lists

@@ -340,12 +340,14 @@ impl Findings<'_> {
                 let working =
                     committee.iter().filter(|member| !failed_members.contains_key(member));
                 self.committees.insert(shard, working.copied().collect());
-                if committee.len() - failed_members.len() < registry.threshold() {
+                if committee.len() - failed_members.len() < registry.get_threshold(shard) {
                     shards.push(shard);
                     inabilities.extend(failed_members);
                 }
                 // A conviction leaves a committee membership empty if there is no unit to take it.
-                if committee.len() < registry.parameters().committee_size.into() {
+                if committee.len()
+                    < registry.parameters().get_shard_range(shard).committee_size.into()
+                {
                     let units = self.list_nodes(NodeRole::Compute);
                     let excluded = list_inabilities(status_scan, &units, lane).into_iter();
                     inabilities
@@ -357,7 +359,7 @@ impl Findings<'_> {
             let cause = format!(
                 "{} have fewer than the {} working compute units that a result needs",
                 self.format_shard_count(&shards),
-                registry.threshold()
+                registry.get_threshold(shards[0])
             );
             self.add_problem(NoCommittee, cause, &inabilities, "Add compute units.", shards);
         }

@@ -51,7 +51,7 @@ impl CountedCheckpoint {
             &self.checkpoint,
             &self.signatures,
             members,
-            registry.threshold(),
+            registry.get_threshold(shard),
         )
     }
 }

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Domain, LaneId, NetworkId, PROTOCOL_VERSION, PublicKey, Result, ShardId, ensure, hash_value,
-    limits::check_limit,
+    Domain, LaneId, NetworkId, PROTOCOL_VERSION, PublicKey, Result, ensure, hash_value,
+    limits::{MAX_LANE_COUNT, check_limit},
 };
 
 #[derive(
@@ -65,7 +65,7 @@ impl NodeDescriptor {
     }
 }
 
-/// Settings that are fixed for the life of a network.
+/// The settings of a genesis. [`crate::CurrentParameters`] adds the lanes that came later.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -100,20 +100,6 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    pub fn get_lane(&self, shard: ShardId) -> LaneId {
-        LaneId(shard.0 % self.lane_count)
-    }
-
-    /// Returns the position of `shard` in [`Parameters::get_shards`] of its lane.
-    pub fn get_shard_index(&self, shard: ShardId) -> usize {
-        usize::from(shard.0 / self.lane_count)
-    }
-
-    /// Returns the shards of `lane` in ascending order; none for the control lane.
-    pub fn get_shards(&self, lane: LaneId) -> impl Iterator<Item = ShardId> + use<> {
-        (lane.0..self.shard_count).step_by(self.lane_count.into()).map(ShardId)
-    }
-
     /// The lanes that hold processes.
     pub fn lanes(&self) -> impl Iterator<Item = LaneId> + use<> {
         (0..self.lane_count).map(LaneId)
@@ -121,7 +107,7 @@ impl Parameters {
 
     pub(crate) fn validate(&self) -> Result<()> {
         let Self { lane_count, shard_count, committee_size, committee_threshold, .. } = *self;
-        check_limit("lane_count", lane_count, 1_024)?;
+        check_limit("lane_count", lane_count, MAX_LANE_COUNT)?;
         check_limit("committee_size", committee_size, 7)?;
         ensure!(
             lane_count > 0 && shard_count > 0 && shard_count.is_multiple_of(lane_count),

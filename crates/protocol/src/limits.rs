@@ -14,6 +14,8 @@ pub const MAX_MODULE_BYTES: usize = 8 << 20;
 pub const MAX_MODULE_COUNT: usize = 100_000;
 /// Nodes in one network, removed ones included.
 pub const MAX_NODE_COUNT: usize = 20_000;
+/// Data lanes in one network.
+pub const MAX_LANE_COUNT: u16 = 1_024;
 /// 1 GiB in WebAssembly pages of 64 KiB.
 pub const MAX_MEMORY_PAGES: u32 = 16_384;
 pub const MAX_FUEL_PER_MESSAGE: u64 = 20_000_000_000;

@@ -282,7 +282,7 @@ impl LaneScheduler {
     /// them here to relieve a hot shard's holder, or because they do not know it yet.
     fn forward_results(&mut self, context: &mut Context, results: &SummarizedResults) {
         let Some((status, _)) = &self.status else { return };
-        let parameters = *context.registry.parameters();
+        let parameters = context.registry.parameters();
         let find_holder = |cascade: &CascadeId| {
             let shard = Some(cascade.shard()).filter(|id| parameters.get_lane(*id) == self.lane)?;
             Some((*status.holders.get(parameters.get_shard_index(shard))?)?.scheduler)
@@ -319,7 +319,7 @@ impl LaneScheduler {
 
     fn relay_results(&mut self, context: &mut Context, results: SummarizedResults) {
         let SummarizedResults { attested, cascades, reports } = results;
-        let (now, threshold) = (context.now, context.registry.threshold());
+        let (now, threshold) = (context.now, context.registry.min_threshold());
         self.window.prefetch_cascades(&cascades);
         let add_report = |(cascade, report): (&CascadeId, _)| {
             self.window.add_report(now, *cascade, report, threshold).unwrap_or(Urgency::Untracked)
@@ -529,7 +529,7 @@ impl LaneScheduler {
         if status.leader != Some(replica) {
             return;
         }
-        let parameters = *context.registry.parameters();
+        let parameters = context.registry.parameters();
         // Another grant of this scheduler is a successor, which `Renewed` brings.
         let node_id = self.identity.node_id;
         let is_held = |shard| {

@@ -248,7 +248,7 @@ fn describe_longest_waits(world: &World, trace: &Trace, origin: Instant) -> Stri
         format!(
             "hop {} to shard {shard} in lane {} was {:?}{sender} at {:.3} s",
             step.hop_index,
-            world.layout.parameters.get_lane(shard),
+            world.oracle.registry().get_lane(shard),
             step.stage,
             (step.time - origin) as f64 / SECOND as f64
         )

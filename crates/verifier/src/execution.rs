@@ -17,7 +17,7 @@ const OBJECTS_PER_REQUEST: usize = 64;
 const OBJECT_REQUEST_COUNT: usize = 8;
 
 pub(crate) fn create_empty_state(registry: &Registry, process: ProcessId) -> Process {
-    Process::new(registry.network_id(), registry.parameters().shard_count, process)
+    Process::new(registry.network_id(), registry.genesis().parameters.shard_count, process)
 }
 
 /// Checks that a restored `state` belongs to the process and slot for which it was requested.

@@ -278,7 +278,7 @@ impl Requester {
             self,
             initial.get_lane(shard),
             request.clone(),
-            initial.threshold(),
+            initial.get_threshold(shard),
             list_members,
         );
         let (mut replies, mut refusals) =

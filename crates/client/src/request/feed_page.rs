@@ -28,7 +28,8 @@ impl Requester {
             self.peers().order_nodes(self.registry().get_committee(shard), shard.0.into())
         };
         let (lane, request) = (initial.get_lane(shard), Request::ReadFeedPage(query.clone()));
-        let mut failover = Failover::new(self, lane, request, initial.threshold(), list_members);
+        let mut failover =
+            Failover::new(self, lane, request, initial.get_threshold(shard), list_members);
         let mut replies = Vec::<FeedPage>::new();
         loop {
             let (member, response) = failover.receive_response().await?;

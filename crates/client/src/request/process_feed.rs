@@ -199,7 +199,8 @@ impl ProcessFeed {
     }
 
     async fn start_round(&mut self) -> Result<()> {
-        let (requester, parameters) = (&self.requester, *self.requester.registry().parameters());
+        let (requester, parameters) =
+            (&self.requester, self.requester.registry().parameters().clone());
         // The first round fixes the end of a backfill.
         let is_first = self.end_heights.is_empty();
         let max_age = if is_first { Duration::ZERO } else { LEADER_CHECK_INTERVAL };

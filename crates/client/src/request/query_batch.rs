@@ -199,7 +199,8 @@ impl Requester {
             self.refresh_old_registry();
             self.peers().order_nodes(self.registry().get_committee(shard), shard.0.into())
         };
-        let (request, threshold) = (Request::RunQueries(items.collect()), initial.threshold());
+        let (request, threshold) =
+            (Request::RunQueries(items.collect()), initial.get_threshold(shard));
         let mut failover =
             Failover::new(self, initial.get_lane(shard), request, threshold, list_members);
         let mut replies = Vec::new();

@@ -107,8 +107,8 @@ impl Requester {
                         _ => None,
                     })
                 });
-                let answers: Vec<_> = answers.take(registry.threshold()).collect().await;
-                if answers.len() == registry.threshold() {
+                let answers: Vec<_> = answers.take(registry.get_threshold(shard)).collect().await;
+                if answers.len() == registry.get_threshold(shard) {
                     slots.retain(|slot| answers.iter().any(|answer| answer.contains(slot)));
                 } else if Instant::now() >= deadline {
                     silent_committees.lock().insert(committee);

@@ -99,7 +99,7 @@ impl Requester {
 
     /// Returns the lane of `process`, and refuses an id outside the shard space.
     pub(super) fn get_process_lane(&self, process: ProcessId) -> Result<LaneId> {
-        let parameters = *self.registry().parameters();
+        let parameters = self.registry().parameters().clone();
         if process.shard().0 >= parameters.shard_count {
             return Err(ClientError::Rejected(Error::UnknownProcess(process)));
         }

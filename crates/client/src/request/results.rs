@@ -160,7 +160,7 @@ impl Requester {
                 self,
                 initial.get_lane(shard),
                 request,
-                initial.threshold(),
+                initial.get_threshold(shard),
                 list_members,
             );
             let mut replies: Vec<Vec<AttestedResult>> = Vec::new();

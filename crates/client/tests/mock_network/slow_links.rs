@@ -86,7 +86,7 @@ async fn arriving_results_are_not_requested_from_a_further_unit() {
         assert_eq!(page.unwrap().unwrap().results.len(), 4);
         let is_read = |request: &&_| matches!(request, Request::GetResults(_));
         let request_count = network.update(|model| model.requests.iter().filter(is_read).count());
-        if request_count == client.registry().threshold() {
+        if request_count == client.registry().min_threshold() {
             return;
         }
         request_counts.push(request_count);

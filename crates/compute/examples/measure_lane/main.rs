@@ -190,7 +190,7 @@ fn measure_load(load: &Load) {
     let registry = Arc::new(backend.network.registry.clone());
     let unit = registry.get_committee(ShardId(0))[0];
     let is_served = |shard: &ShardId| registry.get_committee(*shard).contains(&unit);
-    let shards = Vec::from_iter(parameters.get_shards(LANE).filter(is_served));
+    let shards = Vec::from_iter(registry.parameters().get_shards(LANE).filter(is_served));
     let [spawns, bids] =
         log::build_log(&mut backend.network.clone(), &vm, &shards, load.process_counts);
     let options = ComputeOptions { memory_budget_bytes: 8 << 30, ..ComputeOptions::default() };

@@ -165,7 +165,7 @@ fn select_cursors(
         if members.is_empty() {
             members.clone_from(&committee.members);
         }
-        let threshold = registry.threshold().saturating_sub(convicted_count).max(1);
+        let threshold = registry.get_threshold(shard).saturating_sub(convicted_count).max(1);
         let mut found: Vec<_> =
             members.iter().filter_map(|unit| cursors.get(unit)?.get(&shard)).collect();
         found.sort_by_key(|cursor| std::cmp::Reverse(cursor.height));
@@ -176,7 +176,7 @@ fn select_cursors(
     }
     let best = (candidates.into_iter().rev())
         .max_by_key(|(found, threshold)| found.get(threshold - 1).map(|cursor| cursor.height));
-    let (found, threshold) = best.unwrap_or((Vec::new(), registry.threshold()));
+    let (found, threshold) = best.unwrap_or((Vec::new(), registry.get_threshold(shard)));
     CursorMerge::new(found.into_iter().cloned().collect(), threshold)
 }
 

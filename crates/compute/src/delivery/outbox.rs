@@ -6,8 +6,9 @@ use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 use veract_packets::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS};
 use veract_protocol::{
-    Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parameters, Parent, Premise,
-    ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS, prefetch_value,
+    CurrentParameters, Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parent,
+    Premise, ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS,
+    prefetch_value,
 };
 use veract_state_machine::{Address, Instant};
 
@@ -98,7 +99,7 @@ fn get_channel_limit(poller: &Poller) -> usize {
 
 pub struct Outbox {
     io: Io,
-    parameters: Parameters,
+    parameters: CurrentParameters,
     /// Indexed by lane.
     targets: Vec<TargetLane>,
     /// One for each Raft log that commits lanes: one with cuts, and otherwise one per lane.
@@ -116,7 +117,7 @@ pub struct Outbox {
 impl Outbox {
     pub fn new(io: Io) -> Self {
         let registry = io.registry();
-        let parameters = *registry.parameters();
+        let parameters = registry.parameters();
         let create_target = |lane| TargetLane {
             route: Route::new(lane),
             channels: IndexMap::default(),
@@ -127,7 +128,7 @@ impl Outbox {
         Self {
             pollers: create_pollers(&registry, io.lane),
             io,
-            parameters,
+            parameters: parameters.clone(),
             targets: parameters.lanes().map(create_target).collect(),
             timers: Timers::default(),
             batches: Batches::default(),
@@ -444,7 +445,7 @@ impl Outbox {
         backoff: Option<Backoff>,
         shard_indexes: &[usize],
     ) {
-        let parameters = self.parameters;
+        let parameters = self.parameters.clone();
         self.resend_messages(lane, backoff, |(_, shard)| {
             shard_indexes.binary_search(&parameters.get_shard_index(shard)).is_ok()
         });

@@ -134,7 +134,7 @@ impl Executor {
                 let increase = remote_timers.add_reading(
                     (cascade, shard),
                     (value, unit),
-                    registry.threshold(),
+                    registry.get_threshold(shard),
                 );
                 self.account_bytes(
                     now,

@@ -84,8 +84,9 @@ pub fn check_authorization(
         );
         if let Message::Client(message) = &entry.message {
             batch.push(message.sender, message_id.into(), message.signature);
-        } else {
-            let (count, threshold) = (member_mask.count_ones() as usize, registry.threshold());
+        } else if let Some(source) = entry.message.source() {
+            let (count, threshold) =
+                (member_mask.count_ones() as usize, registry.get_threshold(source.shard()));
             ensure!(
                 count >= threshold,
                 Inadmissible,

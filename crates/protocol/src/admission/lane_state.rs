@@ -10,8 +10,8 @@ use super::{
     snapshot_agreement::find_common_shard,
 };
 use crate::{
-    Block, BlockMetadata, Error, GenerationNumber, Grant, Hash, HashedEntry, LaneId, Parameters,
-    ProcessId, Proposal, Record, Registry, Result, ShardId, Term, Timestamp, ensure,
+    Block, BlockMetadata, CurrentParameters, Error, GenerationNumber, Grant, Hash, HashedEntry,
+    LaneId, ProcessId, Proposal, Record, Registry, Result, ShardId, Term, Timestamp, ensure,
     work::{Operation, record_work},
 };
 
@@ -105,7 +105,7 @@ impl LaneCopy {
 /// What admission needs to know about one lane's log. It checks no signatures.
 #[derive(Clone, Debug)]
 pub struct LaneState {
-    parameters: Parameters,
+    parameters: CurrentParameters,
     metadata: BlockMetadata,
     /// Whether the last block is the first of its term, and has no records.
     is_empty_start: bool,
@@ -115,7 +115,7 @@ pub struct LaneState {
 
 /// Starts loading into the CPU cache what the admission of the first `count` of `entries` reads.
 fn prefetch_entries(
-    parameters: &Parameters,
+    parameters: &CurrentParameters,
     shards: &[ShardState],
     entries: &[HashedEntry],
     count: usize,
@@ -129,7 +129,7 @@ fn prefetch_entries(
 
 impl LaneState {
     pub fn new(registry: &Registry, lane: LaneId) -> Self {
-        let parameters = *registry.parameters();
+        let parameters = registry.parameters().clone();
         let metadata = BlockMetadata {
             lane,
             height: 0,
@@ -152,7 +152,13 @@ impl LaneState {
     /// the order of blocks.
     pub fn create_opaque(&self, metadata: BlockMetadata) -> Self {
         let (grants, shards) = Default::default();
-        Self { parameters: self.parameters, metadata, is_empty_start: false, grants, shards }
+        Self {
+            parameters: self.parameters.clone(),
+            metadata,
+            is_empty_start: false,
+            grants,
+            shards,
+        }
     }
 
     /// The metadata of the last block, at height 0 for an empty lane.
@@ -165,7 +171,7 @@ impl LaneState {
         &self.grants
     }
 
-    /// The shards in the order of [`Parameters::get_shards`].
+    /// The shards in the order of [`CurrentParameters::get_shards`].
     pub fn shards(&self) -> &[ShardState] {
         &self.shards
     }

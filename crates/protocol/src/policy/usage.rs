@@ -100,7 +100,7 @@ pub fn find_usage(
 ) -> Vec<(PublicKey, Usage)> {
     let policy = registry.policy();
     let mut findings = Vec::new();
-    for (meter, sums) in sum_meters(readings, registry.threshold()) {
+    for (meter, sums) in sum_meters(registry, readings) {
         for (&owner, sum) in &sums {
             let usage = match meter {
                 Meter::Processes => {
@@ -147,18 +147,19 @@ fn compute_allowance(
     earlier_bytes.chain(throttled_bytes).max().unwrap_or(0).saturating_mul(ANSWER_FACTOR)
 }
 
-/// A shard contributes what `threshold` of its members have reached, so one member can neither get an
+/// A shard contributes what a threshold of its members have reached, so one member can neither get an
 /// owner throttled nor exempt it.
 fn sum_meters(
+    registry: &Registry,
     readings: impl IntoIterator<Item = (NodeId, MeterReading)>,
-    threshold: usize,
 ) -> BTreeMap<Meter, BTreeMap<PublicKey, MeterSum>> {
     let mut shards = BTreeMap::<_, BTreeMap<NodeId, MeterReading>>::new();
     for (unit, reading @ MeterReading { owner, meter, shard, .. }) in readings {
         shards.entry((meter, owner, shard)).or_default().insert(unit, reading);
     }
     let mut sums = BTreeMap::<_, BTreeMap<_, MeterSum>>::new();
-    for ((meter, owner, _), readings) in shards {
+    for ((meter, owner, shard), readings) in shards {
+        let threshold = registry.get_threshold(shard);
         let mut readings = Vec::from_iter(readings.into_values());
         let Some(index) = readings.len().checked_sub(threshold) else { continue };
         let sum = sums.entry(meter).or_default().entry(owner).or_default();

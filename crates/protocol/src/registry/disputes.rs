@@ -11,7 +11,7 @@ impl Registry {
     pub fn has_disputes(&self) -> bool {
         let convictions = || self.convictions.iter().map(|(_, conviction)| conviction);
         convictions().any(|conviction| conviction.revoked_checkpoint.is_some())
-            || self.has_convicted_threshold(self.nodes.iter().map(|node| node.id))
+            || self.count_convicted(self.nodes.iter().map(|node| node.id)) >= self.min_threshold()
     }
 
     /// Whether `message` is disputed, if `attesters` have attested it.
@@ -23,7 +23,7 @@ impl Registry {
             Message::Timer(timer) => (timer.process, Slot::MAX),
         };
         self.follows_revocation(source, slot)
-            || self.has_convicted_threshold(attesters.iter().copied())
+            || self.count_convicted(attesters.iter().copied()) >= self.get_threshold(source.shard())
     }
 
     /// Whether `message` is disputed for any attesters that could have authorized it.
@@ -39,8 +39,8 @@ impl Registry {
         revocations.any(|revoked| revoked.0 == process && revoked.1 < slot)
     }
 
-    fn has_convicted_threshold(&self, units: impl Iterator<Item = NodeId>) -> bool {
-        units.filter(|unit| self.is_convicted(*unit)).count() >= self.threshold()
+    fn count_convicted(&self, units: impl Iterator<Item = NodeId>) -> usize {
+        units.filter(|unit| self.is_convicted(*unit)).count()
     }
 
     pub fn is_convicted(&self, node: NodeId) -> bool {

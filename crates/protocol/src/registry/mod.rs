@@ -22,9 +22,9 @@ pub use sites::{SiteAssignment, SiteId};
 pub use validators::MIN_VALIDATOR_COUNT;
 
 use crate::{
-    CountedCheckpoint, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor, NodeId, NodeRole,
-    Parameters, ProcessId, PublicKey, RecordProof, RecoveryEpoch, RegistryVersion, Result, ShardId,
-    SignatureBatch, ensure, policy::Policy,
+    CountedCheckpoint, CurrentParameters, Error, Genesis, Hash, LaneId, NetworkId, NodeDescriptor,
+    NodeId, NodeRole, ProcessId, PublicKey, RecordProof, RecoveryEpoch, RegistryVersion, Result,
+    ShardId, SignatureBatch, ensure, policy::Policy,
 };
 
 /// What to do about a registry whose records the network no longer has.
@@ -81,6 +81,7 @@ impl std::ops::Deref for Node {
 #[derive(Clone, Debug)]
 pub struct Registry {
     genesis: Arc<Genesis>,
+    parameters: CurrentParameters,
     network_id: NetworkId,
     version: RegistryVersion,
     last_record_hash: Hash,
@@ -109,8 +110,8 @@ impl Registry {
         &self.genesis
     }
 
-    pub fn parameters(&self) -> &Parameters {
-        &self.genesis.parameters
+    pub fn parameters(&self) -> &CurrentParameters {
+        &self.parameters
     }
 
     pub fn network_id(&self) -> NetworkId {
@@ -126,8 +127,13 @@ impl Registry {
         self.command_count
     }
 
-    /// The number of matching attestations that a statement needs.
-    pub fn threshold(&self) -> usize {
+    /// Returns the number of matching attestations that a statement about `shard` needs.
+    pub fn get_threshold(&self, shard: ShardId) -> usize {
+        self.parameters.get_shard_range(shard).committee_threshold.into()
+    }
+
+    /// The lowest threshold of any shard, which is that of the genesis.
+    pub fn min_threshold(&self) -> usize {
         self.parameters().committee_threshold.into()
     }
 
@@ -318,8 +324,8 @@ impl Registry {
             return recorded.any(|earlier| earlier.culprits.is_empty());
         }
         // A convicted key can sign further false checkpoints, but alone it cannot have made one count.
-        let is_new_revocation = revoked_checkpoint.is_some()
-            && culprits.len() >= self.threshold()
+        let is_new_revocation = revoked_checkpoint
+            .is_some_and(|(process, _)| culprits.len() >= self.get_threshold(process.shard()))
             && recorded.all(|earlier| earlier.revoked_checkpoint != *revoked_checkpoint);
         let is_convicted =
             |id: &NodeId| self.get_node(*id).is_ok_and(|node| node.status == NodeStatus::Convicted);

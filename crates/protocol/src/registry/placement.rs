@@ -11,7 +11,7 @@ use super::{
     },
     validators::ValidatorPlacement,
 };
-use crate::{LaneId, NodeId, NodeRole, Parameters, RegistryVersion, ShardId};
+use crate::{CurrentParameters, LaneId, NodeId, NodeRole, RegistryVersion, ShardId};
 
 /// A compute unit joins as many lanes as it takes to give each lane this many units.
 const MIN_UNITS_PER_LANE: usize = 8;
@@ -99,7 +99,12 @@ impl Placement {
     }
 
     /// Adapts the placement to `nodes`, moving as little work as possible.
-    pub fn update(&mut self, parameters: &Parameters, nodes: &[Node], version: RegistryVersion) {
+    pub fn update(
+        &mut self,
+        parameters: &CurrentParameters,
+        nodes: &[Node],
+        version: RegistryVersion,
+    ) {
         self.update_replica_sets(parameters, nodes);
         let schedulers = Self::list_members(nodes, NodeRole::Scheduler);
         let units = Self::list_members(nodes, NodeRole::Compute);
@@ -142,7 +147,7 @@ impl Placement {
     /// per lane if it has that many.
     fn assign_site_lanes(
         &mut self,
-        parameters: &Parameters,
+        parameters: &CurrentParameters,
         nodes: &[Node],
         role: NodeRole,
         min_node_count: usize,
@@ -170,7 +175,12 @@ impl Placement {
     }
 
     /// Gives each new one of `members` the `lanes_per_node` lanes that have the fewest members.
-    fn assign_lanes(&mut self, parameters: &Parameters, members: &[NodeId], lanes_per_node: usize) {
+    fn assign_lanes(
+        &mut self,
+        parameters: &CurrentParameters,
+        members: &[NodeId],
+        lanes_per_node: usize,
+    ) {
         let mut counts = vec![0_usize; parameters.lane_count.into()];
         for lane in members.iter().filter_map(|id| self.node_lanes.get(id)).flatten() {
             counts[usize::from(lane.0)] += 1;
@@ -188,7 +198,7 @@ impl Placement {
 
     fn update_committees(
         &mut self,
-        parameters: &Parameters,
+        parameters: &CurrentParameters,
         nodes: &[Node],
         version: RegistryVersion,
     ) {
@@ -219,7 +229,7 @@ impl Placement {
     }
 
     /// Appends replica sets that reach each lane's target one node at a time, additions first.
-    fn update_replica_sets(&mut self, parameters: &Parameters, nodes: &[Node]) {
+    fn update_replica_sets(&mut self, parameters: &CurrentParameters, nodes: &[Node]) {
         let members = Self::list_members(nodes, NodeRole::Storage);
         let lanes: Vec<_> = (0..parameters.lane_count).collect();
         let members_by_site = group_members(nodes, NodeRole::Storage);

@@ -22,6 +22,7 @@ impl Registry {
         let genesis = Arc::new(genesis);
         let mut registry = Self {
             genesis: genesis.clone(),
+            parameters: genesis.parameters.into(),
             network_id,
             version: 0,
             last_record_hash: Hash(network_id.0),
@@ -264,10 +265,6 @@ impl Registry {
     }
 
     fn update_placement(&mut self) {
-        Arc::make_mut(&mut self.placement).update(
-            &self.genesis.parameters,
-            &self.nodes,
-            self.version,
-        );
+        Arc::make_mut(&mut self.placement).update(&self.parameters, &self.nodes, self.version);
     }
 }

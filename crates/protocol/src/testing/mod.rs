@@ -230,7 +230,8 @@ impl TestNetwork {
         let mut attested = BTreeMap::<NodeId, (Vec<u16>, Vec<Hash>)>::new();
         for (index, entry) in (0..).zip(&entries) {
             let Some(source) = entry.message.source() else { continue };
-            for member in &self.registry.get_committee(source.shard())[..self.registry.threshold()]
+            for member in &self.registry.get_committee(source.shard())
+                [..self.registry.get_threshold(source.shard())]
             {
                 attested
                     .entry(*member)

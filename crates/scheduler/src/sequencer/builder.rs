@@ -79,7 +79,7 @@ impl Sequencer {
             window,
             rejections,
         );
-        self.pool.verify_candidates(signed_at, registry.threshold());
+        self.pool.verify_candidates(signed_at, registry.min_threshold());
         while draft.has_capacity(1)
             && let Some(position) = self
                 .pool
@@ -170,7 +170,7 @@ impl Sequencer {
             draft.signed_at,
             &position,
             &committee.members,
-            registry.threshold(),
+            registry.get_threshold(source.shard()),
         ) else {
             // The next committee may have attested it.
             if view.registry_version < registry.version() {

@@ -236,8 +236,12 @@ impl Sequencer {
         let is_needed = |position: &ChannelPosition| {
             self.shards.get(&position.target_shard).is_some_and(|state| !state.has_passed(position))
         };
-        if !self.pool.insert_batch(context.now, context.registry.threshold(), deliveries, is_needed)
-        {
+        if !self.pool.insert_batch(
+            context.now,
+            context.registry.min_threshold(),
+            deliveries,
+            is_needed,
+        ) {
             context.count("scheduler_batches_over_quota", 1);
         }
     }

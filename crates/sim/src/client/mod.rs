@@ -261,7 +261,7 @@ impl World {
     }
 
     fn send_due_submissions(&mut self) {
-        let parameters = self.layout.parameters;
+        let parameters = self.oracle.registry().parameters().clone();
         let mut batches = BTreeMap::<_, Vec<_>>::new();
         let mut lookups = Vec::new();
         let retry_interval =
@@ -302,7 +302,7 @@ impl World {
     }
 
     fn send_state_read(&mut self, unit: NodeId, process: ProcessId, slot: Slot) {
-        let lane = self.layout.parameters.get_lane(process.shard());
+        let lane = self.oracle.registry().get_lane(process.shard());
         self.send_request(unit, lane, Request::ReadState { process, slot, query: None });
     }
 

@@ -26,7 +26,7 @@ impl World {
             sender: derive_key("reader").public_key(),
             payload: vec![0; MAX_PAYLOAD_BYTES].into(),
         };
-        let lane = self.layout.parameters.get_lane(process.shard());
+        let lane = self.oracle.registry().get_lane(process.shard());
         (0..FLOOD_READ_COUNT).for_each(|_| self.send_request(unit, lane, request.clone()));
     }
 

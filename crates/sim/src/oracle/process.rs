@@ -25,7 +25,8 @@ pub struct ProcessHistory {
 
 impl ProcessHistory {
     pub fn new(registry: &Registry, process: ProcessId) -> Self {
-        let state = Process::new(registry.network_id(), registry.parameters().shard_count, process);
+        let state =
+            Process::new(registry.network_id(), registry.genesis().parameters.shard_count, process);
         Self { forks: vec![state.fork()], state, checkpoints: Vec::new(), slots: Vec::new() }
     }
 

@@ -143,7 +143,7 @@ impl Market {
 
     /// Returns two blocks for each lane: its grants, and the spawns of its processes.
     pub fn build_setup_blocks(&mut self) -> Vec<HashedBlock> {
-        let (mut blocks, parameters) = (Vec::new(), *self.registry.parameters());
+        let (mut blocks, parameters) = (Vec::new(), self.registry.parameters().clone());
         for lane in parameters.lanes() {
             let mut homes = BTreeMap::<_, Vec<_>>::new();
             for shard in parameters.get_shards(lane) {
@@ -305,7 +305,8 @@ impl Market {
             let slot = source_slot - source_slot % CHECKPOINT_SLOT_COUNT;
             let state_root = hash_object(&encode(&(source, slot)));
             let origin = (slot > 0).then_some(Parent { slot, state_root });
-            for signer in &self.registry.get_committee(source.shard())[..self.registry.threshold()]
+            for signer in &self.registry.get_committee(source.shard())
+                [..self.registry.get_threshold(source.shard())]
             {
                 attested.entry((*premise, *signer)).or_default().push((index, origin));
             }

@@ -67,7 +67,7 @@ impl Prefix<'_> {
         &mut self,
         excludes_ambiguous: bool,
     ) -> Result<Vec<AmbiguousOrphan>> {
-        let parameters = *self.registry.parameters();
+        let parameters = self.registry.parameters().clone();
         // No cut covers such a block, and neither does the first cut over the whole logs of release 0.1.
         if parameters.has_cuts() && (self.has_generation() || self.count_excluded_blocks() == 0) {
             return Ok(Vec::new());
@@ -100,7 +100,7 @@ impl OrphanSearch<'_, '_> {
     /// Checks the blocks from [`MAX_CLOCK_DIFFERENCE`] before the earliest end of a lane, where backups
     /// of different times disagree. Blocks from `first_unshared_term` on do not move that end.
     fn exclude_recent_orphans(&mut self, first_unshared_term: Term) -> Result<()> {
-        let parameters = *self.prefix.registry.parameters();
+        let parameters = self.prefix.registry.parameters().clone();
         let mut end_time = Timestamp::MAX;
         for lane in parameters.lanes() {
             let end = self.prefix.lanes.get(&lane).map(|selected| {
@@ -135,7 +135,8 @@ impl OrphanSearch<'_, '_> {
     /// Checks all blocks since the recovery of `epoch`, because the times of two Raft logs can differ
     /// by hours. Returns the first ambiguous orphan that remains in each lane.
     fn exclude_older_orphans(&mut self, epoch: RecoveryEpoch) -> Result<Vec<AmbiguousOrphan>> {
-        let (parameters, mut ambiguous) = (*self.prefix.registry.parameters(), BTreeMap::new());
+        let (parameters, mut ambiguous) =
+            (self.prefix.registry.parameters().clone(), BTreeMap::new());
         for lane in parameters.lanes().filter(|_| !parameters.has_cuts()) {
             let Some(LanePrefix { log, height, .. }) = self.prefix.lanes.get(&lane) else {
                 continue;

@@ -43,7 +43,7 @@ impl CheckpointCollector {
             Some((*member, *signature))
         };
         let signatures: Vec<_> = committee.iter().filter_map(find_signature).collect();
-        if signatures.len() < registry.threshold() {
+        if signatures.len() < registry.get_threshold(checkpoint.process.shard()) {
             return Ok(None);
         }
         for (member, _) in &signatures {

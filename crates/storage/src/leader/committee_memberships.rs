@@ -47,7 +47,7 @@ fn list_shards(registry: &Registry) -> impl Iterator<Item = ShardId> + use<> {
 pub fn list_stalled_shards(registry: &Registry, failed: &BTreeSet<NodeId>) -> Vec<ShardId> {
     let is_stalled = |shard: &ShardId| {
         let members = registry.get_committee(*shard).iter();
-        members.filter(|member| !failed.contains(member)).count() < registry.threshold()
+        members.filter(|member| !failed.contains(member)).count() < registry.get_threshold(*shard)
     };
     list_shards(registry).filter(is_stalled).collect()
 }

@@ -141,7 +141,7 @@ impl ControlLeader {
         self.reports.insert((shard, unit, reporter), now);
         let reporters =
             committee.iter().filter(|member| self.reports.contains_key(&(shard, unit, **member)));
-        if reporters.count() >= registry.threshold().max(2) {
+        if reporters.count() >= registry.get_threshold(shard).max(2) {
             self.nodes.entry(unit).or_default().reported_until = now + REPORTED_SUSPENSION;
         }
     }

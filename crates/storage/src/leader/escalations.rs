@@ -414,7 +414,7 @@ impl Escalation {
         self.message.source().is_none_or(|source| {
             let committee = registry.get_committee(source.shard()).iter();
             committee.filter(|member| self.attestations.contains_key(member)).count()
-                >= registry.threshold()
+                >= registry.get_threshold(source.shard())
         })
     }
 

@@ -198,7 +198,7 @@ impl Leader {
         let served = working.flat_map(|(_, active)| &active.grant.shards).filter(|shard| {
             let members = registry.get_committee(**shard).iter();
             members.filter(|unit| self.subscriptions.is_subscribed(context.now, **unit)).count()
-                >= registry.threshold()
+                >= registry.get_threshold(**shard)
         });
         (state_machine.state.shards().len() - served.count()) as u32
     }

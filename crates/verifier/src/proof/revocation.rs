@@ -47,7 +47,7 @@ fn has_unaffected_quorum(
         let is_later = first.is_some_and(|committee| committee.version >= *version);
         (has_unrevoked_parent || is_later) && !conviction.culprits.contains(signer)
     });
-    unaffected.count() >= registry.threshold()
+    unaffected.count() >= registry.get_threshold(checkpoint.process.shard())
 }
 
 /// Whether no honest unit's word supports what `signers` have signed.

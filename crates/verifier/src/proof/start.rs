@@ -128,11 +128,11 @@ fn verify_answers(
     };
     let signers = Vec::from_iter(answers.iter().map(|answer| answer.signer));
     ensure!(
-        signers.len() >= registry.threshold()
+        signers.len() >= registry.get_threshold(process.shard())
             && signers.is_sorted_by(|first, second| first < second),
         InvalidProof,
         "the start state needs {} signers in ascending order",
-        registry.threshold()
+        registry.get_threshold(process.shard())
     );
     let members = &registry.get_committee_at(process.shard(), version)?.members;
     for answer @ Signed { statement, signer, .. } in answers {
@@ -189,7 +189,7 @@ impl Verifier<'_> {
         };
         let answers = map_parallel(self.thread_count, members.iter(), ask_unit);
         let answers = Vec::from_iter(answers.into_iter().flatten());
-        if answers.len() < registry.threshold() {
+        if answers.len() < registry.get_threshold(process.shard()) {
             let cause = format!(
                 "too few compute units confirm the state of process {process} at slot {slot}"
             );

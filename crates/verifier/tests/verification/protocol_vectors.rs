@@ -147,7 +147,7 @@ fn build_placement_vector(replication_factor: Option<u16>, compute_count: u16) -
         lane_count: 3,
         shard_count: 12,
         replication_factor,
-        ..*Network::new().registry().parameters()
+        ..Network::new().registry().genesis().parameters
     };
     let registry = Registry::new(build_genesis(parameters, 2, compute_count.into(), 5)).unwrap();
     let sign_command = |sequence, change| {

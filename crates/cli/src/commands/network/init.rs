@@ -68,7 +68,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
              somebody runs `veract audit --follow`",
         );
     }
-    let (network_id, parameters) = (registry.network_id(), registry.parameters());
+    let (network_id, parameters) = (registry.network_id(), registry.genesis().parameters);
     let network_file = directory.network_file().display().to_string();
     let result = json!({
         "network": network_file,

@@ -55,7 +55,7 @@ impl Backend {
 
     /// Starts over as a network without cuts.
     pub fn set_replication_factor(&mut self, factor: u16) {
-        let parameters = *self.network.registry.parameters();
+        let parameters = self.network.registry.genesis().parameters;
         *self = Self::new(Parameters { replication_factor: Some(factor), ..parameters });
     }
 
@@ -121,7 +121,7 @@ impl Backend {
         let registry = &self.network.registry;
         let has_threshold = |(message, signers): &&(Message, BTreeSet<NodeId>)| {
             let members = registry.get_committee(message.source().unwrap().shard()).iter();
-            members.filter(|member| signers.contains(member)).count() >= registry.threshold()
+            members.filter(|member| signers.contains(member)).count() >= registry.min_threshold()
         };
         self.schedule_messages(
             self.attested
@@ -299,7 +299,7 @@ impl Backend {
         signatures.retain(|signer, _| {
             registry.get_committee(checkpoint.process.shard()).contains(signer)
         });
-        if signatures.len() < registry.threshold() {
+        if signatures.len() < registry.min_threshold() {
             return false;
         }
         let signatures = std::mem::take(signatures).into_iter().collect();

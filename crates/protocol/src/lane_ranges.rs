@@ -1,0 +1,106 @@
+//! The table that maps shards to lanes. Lanes are only appended, each time with shards of their own.
+
+use std::{ops::Deref, sync::Arc};
+
+use crate::{LaneId, Parameters, RegistryVersion, ShardId};
+
+/// The lanes of the genesis, or those of one later addition. Their shards alternate among them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LaneRange {
+    /// The first registry version that has these lanes.
+    pub version: RegistryVersion,
+    pub first_lane: u16,
+    pub lane_count: u16,
+    pub first_shard: u16,
+    /// A multiple of `lane_count`.
+    pub shard_count: u16,
+    pub committee_size: u8,
+    pub committee_threshold: u8,
+}
+
+impl LaneRange {
+    /// The network's lane count with this range.
+    pub fn end_lane(&self) -> u16 {
+        self.first_lane + self.lane_count
+    }
+
+    /// The network's shard count with this range.
+    pub fn end_shard(&self) -> u16 {
+        self.first_shard + self.shard_count
+    }
+}
+
+/// The parameters at one registry version. `lane_count` and `shard_count` include the added lanes,
+/// and all other fields are those of the genesis.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct CurrentParameters {
+    totals: Parameters,
+    /// In ascending order, starting with that of the genesis.
+    ranges: Arc<[LaneRange]>,
+}
+
+impl From<Parameters> for CurrentParameters {
+    fn from(genesis: Parameters) -> Self {
+        let Parameters { lane_count, shard_count, committee_size, committee_threshold, .. } =
+            genesis;
+        let range = LaneRange {
+            version: 0,
+            first_lane: 0,
+            lane_count,
+            first_shard: 0,
+            shard_count,
+            committee_size,
+            committee_threshold,
+        };
+        Self { totals: genesis, ranges: Arc::new([range]) }
+    }
+}
+
+impl Deref for CurrentParameters {
+    type Target = Parameters;
+
+    fn deref(&self) -> &Parameters {
+        &self.totals
+    }
+}
+
+impl CurrentParameters {
+    pub fn ranges(&self) -> &[LaneRange] {
+        &self.ranges
+    }
+
+    /// Returns the range of `shard`; the last one for an unknown shard.
+    pub fn get_shard_range(&self, shard: ShardId) -> &LaneRange {
+        let range = self.ranges.iter().rfind(|range| range.first_shard <= shard.0);
+        range.expect("the first range starts at shard 0")
+    }
+
+    /// Returns the range of `lane`; the last one for any but a known data lane.
+    pub fn get_lane_range(&self, lane: LaneId) -> &LaneRange {
+        let range = self.ranges.iter().rfind(|range| range.first_lane <= lane.0);
+        range.expect("the first range starts at lane 0")
+    }
+
+    /// Returns the lane of `shard`. For an unknown shard it returns a lane that does not have it.
+    pub fn get_lane(&self, shard: ShardId) -> LaneId {
+        let range = self.get_shard_range(shard);
+        LaneId(range.first_lane + (shard.0 - range.first_shard) % range.lane_count)
+    }
+
+    /// Returns the position of `shard` in [`Self::get_shards`] of its lane. That of an unknown shard
+    /// is past the end.
+    pub fn get_shard_index(&self, shard: ShardId) -> usize {
+        let range = self.get_shard_range(shard);
+        usize::from((shard.0 - range.first_shard) / range.lane_count)
+    }
+
+    /// Returns the shards of `lane` in ascending order; none for any but a known data lane.
+    pub fn get_shards(&self, lane: LaneId) -> impl Iterator<Item = ShardId> + use<> {
+        let range = self.get_lane_range(lane);
+        let first = match lane.0 < range.end_lane() {
+            true => range.first_shard + (lane.0 - range.first_lane),
+            false => range.end_shard(),
+        };
+        (first..range.end_shard()).step_by(range.lane_count.into()).map(ShardId)
+    }
+}
