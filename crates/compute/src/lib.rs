@@ -28,6 +28,7 @@ mod storage;
 mod subscription;
 mod tasks;
 mod tentative_blocks;
+mod validator_majority;
 mod warm_up;
 mod workload;
 

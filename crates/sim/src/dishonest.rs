@@ -60,6 +60,14 @@ pub enum Lie {
     RepeatAsCorrection,
     /// A scheduler marks a delivery as a correction before its channel has reached it.
     CorrectEarly,
+    /// A storage node claims that every message has slot 1.
+    ClaimSlots,
+    /// A storage node claims that no message has a slot, as a stale one does.
+    DenySlots,
+    /// A storage node claims that every log has a further slot.
+    InflateHeads,
+    /// A storage node claims that it leads every lane.
+    ClaimLeadership,
 }
 
 impl Lie {
@@ -105,6 +113,9 @@ impl Lie {
             Self::WithholdMessages | Self::OmitCursors => "lie_withhold_messages",
             Self::InventMessages => "lie_invent_messages",
             Self::RepeatAsCorrection | Self::CorrectEarly => "lie_false_correction",
+            Self::ClaimSlots | Self::DenySlots | Self::InflateHeads | Self::ClaimLeadership => {
+                "lie_false_lookup"
+            }
         }
     }
 
@@ -161,6 +172,13 @@ impl<'a> ByzantineNode<'a> {
             }
             (Lie::FloodAttestations | Lie::ForgeCheckpoint | Lie::InventMessages, _) => {
                 return None;
+            }
+            (
+                Lie::ClaimSlots | Lie::DenySlots | Lie::InflateHeads | Lie::ClaimLeadership,
+                packet,
+            ) => {
+                let Packet::Response { response, .. } = packet else { return None };
+                self.falsify_lookup(response.as_mut().as_mut().ok()?)?
             }
             (Lie::AlterMessages, packet) => self.alter_messages(find_attested_messages(packet)?)?,
             (Lie::WithholdMessages, Packet::Request { request, .. })
@@ -335,6 +353,19 @@ impl<'a> ByzantineNode<'a> {
                     remove_pending_work_items(&signed.statement),
                 );
             }
+            _ => return None,
+        }
+        Some(())
+    }
+
+    fn falsify_lookup(&self, response: &mut Response) -> Option<()> {
+        match (self.lie, response) {
+            (Lie::ClaimSlots, Response::Slots(slots)) => slots.fill(Some(1)),
+            (Lie::DenySlots, Response::Slots(slots)) => slots.fill(None),
+            (Lie::InflateHeads, Response::Heads(heads)) => {
+                heads.iter_mut().for_each(|head| head.slot += 1)
+            }
+            (Lie::ClaimLeadership, Response::Status(status)) => status.leader = Some(self.node),
             _ => return None,
         }
         Some(())

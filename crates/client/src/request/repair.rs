@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
-use veract_protocol::{Error, ProcessId, Slot, limits::MAX_BATCH_ITEMS};
+use veract_protocol::{Error, ProcessId, ReportQuery, Slot, limits::MAX_BATCH_ITEMS};
 use veract_verifier::{Level, RefutedMessages};
 
 use super::Requester;
@@ -123,7 +123,12 @@ impl Requester {
     /// Repairs `process` from `first_slot` to its last slot, which it returns. It fails once no slot has
     /// become complete within the client's timeout.
     pub async fn repair_process(&self, process: ProcessId, first_slot: Slot) -> Result<Slot> {
-        let last_slot = self.pin_slot(process, None).await?;
+        // One replica may be stale, and the repair would then omit the latest slots.
+        let query = ReportQuery { nonce: rand::random(), process: Some(process), message_id: None };
+        let last_slot = self.read_reports(query).await?.get_last_slot();
+        if last_slot == 0 {
+            return Err(ClientError::Rejected(Error::UnknownProcess(process)));
+        }
         if first_slot > last_slot {
             return Err(ClientError::Rejected(Error::SlotBeyondHead {
                 slot: first_slot,

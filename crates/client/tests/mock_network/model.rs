@@ -356,6 +356,7 @@ impl Model {
                 };
                 Response::Report(Box::new(Signed::new(&self.ledger.get_identity(node), report)))
             }
+            Request::RepairOutboxes(_) => Response::UnrepairedSlots(Vec::new()),
             Request::GetObjects(hashes) => Response::Objects(vec![None; hashes.len()]),
             Request::GetRegistry { after_version } => Response::Registry(
                 (self.registries.get(&node).cloned())

@@ -94,3 +94,19 @@ async fn unknown_process_is_no_verdict_while_a_copy_is_unanswered() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn repair_covers_the_slots_that_the_leader_omits() {
+    let (network, client) = MockNetwork::start();
+    for _ in 0..2 {
+        client.submit(sign_tree(&client, 1)).await.unwrap();
+    }
+    network.update(|model| {
+        model.alter_response = |_, response| {
+            if let veract_packets::Response::Heads(heads) = response {
+                heads[0].slot = 1
+            }
+        }
+    });
+    assert_eq!(client.repair_process(build_process(0), 1).await.unwrap(), 2);
+}

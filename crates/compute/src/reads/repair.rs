@@ -4,22 +4,21 @@
 //! nothing in the request and remembers nothing of it: it replays the slots, and attests only what they
 //! have sent. The leader of the target's lane decides which of those messages are corrections.
 
+mod lookup;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::future::{join_all, try_join_all};
-use veract_packets::{MAX_REPAIRED_PROCESSES, Request, Response};
+use futures::future::join_all;
+use veract_packets::{MAX_REPAIRED_PROCESSES, Response};
 use veract_protocol::{
-    Attested, Delivery, Error, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result,
-    Slot, ensure, limits::MAX_BATCH_ITEMS,
+    Delivery, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result, Slot, ensure,
 };
-use veract_state_machine::TaskKind;
 
 use crate::{
-    delivery::{Leaf, SpawnOrder, split_batches},
+    delivery::{Leaf, SpawnOrder, submit_repairs},
     execution::Executor,
     replay::{Replay, ReplayProgress, Snapshot},
     replay_permit::ReplayPermit,
-    storage::{self, REQUEST_TIMEOUT, unpack_response},
     tasks::Io,
 };
 
@@ -93,7 +92,7 @@ impl RepairPlan {
                 timers.push(find_current_timer(io, snapshot));
             }
         }
-        leaves.extend(try_join_all(timers).await?.into_iter().flatten());
+        leaves.extend(join_all(timers).await.into_iter().flatten());
         let scheduled = find_scheduled(io, &outboxes).await;
         for ReplayedOutbox { mut deliveries, origin, owner } in outboxes {
             deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));
@@ -118,15 +117,12 @@ async fn run_replay(io: &Io, replay: &mut Replay, mut permit: ReplayPermit) -> b
     permit.is_refused
 }
 
-/// Returns the timer of `snapshot`, if the log has no later slot that could have replaced it.
-async fn find_current_timer(io: &Io, snapshot: Snapshot) -> Result<Option<Leaf>> {
-    let Some(timer) = snapshot.state.timer() else { return Ok(None) };
-    let request = Request::GetHeads(vec![timer.process]);
-    let response = storage::request_from_replicas(io, io.lane, request).await?;
-    let heads = unpack_response!(response, Response::Heads(heads) => heads)?;
-    let is_current = heads.first().is_some_and(|head| head.slot == snapshot.slot());
+/// Returns the timer of `snapshot`, unless the log has a later slot that could have replaced it.
+async fn find_current_timer(io: &Io, snapshot: Snapshot) -> Option<Leaf> {
+    let timer = snapshot.state.timer()?;
+    let is_current = !lookup::has_later_slot(io, timer.process, snapshot.slot()).await;
     let message = Message::Timer(timer);
-    Ok(is_current.then(|| (message.compute_id().into(), message, snapshot.parent)))
+    is_current.then(|| (message.compute_id().into(), message, snapshot.parent))
 }
 
 fn group_by_lane<T>(
@@ -141,28 +137,13 @@ fn group_by_lane<T>(
     lanes
 }
 
-/// Returns the ids of the messages of `outboxes` that storage shows with a slot. A lane that does not
-/// answer shows none, and does not delay the messages into the others.
+/// Returns the ids of the messages of `outboxes` whose slots storage proves. A lane that does not
+/// answer proves none, and does not delay the messages into the others.
 async fn find_scheduled(io: &Io, outboxes: &[ReplayedOutbox]) -> BTreeSet<MessageId> {
     let deliveries = outboxes.iter().flat_map(|outbox| &outbox.deliveries);
     let lanes = group_by_lane(io, deliveries.map(|(id, sent)| (sent.target, *id)), |key| key.0);
-    let mut lookups = Vec::new();
-    for (lane, keys) in &lanes {
-        lookups.extend(keys.chunks(MAX_BATCH_ITEMS).map(|keys| look_up_messages(io, *lane, keys)));
-    }
-    join_all(lookups).await.into_iter().flatten().flatten().collect()
-}
-
-async fn look_up_messages(
-    io: &Io,
-    lane: LaneId,
-    keys: &[(ProcessId, MessageId)],
-) -> Result<Vec<MessageId>> {
-    let (replica, request) =
-        (storage::select_replica(io, lane)?, Request::FindSlots(keys.to_vec()));
-    let response = storage::request_from_node(io, lane, replica, request, REQUEST_TIMEOUT).await?;
-    let slots = unpack_response!(response, Response::Slots(slots) => slots)?;
-    Ok(keys.iter().zip(slots).filter_map(|((_, id), slot)| slot.map(|_| *id)).collect())
+    let lookups = lanes.into_iter().map(|(lane, keys)| lookup::find_scheduled(io, lane, keys));
+    join_all(lookups).await.into_iter().flatten().collect()
 }
 
 /// Returns how many of one source's missing `deliveries` precede the first slot that the policy holds.
@@ -181,19 +162,6 @@ fn count_independent(deliveries: &[(MessageId, Delivery)]) -> usize {
     Vec::from_iter(1..=deliveries.len()).partition_point(|count| {
         SpawnOrder::default().is_outbox_independent(deliveries[..*count].iter().map(|item| &item.1))
     })
-}
-
-async fn submit_repairs(io: &Io, lane: LaneId, leaves: Vec<Leaf>) -> Result<()> {
-    let leader =
-        storage::find_lane_leader(io, lane).await?.ok_or(Error::NotLeader { leader: None })?;
-    for batch in split_batches(&leaves, |(_, message, _)| message.estimate_size()) {
-        let batch = batch.to_vec();
-        io.count("compute_repaired_messages", batch.len() as u64);
-        let sign_batch = |io: &Io| Attested::sign_with_origins(&io.identity, None, batch);
-        let request = Request::SubmitRepairs(io.run_on_worker(TaskKind::Read, sign_batch).await);
-        storage::request_from_node(io, lane, leader, request, REQUEST_TIMEOUT).await?;
-    }
-    Ok(())
 }
 
 /// Refuses a request about a process of whose committee this unit is no member.

@@ -37,6 +37,8 @@ pub struct Client {
     pub submits_fraud_proofs: bool,
     /// Whether it convicts colluders and asks for repairs. Without colluders that would hide lost messages.
     pub is_auditing: bool,
+    /// Each unit's last answer to a repair request.
+    pub unrepaired_slots: BTreeMap<NodeId, Vec<(ProcessId, Slot)>>,
     /// Whether the client watches every cascade, and retries as late as the client library.
     pub(crate) is_watching: bool,
     pub probes: probes::Probes,

@@ -21,6 +21,9 @@ impl World {
                 Ok(Response::Report(report)) => self.handle_report(*report),
                 Ok(Response::State(answer)) => self.handle_state(answer),
                 Ok(Response::Log(_) | Response::Processes(_)) => self.add_count("sim_log_reads", 1),
+                Ok(Response::UnrepairedSlots(slots)) => {
+                    self.client.unrepaired_slots.insert(sender, slots);
+                }
                 Ok(Response::FeedPage(_)) => self.add_count("sim_feed_pages", 1),
                 Ok(Response::Answers(answers)) => {
                     self.add_count("sim_batched_queries", answers.iter().flatten().count() as u64)

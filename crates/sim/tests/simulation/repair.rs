@@ -284,6 +284,68 @@ fn rule_against_spawns_holds_no_correction_beside_a_scheduled_spawn() {
     assert_eq!(simulation.world.oracle.count_corrections(), 1);
 }
 
+/// Returns a simulation in which slot 2 of its process has one scheduled and one displaced message.
+fn start_with_displaced_message() -> (Simulation, ProcessId) {
+    let (mut simulation, committee, target) = start_simulation(17);
+    simulation.world.invent_messages(&committee[..2], (simulation.process, 1), target, 1);
+    simulation.world.run_for(SECOND);
+    run_command(&mut simulation, &format!("fanout 2 {target} echo"));
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 1);
+    (simulation, target)
+}
+
+/// Returns how many members report `slot` as unrepaired. All must answer.
+fn count_unrepaired_reports(simulation: &mut Simulation, slot: u64) -> usize {
+    simulation.world.client.unrepaired_slots.clear();
+    simulation.world.request_repair([(simulation.process, slot)]);
+    simulation.world.run_for(SECOND);
+    let reports = &simulation.world.client.unrepaired_slots;
+    assert_eq!(reports.len(), 3);
+    reports.values().filter(|slots| !slots.is_empty()).count()
+}
+
+#[test]
+fn false_lookups_of_one_storage_node_neither_stall_a_repair_nor_complete_it() {
+    let run_case = |lie, index: usize| {
+        let (mut simulation, _) = start_with_displaced_message();
+        let node = simulation.world.list_nodes(NodeRole::Storage)[index];
+        simulation.world.set_lie(node, lie);
+        assert_eq!(count_unrepaired_reports(&mut simulation, 2), 3, "{lie:?} of {node}");
+        assert_eq!(simulation.world.oracle.count_corrections(), 1, "{lie:?} of {node}");
+        assert_eq!(count_unrepaired_reports(&mut simulation, 2), 0, "{lie:?} of {node}");
+    };
+    std::thread::scope(|scope| {
+        for lie in [Lie::ClaimSlots, Lie::DenySlots, Lie::ClaimLeadership] {
+            scope.spawn(move || (0..5).for_each(|index| run_case(lie, index)));
+        }
+    });
+}
+
+#[test]
+fn slot_is_not_complete_without_a_proof_although_every_replica_claims_its_messages() {
+    let (mut simulation, _) = start_with_displaced_message();
+    let storage_nodes = simulation.world.list_nodes(NodeRole::Storage);
+    set_lies(&mut simulation, &storage_nodes, Lie::ClaimSlots);
+    assert_eq!(count_unrepaired_reports(&mut simulation, 2), 3);
+    assert_eq!(simulation.world.oracle.count_corrections(), 1);
+}
+
+#[test]
+fn hidden_timer_is_repaired_although_replicas_claim_a_later_slot() {
+    let (mut simulation, committee, _) = start_simulation(18);
+    let process = simulation.process;
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    run_command(&mut simulation, "timer 1000 echo");
+    committee.iter().for_each(|unit| simulation.world.convict_on_purpose(*unit, process));
+    wait_for_convictions(&mut simulation, &committee);
+    simulation.world.run_for(3 * SECOND);
+    assert_eq!(simulation.world.oracle.get_last_slot(process), 2);
+    let storage_nodes = simulation.world.list_nodes(NodeRole::Storage);
+    set_lies(&mut simulation, &storage_nodes, Lie::InflateHeads);
+    count_unrepaired_reports(&mut simulation, 2);
+    assert_eq!(simulation.world.oracle.get_last_slot(process), 3);
+}
+
 #[test]
 fn random_collusion_under_failovers_and_rollbacks_is_repaired() {
     let reports = [0, 1, 2, 3].map(|seed| std::thread::spawn(move || run_repair_scenario(seed)));

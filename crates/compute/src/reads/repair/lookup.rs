@@ -1,0 +1,101 @@
+//! Finds which messages have a slot, without trusting any one replica.
+//!
+//! Only a certified entry shows a slot. A majority is asked, so that a stale replica hides none.
+
+use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin};
+
+use futures::{StreamExt, stream};
+use veract_packets::{Request, Response};
+use veract_protocol::{
+    HashedEntry, LaneId, MessageId, NodeId, ProcessId, Result, SECOND, Slot, ensure,
+    limits::MAX_BATCH_ITEMS,
+};
+use veract_state_machine::{Instant, TaskKind};
+
+use crate::{
+    storage::{self, REQUEST_TIMEOUT, unpack_response},
+    tasks::Io,
+    validator_majority::request_from_majority,
+};
+
+/// The time in which one repair reads proofs. The requester names the remaining slots again.
+const PROOF_TIMEOUT: u64 = SECOND;
+const MAX_CONCURRENT_PROOFS: usize = 32;
+/// One proof covers the slots of a target that are at most this far apart.
+const MAX_SLOT_GAP: u64 = 16;
+
+/// A target, and the id of a message to it.
+pub type MessageKey = (ProcessId, MessageId);
+
+/// Returns the ids of those `messages` into `lane` whose slots are proven. Earlier ones are proven first.
+pub async fn find_scheduled(io: &Io, lane: LaneId, messages: Vec<MessageKey>) -> Vec<MessageId> {
+    let (mut scheduled, deadline) = (Vec::new(), io.now() + PROOF_TIMEOUT);
+    for messages in messages.chunks(MAX_BATCH_ITEMS) {
+        let mut unproven = BTreeSet::from_iter(messages.iter().map(|(_, id)| *id));
+        let request = Request::FindSlots(messages.to_vec());
+        for (replica, response) in request_from_majority(io, lane, request).await {
+            let Response::Slots(slots) = response else { continue };
+            let claims = messages.iter().zip(slots).filter(|((_, id), _)| unproven.contains(id));
+            let runs = group_claims(claims.filter_map(|(key, slot)| Some((key.0, slot?))));
+            let read_run = |(target, slots)| read_ids(io, replica, target, slots, deadline);
+            let mut proofs = pin!(stream::iter(runs).map(read_run).buffered(MAX_CONCURRENT_PROOFS));
+            while let Some(Ok(ids)) = proofs.next().await {
+                scheduled.extend(ids.into_iter().filter(|id| unproven.remove(id)));
+            }
+            // It may be slow on purpose, so the next repair reads another replica's proofs first.
+            if io.now() >= deadline {
+                storage::avoid_replica(io, lane, replica);
+                return scheduled;
+            }
+        }
+    }
+    scheduled
+}
+
+/// Whether a certified entry shows that `process` has a slot after `slot`.
+pub async fn has_later_slot(io: &Io, process: ProcessId, slot: Slot) -> bool {
+    storage::read_entries(io, TaskKind::Read, process, slot + 1..=slot + 1).await.is_ok()
+}
+
+/// Returns runs of the claimed slots of each target, in the order of their first claims.
+fn group_claims(
+    claims: impl Iterator<Item = (ProcessId, Slot)>,
+) -> Vec<(ProcessId, RangeInclusive<Slot>)> {
+    let mut claims = Vec::from_iter(claims.zip(0_usize..));
+    claims.sort_unstable();
+    let mut runs =
+        Vec::from_iter(claims.chunk_by(|(left, _), (right, _)| {
+            left.0 == right.0 && right.1 - left.1 <= MAX_SLOT_GAP
+        }));
+    runs.sort_by_cached_key(|run| run.iter().map(|(_, index)| *index).min());
+    let describe_run = |run: &[((ProcessId, Slot), _)]| {
+        let (((target, first_slot), _), ((_, last_slot), _)) = (run[0], run[run.len() - 1]);
+        (target, first_slot..=last_slot)
+    };
+    runs.into_iter().map(describe_run).collect()
+}
+
+/// Returns the message ids in the certified `slots` of `target`, or in those read before `deadline`.
+async fn read_ids(
+    io: &Io,
+    replica: NodeId,
+    target: ProcessId,
+    slots: RangeInclusive<Slot>,
+    deadline: Instant,
+) -> Result<Vec<MessageId>> {
+    let (lane, mut ids) = (io.registry().get_lane(target.shard()), Vec::new());
+    let (mut first_slot, last_slot) = slots.into_inner();
+    while first_slot <= last_slot && io.now() < deadline {
+        let request =
+            Request::ReadLog { process: target, first_slot, last_slot, with_provenance: false };
+        let response =
+            storage::request_from_node(io, lane, replica, request, REQUEST_TIMEOUT).await?;
+        let page = unpack_response!(response, Response::Log(page) => page)?;
+        let verify_page = move |io: &Io| page.verify(&io.registry(), target, first_slot, false);
+        let entries = io.run_on_worker(TaskKind::Read, verify_page).await?;
+        ensure!(!entries.is_empty(), InvalidProof, "process {target} lacks slot {first_slot}");
+        first_slot += entries.len() as u64;
+        ids.extend(entries.iter().map(HashedEntry::message_id));
+    }
+    Ok(ids)
+}
