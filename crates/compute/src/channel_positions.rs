@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use veract_packets::{ChannelQuery, Request, Response};
-use veract_protocol::{Error, ProcessId, Result, ShardId, Slot};
+use veract_protocol::{Delivery, Error, MessageId, ProcessId, Result, ShardId, Slot};
 use veract_vm::Applied;
 
 use crate::{
@@ -13,6 +13,15 @@ use crate::{
 
 /// A sequence number for each channel from a process to a shard.
 pub type ChannelPositions = BTreeMap<(ProcessId, ShardId), u64>;
+
+/// Returns the first sequence number of `deliveries` in each of their channels.
+pub fn list_first_positions(deliveries: &[(MessageId, Delivery)]) -> ChannelPositions {
+    let mut positions = ChannelPositions::new();
+    for (_, sent) in deliveries {
+        positions.entry((sent.source, sent.target.shard())).or_insert(sent.sequence);
+    }
+    positions
+}
 
 /// The spawns that replays have sent. Their results wait for them, like those of the live execution.
 #[derive(Default)]

@@ -3,8 +3,6 @@
 //! A threshold of members then executed it before the rule applied. This member meets it later, or
 //! again after a restart.
 
-use std::collections::BTreeMap;
-
 use veract_protocol::{SECOND, Slot};
 use veract_vm::Applied;
 
@@ -12,7 +10,7 @@ use super::{
     ExecutionEvent, Executor, ProcessKey,
     record::{Activity, Hold},
 };
-use crate::channel_positions::count_scheduled;
+use crate::channel_positions::{count_scheduled, list_first_positions};
 
 /// A message may still be in flight, and a replica may lag, so the check is repeated.
 const CHECK_COUNT: usize = 3;
@@ -22,10 +20,7 @@ impl Executor {
     /// Asks storage whether a message of `applied`, the held slot of the process `key`, is scheduled.
     pub(super) fn check_held_output(&self, key: ProcessKey, applied: &Applied) {
         let (source, slot) = (applied.result.process, applied.result.slot);
-        let mut first_sequences = BTreeMap::new();
-        for (_, delivery) in &applied.deliveries {
-            first_sequences.entry((source, delivery.target.shard())).or_insert(delivery.sequence);
-        }
+        let first_sequences = list_first_positions(&applied.deliveries);
         self.io.start_task(async move |io| {
             let mut check_count = 0;
             while check_count < CHECK_COUNT {

@@ -15,10 +15,12 @@ use veract_protocol::{
 };
 
 use crate::{
+    channel_positions::{count_scheduled, list_first_positions},
     delivery::{Leaf, SpawnOrder, submit_repairs},
     execution::Executor,
     replay::{Replay, ReplayProgress, Snapshot},
     replay_permit::ReplayPermit,
+    storage::REQUEST_TIMEOUT,
     tasks::Io,
 };
 
@@ -97,7 +99,7 @@ impl RepairPlan {
         for ReplayedOutbox { mut deliveries, origin, owner } in outboxes {
             deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));
             unrepaired.extend(deliveries.iter().map(|(_, sent)| (sent.source, sent.source_slot)));
-            deliveries.truncate(count_unheld(io, owner, &deliveries));
+            deliveries.truncate(count_unheld(io, owner, &deliveries).await);
             deliveries.truncate(count_independent(&deliveries));
             let build_leaf =
                 |(id, sent): (MessageId, _)| (id.into(), Message::Delivery(sent), origin);
@@ -147,13 +149,26 @@ async fn find_scheduled(io: &Io, outboxes: &[ReplayedOutbox]) -> BTreeSet<Messag
 }
 
 /// Returns how many of one source's missing `deliveries` precede the first slot that the policy holds.
-fn count_unheld(io: &Io, owner: Option<PublicKey>, deliveries: &[(MessageId, Delivery)]) -> usize {
-    let registry = io.registry();
-    let held = deliveries.iter().find(|(_, sent)| {
+/// As in the live execution, no rule holds a slot once the log has taken one of its sequence numbers.
+async fn count_unheld(
+    io: &Io,
+    owner: Option<PublicKey>,
+    deliveries: &[(MessageId, Delivery)],
+) -> usize {
+    let (registry, mut count) = (io.registry(), 0);
+    let is_held = |(_, sent): &(MessageId, Delivery)| {
         owner.is_some_and(|owner| registry.policy().is_output_held(&owner, &sent.body))
-    });
-    let held_slot = held.map_or(Slot::MAX, |(_, sent)| sent.source_slot);
-    deliveries.partition_point(|(_, sent)| sent.source_slot < held_slot)
+    };
+    for outbox in deliveries.chunk_by(|left, right| left.1.source_slot == right.1.source_slot) {
+        if outbox.iter().any(is_held) {
+            let positions = list_first_positions(outbox);
+            if count_scheduled(io, &positions, REQUEST_TIMEOUT).await.unwrap_or(0) == 0 {
+                break;
+            }
+        }
+        count += outbox.len();
+    }
+    count
 }
 
 /// Returns how many of one source's missing `deliveries` precede the first that may carry the id of a

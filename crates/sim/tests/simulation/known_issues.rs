@@ -9,7 +9,7 @@ mod channels;
 mod latency;
 
 use veract_examples::STRESS;
-use veract_protocol::{NodeRole, SECOND, policy::PolicyAction};
+use veract_protocol::{NodeRole, SECOND};
 use veract_sim::Fault;
 
 use crate::{repair, support::Simulation};
@@ -56,25 +56,4 @@ fn message_to_a_child_follows_the_correction_of_its_displaced_spawn() {
     let oracle = &simulation.world.oracle;
     assert_eq!((oracle.count_corrections(), oracle.get_last_slot(child)), (1, 2));
     expect_failure!(assert!(oracle.get_entry(child, 1).unwrap().message.spawn().is_some()));
-}
-
-/// The rule takes effect after both slots have run, so it would have held neither message.
-#[test]
-fn rule_against_spawns_holds_no_correction_after_a_displaced_spawn() {
-    let (mut simulation, committee, target) = repair::start_simulation(16);
-    let (process, shard) = (simulation.process, target.shard());
-    simulation.world.invent_messages(&committee[..2], (process, 1), target, 2);
-    simulation.world.run_for(SECOND);
-    repair::run_command(&mut simulation, &format!("spawn {} {shard} echo", STRESS.hash()));
-    repair::run_command(&mut simulation, &format!("send {target} echo"));
-    simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
-    simulation.world.run_for(3 * SECOND);
-    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 2);
-    simulation.world.client.is_auditing = true;
-    simulation.world.run_for(20 * SECOND);
-    let unscheduled_targets = simulation.world.oracle.list_unscheduled_targets();
-    expect_failure!(assert!(!unscheduled_targets.contains(&target)));
-    simulation.world.change_policy("administrator", PolicyAction::SetClosed(false));
-    repair::wait_for_repair(&mut simulation);
-    assert_eq!(simulation.world.oracle.count_corrections(), 2);
 }

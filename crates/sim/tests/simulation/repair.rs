@@ -284,6 +284,43 @@ fn rule_against_spawns_holds_no_correction_beside_a_scheduled_spawn() {
     assert_eq!(simulation.world.oracle.count_corrections(), 1);
 }
 
+/// The rule takes effect after both slots have run, so it would have held neither message.
+#[test]
+fn rule_against_spawns_holds_no_correction_after_a_displaced_spawn() {
+    let (mut simulation, committee, target) = start_simulation(16);
+    let (process, shard) = (simulation.process, target.shard());
+    simulation.world.invent_messages(&committee[..2], (process, 1), target, 2);
+    simulation.world.run_for(SECOND);
+    run_command(&mut simulation, &format!("spawn {} {shard} echo", STRESS.hash()));
+    run_command(&mut simulation, &format!("send {target} echo"));
+    simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
+    simulation.world.run_for(3 * SECOND);
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 2);
+    simulation.world.client.is_auditing = true;
+    simulation.world.run_for(20 * SECOND);
+    let unscheduled_targets = simulation.world.oracle.list_unscheduled_targets();
+    assert!(!unscheduled_targets.contains(&target));
+    simulation.world.change_policy("administrator", PolicyAction::SetClosed(false));
+    wait_for_repair(&mut simulation);
+    assert_eq!(simulation.world.oracle.count_corrections(), 2);
+}
+
+#[test]
+fn rule_against_spawns_holds_the_repair_of_a_withheld_spawn() {
+    let (mut simulation, committee, _) = start_simulation(19);
+    let process = simulation.process;
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    run_command(&mut simulation, &format!("spawn {} inherit echo", STRESS.hash()));
+    committee.iter().for_each(|unit| simulation.world.convict_on_purpose(*unit, process));
+    wait_for_convictions(&mut simulation, &committee);
+    simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
+    simulation.world.run_for(3 * SECOND);
+    assert_eq!(count_unrepaired_reports(&mut simulation, 2), 3);
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 1);
+    simulation.world.change_policy("administrator", PolicyAction::SetClosed(false));
+    wait_for_repair(&mut simulation);
+}
+
 /// Returns a simulation in which slot 2 of its process has one scheduled and one displaced message.
 fn start_with_displaced_message() -> (Simulation, ProcessId) {
     let (mut simulation, committee, target) = start_simulation(17);
