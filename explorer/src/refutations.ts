@@ -35,21 +35,21 @@ export function renderRefuted(
   const trustedUnits = [...new Set(trustedSourceStates.flatMap(({ signers }) => signers))];
   const trust =
     trustedUnits.length > 0
-      ? ` That replay trusts checkpoints of ${formatNodes(nodeNames, trustedUnits)}.`
+      ? ` The replays start at checkpoints of ${formatNodes(nodeNames, trustedUnits)}.`
       : "";
   const notices = [
     rows.length > 0 &&
       renderNotice(
         "failure",
         `Refuted messages: ${formatCount(refutedMessages.length)}`,
-        `The replay of their senders does not send them.${trust} They keep their slots and their effects. A message's page shows what followed from it.`,
+        `The replay of their senders does not send them. They keep their slots and their effects. A message's page shows what followed from it.`,
         renderTable(rows),
       ),
     disputedSlots.length > 0 &&
       renderNotice(
         "warning",
         `Disputed messages: ${formatCount(disputedSlots.length)}`,
-        `Their attestations are discredited, and the file does not replay their senders. The first is in slot ${formatCount(disputedSlots[0] ?? 0n)}.`,
+        `Their attestations are discredited, and they may be true or false: their senders were not replayed from slot 1.${trust} The first is in slot ${formatCount(disputedSlots[0] ?? 0n)}.`,
       ),
   ];
   return notices.filter((notice) => notice !== false);

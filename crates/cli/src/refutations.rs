@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 use serde::Serialize;
 use veract_client::{Client, RefutedMessages};
 use veract_protocol::{ProcessId, Registry, Slot};
+use veract_verifier::Level;
 
 use crate::output::Output;
 use crate::verification::format_nodes;
@@ -26,12 +27,17 @@ pub struct WithRefuted<'a, T> {
 pub struct MarkedLine<T> {
     #[serde(flatten)]
     line: T,
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
-    is_refuted: bool,
+    /// `None` if it is unknown.
+    #[serde(skip_serializing_if = "is_unmarked")]
+    is_refuted: Option<bool>,
 }
 
-/// The refuted slots of one printed page.
-pub struct PageMarks(RefutedMessages);
+fn is_unmarked(is_refuted: &Option<bool>) -> bool {
+    *is_refuted == Some(false)
+}
+
+/// The refuted slots of one printed page; `None` if their search has failed.
+pub struct PageMarks(Option<RefutedMessages>);
 
 impl PageMarks {
     /// Only warns if it cannot tell, so that no other process's log keeps this one from being read.
@@ -42,18 +48,26 @@ impl PageMarks {
         slots: impl IntoIterator<Item = Slot, IntoIter: DoubleEndedIterator>,
     ) -> Self {
         let mut slots = slots.into_iter();
-        let Some(first) = slots.next() else { return Self(RefutedMessages::default()) };
+        let Some(first) = slots.next() else { return Self(None) };
         let slots = first..=slots.next_back().unwrap_or(first);
-        Self(find_or_warn(client, output, process, slots).await.unwrap_or_default())
+        Self(find_or_warn(client, output, process, slots).await)
+    }
+
+    fn is_refuted(&self, slot: Slot) -> Option<bool> {
+        self.0.as_ref()?.is_refuted(slot)
     }
 
     pub fn mark_json<T>(&self, slot: Slot, line: T) -> MarkedLine<T> {
-        MarkedLine { line, is_refuted: self.0.is_refuted(slot) }
+        MarkedLine { line, is_refuted: self.is_refuted(slot) }
     }
 
     /// The mark precedes the line, where no payload or output can imitate it.
     pub fn mark_text(&self, slot: Slot, line: String) -> String {
-        if self.0.is_refuted(slot) { format!("refuted  {line}") } else { line }
+        match self.is_refuted(slot) {
+            Some(false) => line,
+            Some(true) => format!("refuted  {line}"),
+            None => format!("undecided  {line}"),
+        }
     }
 }
 
@@ -64,7 +78,7 @@ pub async fn find_or_warn(
     slots: RangeInclusive<Slot>,
 ) -> Option<RefutedMessages> {
     let (first, last) = slots.clone().into_inner();
-    let refuted = client.find_refuted_marks(process, slots).await;
+    let refuted = client.find_refuted_messages(process, slots, Level::Segment).await;
     let warn = |error: &_| {
         output.print_progress(format_args!(
             "warning: slots {first} to {last} were not checked for refuted messages: {error}"
@@ -93,18 +107,18 @@ pub fn format_refuted(registry: &Registry, refuted: &RefutedMessages) -> String 
             "\n            refuted messages keep their effects, which `veract trace MESSAGE` shows; --json lists all {count}"
         );
     }
+    if let [first, ..] = disputed_slots[..] {
+        text += &format!(
+            "\ndisputed    {} messages, the first in slot {first}, have no verdict until `veract verify PROCESS` replays their senders from slot 1",
+            disputed_slots.len()
+        );
+    }
     for state in trusted_source_states.iter().take(MAX_LISTED_MESSAGES) {
         text += &format!(
-            "\n            that trusts the state of process {} at slot {}, which {} signed",
+            "\n            they follow from the state of process {} at slot {}, which {} signed",
             state.process,
             state.slot,
             format_nodes(registry, &state.signers)
-        );
-    }
-    if let [first, ..] = disputed_slots[..] {
-        text += &format!(
-            "\ndisputed    the file does not replay the senders of {} disputed messages, the first in slot {first}",
-            disputed_slots.len()
         );
     }
     text

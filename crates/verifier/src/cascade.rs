@@ -128,6 +128,14 @@ struct ReplayedHops {
     messages: Vec<(VerifiedMessage, SentMessages)>,
 }
 
+/// Runs `check` at `level`, and again from slot 1 if it fails: a false checkpoint contradicts true messages.
+fn confirm_failure<T>(level: Level, check: impl Fn(Level) -> Result<T>) -> Result<T> {
+    match check(level) {
+        Err(Error::Invalid(_)) if level == Level::Segment => check(Level::Full),
+        outcome => outcome,
+    }
+}
+
 impl Verifier<'_> {
     /// Verifies the cascade to which `message_id` belongs, from its first message to its last.
     ///
@@ -139,6 +147,14 @@ impl Verifier<'_> {
 
     /// Like [`Self::verify_cascade`], and also returns the start of each replay that does not begin at slot 1.
     pub fn replay_cascade(
+        &self,
+        message_id: MessageId,
+        level: Level,
+    ) -> Result<(CascadeReport, Vec<TrustedState>)> {
+        confirm_failure(level, |level| self.replay_claimed_cascade(message_id, level))
+    }
+
+    fn replay_claimed_cascade(
         &self,
         message_id: MessageId,
         level: Level,
@@ -164,7 +180,9 @@ impl Verifier<'_> {
     /// Checks by replay that `message_id` and each of its ancestors was sent. Unlike
     /// [`Self::verify_cascade`], it depends on no other message of the cascade.
     pub fn verify_senders(&self, message_id: MessageId, level: Level) -> Result<()> {
-        self.check_chain(&self.list_claimed_chain(message_id, level)?, level)
+        confirm_failure(level, |level| {
+            self.check_chain(&self.list_claimed_chain(message_id, level)?, level)
+        })
     }
 
     fn replay_descendants(

@@ -2,6 +2,7 @@
 //!
 //! The network stores no marks, which colluders could sign too. Each reader derives them: the registry
 //! and an entry's attestations tell whether it is disputed, and the replay of its source decides.
+//! That replay starts at slot 1, because the same colluders may have signed any checkpoint.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -51,57 +52,49 @@ impl RefutedMessage {
 pub struct RefutedMessages {
     pub refuted_slots: Vec<Slot>,
     pub refuted_messages: Vec<RefutedMessage>,
-    /// The checkpoints from which the sources of those messages were replayed.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    pub trusted_source_states: Vec<TrustedState>,
-    /// The disputed messages that a file lists without a replay of their source slots.
+    /// The disputed messages without a verdict: only a checkpoint yields them, or a file does not
+    /// replay their sources from slot 1.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub disputed_slots: Vec<Slot>,
+    /// The checkpoints that yield them. If those are true, so are the messages.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub trusted_source_states: Vec<TrustedState>,
 }
 
 impl RefutedMessages {
     pub(crate) fn new(
         mut refuted_messages: Vec<RefutedMessage>,
+        mut disputed_slots: Vec<Slot>,
         trusted_source_states: Vec<TrustedState>,
     ) -> Self {
         refuted_messages.sort_unstable_by_key(|message| message.slot);
+        disputed_slots.sort_unstable();
         let refuted_slots = refuted_messages.iter().map(|message| message.slot).collect();
-        Self { refuted_slots, refuted_messages, trusted_source_states, disputed_slots: Vec::new() }
+        Self { refuted_slots, refuted_messages, disputed_slots, trusted_source_states }
     }
 
-    pub fn is_refuted(&self, slot: Slot) -> bool {
-        self.refuted_slots.binary_search(&slot).is_ok()
+    /// Returns `None` if the message in `slot` is disputed, and has no verdict.
+    pub fn is_refuted(&self, slot: Slot) -> Option<bool> {
+        let is_decided = self.disputed_slots.binary_search(&slot).is_err();
+        is_decided.then(|| self.refuted_slots.binary_search(&slot).is_ok())
     }
+}
+
+/// The verdicts on the disputed messages of one source. A true one is in no list.
+#[derive(Default)]
+struct SourceVerdicts {
+    refuted: Vec<RefutedMessage>,
+    undecided_slots: Vec<Slot>,
+    trusted_states: Vec<TrustedState>,
 }
 
 impl Verifier<'_> {
     /// Returns the refuted messages in the certified `slots` of `process`. It reads nothing unless the
-    /// registry has disputes. At the level `Segment`, a verdict trusts a checkpoint of the source.
+    /// registry has disputes. At the level `Segment`, a message that a checkpoint yields stays disputed.
     pub fn find_refuted_messages(
         &self,
         process: ProcessId,
         slots: RangeInclusive<Slot>,
-        level: Level,
-    ) -> Result<RefutedMessages> {
-        self.judge_disputed(process, slots, level, level)
-    }
-
-    /// Like [`Self::find_refuted_messages`], at the cost of the level `Segment` for true messages. Only
-    /// a replay from slot 1 refutes one, so a false checkpoint can hide a mark but cannot cause any.
-    pub fn find_refuted_marks(
-        &self,
-        process: ProcessId,
-        slots: RangeInclusive<Slot>,
-    ) -> Result<RefutedMessages> {
-        self.judge_disputed(process, slots, Level::Segment, Level::Full)
-    }
-
-    /// Replays the sources at `search_level`, and confirms what that refutes at `level`.
-    fn judge_disputed(
-        &self,
-        process: ProcessId,
-        slots: RangeInclusive<Slot>,
-        search_level: Level,
         level: Level,
     ) -> Result<RefutedMessages> {
         if !self.get_registry().has_disputes() {
@@ -118,16 +111,15 @@ impl Verifier<'_> {
                 Ok::<_, Error>(())
             })
         })?;
-        let judge_source = |(source, disputed)| {
-            let (refuted, trusted) = self.select_unsent(source, disputed, search_level)?;
-            match level == Level::Full && !trusted.is_empty() {
-                true => self.select_unsent(source, refuted, Level::Full),
-                false => Ok((refuted, trusted)),
-            }
-        };
-        let verdicts = map_parallel(self.thread_count, sources.into_iter(), judge_source);
-        let (refuted, trusted): (Vec<_>, Vec<_>) = verdicts.into_iter().collect::<Result<_>>()?;
-        Ok(RefutedMessages::new(refuted.concat(), trusted.concat()))
+        let judge_source = |(source, disputed)| self.judge_source(source, disputed, level);
+        let mut all = SourceVerdicts::default();
+        for verdicts in map_parallel(self.thread_count, sources.into_iter(), judge_source) {
+            let SourceVerdicts { refuted, undecided_slots, trusted_states } = verdicts?;
+            all.refuted.extend(refuted);
+            all.undecided_slots.extend(undecided_slots);
+            all.trusted_states.extend(trusted_states);
+        }
+        Ok(RefutedMessages::new(all.refuted, all.undecided_slots, all.trusted_states))
     }
 
     /// Returns the disputed messages among the consecutive `entries` of `process`.
@@ -168,18 +160,18 @@ impl Verifier<'_> {
         })
     }
 
-    /// Returns those of `disputed` that the replay of `source` does not yield, and the checkpoints that
-    /// their refutation trusts.
-    fn select_unsent(
+    /// Replays `source` from slot 1 if a checkpoint does not yield one of its `disputed` messages.
+    fn judge_source(
         &self,
         source: ProcessId,
         mut disputed: Vec<RefutedMessage>,
         level: Level,
-    ) -> Result<(Vec<RefutedMessage>, Vec<TrustedState>)> {
+    ) -> Result<SourceVerdicts> {
         let mut unsent_ids = BTreeSet::from_iter(disputed.iter().map(|message| message.message_id));
-        let mut trusted_states = Vec::new();
+        let (mut trusted_states, mut trusting_slots) = (Vec::new(), BTreeSet::<Slot>::new());
         for run in self.group_source_slots(source, &disputed, level)? {
             let (mut state, trusted) = self.load_state(source, run[0] - 1, level)?;
+            trusting_slots.extend(run.iter().filter(|_| trusted.is_some()));
             trusted_states.extend(trusted);
             let replay_entry = |state: &mut Process, entry: &HashedEntry| {
                 let outbox = self.apply_entry(state, entry)?.result.outbox;
@@ -199,9 +191,16 @@ impl Verifier<'_> {
                 },
             )?;
         }
-        disputed.retain(|message| unsent_ids.contains(&message.message_id));
-        trusted_states.retain(|_| !disputed.is_empty());
-        Ok((disputed, trusted_states))
+        let is_unsent = |message: &RefutedMessage| unsent_ids.contains(&message.message_id);
+        let undecided =
+            disputed.iter().filter(|message| trusting_slots.contains(&message.source_slot));
+        if undecided.clone().any(is_unsent) {
+            return self.judge_source(source, disputed, Level::Full);
+        }
+        let undecided_slots = undecided.map(|message| message.slot).collect();
+        disputed.retain(is_unsent);
+        trusted_states.dedup();
+        Ok(SourceVerdicts { refuted: disputed, undecided_slots, trusted_states })
     }
 
     /// Returns the source slots of `messages` that `source` has, in ascending runs of one replay each.

@@ -322,6 +322,11 @@ async fn forged_message_is_corrected_and_named_by_every_reader() {
         fixture.run_json(&["verify", process])["refuted_messages"]
     );
     assert_eq!(listed["trusted_source_states"], json!([]));
+    assert_eq!(listed["disputed_slots"], json!([]));
+    assert_eq!(
+        read_json(gateway.get(&format!("processes/{process}/refuted?level=full")), 200),
+        listed
+    );
     assert_eq!(fixture.run_json(&["trace", &forged_id])["settled"], true);
     assert_eq!(fixture.run_json(&["audit"])["refuted_count"], 1);
 }

@@ -61,19 +61,6 @@ impl Requester {
             .await
     }
 
-    /// Like [`Self::find_refuted_messages`], for the marks of a page: it trusts checkpoints only to find
-    /// a message true.
-    pub async fn find_refuted_marks(
-        &self,
-        process: ProcessId,
-        slots: RangeInclusive<Slot>,
-    ) -> veract_verifier::Result<RefutedMessages> {
-        if !self.registry().has_disputes() {
-            return Ok(RefutedMessages::default());
-        }
-        self.run_verifier(move |verifier| verifier.find_refuted_marks(process, slots)).await
-    }
-
     /// Asks the committees once to attest what `slots` have sent and the log lacks, and the pending timer
     /// after a process's last slot. No message can get a second slot by that. Returns the slots that no
     /// threshold of a committee has reported as complete, which include those that this call has repaired.

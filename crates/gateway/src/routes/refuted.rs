@@ -5,9 +5,8 @@ use axum::extract::{Path, Query, State};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veract_client::{Client, RefutedMessages};
-use veract_verifier::Level;
 
-use super::bundle::{MAX_SEARCHED_SLOTS, run_replay};
+use super::bundle::{LevelParameter, MAX_SEARCHED_SLOTS, run_replay};
 use super::processes::ProcessPath;
 use crate::error::{ApiError, ApiResult};
 
@@ -18,6 +17,10 @@ pub(super) struct RefutedParameters {
     from: Option<u64>,
     /// The last slot; by default the last certified one.
     to: Option<u64>,
+    /// With `full`, every source is replayed from slot 1, and no message stays disputed.
+    #[serde(default)]
+    #[param(inline)]
+    level: LevelParameter,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -46,19 +49,21 @@ pub(super) struct RefutedResponse {
     to: u64,
     refuted_slots: Vec<u64>,
     refuted_messages: Vec<RefutedMessageView>,
-    /// The checkpoints from which their sources were replayed. A false one can refute a true message.
+    /// The disputed messages without a verdict, which only a checkpoint yields.
+    disputed_slots: Vec<u64>,
+    /// Those checkpoints. If they are true, so are the messages.
     trusted_source_states: Vec<TrustedStateView>,
 }
 
 /// List the messages that convicted compute units have forged
 ///
-/// The gateway replays their sources from checkpoints. The process's bundle has the proofs.
+/// Only a replay from slot 1 refutes a message. The process's bundle has the proofs.
 #[utoipa::path(get, path = "/v1/processes/{process}/refuted", tag = "processes", params(ProcessPath, RefutedParameters),
     responses((status = OK, body = RefutedResponse), ApiError))]
 pub(super) async fn list_refuted_messages(
     State(client): State<Client>,
     Path(path): Path<ProcessPath>,
-    Query(RefutedParameters { from, to }): Query<RefutedParameters>,
+    Query(RefutedParameters { from, to, level }): Query<RefutedParameters>,
 ) -> ApiResult<Json<RefutedResponse>> {
     let from = from.unwrap_or(1).max(1);
     let to =
@@ -66,7 +71,7 @@ pub(super) async fn list_refuted_messages(
     let mut refuted = RefutedMessages::default();
     if client.refresh_registry().await?.has_disputes() {
         let search = run_replay(&client, move |verifier| {
-            verifier.find_refuted_messages(path.process, from..=to, Level::Segment)
+            verifier.find_refuted_messages(path.process, from..=to, level.into())
         });
         refuted = search.await?.map_err(|error| ApiError::from_unavailable(error.to_string()))?;
     }
@@ -88,6 +93,7 @@ pub(super) async fn list_refuted_messages(
         to,
         refuted_slots: refuted.refuted_slots,
         refuted_messages: messages.collect(),
+        disputed_slots: refuted.disputed_slots,
         trusted_source_states: states.collect(),
     }))
 }

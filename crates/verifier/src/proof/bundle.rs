@@ -213,7 +213,7 @@ impl Bundle {
     }
 }
 
-fn is_too_large<T>(result: &Result<T>) -> bool {
+pub(super) fn is_too_large<T>(result: &Result<T>) -> bool {
     matches!(result, Err(Error::Source(protocol::Error::LimitExceeded { .. })))
 }
 

@@ -11,6 +11,7 @@ use veract_protocol::{
 
 use super::{
     Bundle, Compressed, Context, MAX_CASCADE_BUNDLES, MAX_EXPANDED_BYTES, Proof, Segment, Verdict,
+    bundle::is_too_large,
 };
 use crate::{Error, Level, LogDetail, RefutedMessage, RefutedMessages, Result, Verifier};
 
@@ -25,7 +26,7 @@ pub struct Refutations {
     /// The disputed entries in slot order, with provenance.
     #[borsh(deserialize_with = "deserialize_list::<MAX_PAGE_COUNT, _>")]
     pub pages: Vec<LogPage>,
-    /// They replay the slots that those entries name as their senders.
+    /// They replay the senders of those entries from slot 1.
     #[borsh(deserialize_with = "deserialize_list::<MAX_CASCADE_BUNDLES, _>")]
     pub sources: Vec<Bundle>,
 }
@@ -78,7 +79,6 @@ impl Refutations {
         let mut unreplayed = BTreeSet::from_iter(
             disputed.iter().map(|message| (message.source, message.source_slot)),
         );
-        let mut trusted_states = Vec::new();
         for bundle in &self.sources {
             let replay = bundle.verify_messages(context, &message_ids, None)?;
             context.spend_fuel(replay.fuel_used)?;
@@ -86,15 +86,16 @@ impl Refutations {
                 let cause = format!("the replay of its source sends the refuted message {sent_id}");
                 return Err(crate::error::build_invalid_proof(cause));
             }
-            let replayed =
-                (bundle.process, replay.verdict.start_slot + 1)..=(bundle.process, bundle.slot);
-            unreplayed.extract_if(replayed, |_| true).for_each(drop);
-            trusted_states.extend(replay.verdict.trusted_state);
+            // The file's writer may have chosen a false checkpoint.
+            if replay.verdict.start_slot == 0 {
+                let replayed = (bundle.process, 1)..=(bundle.process, bundle.slot);
+                unreplayed.extract_if(replayed, |_| true).for_each(drop);
+            }
         }
         let (undecided, refuted): (Vec<_>, Vec<_>) = (disputed.into_iter())
             .partition(|message| unreplayed.contains(&(message.source, message.source_slot)));
         let disputed_slots = undecided.iter().map(|message| message.slot).collect();
-        Ok(RefutedMessages { disputed_slots, ..RefutedMessages::new(refuted, trusted_states) })
+        Ok(RefutedMessages::new(refuted, disputed_slots, Vec::new()))
     }
 }
 
@@ -120,7 +121,7 @@ impl Verifier<'_> {
         let Some(bundle) = bundle.filter(|_| !refuted.refuted_slots.is_empty()) else {
             return Ok(());
         };
-        let object = self.build_refutations(process, refuted, level)?.to_object();
+        let object = self.build_refutations(process, refuted)?.to_object();
         let verify =
             |context: Context| Refutations::from_object(&object)?.verify(context, (process, slot));
         let proven = self.with_proof_context(verify)?;
@@ -136,7 +137,6 @@ impl Verifier<'_> {
         &self,
         process: ProcessId,
         RefutedMessages { refuted_slots, refuted_messages, .. }: RefutedMessages,
-        level: Level,
     ) -> Result<Refutations> {
         let mut refutations = Refutations::default();
         let mut size = refutations.to_object().len();
@@ -167,8 +167,12 @@ impl Verifier<'_> {
             sources.entry(message.source).or_default().push(message);
         }
         for (source, messages) in sources {
-            for run in self.group_source_slots(source, &messages, level)? {
-                for (bundle, _) in self.export_slots(source, &run, level)? {
+            for run in self.group_source_slots(source, &messages, Level::Full)? {
+                let bundles = self.export_slots(source, &run, Level::Full);
+                if is_too_large(&bundles) {
+                    continue;
+                }
+                for (bundle, _) in bundles? {
                     size += get_encoded_size(&bundle);
                     if size > MAX_OBJECT_BYTES || refutations.sources.len() == MAX_CASCADE_BUNDLES {
                         return Ok(refutations);

@@ -90,8 +90,9 @@ const SENDER_MODULE: &str = r#"(module
     (if (i32.eq (local.get $length) (i32.const 24))
       (then (call $send (i32.const 0) (i32.const 65532) (i32.const 4))))))"#;
 
-#[test]
-fn full_level_trusts_no_checkpoint_of_the_third_colluder() {
+/// Returns a network with a false checkpoint of an unconvicted signer, the target, and a true message
+/// that the checkpoint does not yield. With `is_forged`, the one that it yields is in slot 2.
+fn build_false_checkpoint(is_forged: bool) -> (Network, ProcessId, MessageId) {
     let mut network = Network::new();
     network.records_checkpoints = false;
     let (target, module) = (network.spawn_process(1), wat::parse_str(SENDER_MODULE).unwrap());
@@ -109,14 +110,65 @@ fn full_level_trusts_no_checkpoint_of_the_third_colluder() {
     let (_, forged) = network.vm.apply(&mut false_state, &entry).unwrap().deliveries.remove(0);
     let displaced = network.outbox.pop_front().unwrap();
     assert_ne!(forged, displaced);
-    let forged_slot = network.schedule_message(Message::Delivery(forged)).slot;
-    schedule_correction(&mut network, displaced);
+    let message_id = Message::Delivery(displaced.clone()).compute_id();
+    if is_forged {
+        network.schedule_message(Message::Delivery(forged));
+        schedule_correction(&mut network, displaced);
+    } else {
+        network.schedule_message(Message::Delivery(displaced));
+    }
     convict_attesters(&mut network, source, 2);
-    assert_eq!(list_refuted_slots(&network, target, Level::Full), [forged_slot]);
-    // The checkpoint yields the forged message instead of the true one.
-    assert_eq!(list_refuted_slots(&network, target, Level::Segment), [forged_slot + 1]);
-    let marks = network.with_verifier(|verifier| verifier.find_refuted_marks(target, 1..=3));
-    assert!(!marks.unwrap().is_refuted(forged_slot + 1));
+    (network, target, message_id)
+}
+
+#[test]
+fn false_checkpoint_refutes_no_true_message_and_hides_no_forged_one() {
+    let (network, target, _) = build_false_checkpoint(true);
+    for level in [Level::Full, Level::Segment] {
+        assert_eq!(list_refuted_slots(&network, target, level), [2]);
+    }
+    let find_refuted = |level| {
+        network.with_verifier(|verifier| verifier.find_refuted_messages(target, 2..=2, level))
+    };
+    let (full, segment) =
+        (find_refuted(Level::Full).unwrap(), find_refuted(Level::Segment).unwrap());
+    assert_eq!((full.refuted_slots, full.disputed_slots), (vec![2], vec![]));
+    assert_eq!((segment.refuted_slots, segment.disputed_slots), (vec![], vec![2]));
+    assert_eq!(segment.trusted_source_states[0].slot, CHECKPOINT_SLOTS);
+}
+
+#[test]
+fn false_checkpoint_fails_no_cascade_of_a_true_message() {
+    let (network, _, message_id) = build_false_checkpoint(false);
+    network.with_verifier(|verifier| {
+        verifier.verify_senders(message_id, Level::Segment).unwrap();
+        let report = verifier.verify_cascade(message_id, Level::Segment).unwrap();
+        assert!(report.is_settled() && report.level == Level::Full);
+    });
+}
+
+fn build_checkpoint_files() -> Files {
+    let (network, target, message_id) = build_false_checkpoint(false);
+    let page = network.chain.read_log(target, 2..=2);
+    let Message::Delivery(delivery) = &page.entries[0].message else { unreachable!() };
+    assert_eq!(page.entries[0].message.compute_id(), message_id);
+    let source = export_bundle(&network, delivery.source, delivery.source_slot, Level::Segment);
+    let object = Refutations { pages: vec![page], sources: vec![source] }.to_object();
+    let bundle = export_bundle(&network, target, 2, Level::Full);
+    let bundle = change_segment(&bundle, |segment| segment.objects.push(object.clone()));
+    let name = "true message against a false checkpoint".to_owned();
+    [(name, network.encode_proof(Proof::Bundle(bundle.into())))].into()
+}
+
+#[test]
+fn file_only_disputes_a_message_whose_source_starts_at_a_checkpoint() {
+    let (network, ..) = build_false_checkpoint(false);
+    let mut verdict = network.verify_file(&build_checkpoint_files()[0].1).unwrap();
+    let refuted = verdict.replace_refuted(None).unwrap();
+    assert_eq!((refuted.refuted_slots, refuted.disputed_slots), (vec![], vec![2]));
+    assert_same_verdicts(&load_vectors("proof-files-disputes.json", || {
+        build_vectors(&build_checkpoint_files())
+    }));
 }
 
 #[test]

@@ -48,6 +48,18 @@ import { listAncestors, readLogPages } from "./evidence.js";
 /** Each costs one request while any process is paused. */
 const MAX_EXAMINED_SENDER_COUNT = 20;
 
+/** At the level `segment`, a longer source is not replayed from slot 1, and its messages stay disputed. */
+const MAX_CONFIRMING_SLOT = 100_000n;
+
+/** A replay from a checkpoint contradicts the network, so either may be false. */
+class CheckpointConflictError extends VerificationError {}
+
+/** Like {@link ensure}, for a `condition` that depends on the replay that has led to `state`. */
+function ensureByReplay(state: VerifiedState, condition: boolean, message: string): void {
+  if (!condition)
+    throw new (state.trustedState ? CheckpointConflictError : VerificationError)(message);
+}
+
 export interface VerifyOptions extends ReplayOptions {
   /** Default: `full` for `verifyProcess`, and otherwise `segment`. */
   level?: Level;
@@ -219,8 +231,8 @@ async function selectExisting(client: Client, process: Hex, slots: bigint[]): Pr
   return slots.filter((slot) => slot >= 1n && slot <= lastSlot);
 }
 
-/** Returns those of `disputed` that the replay of `source` does not yield. */
-async function selectUnsent(
+/** Judges the `disputed` messages of `source`. Only a replay from slot 1 decides one. */
+async function judgeSource(
   client: Client,
   source: Hex,
   disputed: RefutedMessage[],
@@ -234,6 +246,7 @@ async function selectUnsent(
     if (sourceSlots.has(slot.entry.slot)) sentIds.set(slot.entry.slot, listSentIds(slot));
   };
   const unsentIds = new Set(disputed.map(({ messageId }) => messageId));
+  const trustingSlots = new Set<bigint>();
   let startSlot: bigint | undefined;
   for (const slot of (await selectExisting(client, source, ascending)).reverse()) {
     if (startSlot === undefined || slot <= startSlot) {
@@ -242,10 +255,19 @@ async function selectUnsent(
       startSlot = state.startSlot;
       if (state.trustedState) trustedStates.push(state.trustedState);
     }
+    if (startSlot > 0n) trustingSlots.add(slot);
     for (const id of sentIds.get(slot) ?? []) unsentIds.delete(id);
   }
-  const refuted = disputed.filter(({ messageId }) => unsentIds.has(messageId));
-  return collectRefuted(refuted, refuted.length > 0 ? trustedStates : []);
+  const isUnsent = ({ messageId }: RefutedMessage) => unsentIds.has(messageId);
+  const isUndecided = ({ sourceSlot }: RefutedMessage) => trustingSlots.has(sourceSlot);
+  const undecided = disputed.filter(isUndecided);
+  if (undecided.some(isUnsent) && [...trustingSlots].every((slot) => slot <= MAX_CONFIRMING_SLOT))
+    return judgeSource(client, source, disputed, { level: "full", maxFuel, knownConvictions });
+  return collectRefuted(
+    disputed.filter((message) => isUnsent(message) && !isUndecided(message)),
+    undecided.map(({ slot }) => slot),
+    trustedStates,
+  );
 }
 
 /** Reads nothing unless the client's registry has disputes. */
@@ -265,9 +287,10 @@ async function searchRefuted(
   }
   const verdicts = [];
   for (const [source, disputed] of sources)
-    verdicts.push(await selectUnsent(client, source, disputed, options));
+    verdicts.push(await judgeSource(client, source, disputed, options));
   return collectRefuted(
     verdicts.flatMap(({ refutedMessages }) => refutedMessages),
+    verdicts.flatMap(({ disputedSlots }) => disputedSlots),
     verdicts.flatMap(({ trustedSourceStates }) => trustedSourceStates),
   );
 }
@@ -336,7 +359,12 @@ export async function verifyCascade(
   options: VerifyOptions & { process?: Hex } = {},
 ): Promise<VerifiedCascade> {
   options = parseOptions(options, { ...VERIFY_OPTIONS, process: "a string" });
-  return checkWithinHistory(client, () => checkCascade(client, messageId, options));
+  return checkWithinHistory(client, () =>
+    checkCascade(client, messageId, options).catch((error: unknown) => {
+      if (!(error instanceof CheckpointConflictError)) throw error;
+      return checkCascade(client, messageId, { ...options, level: "full" });
+    }),
+  );
 }
 
 /** Checks by replay that each of `ancestors` sent the message before it, the first being `entry`. */
@@ -357,12 +385,13 @@ async function checkSenders(
       if (childIds.has(result.messageId)) results.set(result.slot, result);
     };
     const options = { maxFuel, knownConvictions, onResult };
-    const { startSlot } = await REPLAY_FUNCTIONS[level](client, process, slot, options);
+    const state = await REPLAY_FUNCTIONS[level](client, process, slot, options);
     for (const result of results.values()) {
       // A refused bundle may have left results outside the range of the accepted one.
       const childId = childIds.get(result.messageId);
-      if (result.slot <= startSlot || childId === undefined) continue;
-      ensure(
+      if (result.slot <= state.startSlot || childId === undefined) continue;
+      ensureByReplay(
+        state,
         result.outbox.some((sent) => sent.messageId === childId),
         `message ${childId} is in the log, but the replay of slot ${result.slot} of ${process} does not send it`,
       );
@@ -384,8 +413,10 @@ async function checkTimer(
     if (slot.entry.slot === sourceSlot)
       isSet = slot.timer !== null && hashTimer(slot.timer) === timerId;
   };
-  await REPLAY_FUNCTIONS[level](client, target, sourceSlot, { maxFuel, knownConvictions, onSlot });
-  ensure(
+  const options = { maxFuel, knownConvictions, onSlot };
+  const state = await REPLAY_FUNCTIONS[level](client, target, sourceSlot, options);
+  ensureByReplay(
+    state,
     isSet,
     `timer ${timerId} is in the log, but the replay of slot ${sourceSlot} of ${target} does not set it`,
   );
@@ -463,7 +494,7 @@ async function checkCascade(
         slots.set(messageId, slot);
       }
     }
-    ensure(!unverified.has(result.messageId), () => describeContradiction(result));
+    ensureByReplay(state, !unverified.has(result.messageId), describeContradiction(result));
   }
   const subject = results.find((result) => result.messageId === messageId) ?? first;
   return {

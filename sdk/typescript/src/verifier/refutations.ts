@@ -42,19 +42,21 @@ export interface RefutedMessage {
 export interface RefutedMessages {
   refutedSlots: bigint[];
   refutedMessages: RefutedMessage[];
-  /** The checkpoints from which the sources of those messages were replayed. */
-  trustedSourceStates: TrustedState[];
-  /** The disputed messages that a file lists without a replay of their source slots. */
+  /** The disputed messages without a verdict, whose sources were not replayed from slot 1. */
   disputedSlots: bigint[];
+  /** The checkpoints from which those sources were replayed instead. */
+  trustedSourceStates: TrustedState[];
 }
 
 export function collectRefuted(
   messages: RefutedMessage[] = [],
+  undecidedSlots: bigint[] = [],
   trustedSourceStates: TrustedState[] = [],
 ): RefutedMessages {
   const refutedMessages = messages.toSorted((first, second) => Number(first.slot - second.slot));
   const refutedSlots = refutedMessages.map(({ slot }) => slot);
-  return { refutedSlots, refutedMessages, trustedSourceStates, disputedSlots: [] };
+  const disputedSlots = undecidedSlots.toSorted((first, second) => Number(first - second));
+  return { refutedSlots, refutedMessages, disputedSlots, trustedSourceStates };
 }
 
 function hasConvictedThreshold(registry: Registry, units: readonly number[]): boolean {
@@ -141,21 +143,20 @@ export async function verifyRefutations(
     const sentId = listSentIds(slot).find((id) => disputedIds.has(id));
     ensure(!sentId, () => `the replay of its source sends the refuted message ${sentId}`);
   };
-  const trustedStates = [];
   let undecided = disputed;
   maxFuel -= segment.process.spentFuel;
   for (const bundle of sources) {
     if (maxFuel < 0n) throw new ResourceError("the replays used more than maxFuel");
     const replay = await replayBundle(registry, bundle, { maxFuel, knownConvictions, onSlot });
     maxFuel -= replay.segment.process.spentFuel;
-    const { process, startSlot, slot, trustedState } = replay.state;
+    const { process, startSlot, slot } = replay.state;
+    // The file's writer may have chosen a false checkpoint.
+    if (startSlot > 0n) continue;
     undecided = undecided.filter(
-      ({ source, sourceSlot }) =>
-        source !== process || sourceSlot <= startSlot || sourceSlot > slot,
+      ({ source, sourceSlot }) => source !== process || sourceSlot < 1n || sourceSlot > slot,
     );
-    if (trustedState) trustedStates.push(trustedState);
   }
   const disputedSlots = new Set(undecided.map(({ slot }) => slot));
   const refuted = disputed.filter(({ slot }) => !disputedSlots.has(slot));
-  return { ...collectRefuted(refuted, trustedStates), disputedSlots: [...disputedSlots] };
+  return collectRefuted(refuted, [...disputedSlots]);
 }

@@ -51,3 +51,36 @@ test("an altered message, an invented one and a false timer are refuted", async 
     [[99n, 2]],
   );
 });
+
+/** Stands for a replay from a checkpoint at slot 1. */
+const checkpointStart = {
+  startSlot: 1n,
+  trustedState: { process, slot: 1n, stateRoot: "00".repeat(32), signers: [0, 1] },
+};
+
+test("a checkpoint that yields no true message refutes none", async (context) => {
+  const state = { ...(await verifyProcess(client, process)), ...checkpointStart };
+  context.mock.method(client, "fetchVerifiedBundle", () => Promise.resolve(state));
+  const { refutedSlots, disputedSlots } = await findRefutedMessages(client, process);
+  assert.deepEqual([refutedSlots, disputedSlots], [[], []]);
+  const { messageId } = await client.settleMessage(key, process, "echo").then(({ entry }) => entry);
+  for (const id of [timer.messageId, messageId])
+    assert.equal((await verifyCascade(client, id)).level, "full");
+});
+
+test("a message that only a checkpoint yields stays disputed", async (context) => {
+  const fetchBundle = client.fetchVerifiedBundle.bind(client);
+  context.mock.method(
+    client,
+    "fetchVerifiedBundle",
+    async (...parameters: Parameters<typeof fetchBundle<object>>) => ({
+      ...(await fetchBundle(...parameters)),
+      ...checkpointStart,
+    }),
+  );
+  const found = await findRefutedMessages(client, process);
+  assert.deepEqual([found.refutedSlots, found.disputedSlots], [[], [3n, 4n, 6n]]);
+  assert.deepEqual(found.trustedSourceStates, [checkpointStart.trustedState]);
+  const full = await findRefutedMessages(client, process, { level: "full" });
+  assert.deepEqual([full.disputedSlots, full.trustedSourceStates], [[], []]);
+});

@@ -8,18 +8,23 @@ import { parseGenesis } from "../../src/protocol/genesis.js";
 import { verifyProofFile } from "../../src/verifier/proof-file.js";
 import { convertRefutedMessage, readJson } from "../support/fixtures.js";
 
-const vectors = readJson("docs/spec/vectors/proof-files-refutations.json") as {
+interface Vectors {
   genesis: unknown;
   files: {
     name: string;
     file: string;
     verdict?: { refuted_messages?: object[]; disputed_slots?: number[] };
   }[];
-};
+}
 
-for (const { name, file, verdict: expected } of vectors.files) {
+const files = ["refutations", "disputes"].flatMap((topic) => {
+  const vectors = readJson(`docs/spec/vectors/proof-files-${topic}.json`) as Vectors;
+  const genesis = parseGenesis(JSON.stringify(vectors.genesis));
+  return vectors.files.map((file) => ({ ...file, genesis }));
+});
+
+for (const { name, file, genesis, verdict: expected } of files) {
   test(name, async () => {
-    const genesis = parseGenesis(JSON.stringify(vectors.genesis));
     const verification = verifyProofFile(genesis, decodeHex(file));
     if (!expected) return assert.rejects(verification, VerificationError);
     const verdict = await verification;
