@@ -80,7 +80,8 @@ struct Arguments {
 impl Arguments {
     fn build_layout(&self) -> Layout {
         let mut layout =
-            Layout::create_busy_network(self.storage_count, self.lane_count, self.rate);
+            Layout::create_busy_network(self.storage_count, self.lane_count, self.rate)
+                .with_local_states();
         layout.costs.iter_mut().for_each(|costs| costs.storage_scale *= self.cost_factor);
         let has_regions = self.three_regions || self.disturbance == Disturbance::IsolateRegion;
         if has_regions { layout.with_three_regions() } else { layout }

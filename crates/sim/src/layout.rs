@@ -47,6 +47,10 @@ pub struct Layout {
     pub archive: Option<ArchiveOptions>,
     /// The validators per lane, if the administrator sets them.
     pub validator_count: Option<u16>,
+    /// Whether compute units keep states on their disks. Otherwise each load replays from a checkpoint.
+    pub has_local_states: bool,
+    /// Whether a random run also has the faults of `fault/added_faults.rs`.
+    pub has_added_faults: bool,
 }
 
 impl Default for Layout {
@@ -73,6 +77,8 @@ impl Default for Layout {
             costs: None,
             archive: None,
             validator_count: None,
+            has_local_states: false,
+            has_added_faults: false,
         }
     }
 }
@@ -177,6 +183,15 @@ impl Layout {
         }
         layout.parameters.checkpoint_slots /= scale;
         Self { has_connections: true, ..layout }
+    }
+
+    pub fn with_local_states(self) -> Self {
+        Self { has_local_states: true, ..self }
+    }
+
+    /// Returns this layout, and its extended variant, which has local states and the added faults.
+    pub fn list_variants(self) -> [Self; 2] {
+        [self.clone(), Self { has_added_faults: true, ..self.with_local_states() }]
     }
 
     /// Gives each lane `count` validators, among at least two more storage nodes. That needs cuts.

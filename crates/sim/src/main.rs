@@ -29,8 +29,16 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// One seed in this many also runs the scenarios of `--recovery` and `--repair`.
 const RECOVERY_PERIOD: u64 = 10;
-/// Without options, one seed in this many has three or four validators per lane, and frequent snapshots.
+/// Without options, the extended variant of one seed in this many has three or four validators per lane, and frequent snapshots.
 const VALIDATOR_PERIOD: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Variant {
+    /// Compute units have no local states.
+    Base,
+    /// With local states, and further kinds of fault.
+    Extended,
+}
 
 /// Runs the production protocol code under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -66,8 +74,11 @@ struct Arguments {
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "validators"])]
     recovery: bool,
     /// Runs only colluding compute units, whose false and withheld messages an auditor gets repaired.
-    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "recovery"])]
+    #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "recovery", "variant"])]
     repair: bool,
+    /// Runs only this variant of each seed [default: both].
+    #[arg(long)]
+    variant: Option<Variant>,
     /// Also writes the outcome to this file, for `--merge`.
     #[arg(long, value_name = "FILE")]
     summary: Option<PathBuf>,
@@ -81,18 +92,54 @@ struct Arguments {
 
 thread_local! {
     static CURRENT_SEED: Cell<u64> = const { Cell::new(0) };
+    static CURRENT_VARIANT: Cell<Variant> = const { Cell::new(Variant::Base) };
 }
 
 impl Arguments {
     /// Returns `None` after a violation, which the panic hook has printed.
     fn run_seed(&self, seed: u64) -> Option<Report> {
         CURRENT_SEED.set(seed);
+        let variants = self.variant.map_or(vec![Variant::Base, Variant::Extended], |one| vec![one]);
+        let run_variant = |variant| {
+            CURRENT_VARIANT.set(variant);
+            catch_unwind(|| self.run_variant(seed, variant)).ok()
+        };
+        let reports = variants.into_iter().map(run_variant).collect::<Option<Vec<_>>>()?;
+        reports.into_iter().flatten().reduce(|mut total, report| {
+            total.fingerprint = total.fingerprint.rotate_left(1) ^ report.fingerprint;
+            for (name, count) in report.counters {
+                *total.counters.entry(name).or_default() += count;
+            }
+            total
+        })
+    }
+
+    fn run_variant(&self, seed: u64, variant: Variant) -> Vec<Report> {
+        let is_extended = variant == Variant::Extended;
         if self.recovery {
-            return catch_unwind(|| run_recovery_scenario(seed)).ok();
+            return vec![run_recovery_scenario(seed, is_extended)];
         }
         if self.repair {
-            return catch_unwind(|| run_repair_scenario(seed)).ok();
+            return Vec::from_iter(is_extended.then(|| run_repair_scenario(seed)));
         }
+        let is_default =
+            !(self.full_size || self.three_regions || self.archive) && self.validators.is_none();
+        let layout = match self.build_layout(seed).list_variants() {
+            [base, _] if !is_extended => base,
+            [_, extended] if is_default && seed % VALIDATOR_PERIOD == VALIDATOR_PERIOD / 2 => {
+                extended.with_archive().with_validators(3 + (seed / VALIDATOR_PERIOD % 2) as u16)
+            }
+            [_, extended] => extended,
+        };
+        let mut reports = vec![run_scenario(seed, layout)];
+        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && is_default {
+            reports.push(run_recovery_scenario(seed, is_extended));
+            reports.extend(is_extended.then(|| run_repair_scenario(seed)));
+        }
+        reports
+    }
+
+    fn build_layout(&self, seed: u64) -> Layout {
         let layout =
             if self.full_size { Layout::create_full_size() } else { Layout::from_seed(seed) };
         let storage_count = self.storage.map_or(layout.storage_count, usize::from);
@@ -103,23 +150,7 @@ impl Arguments {
             None if self.archive => layout.with_archive(),
             None => layout,
         };
-        let is_default =
-            !(self.full_size || self.three_regions || self.archive) && self.validators.is_none();
-        let layout = match self.validators {
-            Some(count) => layout.with_validators(count),
-            None if is_default && seed % VALIDATOR_PERIOD == VALIDATOR_PERIOD / 2 => {
-                layout.with_archive().with_validators(3 + (seed / VALIDATOR_PERIOD % 2) as u16)
-            }
-            None => layout,
-        };
-        let mut report = catch_unwind(|| run_scenario(seed, layout)).ok()?;
-        if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && is_default {
-            let reports = catch_unwind(|| [run_recovery_scenario(seed), run_repair_scenario(seed)]);
-            for (name, count) in reports.ok()?.into_iter().flat_map(|report| report.counters) {
-                *report.counters.entry(name).or_default() += count;
-            }
-        }
-        Some(report)
+        self.validators.into_iter().fold(layout, Layout::with_validators)
     }
 
     fn run_seeds(&self) -> Summary {
@@ -175,7 +206,9 @@ fn main() -> ExitCode {
     let logger =
         tracing_subscriber::fmt().with_max_level(arguments.log).with_writer(std::io::stderr);
     logger.without_time().with_target(false).with_ansi(false).init();
-    set_hook(Box::new(|violation| eprintln!("seed {} {violation}", CURRENT_SEED.get())));
+    set_hook(Box::new(|violation| {
+        eprintln!("seed {} ({:?}) {violation}", CURRENT_SEED.get(), CURRENT_VARIANT.get())
+    }));
     match arguments.build_summary() {
         Ok(summary) => {
             println!("{summary}");

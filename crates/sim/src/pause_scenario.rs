@@ -16,7 +16,7 @@ const BURSTS_PER_PHASE: usize = 8;
 pub fn run_pause_scenario(seed: u64, layout: Layout) -> u64 {
     let world = &mut World::new(seed, layout);
     let mut ledgers = Ledgers::spawn_processes(world);
-    let (mut generator, mut max_deferred_count) = (FaultGenerator::new(world), 0);
+    let (mut generator, mut max_deferred_count) = (FaultGenerator::new(seed, world), 0);
     for index in 0..PAUSE_COUNT {
         let ledger = ledgers.funded[index % 2];
         for build_action in [PolicyAction::Pause, PolicyAction::Resume] {

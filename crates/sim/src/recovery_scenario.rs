@@ -21,13 +21,14 @@ const RECOVERY_TIMEOUT: u64 = 20 * SECOND;
 ///
 /// # Panics
 /// If a promise is broken, or if the latency does not return to normal.
-pub fn run_recovery_scenario(seed: u64) -> Report {
+pub fn run_recovery_scenario(seed: u64, has_local_states: bool) -> Report {
     let random = &mut Random::seed_from_u64(!seed);
     let (storage_count, lane_count) =
         (choose_value(random, &[6, 9]), choose_value(random, &[3, 4]));
     let layout =
         Layout::create_busy_network(storage_count, lane_count, BUSY_RATE_FACTOR * MESSAGE_RATE);
     let layout = if random.random() { layout.with_random_regions(random) } else { layout };
+    let layout = Layout { has_local_states, ..layout };
     tracing::info!(seed, ?layout, "recovery run starts");
     let world = &mut World::new(seed, layout);
     world.run_for(WARM_UP_TIME);

@@ -16,7 +16,8 @@ const UNIT_COUNT: usize = 7;
 /// # Panics
 /// If a true message gets no slot or two, or if the marks are not exactly the false messages.
 pub fn run_repair_scenario(seed: u64) -> Report {
-    let layout = Layout { compute_count: UNIT_COUNT, ..Layout::from_seed(seed) };
+    let layout =
+        Layout { compute_count: UNIT_COUNT, ..Layout::from_seed(seed) }.with_local_states();
     let layout = if seed % 3 == 2 { layout.with_validators(3) } else { layout };
     tracing::info!(seed, ?layout, "repair run starts");
     let world = &mut World::new(seed, layout);

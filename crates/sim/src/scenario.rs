@@ -60,12 +60,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     world.client.submits_fraud_proofs = world.random.random();
     let mut workload = Workload::spawn_processes(world);
     let mut ledgers = Ledgers::spawn_processes(world);
-    if world.oracle.registry().has_validator_subsets() {
-        let storage_nodes = world.list_nodes(NodeRole::Storage);
-        let node = choose_value(&mut world.random, &storage_nodes);
-        world.start_fault(Fault::FalseSnapshots(node));
-    }
-    let mut generator = FaultGenerator::new(world);
+    let mut generator = FaultGenerator::new(seed, world);
     let fault_count = world.random.random_range(MIN_FAULT_COUNT..=2 * MIN_FAULT_COUNT);
     let burst_size = MIN_CLIENT_MESSAGE_COUNT.div_ceil(fault_count * BURSTS_PER_FAULT);
     let max_gap = choose_value(&mut world.random, &[200, 1_000, 1_000, 3_000]) * MILLISECOND;

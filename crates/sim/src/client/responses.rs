@@ -1,8 +1,9 @@
 //! What a client does with the packets that it receives.
 
-use veract_packets::{Packet, Request, Response};
+use veract_packets::{LaneStatus, Packet, Request, Response};
 use veract_protocol::{
-    Assignment, Attested, ExecutionResult, NodeId, Registry, Signed, StateAnswer, StateValue,
+    Assignment, Attested, ExecutionResult, LaneId, NodeId, Registry, Signed, StateAnswer,
+    StateValue,
 };
 use veract_state_machine::{Address, Peer};
 use veract_verifier::{ComputeStatement, Cosigned, Refutation};
@@ -28,20 +29,30 @@ impl World {
                 Ok(Response::Answers(answers)) => {
                     self.add_count("sim_batched_queries", answers.iter().flatten().count() as u64)
                 }
-                Ok(Response::Status(status))
-                    if (from.lane == veract_protocol::LaneId::CONTROL
-                        || !status.holders.is_empty())
-                        && self
-                            .client
-                            .statuses
-                            .get(&from.lane)
-                            .is_none_or(|known| known.height <= status.height) =>
-                {
-                    self.client.statuses.insert(from.lane, status);
-                }
+                Ok(Response::Status(status)) => self.handle_status(sender, from.lane, status),
                 _ => {}
             },
             _ => {}
+        }
+    }
+
+    /// Only a replica that stores `lane` opaque knows no holders. The client then asks the leader that it names.
+    fn handle_status(&mut self, sender: NodeId, lane: LaneId, status: LaneStatus) {
+        if lane != LaneId::CONTROL && status.holders.is_empty() {
+            let registry = self.oracle.registry();
+            assert!(
+                registry.parameters().has_cuts()
+                    && !registry.has_shared_validators()
+                    && status.leader != Some(sender),
+                "progress: node {sender} must validate lane {lane}, but reports no holders: {status:?}"
+            );
+            status
+                .leader
+                .into_iter()
+                .for_each(|node| self.send_request(node, lane, Request::GetStatus));
+        } else if self.client.statuses.get(&lane).is_none_or(|known| known.height <= status.height)
+        {
+            self.client.statuses.insert(lane, status);
         }
     }
 

@@ -1,4 +1,6 @@
 //! Draws faults that stay within the assumptions in `docs/promises.md`.
+//!
+//! A change to these draws changes what every seed tests. New kinds belong in [`super::added_faults`].
 
 use std::collections::BTreeSet;
 
@@ -9,9 +11,8 @@ use rand::{
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 use veract_state_machine::Peer;
 
-use crate::{
-    Conditions, CutKind, DiskDamage, Fault, Lie, Random, StateDamage, World, layout::choose_value,
-};
+use super::added_faults::AddedFaults;
+use crate::{Conditions, CutKind, DiskDamage, Fault, Lie, Random, World, layout::choose_value};
 
 const YEAR: i64 = 365 * 86_400 * SECOND as i64;
 const DURATIONS: [u64; 6] =
@@ -33,10 +34,11 @@ pub(crate) struct FaultGenerator {
     side_events: Vec<u8>,
     roles: Vec<NodeRole>,
     block_loss_probability: f64,
+    added_faults: AddedFaults,
 }
 
 impl FaultGenerator {
-    pub fn new(world: &mut World) -> Self {
+    pub fn new(seed: u64, world: &mut World) -> Self {
         Self {
             skewed_clock_node: choose_target_node(world, NodeRole::Storage),
             corrupted: BTreeSet::new(),
@@ -44,6 +46,7 @@ impl FaultGenerator {
             side_events: draw_subset(&mut world.random, 0..23, 6),
             roles: draw_subset(&mut world.random, ROLES, 2),
             block_loss_probability: choose_value(&mut world.random, &[0.0, 0.05, 0.3]),
+            added_faults: AddedFaults::new(seed, world),
         }
     }
 
@@ -60,6 +63,7 @@ impl FaultGenerator {
 
     /// Injects one fault. It may first change the membership or make a node dishonest.
     pub fn inject_random_fault(&mut self, world: &mut World) {
+        self.added_faults.inject_faults(world);
         let storage_node = choose_target_node(world, NodeRole::Storage);
         match choose_value(&mut world.random, &self.side_events) {
             0..=5 => world.back_up_disk(storage_node),
@@ -73,12 +77,6 @@ impl FaultGenerator {
             11 => return restart_majority_with_override(world),
             12 => add_collusion(world),
             13 if world.random.random_bool(FLOOD_PROBABILITY) => add_attestation_flood(world),
-            14..=15 => {
-                let damage = choose_value(&mut world.random, &StateDamage::ALL);
-                let units = choose_group(world, NodeRole::Compute);
-                units.iter().for_each(|unit| world.damage_local_states(*unit, damage));
-                return world.inject_fault(Fault::Kill(units), MILLISECOND);
-            }
             _ => {}
         }
         let fault = self.draw_fault(world);
@@ -117,9 +115,6 @@ impl FaultGenerator {
             ),
             16 => Fault::FullDisk(storage_node, random.random_range(0..96 << 10)),
             17 => Fault::FailingDisk(storage_node, random.random_range(0..40)),
-            18 if world.oracle.registry().has_validator_subsets() && random.random() => {
-                Fault::FalseBlocks(storage_node)
-            }
             18 => Fault::InvalidVotes(storage_node),
             19 => Fault::HostFailures(choose_group(world, NodeRole::Compute)),
             20 => Fault::ReadFlood(choose_target_node(world, NodeRole::Compute)),
@@ -161,7 +156,7 @@ impl FaultGenerator {
     }
 }
 
-fn draw_duration(random: &mut Random) -> u64 {
+pub(super) fn draw_duration(random: &mut Random) -> u64 {
     let max_duration = choose_value(random, &DURATIONS);
     random.random_range(max_duration / 4..=max_duration)
 }
@@ -181,7 +176,7 @@ fn draw_subset<T: Copy>(
 }
 
 /// Prefers the nodes with work: lane leaders, and the schedulers and committees of processes.
-fn choose_target_node(world: &mut World, role: NodeRole) -> NodeId {
+pub(super) fn choose_target_node(world: &mut World, role: NodeRole) -> NodeId {
     let shard = choose_value(&mut world.random, &world.oracle.list_processes()).shard();
     let registry = world.oracle.registry().clone();
     let preferred = match role {
@@ -196,7 +191,7 @@ fn choose_target_node(world: &mut World, role: NodeRole) -> NodeId {
 }
 
 /// Returns one node of `role`, some or all of them, or every node of the network.
-fn choose_group(world: &mut World, role: NodeRole) -> Vec<NodeId> {
+pub(super) fn choose_group(world: &mut World, role: NodeRole) -> Vec<NodeId> {
     let (target_node, nodes) = (choose_target_node(world, role), world.list_nodes(role));
     match world.random.random_range(0..12) {
         0 => world.nodes.keys().copied().collect(),

@@ -1,5 +1,6 @@
 //! Faults: each has a start and an end, and any may overlap.
 
+mod added_faults;
 mod collusion;
 mod false_blocks;
 mod generator;

@@ -162,7 +162,7 @@ impl World {
                 let memory_budget_bytes = self.layout.compute_memory_bytes;
                 let options = ComputeOptions {
                     memory_budget_bytes,
-                    state_store: Some(node.states.clone()),
+                    state_store: self.layout.has_local_states.then(|| node.states.clone() as _),
                     ..ComputeOptions::default()
                 };
                 Box::new(ComputeRole::with_vm(

@@ -87,10 +87,12 @@ fn any_majority_reconstructs_each_file() {
 fn random_faults_leave_a_complete_archive() {
     std::thread::scope(|scope| {
         for seed in 0..4 {
-            scope.spawn(move || {
-                let counters = run_scenario(seed, Layout::from_seed(seed).with_archive()).counters;
-                assert!(counters["sim_reconstructed_files"] >= 10, "seed {seed}");
-            });
+            for layout in Layout::from_seed(seed).with_archive().list_variants() {
+                scope.spawn(move || {
+                    let counters = run_scenario(seed, layout).counters;
+                    assert!(counters["sim_reconstructed_files"] >= 10, "seed {seed}");
+                });
+            }
         }
     });
 }

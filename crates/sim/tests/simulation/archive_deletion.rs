@@ -43,11 +43,12 @@ fn count_deleted_segments(world: &World) -> u64 {
 fn random_faults_lose_no_deleted_block() {
     std::thread::scope(|scope| {
         for seed in 4..7 {
-            scope.spawn(move || {
-                let counters =
-                    run_scenario(seed, Layout::from_seed(seed).with_deletion(SECOND)).counters;
-                assert!(counters["sim_archived_block_reads"] > 0, "seed {seed}");
-            });
+            for layout in Layout::from_seed(seed).with_deletion(SECOND).list_variants() {
+                scope.spawn(move || {
+                    let counters = run_scenario(seed, layout).counters;
+                    assert!(counters["sim_archived_block_reads"] > 0, "seed {seed}");
+                });
+            }
         }
     });
 }

@@ -14,7 +14,11 @@ fn send_checkpoint_interval(simulation: &mut Simulation) {
 
 #[test]
 fn deceived_unit_signs_no_descendant_of_a_checkpoint_that_is_revoked_during_its_upload() {
-    let mut simulation = Simulation::new(4);
+    Layout::default().list_variants().into_iter().for_each(check_revocation_during_upload);
+}
+
+fn check_revocation_during_upload(layout: Layout) {
+    let mut simulation = Simulation::with_layout(4, layout);
     let (process, committee) = (simulation.process, simulation.get_committee());
     (0..2).for_each(|_| send_checkpoint_interval(&mut simulation));
     let forgery = Fault::ForgedCheckpoint(process, [committee[0], committee[1]]);
@@ -40,7 +44,11 @@ fn deceived_unit_signs_no_descendant_of_a_checkpoint_that_is_revoked_during_its_
 
 #[test]
 fn revoked_checkpoint_counts_again_although_the_lane_leader_learns_of_the_revocation_last() {
-    let mut simulation = Simulation::new(2);
+    Layout::default().list_variants().into_iter().for_each(check_late_revocation);
+}
+
+fn check_late_revocation(layout: Layout) {
+    let mut simulation = Simulation::with_layout(2, layout);
     let (process, committee) = (simulation.process, simulation.get_committee());
     send_checkpoint_interval(&mut simulation);
     let leader = simulation.get_leader();

@@ -9,8 +9,12 @@ use crate::support::Simulation;
 
 #[test]
 fn bid_is_delivered_once_when_all_units_crash_before_or_after_each_hop() {
+    Layout::default().list_variants().into_iter().for_each(check_crash_at_each_hop);
+}
+
+fn check_crash_at_each_hop(layout: Layout) {
     for has_sent in [false, true] {
-        let mut simulation = Simulation::new(1);
+        let mut simulation = Simulation::with_layout(1, layout.clone());
         let Simulation { world, workload, .. } = &mut simulation;
         world.wait_until_settled();
         world.start_fault(Fault::Network(Conditions {
@@ -59,7 +63,11 @@ fn outbox_is_delivered_unread_after_its_target_lane_was_down_for_minutes() {
 
 #[test]
 fn timer_fires_once_while_its_scheduler_and_committee_are_replaced() {
-    let mut simulation = Simulation::new(3);
+    Layout::default().list_variants().into_iter().for_each(check_timer_during_replacement);
+}
+
+fn check_timer_during_replacement(layout: Layout) {
+    let mut simulation = Simulation::with_layout(3, layout);
     simulation.assign_command("timer 4000000 echo", SECOND);
     simulation.world.run_for(3 * SECOND);
     let (process, committee) = (simulation.process, simulation.get_committee());

@@ -1,7 +1,7 @@
 //! One lying scheduler or compute unit.
 
 use veract_protocol::{MILLISECOND, NodeStatus, SECOND};
-use veract_sim::{Fault, Lie};
+use veract_sim::{Fault, Layout, Lie};
 
 use crate::support::Simulation;
 
@@ -50,7 +50,11 @@ fn byzantine_node_is_convicted_and_replaced() {
 
 #[test]
 fn outbox_that_one_member_hides_is_delivered_after_the_honest_two_lose_their_state() {
-    let mut simulation = Simulation::new(3);
+    Layout::default().list_variants().into_iter().for_each(check_hidden_outbox);
+}
+
+fn check_hidden_outbox(layout: Layout) {
+    let mut simulation = Simulation::with_layout(3, layout);
     let (process, committee) = (simulation.process, simulation.get_committee());
     simulation.world.set_lie(committee[0], Lie::HideOutbox);
     // The outbox stays undelivered, and one honest cursor stays below the Byzantine node's.

@@ -8,9 +8,17 @@ use crate::support::Simulation;
 const MESSAGE_RATE: u64 = 300;
 const LANE_COUNT: u16 = 4;
 
+fn build_layout() -> Layout {
+    Layout::create_busy_network(9, LANE_COUNT, 2 * MESSAGE_RATE)
+}
+
 /// Returns a network under load, and its p99 in milliseconds.
 fn start_network() -> (World, CascadeLoad, u64) {
-    let mut world = World::new(1, Layout::create_busy_network(9, LANE_COUNT, 2 * MESSAGE_RATE));
+    start_with_layout(build_layout())
+}
+
+fn start_with_layout(layout: Layout) -> (World, CascadeLoad, u64) {
+    let mut world = World::new(1, layout);
     world.run_for(4 * SECOND);
     let shape = LoadShape { process_count: 100, hot_fraction: 0.15 };
     let mut load = CascadeLoad::spawn_traced_processes(&mut world, shape);
@@ -84,7 +92,11 @@ fn latency_is_normal_soon_after_two_members_are_killed_and_after_they_restart() 
 
 #[test]
 fn latency_is_normal_within_ten_seconds_of_a_power_loss_on_every_node() {
-    let (mut world, mut load, normal_p99) = start_network();
+    build_layout().list_variants().into_iter().for_each(check_power_loss);
+}
+
+fn check_power_loss(layout: Layout) {
+    let (mut world, mut load, normal_p99) = start_with_layout(layout);
     let nodes = world.oracle.registry().nodes().iter().map(|node| node.id).collect();
     world.inject_fault(Fault::PowerLoss(nodes), 3 * SECOND);
     load.run_load(&mut world, MESSAGE_RATE, 3 * SECOND);
@@ -112,9 +124,14 @@ fn states_are_read_after_every_disk_has_filled_in_the_middle_of_a_write() {
 fn latency_returns_to_normal_after_random_overloads_and_faults() {
     std::thread::scope(|scope| {
         for seed in 0..3 {
-            scope.spawn(move || {
-                assert_eq!(run_recovery_scenario(seed).counters["sim_recoveries"], 2)
-            });
+            for has_local_states in [false, true] {
+                scope.spawn(move || {
+                    assert_eq!(
+                        run_recovery_scenario(seed, has_local_states).counters["sim_recoveries"],
+                        2
+                    )
+                });
+            }
         }
     });
 }

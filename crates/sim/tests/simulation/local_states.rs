@@ -1,7 +1,7 @@
 //! Restarts of compute units with intact and with damaged local states.
 
 use veract_protocol::{MILLISECOND, NodeRole, SECOND};
-use veract_sim::{Fault, StateDamage};
+use veract_sim::{Fault, Layout, StateDamage};
 
 use crate::support::Simulation;
 
@@ -22,7 +22,7 @@ fn restart_units(simulation: &mut Simulation) {
 
 #[test]
 fn restarted_units_use_only_intact_local_states() {
-    let mut simulation = Simulation::new(1);
+    let mut simulation = Simulation::with_layout(1, Layout::default().with_local_states());
     write_state(&mut simulation);
     // The states of the idle processes are written too.
     simulation.world.run_for(30 * SECOND);
@@ -48,7 +48,7 @@ fn restarted_units_use_only_intact_local_states() {
 
 #[test]
 fn unit_that_misses_a_revocation_does_not_return_to_its_deceived_state() {
-    let mut simulation = Simulation::new(4);
+    let mut simulation = Simulation::with_layout(4, Layout::default().with_local_states());
     let (process, committee) = (simulation.process, simulation.get_committee());
     // A shorter log is replayed without a checkpoint.
     (0..4).for_each(|_| write_state(&mut simulation));

@@ -12,8 +12,10 @@ const REPAIR_TIMEOUT: u64 = 10 * SECOND;
 
 /// Returns a simulation, the committee of its process, and a target in another lane.
 pub fn start_simulation(seed: u64) -> (Simulation, Vec<NodeId>, ProcessId) {
-    let simulation =
-        Simulation::with_layout(seed, Layout { compute_count: 7, ..Layout::default() });
+    let simulation = Simulation::with_layout(
+        seed,
+        Layout { compute_count: 7, ..Layout::default() }.with_local_states(),
+    );
     let (committee, target) = (simulation.get_committee(), simulation.find_remote_process());
     (simulation, committee, target)
 }

@@ -2,23 +2,34 @@
 
 use std::thread;
 
-use veract_sim::{
-    Counters, Layout, Report, list_unreached_counters, run_pause_scenario, run_scenario,
-};
+use veract_sim::{Counters, Layout, list_unreached_counters, run_pause_scenario, run_scenario};
 
-fn run_seed(seed: u64) -> Report {
-    run_scenario(seed, Layout::from_seed(seed))
+/// The index of each of [`Layout::list_variants`].
+const BASE: usize = 0;
+const EXTENDED: usize = 1;
+
+fn build_layout(seed: u64, variant_index: usize) -> Layout {
+    Layout::from_seed(seed).list_variants()[variant_index].clone()
 }
 
 #[test]
 fn random_faults_break_no_promise() {
+    run_first_seeds(BASE);
+}
+
+#[test]
+fn added_faults_and_local_states_break_no_promise() {
+    run_first_seeds(EXTENDED);
+}
+
+fn run_first_seeds(variant_index: usize) {
     const THREAD_COUNT: u64 = 4;
     thread::scope(|scope| {
         for first_seed in 0..THREAD_COUNT {
             scope.spawn(move || {
                 for seed in (first_seed..16).step_by(THREAD_COUNT as usize) {
                     println!("seed {seed}");
-                    let counters = run_seed(seed).counters;
+                    let counters = run_scenario(seed, build_layout(seed, variant_index)).counters;
                     assert!(
                         counters["sim_client_messages"] >= 1_000 && counters["sim_faults"] >= 10
                     );
@@ -30,7 +41,17 @@ fn random_faults_break_no_promise() {
 
 #[test]
 fn seed_reproduces_its_run_on_any_thread_and_after_other_runs() {
-    let forward = thread::spawn(|| [100, 101, 102].map(run_seed));
+    check_reproduction(BASE);
+}
+
+#[test]
+fn extended_seed_reproduces_its_run() {
+    check_reproduction(EXTENDED);
+}
+
+fn check_reproduction(variant_index: usize) {
+    let run_seed = move |seed| run_scenario(seed, build_layout(seed, variant_index));
+    let forward = thread::spawn(move || [100, 101, 102].map(run_seed));
     let mut backward = [102, 101, 100].map(run_seed);
     backward.reverse();
     assert_eq!(forward.join().unwrap(), backward);
@@ -54,10 +75,19 @@ fn counter_of_a_role_is_unreached_until_it_is_positive() {
 
 #[test]
 fn pauses_and_upgrades_conserve_funds_under_faults() {
+    run_pause_seeds(BASE);
+}
+
+#[test]
+fn pauses_and_upgrades_conserve_funds_under_added_faults() {
+    run_pause_seeds(EXTENDED);
+}
+
+fn run_pause_seeds(variant_index: usize) {
     let seed_count = std::env::var("VERACT_SEED_COUNT").map_or(4, |count| count.parse().unwrap());
     let run_seed = |seed| {
         println!("seed {seed}");
-        run_pause_scenario(seed, Layout::from_seed(seed))
+        run_pause_scenario(seed, build_layout(seed, variant_index))
     };
     assert!((0..seed_count).map(run_seed).sum::<u64>() > 0, "no message was deferred");
 }

@@ -25,6 +25,7 @@ fn idle_processes_of_other_owners_do_not_slow_a_unit_with_little_memory() {
         compute_count: 3,
         compute_memory_bytes: 64 << 10,
         task_delay: 4_000,
+        has_local_states: true,
         ..Layout::default()
     };
     (layout.parameters.lane_count, layout.parameters.shard_count) = (3, 9);
