@@ -34,6 +34,12 @@ Each row is a test that finds the result without its rule.
 | The auditor asks as long as a sent message lacks a slot. | A message whose number was taken before the source sent it is lost. |
 | A repair also delivers the messages whose numbers are free. | A message behind a false cursor is lost. |
 | Only the replay of its source refutes a disputed message. | A true message is marked. |
+| Neither a fraud proof nor a displaced number marks a message. | The same |
+| Readers derive the marks anew, also for slots after the last conviction. | A false message that precedes the fence is not marked. |
+| A repair confirms by id, and ignores the cursor. | A displaced message is lost. |
+| The auditor asks again after a failover. | The same |
+| Once the lane has the convictions, it refuses those units' attestations, and their cursors do not count. | Convicted units displace or hide further messages. |
+| A cursor needs a threshold, and passes only certified slots. | A message needs a repair although nobody has colluded. |
 
 With one, two or three colluders, no true message gets two slots, and none is marked once its source has sent it. From every state, the honest steps alone give every true message
 a slot, and mark every false one. Colluders may send corrections too, and a message that the source will send only later. That copy is refuted until then, and
@@ -47,4 +53,4 @@ counts as the message's one slot.
 
 ## Bounds
 
-Three messages and three slots of colluders are safe with one, two and three colluders: 105, 197,788 and 247,235 states, in a test.
+Four messages and three slots of colluders are safe with one, two and three colluders: 210, 1,423,736 and 1,779,670 states, in a test.

@@ -15,6 +15,8 @@ pub const NO_FALSE_MARK: &str = "no true message is marked as refuted";
 pub const REPAIR_COMPLETES: &str = "the repair delivers all true messages and marks all false ones";
 /// Name of the property that an honest scheduler does not lose its grant by proposing what it is sent.
 pub const FORWARDING_IS_SAFE: &str = "no forwarded correction has an ordinary slot";
+/// Name of the property that a repair is needed only after a threshold has colluded before the fence.
+pub const NO_NEEDLESS_REPAIR: &str = "only an unfenced threshold displaces or hides a message";
 
 /// A rule to remove from the protocol.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +35,26 @@ pub enum Mutation {
     CorrectionsOnly,
     /// Every disputed message is marked, without a replay of its source.
     DisputeMarksMessage,
+    /// A fraud proof marks the message that the convicted unit has signed.
+    ProofMarksMessage,
+    /// Every slot with the number of a false message is marked.
+    NumberMarksMessages,
+    /// Readers mark only the slots that exist at the last conviction, which precedes the fence.
+    MarksPrecedeFence,
+    /// A repair takes a message for delivered if the channel has passed its number.
+    ConfirmByNumber,
+    /// A repair skips the messages that the cursor has passed.
+    RepairSkipsCursor,
+    /// The auditor does not ask again for a message that a failover has lost.
+    NoRepeatedRequest,
+    /// The lane admits the attestations of convicted units.
+    NoFence,
+    /// The cursors of convicted units count.
+    ConvictedCursor,
+    /// The cursor of one member counts.
+    SingleCursor,
+    /// A cursor passes a message whose slot is not certified.
+    UncertifiedCursor,
 }
 
 /// The bounds of one check.
@@ -79,6 +101,12 @@ pub struct State {
     /// The numbers of the true messages that the leader has forwarded as corrections, as bits.
     forwarded_mask: u32,
     collusion_count: u8,
+    /// History variable: a threshold has signed a delivery or a cursor before the fence.
+    has_colluded: bool,
+    /// The slots at the last conviction. It stays `None` unless a mutation needs it.
+    convicted_slot_count: Option<usize>,
+    /// The corrections that a failover has lost, as bits. It stays 0 unless a mutation needs it.
+    lost_mask: u32,
 }
 
 fn count_ordinary(slots: &[Slot]) -> u8 {
@@ -89,6 +117,10 @@ impl State {
     fn count_true_slots(&self, sequence: u8) -> usize {
         let is_match = |slot: &&Slot| slot.delivery.is_true && slot.delivery.sequence == sequence;
         self.slots.iter().filter(is_match).count()
+    }
+
+    fn get_certified_sequence(&self) -> u8 {
+        count_ordinary(&self.slots[..self.certified_count])
     }
 
     fn has_slot(&self, delivery: Delivery) -> bool {
@@ -121,6 +153,8 @@ pub enum Action {
     Forward(u8),
     Certify,
     RollBack,
+    /// The scheduler loses the corrections that it was sent.
+    Failover,
 }
 
 impl CorrectionModel {
@@ -141,11 +175,21 @@ impl CorrectionModel {
         is_admissible.then(|| state.slots.push(slot))
     }
 
-    /// Returns what a reader derives about `slot`.
-    fn is_marked(&self, state: &State, slot: &Slot) -> bool {
-        let is_disputed = slot.has_colluding_attesters && state.convicted_count >= 2;
-        is_disputed
-            && (!state.is_sent(slot.delivery) || self.has_mutation(Mutation::DisputeMarksMessage))
+    /// Returns the slots that a reader derives to be refuted.
+    fn list_marked_slots(&self, state: &State) -> impl Iterator<Item = Slot> {
+        let is_disputed = |slot: &Slot| slot.has_colluding_attesters && state.convicted_count >= 2;
+        let is_refuted = move |slot: &Slot| is_disputed(slot) && !state.is_sent(slot.delivery);
+        let is_marked = move |slot: &Slot| match self.mutation {
+            Some(Mutation::DisputeMarksMessage) => is_disputed(slot),
+            // A unit can convict itself with any message of its committee.
+            Some(Mutation::ProofMarksMessage) => state.convicted_count > 0,
+            Some(Mutation::NumberMarksMessages) => (state.slots.iter()).any(|other| {
+                is_refuted(other) && other.delivery.sequence == slot.delivery.sequence
+            }),
+            _ => is_refuted(slot),
+        };
+        let slot_count = state.convicted_slot_count.unwrap_or(usize::MAX);
+        state.slots.iter().copied().take(slot_count).filter(is_marked)
     }
 
     /// Returns the steps of the honest committee, leader and scheduler, with an auditor's requests.
@@ -162,7 +206,14 @@ impl CorrectionModel {
             true => state.fenced_sent_count,
             false => state.sent_count,
         };
-        for sequence in (1..=last_requested).filter(|next| state.count_true_slots(*next) == 0) {
+        let last_skipped = match self.mutation {
+            Some(Mutation::ConfirmByNumber) => count_ordinary(&state.slots),
+            Some(Mutation::RepairSkipsCursor) => state.confirmed_count,
+            _ => 0,
+        };
+        let is_requested =
+            |next: &u8| state.count_true_slots(*next) == 0 && state.lost_mask >> next & 1 == 0;
+        for sequence in (last_skipped + 1..=last_requested).filter(is_requested) {
             steps.push(Action::Forward(sequence));
             if state.is_forwarded(sequence) || !self.has_mutation(Mutation::CorrectionsOnly) {
                 steps.push(propose(sequence, state.is_forwarded(sequence)));
@@ -180,15 +231,22 @@ impl CorrectionModel {
             state = next;
         }
         (1..=self.max_sequence).all(|sequence| state.count_true_slots(sequence) > 0)
-            && state.slots.iter().all(|slot| slot.delivery.is_true || self.is_marked(&state, slot))
+            && state.slots.iter().all(|slot| {
+                slot.delivery.is_true || self.list_marked_slots(&state).any(|other| other == *slot)
+            })
     }
 
     fn list_collusions(&self, state: &State, actions: &mut Vec<Action>) {
-        if self.colluder_count < 2 || state.is_fenced {
-            return;
+        let has_threshold = self.colluder_count >= 2;
+        if (has_threshold || self.has_mutation(Mutation::SingleCursor))
+            && (!state.is_fenced || self.has_mutation(Mutation::ConvictedCursor))
+        {
+            actions.push(Action::ForgeCursor);
         }
-        actions.push(Action::ForgeCursor);
-        if state.collusion_count == self.max_collusion_count {
+        if !has_threshold
+            || state.is_fenced && !self.has_mutation(Mutation::NoFence)
+            || state.collusion_count == self.max_collusion_count
+        {
             return;
         }
         for sequence in 1..=self.max_sequence {
@@ -211,7 +269,7 @@ impl Model for CorrectionModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::Send, Action::Confirm, Action::Convict, Action::Fence]);
-        actions.extend([Action::Certify, Action::RollBack]);
+        actions.extend([Action::Certify, Action::RollBack, Action::Failover]);
         self.list_collusions(state, actions);
         // A second copy would only repeat the counterexample.
         for sequence in (1..=state.sent_count).filter(|next| state.count_true_slots(*next) < 2) {
@@ -224,15 +282,20 @@ impl Model for CorrectionModel {
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
         let mut state = previous.clone();
-        let certified_sequence = count_ordinary(&state.slots[..state.certified_count]);
+        // Only certified slots count, except under `mutation`.
+        let get_last_sequence = |mutation| match self.has_mutation(mutation) {
+            true => count_ordinary(&previous.slots),
+            false => previous.get_certified_sequence(),
+        };
         match action {
             Action::Send => state.sent_count = self.max_sequence.min(state.sent_count + 1),
             Action::Propose(delivery) => {
                 self.admit_slot(&mut state, Slot { delivery, has_colluding_attesters: false })?
             }
             Action::Confirm => {
+                let last_sequence = get_last_sequence(Mutation::UncertifiedCursor);
                 state.confirmed_count =
-                    state.confirmed_count.max(certified_sequence.min(state.sent_count))
+                    state.confirmed_count.max(last_sequence.min(state.sent_count))
             }
             Action::Collude(delivery) => {
                 self.admit_slot(&mut state, Slot { delivery, has_colluding_attesters: true })?;
@@ -240,7 +303,10 @@ impl Model for CorrectionModel {
             }
             Action::ForgeCursor => state.confirmed_count = state.sent_count,
             Action::Convict => {
-                state.convicted_count = self.colluder_count.min(state.convicted_count + 1)
+                (state.convicted_count < self.colluder_count).then_some(())?;
+                state.convicted_count += 1;
+                state.convicted_slot_count =
+                    self.has_mutation(Mutation::MarksPrecedeFence).then_some(state.slots.len());
             }
             Action::Fence => {
                 (state.convicted_count == self.colluder_count && !state.is_fenced).then_some(())?;
@@ -250,18 +316,25 @@ impl Model for CorrectionModel {
                 }
             }
             Action::Forward(sequence) => {
-                let last_sequence = match self.has_mutation(Mutation::UncertifiedLookup) {
-                    true => count_ordinary(&state.slots),
-                    false => certified_sequence,
-                };
+                let last_sequence = get_last_sequence(Mutation::UncertifiedLookup);
                 let is_displaced =
                     sequence <= last_sequence && state.count_true_slots(sequence) == 0;
                 state.forwarded_mask |= u32::from(is_displaced) << sequence;
             }
             Action::Certify => state.certified_count = state.slots.len(),
             Action::RollBack => state.slots.truncate(state.certified_count),
+            Action::Failover => {
+                let forwarded_mask = std::mem::take(&mut state.forwarded_mask);
+                if self.has_mutation(Mutation::NoRepeatedRequest) {
+                    state.lost_mask |= forwarded_mask;
+                }
+            }
         }
-        (state != *previous).then_some(state)
+        (state != *previous).then_some(())?;
+        state.has_colluded |= matches!(action, Action::Collude(_) | Action::ForgeCursor)
+            && self.colluder_count >= 2
+            && !state.is_fenced;
+        Some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -270,8 +343,12 @@ impl Model for CorrectionModel {
                 (1..=model.max_sequence).all(|sequence| state.count_true_slots(sequence) <= 1)
             }),
             Property::always(NO_FALSE_MARK, |model: &Self, state: &State| {
-                let mut slots = state.slots.iter();
-                !slots.any(|slot| model.is_marked(state, slot) && state.is_sent(slot.delivery))
+                !model.list_marked_slots(state).any(|slot| state.is_sent(slot.delivery))
+            }),
+            Property::always(NO_NEEDLESS_REPAIR, |_, state: &State| {
+                state.has_colluded
+                    || state.slots.iter().all(|slot| state.is_sent(slot.delivery))
+                        && state.confirmed_count <= state.get_certified_sequence()
             }),
             Property::always(REPAIR_COMPLETES, |model: &Self, state: &State| {
                 model.can_repair(state)
@@ -289,7 +366,7 @@ impl Model for CorrectionModel {
                 "an honest committee corrects a message",
                 |model: &Self, state: &State| {
                     state.collusion_count == 1
-                        && state.slots.iter().any(|slot| model.is_marked(state, slot))
+                        && model.list_marked_slots(state).next().is_some()
                         && (state.slots.iter()).any(|slot| {
                             slot.delivery.is_correction && !slot.has_colluding_attesters
                         })
