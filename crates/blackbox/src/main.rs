@@ -54,6 +54,9 @@ struct LocalArguments {
     /// Fail only lane leaders, so that blocks are lost after compute units have executed them
     #[arg(long)]
     leader_faults: bool,
+    /// Also run an auditor, which must accuse no honest unit. Its repairs can hide lost messages
+    #[arg(long = "auditor")]
+    has_auditor: bool,
     /// The `veract` binary for honest nodes [default: this program]
     #[arg(long, value_name = "FILE")]
     executable: Option<PathBuf>,
@@ -182,6 +185,7 @@ fn measure_alerts(
             &Layout::default(),
             load.seed,
         )?;
+        injector.start_auditor()?;
         let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
         let _load = runtime.block_on(Load::start(&client, load))?;
         let report = injector.measure_alerts(&executable, fault)?;
@@ -199,6 +203,7 @@ fn measure_collusion(arguments: CollusionArguments) -> Result<ExitCode> {
     let layout = Layout { compute_count: COLLUSION_UNIT_COUNT, ..Layout::default() };
     let mut injector =
         FaultInjector::start(&executable, &executable, &std::env::temp_dir(), &layout, load.seed)?;
+    injector.start_auditor()?;
     let client = runtime.block_on(connect_client(&injector.cluster.network_file()))?;
     let _load = (!idle).then(|| runtime.block_on(Load::start(&client, load))).transpose()?;
     let _context = runtime.enter();
@@ -229,6 +234,7 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
         fault_count,
         fault_interval,
         leader_faults,
+        has_auditor,
         executable,
         log_directory,
     } = arguments;
@@ -241,6 +247,9 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
         &Layout::default(),
         load.seed,
     )?;
+    if has_auditor {
+        injector.start_auditor()?;
+    }
     let interval = Duration::from_secs(fault_interval.into());
     let plan = if leader_faults {
         FaultPlan::generate_leader_faults(fault_count, interval)
@@ -259,7 +268,10 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
 
 fn copy_node_logs(injector: &FaultInjector, directory: &Path) -> io::Result<()> {
     std::fs::create_dir_all(directory)?;
-    std::fs::copy(injector.cluster.get_auditor_state().log_file, directory.join("auditor.log"))?;
+    let auditor_log = injector.cluster.get_auditor_state().log_file;
+    if auditor_log.exists() {
+        std::fs::copy(auditor_log, directory.join("auditor.log"))?;
+    }
     injector.cluster.nodes().into_iter().try_for_each(|node| {
         std::fs::copy(node.log_file, directory.join(format!("{}.log", node.name))).map(drop)
     })

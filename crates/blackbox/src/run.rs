@@ -61,8 +61,10 @@ pub async fn record_local_run(
     let load = Load::start(client, options).await?;
     tokio::task::block_in_place(|| injector.inject_faults(plan))?;
     let mut history = load.finish().await;
-    // The checker then sees whom the auditor has accused.
-    tokio::task::block_in_place(|| injector.wait_until_audited(client))?;
+    if injector.has_auditor {
+        // The checker then sees whom the auditor has accused.
+        tokio::task::block_in_place(|| injector.wait_until_audited(client))?;
+    }
     injector.annotate_history(&mut history);
     Ok(complete_history(client, history).await)
 }

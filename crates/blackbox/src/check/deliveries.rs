@@ -2,7 +2,7 @@
 
 use foldhash::HashMap;
 use rayon::prelude::*;
-use veract_protocol::{Message, MessageId, Slot};
+use veract_protocol::{Delivery, Message, MessageId, Slot};
 
 use super::model::Model;
 use super::replay::Replay;
@@ -66,14 +66,37 @@ pub(super) fn check_deliveries(history: &History, replays: &[Replay], violations
             violations.add(Promise::P4, description);
         }
     }
-    history.processes.par_iter().for_each(|log| check_channel_order(log, violations));
+    history.processes.par_iter().for_each(|log| check_channel_order(history, log, violations));
 }
 
-fn check_channel_order(log: &ProcessLog, violations: &Violations) {
+/// Whether another message has the sequence number of `correction` in an ordinary slot of its
+/// channel. In the target's own log, that slot must precede `slot`.
+fn is_displaced(history: &History, correction: &Delivery, slot: Slot) -> bool {
+    let logs = history.processes.iter().filter(|log| log.id.shard() == correction.target.shard());
+    logs.flat_map(|log| &log.entries).any(|entry| {
+        matches!(&entry.message, Message::Delivery(other)
+            if (other.source, other.sequence) == (correction.source, correction.sequence)
+                && other != correction
+                && !entry.flags.is_correction()
+                && (other.target != correction.target || entry.slot < slot))
+    })
+}
+
+fn check_channel_order(history: &History, log: &ProcessLog, violations: &Violations) {
     let mut sequences = HashMap::default();
     for entry in &log.entries {
         let Message::Delivery(delivery) = &entry.message else { continue };
         if entry.flags.is_correction() {
+            require!(
+                violations,
+                P4,
+                is_displaced(history, delivery, entry.slot),
+                "process {} slot {} is a correction, but no message has displaced sequence {} from {}",
+                log.id,
+                entry.slot,
+                delivery.sequence,
+                delivery.source
+            );
             continue;
         }
         let previous = sequences.insert(delivery.source, delivery.sequence).unwrap_or(0);

@@ -37,6 +37,7 @@ pub struct FaultInjector {
     /// Declared before `cluster`, so that they exit before its directory is deleted.
     dishonest_nodes: Vec<DishonestNode>,
     pub cluster: Cluster,
+    pub(crate) has_auditor: bool,
     /// The `veract-blackbox` binary.
     dishonest_executable: PathBuf,
     random: Random,
@@ -61,7 +62,7 @@ impl Drop for DishonestNode {
 }
 
 impl FaultInjector {
-    /// Starts a cluster and its auditor under `parent_directory`, with honest nodes from `executable`.
+    /// Starts a cluster without an auditor under `parent_directory`, with honest nodes from `executable`.
     pub fn start(
         executable: &Path,
         dishonest_executable: &Path,
@@ -69,17 +70,22 @@ impl FaultInjector {
         layout: &Layout,
         seed: u64,
     ) -> Result<Self> {
-        let cluster = Cluster::start_temporary(executable, parent_directory, layout)?;
-        cluster.start_auditor()?;
         Ok(Self {
             dishonest_nodes: Vec::new(),
-            cluster,
+            cluster: Cluster::start_temporary(executable, parent_directory, layout)?,
+            has_auditor: false,
             dishonest_executable: dishonest_executable.to_owned(),
             random: Random::seed_from_u64(seed),
             outages: Vec::new(),
             start_delay: Duration::ZERO,
             descriptions: Vec::new(),
         })
+    }
+
+    /// Adds an auditor. Its repairs and proofs can hide a lost delivery, or clients that convict nobody.
+    pub fn start_auditor(&mut self) -> Result<()> {
+        self.has_auditor = true;
+        Ok(self.cluster.start_auditor()?)
     }
 
     /// Injects one fault after another. Every honest node is ready before the next one, which
@@ -226,24 +232,15 @@ impl FaultInjector {
                 self.start_all_nodes()
             }
             Fault::Dishonest(behavior) => {
-                // The clients must convict a lone liar by themselves.
-                let is_provable =
-                    behavior.get_role() == NodeRole::Compute && behavior.is_provable();
-                ensure!(self.cluster.stop_auditor()?, "the auditor exited by itself");
+                // The auditor must resume from its last save, and still accuse no honest unit.
+                if self.has_auditor {
+                    ensure!(self.cluster.stop_auditor()?, "the auditor exited by itself");
+                    self.cluster.start_auditor()?;
+                }
                 self.kill_nodes(nodes)?;
                 self.start_dishonest_node(&nodes[0].name, behavior, None)?;
                 sleep(duration);
-                if is_provable {
-                    let (client, name) = (
-                        veract_client::Client::new(self.cluster.registry().clone()),
-                        &nodes[0].name,
-                    );
-                    wait_until(
-                        || is_convicted(&client, name),
-                        &format!("clients to convict {name}"),
-                    )?;
-                }
-                Ok(self.cluster.start_auditor()?)
+                Ok(())
             }
             Fault::MajorityDown => {
                 self.kill_nodes(nodes)?;

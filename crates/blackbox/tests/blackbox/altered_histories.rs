@@ -231,6 +231,26 @@ fn reordered_channel_is_rejected() {
 }
 
 #[test]
+fn correction_is_rejected_unless_an_earlier_message_has_its_number() {
+    let expected_text = "no message has displaced";
+    for (forgery_offset, is_rejected) in [(None, true), (Some(1), true), (Some(0), false)] {
+        let mut history = VALID_HISTORY.clone();
+        rewrite_log(&mut history, is_delivery, |entries, index| {
+            let mut forgery = entries[index].clone();
+            let Message::Delivery(delivery) = &mut forgery.message else { unreachable!() };
+            delivery.body.payload = "forged".into();
+            entries[index].flags = entries[index].flags.with_correction(true);
+            if let Some(offset) = forgery_offset {
+                entries.insert(index + offset, forgery);
+            }
+        });
+        let verdict = check_history(&history).unwrap();
+        let mut examples = verdict.get(&Promise::P4).into_iter().flat_map(|list| &list.examples);
+        assert_eq!(examples.any(|text| text.contains(expected_text)), is_rejected, "{verdict:#?}");
+    }
+}
+
+#[test]
 fn assignment_during_an_outage_is_rejected() {
     assert_rejected(Promise::P5, "during the outage", |history| {
         history.outages.push(history.load_interval.start..u64::MAX);

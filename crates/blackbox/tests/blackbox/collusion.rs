@@ -20,6 +20,7 @@ async fn run_collusion(
         checkpoint_slots: Some(4),
         ..Layout::default()
     });
+    injector.start_auditor().unwrap();
     let client = connect_client(&injector.cluster.network_file()).await.unwrap();
     let run = || injector.run_collusion(&client, behavior, colluder_count, state_kib);
     let report = tokio::task::block_in_place(run).unwrap();

@@ -5,7 +5,7 @@ use std::time::Duration;
 use veract_blackbox::check::{Promise, check_history};
 use veract_blackbox::collect::collect_final_state;
 use veract_blackbox::load::{Load, LoadOptions};
-use veract_blackbox::local::{FaultPlan, disks};
+use veract_blackbox::local::{FaultInjector, FaultPlan, disks};
 use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
 use veract_blackbox::workload::MIN_PROCESS_COUNT;
 use veract_client::ErrorKind;
@@ -14,9 +14,23 @@ use veract_protocol::{LaneId, NodeRole, SecretKey};
 
 use crate::{LOAD, start_cluster};
 
+fn start_audited_cluster() -> FaultInjector {
+    let mut injector = start_cluster();
+    injector.start_auditor().unwrap();
+    injector
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn promises_hold_under_every_kind_of_fault() {
-    let mut injector = start_cluster();
+    check_every_kind_of_fault(start_cluster()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn auditor_accuses_no_honest_unit_under_every_kind_of_fault() {
+    check_every_kind_of_fault(start_audited_cluster()).await;
+}
+
+async fn check_every_kind_of_fault(mut injector: FaultInjector) {
     let client = connect_client(&injector.cluster.network_file()).await.unwrap();
     let plan = FaultPlan::generate(LOAD.seed, FaultPlan::FULL_LENGTH, Duration::from_secs(2));
     let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
@@ -42,7 +56,15 @@ async fn promises_hold_under_every_kind_of_fault() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn promises_hold_when_executed_blocks_are_lost() {
-    let mut injector = start_cluster();
+    check_lost_blocks(start_cluster()).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn auditor_accuses_no_honest_unit_when_executed_blocks_are_lost() {
+    check_lost_blocks(start_audited_cluster()).await;
+}
+
+async fn check_lost_blocks(mut injector: FaultInjector) {
     let client = connect_client(&injector.cluster.network_file()).await.unwrap();
     let plan = FaultPlan::generate_leader_faults(10, Duration::from_secs(1));
     // A lost slot gets another entry only if several messages compete for its process.
