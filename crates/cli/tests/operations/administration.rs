@@ -11,7 +11,7 @@ use veract_config::{NodeConfig, read_key_file, read_registry};
 use crate::support::*;
 
 fn start_in_directory() -> ClusterDirectory {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
     directory
 }
@@ -105,7 +105,7 @@ fn added_node_does_not_exit_on_the_registry_of_one_lagging_replica() {
 
 #[test]
 fn command_that_precedes_the_nodes_own_records_the_sites_of_the_inventory() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     let path = directory.path();
     let roles = ["scheduler", "compute", "compute", "compute", "storage"];
     let groups =
@@ -129,7 +129,7 @@ fn command_that_precedes_the_nodes_own_records_the_sites_of_the_inventory() {
 
 #[test]
 fn client_with_only_the_genesis_file_connects_through_a_drained_node() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     let path = directory.path();
     run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
     run_json(path, "key generate --out user.key");

@@ -55,12 +55,21 @@ fn market_measures_the_end_of_a_fault() {
 
 #[test]
 fn cold_auctions_are_reported_beside_the_phases() {
-    let report = run_standalone(
-        "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1 \
-        --cold-at 0 --cold-history 3 --old-results 20",
-    );
+    run_cold_auctions("");
+}
+
+fn run_cold_auctions(options: &str) -> Value {
+    let report = run_standalone(&format!(
+        "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1{options}",
+    ));
     assert_fields(&report, json!({"bid_count": 150, "message_count": 1800, "audit": "passed"}));
     assert_fields(&report["cold_auctions"], json!({"count": 30, "failed_count": 0}));
+    report
+}
+
+#[test]
+fn cold_auctions_with_histories_and_old_results_are_reported() {
+    let report = run_cold_auctions(" --cold-at 0 --cold-history 3 --old-results 20");
     assert_fields(&report["old_results"], json!({"count": 20, "failed_count": 0}));
 }
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -14,7 +14,7 @@ fn list_pids(status: &Value) -> Vec<Value> {
 
 #[test]
 fn up_starts_only_the_nodes_that_are_down_and_down_stops_all() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     let path = directory.path();
     let status = run_json(path, "cluster up --dir . --schedulers 1 --compute 3 --storage 3");
     for node in status["nodes"].as_array().unwrap() {
@@ -35,13 +35,15 @@ fn up_starts_only_the_nodes_that_are_down_and_down_stops_all() {
     assert!(new_pids[0].is_u64());
 
     cluster.pause_node("compute-0").unwrap();
+    assert!(cluster.get_auditor_state().pid.is_some());
     assert_eq!(run_json(path, "cluster down --dir .")["stopped"].as_array().unwrap().len(), 7);
     assert!(list_pids(&run_json(path, "cluster status --dir .")).iter().all(Value::is_null));
+    assert_eq!(cluster.get_auditor_state().pid, None);
 }
 
 #[test]
 fn invalid_input_names_its_cause() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     let path = directory.path();
     assert_failure(path, "cluster status --dir .", 2, "holds no cluster");
     assert_failure(
@@ -70,7 +72,7 @@ fn invalid_input_names_its_cause() {
 
 #[test]
 fn up_reports_why_a_node_exited() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     let cluster = veract_cluster::Cluster::open_or_create(
         Path::new(EXECUTABLE),
         directory.path(),
@@ -112,7 +114,7 @@ fn temporary_cluster_and_its_files_end_with_a_killed_parent() {
 
 #[test]
 fn node_that_was_still_exiting_when_its_cluster_started_is_started_again() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
     let [starter, killer] = [(); 2].map(|()| directory.open_cluster().unwrap());
     starter.start_all_nodes().unwrap();
@@ -122,10 +124,10 @@ fn node_that_was_still_exiting_when_its_cluster_started_is_started_again() {
 
 #[test]
 fn commands_in_another_pid_namespace_fail_instead_of_missing_the_nodes() {
-    let directory = ClusterDirectory::new();
+    let directory = ClusterDirectory::with_auditor();
     run_json(directory.path(), "cluster up --dir . --schedulers 1 --compute 3 --storage 1");
     for action in ["down", "restart", "status"] {
-        let mut command = std::process::Command::new("unshare");
+        let mut command = Command::new("unshare");
         command.args([
             "--map-current-user",
             "--pid",

@@ -12,6 +12,7 @@ pub use crate::cluster_permits::acquire_cluster_permit;
 
 pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_veract");
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+const AUDITED_PREFIX: &str = "veract audited test ";
 pub const SMALL_LAYOUT: Layout = Layout {
     scheduler_count: 2,
     compute_count: 3,
@@ -29,9 +30,19 @@ pub fn start_cluster(layout: Layout) -> Cluster {
 pub struct ClusterDirectory(TempDir);
 
 impl ClusterDirectory {
+    /// Commands in this directory start no auditor.
     pub fn new() -> Self {
+        Self::with_prefix("veract test ")
+    }
+
+    /// Commands in this directory have the default, which is an auditor.
+    pub fn with_auditor() -> Self {
+        Self::with_prefix(AUDITED_PREFIX)
+    }
+
+    fn with_prefix(prefix: &str) -> Self {
         acquire_cluster_permit();
-        Self(tempfile::Builder::new().prefix("veract test ").tempdir().unwrap())
+        Self(tempfile::Builder::new().prefix(prefix).tempdir().unwrap())
     }
 
     pub fn path(&self) -> &Path {
@@ -55,8 +66,10 @@ impl Drop for ClusterDirectory {
 pub fn build_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(EXECUTABLE);
     command.args(arguments.split(' ')).current_dir(directory).env("VERACT_NETWORK", "network.toml");
-    // Tests that dispute by hand need their culprits unconvicted, and the others no auditor's load.
-    command.env("VERACT_NO_AUDITOR", "1");
+    // An auditor convicts the culprits of tests that dispute by hand, and its repairs hide lost messages.
+    if !directory.to_string_lossy().contains(AUDITED_PREFIX) {
+        command.env("VERACT_NO_AUDITOR", "1");
+    }
     command
 }
 
