@@ -94,7 +94,7 @@ def main() -> int:
     parser.add_argument("root", nargs="?", type=Path, default=Path(__file__).parent.parent, help="the repository")
     root: Path = parser.parse_args().root
     cycle_count = 0
-    for directory in [*sorted(root.glob("crates/*/src")), root / "sdk/rust-guest/src"]:
+    for directory in [*sorted(root.glob("crates/*/src")), root / "sdk/python/src", root / "sdk/rust-guest/src"]:
         crate = Crate(directory)
         for cycle in crate.find_cycles():
             if len(cycle) > MAX_CYCLE_FILE_COUNT:

@@ -23,7 +23,13 @@ export PATH="$work_directory/bin:$PATH"
 unset VERACT_NETWORK CARGO_TARGET_DIR RUSTFLAGS
 export VERACT_KEY="$work_directory/client.key"
 veract key generate --out "$VERACT_KEY" > /dev/null
-trap 'veract cluster down --dir "$work_directory/tally/.veract/cluster" &> /dev/null || true; rm -rf "$work_directory"' EXIT
+remove_work_directory() {
+  for directory in "$work_directory"/{.,tally}/.veract/cluster; do
+    veract cluster down --dir "$directory" &> /dev/null || true
+  done
+  rm -rf "$work_directory"
+}
+trap remove_work_directory EXIT
 
 expect_output() {
   local output

@@ -93,7 +93,13 @@ impl TimeoutArguments {
 
 impl From<ClientError> for Failure {
     fn from(error: ClientError) -> Self {
-        match error.kind() {
+        Self::from_kind(error.kind(), error)
+    }
+}
+
+impl Failure {
+    pub fn from_kind(kind: ErrorKind, error: impl Into<anyhow::Error>) -> Self {
+        match kind {
             ErrorKind::CheckFailed => Self::check_failed(error),
             ErrorKind::InvalidInput => Self::invalid_input(error),
             ErrorKind::Unavailable => Self::unavailable(error),

@@ -117,12 +117,6 @@ pub struct KeyArguments {
 
 impl KeyArguments {
     pub fn read_key(&self) -> CommandResult<SecretKey> {
-        let key = match &self.key {
-            Some(path) => veract_config::read_key_file(path),
-            None => veract_config::read_or_create_key_file(
-                &std::env::home_dir().unwrap_or_default().join(".veract/client.key"),
-            ),
-        };
-        key.or_invalid_input()
+        veract_config::read_client_key(self.key.as_deref()).or_invalid_input()
     }
 }

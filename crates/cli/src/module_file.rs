@@ -2,13 +2,12 @@
 
 use std::path::Path;
 
-use anyhow::{Context, anyhow};
-use veract_examples::{EXAMPLE_MODULES, find_module};
+use anyhow::Context;
 use veract_javascript::{Program, build_module, is_source_path};
 use veract_protocol::limits::MAX_MODULE_BYTES;
 use veract_protocol::{Bytes, Hash, hash_object};
 
-use crate::failure::{Classify, CommandResult, Failure};
+use crate::failure::{Classify, CommandResult};
 use crate::input::read_limited_file;
 
 /// Returns the hash that `argument` spells, or else that of the module which it names.
@@ -24,13 +23,8 @@ pub fn read_module(base_directory: &Path, argument: &str) -> CommandResult<Bytes
             false => read_limited_file(&path, "module", MAX_MODULE_BYTES),
         };
     };
-    find_module(name).map(|module| Bytes::from_static(module.bytes)).ok_or_else(|| {
-        let names: Vec<_> = EXAMPLE_MODULES.iter().map(|module| module.name).collect();
-        Failure::invalid_input(anyhow!(
-            "unknown example {name:?}; the examples are {}",
-            names.join(", ")
-        ))
-    })
+    let example = veract_examples::get_module(name).map_err(anyhow::Error::msg);
+    Ok(Bytes::from_static(example.or_invalid_input()?.bytes))
 }
 
 pub fn build_source_file(path: &Path) -> CommandResult<Bytes> {

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow};
 use serde::Serialize;
 use veract_client::ProofReceipt;
-use veract_protocol::{self as protocol, Hash, NodeId, ProcessId, Registry, Slot};
+use veract_protocol::{Hash, NodeId, ProcessId, Registry, Slot};
 use veract_verifier::{CascadeReport, Error, FraudVerdict, Level, MAX_FILE_BYTES};
 
 use crate::display::{format_excerpt, format_partial_bytes, format_status};
@@ -19,18 +19,7 @@ use crate::output_file::protect_input;
 
 impl From<Error> for Failure {
     fn from(error: Error) -> Self {
-        use protocol::Error::{InvalidProof, InvalidSignature, NotFound};
-        match &error {
-            Error::Invalid(_) | Error::Source(InvalidProof(_) | InvalidSignature(_)) => {
-                Self::check_failed(error)
-            }
-            Error::Inconclusive(_)
-            | Error::Host(_)
-            | Error::Compilation(_)
-            | Error::Source(NotFound(_)) => Self::unavailable(error),
-            Error::Source(cause) if cause.is_retryable() => Self::unavailable(error),
-            Error::Source(_) => Self::invalid_input(error),
-        }
+        Self::from_kind((&error).into(), error)
     }
 }
 

@@ -7,15 +7,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use veract_protocol::limits::DEFAULT_TTL;
 use veract_protocol::{
-    Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, Registry,
-    SecretKey, ShardId, Spawn,
+    Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, PublicKey,
+    Registry, SecretKey, ShardId, Signature, Spawn, Timestamp,
 };
 
 use crate::ClientLimits;
 use crate::dispatcher::DispatcherHandle;
 use crate::stream::Subscriber;
 use crate::{
-    AssignedMessage, Cascade, ClientError, Completion, EventKind, Requester, Result, StreamOptions,
+    AssignedMessage, Cascade, ClientError, Completion, EventKind, Requester, Result, Signer,
+    StreamOptions,
 };
 
 /// A verifying client of one network. Clones are cheap and share connections.
@@ -30,12 +31,17 @@ impl Client {
     /// Validates `genesis` and loads the current registry and the network's time.
     pub async fn connect(genesis: Genesis) -> Result<Self> {
         let client = Self::new(Registry::new(genesis).map_err(ClientError::Rejected)?);
-        let base = client.registry();
-        client.load_network_state(None).await?;
-        if client.adopt_later_history(&base).await == Ok(true) {
-            client.load_network_state(None).await?;
+        client.load_latest_state().await.map(|()| client)
+    }
+
+    /// Like [`Self::load_network_state`], and also asks a storage majority for a later recovery.
+    pub async fn load_latest_state(&self) -> Result<()> {
+        let base = self.registry();
+        self.load_network_state(None).await?;
+        if self.adopt_later_history(&base).await == Ok(true) {
+            self.load_network_state(None).await?;
         }
-        Ok(client)
+        Ok(())
     }
 
     /// Loads the registry and the network's time, and fails within seconds if no storage node answers.
@@ -103,10 +109,49 @@ impl Client {
         spawn: Spawn,
         payload: impl Into<Bytes>,
     ) -> ClientMessage {
-        let (nonce, payload) = (rand::random(), payload.into());
-        let target =
-            spawn.derive_process_id(shard, Creator::Key { key: key.public_key(), nonce }, &payload);
-        self.sign_body(key, target, nonce, Body::from_spawn(spawn, payload))
+        let (target, nonce, body) = build_spawn(key.public_key(), shard, spawn, payload.into());
+        self.sign_body(key, target, nonce, body)
+    }
+
+    /// Like [`Self::sign_message`], for any signer and body. It first checks the network's time.
+    pub async fn sign_body_with(
+        &self,
+        key: &dyn Signer,
+        target: ProcessId,
+        body: Body,
+    ) -> Result<ClientMessage> {
+        self.prepare_signing(target.shard()).await;
+        self.sign_with_nonce(key, target, rand::random(), None, body).await
+    }
+
+    /// Like [`Self::sign_spawn`], for any signer. It first checks the network's time.
+    pub async fn sign_spawn_with(
+        &self,
+        key: &dyn Signer,
+        shard: ShardId,
+        spawn: Spawn,
+        payload: impl Into<Bytes>,
+    ) -> Result<ClientMessage> {
+        let (target, nonce, body) = build_spawn(key.public_key(), shard, spawn, payload.into());
+        self.prepare_signing(shard).await;
+        self.sign_with_nonce(key, target, nonce, None, body).await
+    }
+
+    /// Like [`ClientMessage::sign`]. The expiry is by default a minute after the network's time.
+    pub async fn sign_with_nonce(
+        &self,
+        key: &dyn Signer,
+        target: ProcessId,
+        nonce: u64,
+        expires_at: Option<Timestamp>,
+        body: Body,
+    ) -> Result<ClientMessage> {
+        let (sender, signature) = (key.public_key(), Signature([0; 64]));
+        let expires_at = expires_at.unwrap_or_else(|| self.get_network_time() + DEFAULT_TTL);
+        let mut message = ClientMessage { sender, target, nonce, expires_at, body, signature };
+        let network_id = self.registry().network_id();
+        message.signature = key.sign_digest(network_id, message.compute_id().into()).await?;
+        Ok(message)
     }
 
     /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.
@@ -140,26 +185,25 @@ impl Client {
     /// Spawns a process of the uploaded `module`, and returns its id once the spawn has a slot.
     pub async fn spawn(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         module: Hash,
         scheduler: Option<&str>,
         payload: impl Into<Bytes>,
     ) -> Result<ProcessId> {
         let shard = self.resolve_shard(scheduler, rand::random()).await?;
-        self.prepare_signing(shard).await;
-        let message = self.sign_spawn(key, shard, Spawn::new(module, key.public_key()), payload);
+        let spawn = Spawn::new(module, key.public_key());
+        let message = self.sign_spawn_with(key, shard, spawn, payload).await?;
         Ok(self.submit(message).await?.entry().process())
     }
 
     /// Signs and submits one message.
     pub async fn send(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         target: ProcessId,
         payload: impl Into<Bytes>,
     ) -> Result<AssignedMessage> {
-        self.prepare_signing(target.shard()).await;
-        self.submit(self.sign_message(key, target, payload)).await
+        self.submit(self.sign_body_with(key, target, Body::from_payload(payload)).await?).await
     }
 
     /// Submits `message` and returns its verified assignment. Repeating the call is safe.
@@ -257,6 +301,18 @@ impl Deref for Client {
     fn deref(&self) -> &Requester {
         &self.requester
     }
+}
+
+/// Returns the target, nonce and body of a new spawn.
+fn build_spawn(
+    key: PublicKey,
+    shard: ShardId,
+    spawn: Spawn,
+    payload: Bytes,
+) -> (ProcessId, u64, Body) {
+    let nonce = rand::random();
+    let target = spawn.derive_process_id(shard, Creator::Key { key, nonce }, &payload);
+    (target, nonce, Body::from_spawn(spawn, payload))
 }
 
 fn build_shutdown_error(message_id: MessageId) -> ClientError {

@@ -10,7 +10,7 @@ use veract_protocol::{
 };
 
 use crate::request::interface::parse_interface;
-use crate::{AssignedMessage, Cascade, Client, ClientError, Result};
+use crate::{AssignedMessage, Cascade, Client, ClientError, Result, Signer};
 
 impl Client {
     /// Signs a message with any `action`, a random nonce and the default validity period.
@@ -28,7 +28,7 @@ impl Client {
     /// It first calls [`Self::check_upgrade`], and [`Self::check_upgradable`] unless the migration must fail.
     pub async fn upgrade_process(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
         module: Hash,
         payload: impl Into<Bytes>,
@@ -66,7 +66,7 @@ impl Client {
     /// Like [`Self::upgrade_process`], without its checks.
     pub async fn upgrade_process_unchecked(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
         module: Hash,
         payload: impl Into<Bytes>,
@@ -78,7 +78,7 @@ impl Client {
     /// It first calls [`Self::check_controller`].
     pub async fn set_controller(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
         controller: Option<Controller>,
     ) -> Result<ExecutionResult> {
@@ -102,7 +102,7 @@ impl Client {
     /// Like [`Self::set_controller`], also for a process that is yet to be spawned.
     pub async fn set_controller_unchecked(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
         controller: Option<Controller>,
     ) -> Result<ExecutionResult> {
@@ -112,7 +112,7 @@ impl Client {
     /// Discards the memory and timers of `process`. Every later message fails.
     pub async fn retire_process(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
     ) -> Result<ExecutionResult> {
         self.apply_action(key, process, Action::Retire, Bytes::new()).await
@@ -143,14 +143,13 @@ impl Client {
 
     async fn apply_action(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         process: ProcessId,
         action: Action,
         payload: Bytes,
     ) -> Result<ExecutionResult> {
-        self.prepare_signing(process.shard()).await;
-        let (_, cascade) =
-            self.settle_control(self.sign_action(key, process, action, payload)).await?;
+        let message = self.sign_body_with(key, process, Body::new(action, payload)).await?;
+        let (_, cascade) = self.settle_control(message).await?;
         Ok(cascade.find_final_result().expect("the root has its result").clone())
     }
 }

@@ -53,6 +53,22 @@ pub enum ErrorKind {
     Unavailable,
 }
 
+impl From<&veract_verifier::Error> for ErrorKind {
+    fn from(error: &veract_verifier::Error) -> Self {
+        use veract_verifier::Error::{Compilation, Host, Inconclusive, Invalid, Source};
+        match error {
+            Invalid(_) | Source(Error::InvalidProof(_) | Error::InvalidSignature(_)) => {
+                Self::CheckFailed
+            }
+            Inconclusive(_) | Host(_) | Compilation(_) | Source(Error::NotFound(_)) => {
+                Self::Unavailable
+            }
+            Source(cause) if cause.is_retryable() => Self::Unavailable,
+            Source(_) => Self::InvalidInput,
+        }
+    }
+}
+
 impl ClientError {
     /// Returns the message to submit again, after a call that submitted a single one.
     pub fn get_signed_message(&self) -> Option<&ClientMessage> {

@@ -24,11 +24,13 @@ mod budget;
 mod cascade;
 mod client;
 mod control;
+mod described;
 mod dispatcher;
 mod error;
 mod progress;
 mod pruning;
 mod request;
+mod signer;
 mod stream;
 mod submitter;
 mod timing;
@@ -37,11 +39,13 @@ pub use attestation::AttestedResult;
 pub use budget::ClientLimits;
 pub use cascade::{Cascade, CascadeMessage, MAX_CASCADE_MESSAGES, MAX_CASCADE_OUTPUT_BYTES};
 pub use client::Client;
+pub use described::{LogInterfaces, ModuleInterfaces, SlotInterfaces, WarningHandler};
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
     ProcessFeed, ProcessPage, ProofReceipt, Requester, ResultLink, ResultPage, ResultReader,
 };
+pub use signer::{Signer, SignerError};
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;

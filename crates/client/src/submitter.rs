@@ -58,6 +58,11 @@ impl EventReceiver {
     pub async fn receive(&mut self) -> Option<Event> {
         self.0.recv().await.map(|(event, _)| event)
     }
+
+    /// Returns an event that has already happened, if there is one.
+    pub fn try_receive(&mut self) -> Option<Event> {
+        self.0.try_recv().ok().map(|(event, _)| event)
+    }
 }
 
 impl Client {

@@ -53,6 +53,12 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey> {
     Ok(key)
 }
 
+/// Reads the key at `path`, or else the user's default key, which it creates on first use.
+pub fn read_client_key(path: Option<&Path>) -> Result<SecretKey> {
+    let default_path = || std::env::home_dir().unwrap_or_default().join(".veract/client.key");
+    path.map_or_else(|| read_or_create_key_file(&default_path()), read_key_file)
+}
+
 /// Reads the key at `path`, generating it on first use. Concurrent callers get the same key.
 pub fn read_or_create_key_file(path: &Path) -> Result<SecretKey> {
     if !path.exists() {

@@ -27,7 +27,7 @@ pub use file::{
 };
 pub use initial_commands::{normalize_site_name, read_initial_commands};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
-pub use key_file::{create_key_file, read_key_file, read_or_create_key_file};
+pub use key_file::{create_key_file, read_client_key, read_key_file, read_or_create_key_file};
 pub use local_path::check_local_path;
 pub use network_file::{
     apply_registry_file, apply_registry_updates, encode_registry_file, get_node_registry_path,

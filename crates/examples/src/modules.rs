@@ -62,6 +62,14 @@ pub fn find_module(name: &str) -> Option<&'static ExampleModule> {
     EXAMPLE_MODULES.iter().copied().find(|module| module.name == name)
 }
 
+/// Like [`find_module`], with an error that lists the examples.
+pub fn get_module(name: &str) -> Result<&'static ExampleModule, String> {
+    find_module(name).ok_or_else(|| {
+        let names = Vec::from_iter(EXAMPLE_MODULES.iter().map(|module| module.name));
+        format!("unknown example {name:?}; the examples are {}", names.join(", "))
+    })
+}
+
 /// The builds of earlier releases. Their processes run for ever, and the current builds still decode
 /// their messages.
 const RELEASED_HASHES: &[(&str, &str)] = &[

@@ -44,19 +44,17 @@ pub struct BodyView {
 
 impl From<&Body> for BodyView {
     fn from(body: &Body) -> Self {
-        let (action, controller, reply_status) = match *body.action() {
-            Action::Message => ("message", None, None),
-            Action::Spawn(ref spawn) => ("spawn", spawn.controller, None),
-            Action::Upgrade(_) => ("upgrade", None, None),
-            Action::SetController(controller) => ("set_controller", controller, None),
-            Action::Retire => ("retire", None, None),
-            Action::Reply { status, .. } => ("reply", None, Some(status)),
+        let (controller, reply_status) = match *body.action() {
+            Action::Spawn(ref spawn) => (spawn.controller, None),
+            Action::SetController(controller) => (controller, None),
+            Action::Reply { status, .. } => (None, Some(status)),
+            Action::Message | Action::Upgrade(_) | Action::Retire => (None, None),
         };
         Self {
             payload: decode_text(&body.payload).map(str::to_owned),
             payload_base64: Base64(body.payload.to_vec().into()),
             module: body.module(),
-            action,
+            action: body.action().name(),
             controller,
             reply_status,
             attachment_base64: body.attachment().cloned().map(Base64),

@@ -161,7 +161,18 @@ impl Interface {
         self.convert(role, |value_type| decode::decode_payload(value_type, payload))
     }
 
-    fn convert<T>(&self, role: Role, convert: impl FnOnce(&Type) -> Result<T>) -> Result<T> {
+    /// Like [`Self::decode`], and also returns the type of the value.
+    pub fn decode_with_type(&self, role: Role, payload: &[u8]) -> Result<(Value, &Type)> {
+        self.convert(role, |value_type| {
+            Ok((decode::decode_payload(value_type, payload)?, value_type))
+        })
+    }
+
+    fn convert<'a, T>(
+        &'a self,
+        role: Role,
+        convert: impl FnOnce(&'a Type) -> Result<T>,
+    ) -> Result<T> {
         let Description { init, message, output, query, answers, events, .. } = &self.0;
         let (name, value_type) = match role {
             Role::Init => ("init", init.as_ref()),

@@ -37,6 +37,19 @@ pub enum Action {
     },
 }
 
+impl Action {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Self::Message => "message",
+            Self::Spawn(_) => "spawn",
+            Self::Upgrade(_) => "upgrade",
+            Self::SetController(_) => "set_controller",
+            Self::Retire => "retire",
+            Self::Reply { .. } => "reply",
+        }
+    }
+}
+
 /// Makes the target's VM send the outcome of the message back, whatever the target's code does.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReplyRequest {

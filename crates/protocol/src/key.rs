@@ -86,8 +86,12 @@ impl SecretKey {
 
     /// Signs a domain-tagged `digest` for one network.
     pub fn sign(&self, network_id: NetworkId, digest: Hash) -> Signature {
+        self.sign_bytes(&build_signed_bytes(network_id, digest))
+    }
+
+    pub fn sign_bytes(&self, data: &[u8]) -> Signature {
         record_work(Operation::Signing, 1);
-        let signature = self.0.sign(&build_signed_bytes(network_id, digest));
+        let signature = self.0.sign(data);
         Signature(signature.as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use serde_json::Value;
-use veract_client::{Cursor, ErrorKind, LogEntries};
+use veract_client::{Cursor, ErrorKind, LogEntries, LogInterfaces};
 use veract_gateway::view::EntryView;
 use veract_gateway::view::decode_text;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
@@ -10,7 +10,7 @@ use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 use crate::connection::TimeoutArguments;
 use crate::display::{format_excerpt, format_quoted_excerpt, format_status};
 use crate::failure::CommandResult;
-use crate::json_payload::LogDecoder;
+use crate::json_payload::{build_warning_handler, decode_payloads};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 use crate::refutations::PageMarks;
@@ -55,32 +55,16 @@ pub fn run(
     options: &GlobalOptions,
 ) -> CommandResult {
     timeout.run_client(options, async |client| {
-        if let Some(cursor) = after {
-            client.check_cursor(process, cursor).await?;
-        }
-        let head_slot = client.get_head(process).await?.slot;
-        // A poll may start right after the last slot.
-        if !follow && from - 1 > head_slot {
-            match client.pin_slot(process, Some(from - 1)).await {
-                // The error must name `from`, not its predecessor.
-                Err(error) if error.kind() != ErrorKind::Unavailable => {
-                    client.pin_slot(process, Some(from)).await?
-                }
-                result => result?,
-            };
-        }
-        let mut reader = client.open_log(
-            process,
-            from..=to.unwrap_or(if follow { Slot::MAX } else { head_slot.max(from) }),
-        );
+        let end = client.find_feed_end(process, from, after, follow).await?;
+        let mut reader = client.open_log(process, from..=to.unwrap_or(end));
         after.inspect(|cursor| reader.seek_after(*cursor));
-        let mut decoder = LogDecoder::new(client, options.output);
+        let mut interfaces = LogInterfaces::new(client, build_warning_handler(options.output));
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => {
                     let slots = page.entries.iter().map(|entry| entry.slot);
                     let marks = PageMarks::find(client, options.output, process, slots).await;
-                    let values = decoder.decode_payloads(&page.entries).await;
+                    let values = decode_payloads(&mut interfaces, &page.entries).await?;
                     print_page(options.output, &page, values, &marks)
                 }
                 Ok(None) => return Ok(()),

@@ -4,7 +4,10 @@ use std::fmt::Display;
 use std::str::FromStr;
 
 use anyhow::anyhow;
-use veract_client::{Client, Cursor, ErrorKind, FeedItem, ProcessFeed, ResultFilter, ResultPage};
+use veract_client::{
+    Client, Cursor, ErrorKind, FeedItem, LogInterfaces, ModuleInterfaces, ProcessFeed,
+    ResultFilter, ResultPage,
+};
 use veract_gateway::view::{FeedItemView, SlotResultView};
 use veract_protocol::{ExecutionResult, ProcessId, Slot};
 
@@ -12,7 +15,7 @@ use super::processes::FilterArguments;
 use crate::connection::TimeoutArguments;
 use crate::display::format_effects;
 use crate::failure::{Classify, CommandResult};
-use crate::json_payload::{DecodedEffects, FeedDecoder, LogDecoder};
+use crate::json_payload::{DecodedEffects, build_warning_handler};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 use crate::refutations::PageMarks;
@@ -83,7 +86,8 @@ pub fn run(
         let default_end = head_slot.max(from);
         let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
         after.inspect(|cursor| reader.seek_after(*cursor));
-        let mut decoder = decode.then(|| LogDecoder::new(client, options.output));
+        let mut decoder =
+            decode.then(|| LogInterfaces::new(client, build_warning_handler(options.output)));
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => {
@@ -120,7 +124,8 @@ async fn print_feed(
     follow: bool,
     decoding_client: Option<&Client>,
 ) -> CommandResult {
-    let mut decoder = decoding_client.map(|client| FeedDecoder::new(client, output));
+    let mut decoder =
+        decoding_client.map(|client| ModuleInterfaces::new(client, build_warning_handler(output)));
     loop {
         let items = match if follow {
             feed.wait_for_page().await.map(Some)
@@ -146,7 +151,8 @@ async fn print_feed(
         };
         let mut rows = Vec::with_capacity(items.len());
         for item in &items {
-            rows.push((item, decoder.decode_row(&item.row).await));
+            let interfaces = decoder.describe_row(&item.row).await?;
+            rows.push((item, DecodedEffects::from_slot(&interfaces, &item.row.result)));
         }
         output.print_lines(
             &rows,
@@ -177,19 +183,21 @@ async fn print_decoded_page(
     page: &ResultPage,
     filter: &ResultFilter,
     marks: &PageMarks,
-    decoder: &mut LogDecoder<'_>,
+    decoder: &mut LogInterfaces,
     follow: bool,
 ) -> CommandResult {
     let results: Vec<&ExecutionResult> = page.results.iter().map(|result| &**result).collect();
-    let mut decoded = Vec::with_capacity(results.len());
-    while let Err(error) = decoder.decode_results(&results[decoded.len()..], &mut decoded).await {
+    let mut described = Vec::with_capacity(results.len());
+    while let Err(error) = decoder.describe_results(&results, &mut described).await {
         if !follow || error.kind() != ErrorKind::Unavailable {
             return Err(error.into());
         }
         output.print_progress(format_args!("retrying: {error}"));
     }
-    let rows: Vec<_> =
-        results.into_iter().zip(decoded).filter(|(result, _)| filter.is_match(result)).collect();
+    let rows: Vec<_> = (results.into_iter().zip(described))
+        .filter(|(result, _)| filter.is_match(result))
+        .map(|(result, interfaces)| (result, DecodedEffects::from_slot(&interfaces, result)))
+        .collect();
     if !rows.is_empty() {
         output.print_lines(
             &rows,

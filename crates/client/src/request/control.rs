@@ -11,12 +11,12 @@ use veract_protocol::limits::{MAX_MODULE_BYTES, MAX_TIMESTAMP_SKEW, check_limit}
 use veract_protocol::policy::UploadSignature;
 use veract_protocol::{
     AdministratorCommand, Error, Hash, LaneId, PublicKey, Registry, RegistryChange, RegistryRecord,
-    RegistryUpdate, RegistryVersion, SecretKey, Timestamp, ensure, hash_object,
+    RegistryUpdate, RegistryVersion, Timestamp, ensure, hash_object,
 };
 use veract_verifier::{abridge_proof, restore_proof};
 
 use super::{Requester, expect_response};
-use crate::{ClientError, Result, get_wall_time};
+use crate::{ClientError, Result, Signer, get_wall_time};
 
 /// A call that depends on the current committees refreshes an older registry in the background.
 const BACKGROUND_REFRESH_AGE: Duration = Duration::from_secs(1);
@@ -204,12 +204,14 @@ impl Requester {
     /// Like [`Self::upload_module`], as the owner with `key`.
     pub async fn upload_module_as(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         module: impl Into<Bytes>,
     ) -> Result<Hash> {
         let (module, network_id) = (module.into(), self.registry().network_id());
-        let signature = UploadSignature::sign(network_id, key, hash_object(&module));
-        self.submit_module(module, Some(signature)).await
+        let digest = UploadSignature::compute_digest(hash_object(&module));
+        let signature = key.sign_digest(network_id, digest).await?;
+        self.submit_module(module, Some(UploadSignature { owner: key.public_key(), signature }))
+            .await
     }
 
     /// Like [`Self::upload_module`], with a `signature` that its owner has made elsewhere.

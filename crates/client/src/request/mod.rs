@@ -28,6 +28,7 @@ mod results;
 mod search;
 mod shared_calls;
 mod source;
+mod timestamps;
 mod trace;
 
 use std::sync::atomic::{AtomicBool, AtomicI64};

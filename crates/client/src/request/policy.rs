@@ -7,11 +7,12 @@ use veract_packets::{ProcessFilter, Request, Response};
 use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
 use veract_protocol::{
     Assignment, ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange,
-    RegistryVersion, SecretKey, Slot,
+    RegistryVersion, Slot,
 };
 
 use super::Requester;
-use crate::{ClientError, Result};
+use crate::signer::sign_policy_command;
+use crate::{ClientError, Result, Signer};
 
 /// The longest time by which an error is delayed to name its cause.
 const EXPLANATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -23,18 +24,18 @@ const MAX_SPAWN_SEARCH_SLOT: Slot = 64;
 impl Requester {
     /// Holds the outboxes and timers of `scope`, and makes it refuse client messages. `key` is the
     /// owner's or the administrator's.
-    pub async fn pause(&self, key: &SecretKey, scope: Scope) -> Result<RegistryVersion> {
+    pub async fn pause(&self, key: &dyn Signer, scope: Scope) -> Result<RegistryVersion> {
         self.change_policy(key, PolicyAction::Pause(scope)).await
     }
 
-    pub async fn resume(&self, key: &SecretKey, scope: Scope) -> Result<RegistryVersion> {
+    pub async fn resume(&self, key: &dyn Signer, scope: Scope) -> Result<RegistryVersion> {
         self.change_policy(key, PolicyAction::Resume(scope)).await
     }
 
     /// Signs and applies `action`, and returns a registry version that includes it.
     pub async fn change_policy(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         action: PolicyAction,
     ) -> Result<RegistryVersion> {
         self.change_policy_with(key, |_| action).await
@@ -44,7 +45,7 @@ impl Requester {
     /// policy. It is called again if another command of `key` comes first.
     pub async fn change_policy_with(
         &self,
-        key: &SecretKey,
+        key: &dyn Signer,
         mut build_action: impl FnMut(&Policy) -> PolicyAction,
     ) -> Result<RegistryVersion> {
         let signer = key.public_key();
@@ -53,13 +54,11 @@ impl Requester {
         loop {
             let (network_id, version) = (registry.network_id(), registry.version());
             let sequence = registry.policy().get_next_sequence(&signer);
-            let command = PolicyCommand::sign(
-                registry.history_id(),
-                key,
-                sequence,
-                build_action(registry.policy()),
-            );
-            let confirmation = PolicyConfirmation::sign(network_id, key, &command, version);
+            let action = build_action(registry.policy());
+            let command = sign_policy_command(registry.history_id(), key, sequence, action).await?;
+            let digest = PolicyConfirmation::compute_digest(&command, version);
+            let signature = key.sign_digest(network_id, digest).await?;
+            let confirmation = PolicyConfirmation { registry_version: version, signature };
             let outcome =
                 self.submit_confirmed_policy_command(command.clone(), Some(confirmation)).await;
             let history_id = std::mem::replace(&mut registry, self.registry()).history_id();

@@ -9,7 +9,7 @@ use veract_verifier::{Cursor, HistoryChange, LogDivergence};
 use super::leader_check::LEADER_CHECK_INTERVAL;
 use super::{Requester, expect_response};
 use crate::timing::Backoff;
-use crate::{ClientError, Result};
+use crate::{ClientError, ErrorKind, Result};
 
 impl Requester {
     /// Fails with [`ClientError::HistoryChanged`] unless the log of `process` contains `cursor`.
@@ -24,6 +24,31 @@ impl Requester {
             },
         };
         Err(ClientError::HistoryChanged(Box::new(HistoryChange { process, cursor, divergence })))
+    }
+
+    /// Checks the start of a reader, and returns its default last slot.
+    pub async fn find_feed_end(
+        &self,
+        process: ProcessId,
+        first_slot: Slot,
+        after: Option<Cursor>,
+        follows: bool,
+    ) -> Result<Slot> {
+        if let Some(cursor) = after {
+            self.check_cursor(process, cursor).await?;
+        }
+        let head_slot = self.get_head(process).await?.slot;
+        // A poll may start right after the last slot.
+        if !follows && first_slot > head_slot + 1 {
+            match self.pin_slot(process, Some(first_slot - 1)).await {
+                // The error must name `first_slot`, not its predecessor.
+                Err(error) if error.kind() != ErrorKind::Unavailable => {
+                    self.pin_slot(process, Some(first_slot)).await?
+                }
+                result => result?,
+            };
+        }
+        Ok(if follows { Slot::MAX } else { head_slot.max(first_slot) })
     }
 
     /// Returns the entry at `slot`, which a storage node has reported as certified.

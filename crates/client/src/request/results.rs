@@ -211,7 +211,7 @@ impl Requester {
 }
 
 /// Refuses a `result` of another log than that of the certified `entry`.
-fn check_log_hash(result: &ExecutionResult, entry: &HashedEntry) -> Result<()> {
+pub(super) fn check_log_hash(result: &ExecutionResult, entry: &HashedEntry) -> Result<()> {
     let (signed, stored) = (result.log_hash, entry.log_hash());
     if signed == stored {
         return Ok(());

@@ -116,7 +116,7 @@ impl PolicyCommand {
         self.signer.verify(history_id, self.compute_digest(), &self.signature)
     }
 
-    fn compute_digest(&self) -> Hash {
+    pub fn compute_digest(&self) -> Hash {
         hash_value(Domain::PolicyCommand, &(self.signer, self.sequence, self.action))
     }
 }
@@ -145,7 +145,7 @@ impl PolicyConfirmation {
         command.signer.verify(network_id, digest, &self.signature)
     }
 
-    fn compute_digest(command: &PolicyCommand, registry_version: RegistryVersion) -> Hash {
+    pub fn compute_digest(command: &PolicyCommand, registry_version: RegistryVersion) -> Hash {
         hash_value(Domain::PolicyConfirmation, &(command.signature, registry_version))
     }
 }
@@ -159,11 +159,15 @@ pub struct UploadSignature {
 
 impl UploadSignature {
     pub fn sign(network_id: NetworkId, key: &SecretKey, module: Hash) -> Self {
-        let signature = key.sign(network_id, hash_value(Domain::ModuleUpload, &module));
+        let signature = key.sign(network_id, Self::compute_digest(module));
         Self { owner: key.public_key(), signature }
     }
 
     pub fn verify(&self, network_id: NetworkId, module: Hash) -> Result<()> {
-        self.owner.verify(network_id, hash_value(Domain::ModuleUpload, &module), &self.signature)
+        self.owner.verify(network_id, Self::compute_digest(module), &self.signature)
+    }
+
+    pub fn compute_digest(module: Hash) -> Hash {
+        hash_value(Domain::ModuleUpload, &module)
     }
 }

@@ -1,0 +1,101 @@
+import asyncio
+import itertools
+import signal
+import subprocess
+import sys
+import time
+
+from support import ClusterTest
+from veract import HistoryChangedError, InvalidInputError
+
+
+class FeedTest(ClusterTest):
+    def test_feeds_decode_filter_and_resume(self):
+        process = self.spawn_sum()
+        for value in [{"Add": 2}, "Fail", {"Add": 3}]:
+            self.client.send(self.key, process, json=value)
+        entries = list(self.client.read_log(process, decode=True))
+        self.assertEqual([entry.json for entry in entries], [1, {"Add": 2}, "Fail", {"Add": 3}])
+        self.assertEqual([entry.slot for entry in self.client.read_log(process, after=entries[1].cursor)], [3, 4])
+        for read_feed in [
+            lambda **options: self.client.read_results(process, **options),
+            lambda **options: self.client.read_process_feed(owner=self.key.public_key, **options),
+        ]:
+            first, second = read_feed(tags="added", decode=True)
+            self.assertEqual([(item.json, item.events[0].json) for item in (first, second)], [(3, 2), (6, 3)])
+            self.assertEqual([result.slot for result in read_feed(after=first.cursor)], [3, 4])
+            self.assertEqual([result.slot for result in read_feed(failed=True)], [3])
+            self.assertEqual(list(read_feed(after=second.cursor)), [])
+
+    def test_cursor_of_another_log_fails_the_feed_for_good(self):
+        cursor = next(self.client.read_log(self.spawn_counter())).cursor
+        feed = self.client.read_results(self.spawn_counter(), after=cursor, follow=True)
+        for _ in range(2):
+            self.assertRaises(HistoryChangedError, next, feed)
+
+    async def test_cancelled_waits_lose_no_result(self):
+        process = self.spawn_counter()
+        feed, slots = self.client.read_results(process, follow=True), []
+        sending = asyncio.ensure_future(
+            asyncio.to_thread(lambda: [self.client.send(self.key, process) for _ in range(30)])
+        )
+        while len(slots) < 31:
+            reading = asyncio.ensure_future(anext(feed))
+            await asyncio.sleep(0.001)
+            if not reading.cancel():
+                slots.append(reading.result().slot)
+        await sending
+        self.assertEqual(slots, list(range(1, 32)))
+
+    def start_program(self, *lines):
+        prelude = ["import os, sys, veract", "client = veract.Client.connect(sys.argv[1])"]
+        command = [sys.executable, "-u", "-c", "\n".join([*prelude, *lines]), self.cluster.network_file]
+        program = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.addCleanup(program.kill)
+        return program
+
+    def test_interrupt_ends_a_blocking_wait(self):
+        program = self.start_program(
+            "import signal; signal.signal(signal.SIGINT, signal.default_int_handler)",
+            f"for entry in client.read_log('{self.spawn_counter()}', follow=True): print(entry.slot)",
+        )
+        self.assertEqual(program.stdout.readline(), "1\n")
+        time.sleep(0.2)
+        program.send_signal(signal.SIGINT)
+        self.assertIn("KeyboardInterrupt", program.communicate(timeout=5)[1])
+
+    def test_forked_process_gets_an_error(self):
+        program = self.start_program(f"os.wait() if os.fork() else client.query('{self.spawn_counter()}')")
+        self.assertIn("forked", program.communicate(timeout=20)[1])
+
+
+class StreamTest(ClusterTest):
+    def test_each_message_has_one_outcome(self):
+        process = self.spawn_counter()
+        messages = [(process, str(index)) for index in range(3000)]
+        messages[7], messages[8] = ("0" * 48, ""), self.client.sign_message(self.key, process, "8")
+        outcomes = sorted(self.client.stream(self.key, messages, capacity=256), key=lambda item: item.index)
+        error = outcomes.pop(7).error
+        self.assertIsInstance(error, InvalidInputError)
+        self.assertEqual(error.signed_message.process, "0" * 48)
+        self.assertEqual([int(item.entry.payload) for item in outcomes], [item.index for item in outcomes])
+        self.assertEqual(sorted(int(item.cascade.result.text) for item in outcomes), list(range(1, 3000)))
+
+    async def test_capacity_of_one_keeps_the_order(self):
+        stream = self.client.stream(self.key, [(self.spawn_counter(), "")] * 20, settle=False, capacity=1)
+        self.assertEqual([(item.index, item.entry.slot) async for item in stream], [(i, i + 2) for i in range(20)])
+
+    def test_invalid_item_is_raised_after_the_earlier_outcomes(self):
+        process, indexes = self.spawn_counter(), []
+        with self.assertRaisesRegex(InvalidInputError, "hexadecimal"):
+            for item in self.client.stream(self.key, [(process, "")] * 5 + [("typo", ""), (process, "")]):
+                indexes.append(item.index)
+        self.assertEqual((sorted(indexes), self.client.query(process).text), (list(range(5)), "5"))
+
+    def test_endless_input_is_taken_only_up_to_the_capacity(self):
+        process, counter = self.spawn_counter(), itertools.count()
+        stream = self.client.stream(self.key, ((process, "") for _ in counter), capacity=10)
+        next(stream)
+        stream.close()
+        self.assertLessEqual(next(counter), 20)
+        self.assertEqual(list(stream), [])

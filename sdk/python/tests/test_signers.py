@@ -1,0 +1,38 @@
+import asyncio
+
+from support import ClusterTest
+from veract import AsyncClient, InvalidInputError, SecretKey
+
+
+class ExternalSigner:
+    def __init__(self, public_key, sign):
+        self.public_key, self.sign = public_key, sign
+
+
+class SignerTest(ClusterTest):
+    def test_signer_works_in_every_signed_call(self):
+        signer = ExternalSigner(self.key.public_key, self.key.sign)
+        process = self.client.spawn(signer, "example:counter", controller=signer.public_key)
+        self.assertEqual(self.client.send(signer, process).sender, signer.public_key)
+        self.assertEqual([item.error for item in self.client.stream(signer, [(process, "")] * 3)], [None] * 3)
+        self.client.resume(signer, process)
+        self.assertEqual(self.client.retire_process(signer, process).slot, 6)
+
+    async def test_asynchronous_signer_needs_the_asynchronous_client(self):
+        signer = ExternalSigner(
+            self.key.public_key, lambda data: asyncio.ensure_future(asyncio.to_thread(self.key.sign, data))
+        )
+        client, process = await AsyncClient.connect(self.cluster.network_file), self.spawn_counter()
+        self.assertRaisesRegex(TypeError, "AsyncClient", self.client.send, signer, process)
+        self.assertEqual((await client.send(signer, process)).slot, 2)
+
+    def test_failed_signer_sends_nothing(self):
+        process = self.spawn_counter()
+        for error_type, cause, sign in [
+            (InvalidInputError, "another key", SecretKey.generate().sign),
+            (InvalidInputError, "3 bytes, expected 64", lambda _: b"abc"),
+            (ZeroDivisionError, "zero", lambda _: 1 // 0),
+        ]:
+            with self.subTest(cause), self.assertRaisesRegex(error_type, cause):
+                self.client.send(ExternalSigner(self.key.public_key, sign), process)
+        self.assertEqual(self.client.read_state(process).slot, 1)
