@@ -39,7 +39,15 @@ import {
 } from "./dom.js";
 import { describeEffects } from "./effects.js";
 import { explainInvalidFile, HELD_CASCADE, renderDetails } from "./errors.js";
-import { describeOutcome, escapeText, formatCount, formatNodes, formatTime } from "./format.js";
+import {
+  describeOutcome,
+  escapeText,
+  formatCount,
+  formatNodes,
+  formatTime,
+  renderBytes,
+  renderProcessLink,
+} from "./format.js";
 import { getModuleName, isServedNetwork } from "./network.js";
 import { renderRefuted } from "./refutations.js";
 import { renderReportControls } from "./report.js";
@@ -360,6 +368,23 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
         parts,
       );
     }
+    case "answer":
+      return renderValidReport(
+        result.history,
+        "Valid answer",
+        "The process's committee signed this answer for a certified slot. Nothing was replayed, and later slots are not covered.",
+        input,
+        [
+          renderFields({
+            Process: renderProcessLink(result.process),
+            Slot: formatCount(result.slot),
+            Scheduled: formatTime(result.timestamp),
+            Query: renderBytes(result.query),
+            ...describeOutcome(result.outcome),
+            "Signed by": formatNodes(result.nodeNames, result.signers),
+          }),
+        ],
+      );
     case "fraud_proof":
       return renderValidReport(
         result.history,

@@ -52,6 +52,6 @@ pub fn find_segment(file: &mut ProofFile) -> Option<&mut Compressed> {
             _ => None,
         },
         Proof::Cascade(cascade) => cascade.bundles.first_mut().map(|bundle| &mut bundle.segment),
-        Proof::Assignment(_) => None,
+        Proof::Assignment(_) | Proof::Answer(_) => None,
     }
 }

@@ -4,7 +4,7 @@ use std::str::FromStr;
 
 use anyhow::anyhow;
 use veract_client::{Client, ClientError};
-use veract_protocol::{Body, Controller, Error, ProcessId, PublicKey, SecretKey, Status};
+use veract_protocol::{Body, Controller, Error, ProcessId, PublicKey, Status};
 
 use crate::connection::TimeoutArguments;
 use crate::display::format_outcome;
@@ -12,6 +12,7 @@ use crate::failure::{Classify, CommandResult};
 use crate::input::KeyArguments;
 use crate::message_template::MessageTemplate;
 use crate::options::GlobalOptions;
+use crate::signing_key::SigningKey;
 use crate::submission::SubmissionArguments;
 
 /// `self`, `none`, a public key or a process id.
@@ -78,7 +79,7 @@ impl ControlArguments {
         operation: &str,
         process: ProcessId,
         build_body: impl FnOnce(PublicKey) -> Body,
-        prepare: impl AsyncFnOnce(&Client, &SecretKey) -> CommandResult,
+        prepare: impl AsyncFnOnce(&Client, &SigningKey) -> CommandResult,
     ) -> CommandResult {
         let (key, submission) = (self.key.read_key()?, self.submission.with_wait());
         self.timeout.run_client(options, async |client| {

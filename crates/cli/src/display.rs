@@ -119,7 +119,15 @@ pub fn format_cascade(cascade: &Cascade) -> String {
     let tree = format_tree(cascade, |message| match message.result() {
         Some(result) => {
             let effects = format_effects(&result.outcome, &result.timers, &result.events);
-            format!("{} slot {}  {effects}", message.process, result.slot)
+            let time = match message.timestamp.zip(cascade.root().timestamp) {
+                Some((time, _)) if message.parent.is_none() => format!(" at {}", format_time(time)),
+                // The clocks of schedulers differ, so it can be negative.
+                Some((time, start)) => {
+                    format!(" at {:+.3} ms", time.wrapping_sub(start) as i64 as f64 / 1e3)
+                }
+                None => String::new(),
+            };
+            format!("{} slot {}{time}  {effects}", message.process, result.slot)
         }
         None => format!("{} pending", message.process),
     });

@@ -4,17 +4,20 @@ use std::path::Path;
 
 use anyhow::anyhow;
 use veract_client::Client;
+use veract_gateway::view::{Base64, OutcomeView, decode_text};
 use veract_protocol::{Error::LimitExceeded, Message, Registry};
-use veract_verifier::{Error, FileHistory, Verdict, Vm};
+use veract_verifier::{AnswerVerdict, Error, FileHistory, Verdict, Vm};
 
-use crate::display::{format_bytes, format_code_history, format_replayed_effects};
+use crate::display::{
+    format_bytes, format_code_history, format_replayed_effects, format_status, format_time,
+};
 use crate::evidence::{Account, WithEvidence, registry::check_registry};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::escape_text;
 use crate::refutations::{WithRefuted, find_or_warn, format_refuted};
 use crate::verification::{
-    Printed, WithValidity, format_cascade, format_fraud, format_state, format_trust,
+    Printed, WithValidity, format_cascade, format_fraud, format_nodes, format_state, format_trust,
     read_proof_file,
 };
 
@@ -26,9 +29,28 @@ const ENDED_HISTORY: &str = "a history that has ended: the network has recovered
 struct FileVerdict<'a> {
     #[serde(flatten)]
     verdict: &'a Verdict,
+    #[serde(flatten)]
+    answer: Option<AnswerContent<'a>>,
     history: FileHistory,
     #[serde(skip_serializing_if = "Option::is_none")]
     also_trusts: Option<String>,
+}
+
+#[derive(serde::Serialize)]
+struct AnswerContent<'a> {
+    level: &'static str,
+    payload: Option<&'a str>,
+    payload_base64: Base64,
+    #[serde(flatten)]
+    outcome: OutcomeView,
+}
+
+impl<'a> AnswerContent<'a> {
+    fn from_verdict(verdict: &'a Verdict) -> Option<Self> {
+        let Verdict::Answer(AnswerVerdict { query, outcome, .. }) = verdict else { return None };
+        let (payload, payload_base64) = (decode_text(query), Base64(query.clone()));
+        Some(Self { level: "attested", payload, payload_base64, outcome: outcome.into() })
+    }
 }
 
 pub async fn verify_file(
@@ -75,7 +97,12 @@ pub async fn verify_file(
         account.add_omission(UNCHECKED_RESTORES);
     }
     let also_trusts = (!trusts.is_empty()).then(|| trusts.join("; "));
-    let details = FileVerdict { verdict: &verdict, history, also_trusts };
+    let details = FileVerdict {
+        verdict: &verdict,
+        answer: AnswerContent::from_verdict(&verdict),
+        history,
+        also_trusts,
+    };
     let details = WithRefuted { details, refuted: &refuted };
     let details = WithEvidence { details: &details, evidence: account.as_ref() };
     let (valid, label, explanation) = describe_history(history);
@@ -161,8 +188,24 @@ fn format_verdict(registry: &Registry, verdict: &Verdict, label: &str) -> String
             }
             _ => format_cascade(&cascade.report, label),
         },
+        Verdict::Answer(answer) => format!(
+            "{label} answer\nprocess     {}\nslot        {}, at {}\nquery       {}\nstatus      {}\n\
+             output      {}\nlevel       attested: not replayed, trusting {}\nnot covered later slots",
+            answer.process,
+            answer.slot,
+            format_time(answer.timestamp),
+            format_single_line(&answer.query),
+            format_status(answer.outcome.status),
+            format_single_line(&answer.outcome.output),
+            format_nodes(registry, &answer.signers)
+        ),
         Verdict::FraudProof(fraud) => {
             format!("{label} fraud proof\n{}", format_fraud(registry, fraud))
         }
     }
+}
+
+/// A line break in a guest's text would forge a line of the verdict.
+fn format_single_line(bytes: &[u8]) -> String {
+    escape_text(&format_bytes(bytes)).replace('\n', "\\n")
 }

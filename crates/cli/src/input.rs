@@ -6,11 +6,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use veract_protocol::limits::MAX_PAYLOAD_BYTES;
-use veract_protocol::{Bytes, ProcessId, SecretKey, Slot};
+use veract_protocol::{Bytes, ProcessId, Slot};
 
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::json_payload::PayloadInput;
 use crate::output_file::protect_input;
+use crate::signing_key::{SIGNER_COMMAND_HELP, SigningKey};
 
 /// JSON spells a payload out, and may be indented.
 const MAX_JSON_BYTES: usize = 16 * MAX_PAYLOAD_BYTES;
@@ -113,10 +114,15 @@ pub struct KeyArguments {
     /// Key file of the sender [default: ~/.veract/client.key, created on first use]
     #[arg(long, env = "VERACT_KEY", value_name = "FILE")]
     key: Option<PathBuf>,
+    #[arg(long, value_name = "COMMAND", help = SIGNER_COMMAND_HELP)]
+    signer_command: Option<String>,
 }
 
 impl KeyArguments {
-    pub fn read_key(&self) -> CommandResult<SecretKey> {
-        veract_config::read_client_key(self.key.as_deref()).or_invalid_input()
+    pub fn read_key(&self) -> CommandResult<SigningKey> {
+        if let Some(command) = &self.signer_command {
+            return SigningKey::from_command(command);
+        }
+        veract_config::read_client_key(self.key.as_deref()).map(SigningKey::File).or_invalid_input()
     }
 }

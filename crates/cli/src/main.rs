@@ -19,6 +19,7 @@ mod output_file;
 mod path_arguments;
 mod refutations;
 mod retry;
+mod signing_key;
 mod submission;
 mod trace_display;
 mod verification;

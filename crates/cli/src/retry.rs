@@ -7,12 +7,11 @@
 use veract_client::Client;
 use veract_interface::Interface;
 use veract_protocol::limits::DEFAULT_TTL;
-use veract_protocol::{
-    ClientMessage, Hash, ReportQuery, SecretKey, Timestamp, encode, hash_object,
-};
+use veract_protocol::{ClientMessage, Hash, ReportQuery, Timestamp, encode, hash_object};
 
 use crate::failure::CommandResult;
 use crate::message_template::{Binding, Content, MessageTemplate};
+use crate::signing_key::SigningKey;
 
 #[derive(clap::Args)]
 pub struct RetryArguments {
@@ -33,7 +32,7 @@ impl RetryArguments {
     pub async fn sign_message(
         &self,
         client: &Client,
-        key: &SecretKey,
+        key: &SigningKey,
         template: &MessageTemplate,
         prepare: impl AsyncFnOnce() -> CommandResult,
     ) -> CommandResult<SignedContent> {
@@ -41,8 +40,8 @@ impl RetryArguments {
         let sign_content = async |binding, nonce, expires_at| {
             let Content { target, body, interface } =
                 template.build_content(client, binding, nonce).await?;
-            let network_id = client.registry().network_id();
-            let message = ClientMessage::sign(network_id, key, target, nonce, expires_at, body);
+            let message =
+                client.sign_with_nonce(key, target, nonce, Some(expires_at), body).await?;
             CommandResult::Ok((message, interface))
         };
         let (Some(nonce), Some(expires_at)) = (self.nonce, self.expires_at) else {

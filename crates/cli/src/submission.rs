@@ -7,7 +7,6 @@ use serde::Serialize;
 use veract_client::{AssignedMessage, Cascade, Client, ClientError};
 use veract_gateway::view::{AssignmentView, CascadeView, EffectsView};
 use veract_interface::{Interface, Role};
-use veract_protocol::SecretKey;
 use veract_verifier::Proof;
 
 use crate::display::format_cascade;
@@ -17,6 +16,7 @@ use crate::message_template::MessageTemplate;
 use crate::output::{Output, set_output_failure_note};
 use crate::output_file::{check_output, write_file};
 use crate::retry::RetryArguments;
+use crate::signing_key::SigningKey;
 
 #[derive(clap::Args)]
 pub struct SubmissionArguments {
@@ -81,7 +81,7 @@ impl SubmissionArguments {
     pub async fn submit_message(
         &self,
         client: &Client,
-        key: &SecretKey,
+        key: &SigningKey,
         template: &MessageTemplate,
         prepare: impl AsyncFnOnce() -> CommandResult,
     ) -> CommandResult<Receipt> {

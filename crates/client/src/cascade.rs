@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use veract_protocol::limits::check_limit;
 use veract_protocol::{
     Attested, ExecutionResult, HashedEntry, LaneId, MessageId, NodeId, ProcessId, RecoveryEpoch,
-    Registry, RegistryVersion, Result, Status, ensure, prefetch_value,
+    Registry, RegistryVersion, Result, Status, Timestamp, ensure, prefetch_value,
 };
 
 use crate::attestation::{AttestedResult, find_quorum};
@@ -33,6 +33,8 @@ pub struct CascadeMessage {
     pub children: Range<usize>,
     /// The length of the causal chain up to this message; 1 for the root.
     pub depth: usize,
+    /// That of its slot. Only [`crate::Requester::add_timestamps`] sets it.
+    pub timestamp: Option<Timestamp>,
     /// At most one per signer. Once `is_attested`, only those of the quorum.
     attestations: Attestations,
     is_attested: bool,
@@ -103,6 +105,10 @@ impl Cascade {
     /// The root is first, and every parent precedes its children.
     pub fn messages(&self) -> &[CascadeMessage] {
         &self.messages
+    }
+
+    pub(crate) fn set_timestamp(&mut self, index: usize, timestamp: Timestamp) {
+        self.messages[index].timestamp = Some(timestamp);
     }
 
     pub fn root(&self) -> &CascadeMessage {
@@ -380,6 +386,7 @@ impl CascadeTracker {
             parent,
             children: 0..0,
             depth,
+            timestamp: None,
             attestations,
             is_attested: false,
         });

@@ -34,6 +34,7 @@ mod signer;
 mod stream;
 mod submitter;
 mod timing;
+mod transfer;
 
 pub use attestation::AttestedResult;
 pub use budget::ClientLimits;
@@ -49,6 +50,7 @@ pub use signer::{Signer, SignerError};
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;
+pub use transfer::OwnerTransfer;
 pub use veract_packets::{FeedRow, ProcessFilter, ResultFilter};
 pub use veract_verifier::{
     Cursor, FileHistory, HistoryChange, LogDivergence, RefutedMessage, RefutedMessages,

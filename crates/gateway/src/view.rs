@@ -293,6 +293,9 @@ struct CascadeMessageView {
     #[schema(value_type = Option<String>)]
     parent: Option<MessageId>,
     depth: usize,
+    /// That of its slot, in microseconds since the Unix epoch; only in a trace with timestamps.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timestamp: Option<u64>,
     /// Null until the committee's threshold has attested it.
     result: Option<ResultView>,
 }
@@ -318,6 +321,7 @@ impl From<&Cascade> for CascadeView {
             process: message.process,
             parent: message.parent.map(|index| cascade.messages()[index].message_id),
             depth: message.depth,
+            timestamp: message.timestamp,
             result: message.result().map(|result| ResultView {
                 slot: result.slot,
                 effects: result.into(),

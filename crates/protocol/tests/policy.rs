@@ -2,6 +2,9 @@
 #[path = "../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+#[path = "policy/transfers.rs"]
+mod transfers;
+
 use veract_protocol::{
     admission::{ShardSnapshot, ShardState},
     policy::{PolicyAction::*, *},

@@ -15,7 +15,7 @@ use veract_protocol::{
     Action, Body, Bytes, ClientMessage, Controller, Hash, MessageId, ProcessId, ProcessLimits,
     PublicKey, Slot, Spawn, Timestamp,
 };
-use veract_verifier::{Level, ReplayOptions};
+use veract_verifier::{Level, ReplayOptions, UsageOptions, UsageTotals};
 
 use crate::call::{Call, Emitter};
 use crate::failure::{Failure, Result};
@@ -148,7 +148,6 @@ impl Client {
         &self,
         (assigned, cascade): (&AssignedMessage, &Cascade),
         decodes: bool,
-        timestamps: &[Option<Timestamp>],
     ) -> Result<Value> {
         let mut interfaces = SlotInterfaces::default();
         if let Some(result) = cascade.find_final_result().filter(|_| decodes) {
@@ -156,7 +155,7 @@ impl Client {
             let is_message = assigned.entry().message.body().is_some_and(Body::is_plain);
             interfaces = SlotInterfaces::new(interface, is_message);
         }
-        Ok(build_cascade(assigned.entry(), cascade, &interfaces, timestamps))
+        Ok(build_cascade(assigned.entry(), cascade, &interfaces))
     }
 }
 
@@ -307,7 +306,7 @@ impl Client {
                 true => client.settle_control(message).await?,
                 false => client.settle(message).await?,
             };
-            client.describe_cascade((&assigned, &cascade), decodes, &[]).await
+            client.describe_cascade((&assigned, &cascade), decodes).await
         })
     }
 
@@ -334,12 +333,12 @@ impl Client {
     ) -> Result<Call> {
         self.start_call(|client, _| async move {
             let assigned = client.find_message(message_id.0, None).await?;
-            let cascade = match waits {
+            let mut cascade = match waits {
                 true => client.wait_for_settlement(&assigned).await?,
                 false => client.trace(&assigned).await?,
             };
-            let timestamps = client.read_timestamps(&cascade).await?;
-            client.describe_cascade((&assigned, &cascade), decodes, &timestamps).await
+            client.add_timestamps(&mut cascade).await?;
+            client.describe_cascade((&assigned, &cascade), decodes).await
         })
     }
 
@@ -349,6 +348,7 @@ impl Client {
         process: Parsed<ProcessId>,
         slot: Option<Slot>,
         payload: Payload,
+        exports: bool,
     ) -> Result<Call> {
         let process = process.0;
         self.start_call(|client, _| async move {
@@ -356,6 +356,9 @@ impl Client {
             let (payload, interface) =
                 client.encode_payload((process, slot), Role::Query, payload).await?;
             let answer = client.query(process, slot, payload.clone()).await?;
+            if exports {
+                return Ok(Bytes::from(client.export_answer(payload, &answer).await?).into());
+            }
             Ok(build_answer(&answer, interface.as_deref(), &payload))
         })
     }
@@ -456,6 +459,48 @@ impl Client {
             if is_paused { PolicyAction::Pause(scope) } else { PolicyAction::Resume(scope) };
         self.start_signed_call(key, |client, key| async move {
             Ok(client.change_policy(&*key, action).await?.into())
+        })
+    }
+
+    #[pyo3(name = "transfer_owner")]
+    fn start_transfer(
+        &self,
+        key: Key,
+        old: Parsed<PublicKey>,
+        new: Parsed<PublicKey>,
+    ) -> Result<Call> {
+        self.start_signed_call(key, |client, key| async move {
+            let transfer = client.transfer_owner(&*key, old.0, new.0).await?;
+            let remaining = transfer.remaining.into_iter();
+            let remaining = remaining.map(|(process, cause)| (process.to_string(), cause.into()));
+            Ok(record!(OwnerTransfer(
+                Value::from_iter(transfer.passed),
+                Value::Dictionary(remaining.collect())
+            )))
+        })
+    }
+
+    fn compute_usage(
+        &self,
+        owner: Option<Parsed<PublicKey>>,
+        until: Option<Timestamp>,
+    ) -> Result<Call> {
+        let owner = owner.map(|key| key.0);
+        self.start_call(|client, _| async move {
+            let usage = client.run_verifier(move |verifier| {
+                verifier.compute_usage(&UsageOptions { owner, until, on_progress: None })
+            });
+            Ok(Value::from_iter(usage.await?.into_iter().map(|usage| {
+                let UsageTotals { process_count, slot_count, fuel, stored_bytes } = usage.totals;
+                record!(Usage(
+                    usage.owner,
+                    usage.transferred_to,
+                    process_count,
+                    slot_count,
+                    fuel,
+                    stored_bytes
+                ))
+            })))
         })
     }
 

@@ -4,7 +4,7 @@ use veract_client::{Answer, Cascade, Cursor, DryRun, SlotInterfaces};
 use veract_interface::{Interface, Role};
 use veract_protocol::{
     Bytes, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry, Message, Outcome,
-    ProcessEvent, Status, Timestamp,
+    ProcessEvent, Status,
 };
 
 use crate::interface::decode_payload;
@@ -78,21 +78,16 @@ pub fn build_result(
     build_outcome("Result", &result.outcome, output_type, fields)
 }
 
-/// `interfaces` decode the final result of `entry`. `timestamps` has the order of the messages.
-pub fn build_cascade(
-    entry: &HashedEntry,
-    cascade: &Cascade,
-    interfaces: &SlotInterfaces,
-    timestamps: &[Option<Timestamp>],
-) -> Value {
+/// `interfaces` decode the final result of `entry`.
+pub fn build_cascade(entry: &HashedEntry, cascade: &Cascade, interfaces: &SlotInterfaces) -> Value {
     let (messages, undescribed) = (cascade.messages(), SlotInterfaces::default());
-    let descendants = messages.iter().enumerate().skip(1).map(|(index, message)| {
+    let descendants = messages.iter().skip(1).map(|message| {
         record!(Hop(
             message.process,
             message.message_id,
             message.parent.map(|index| messages[index].message_id),
             message.depth,
-            timestamps.get(index).copied().flatten(),
+            message.timestamp,
             message.result().map(|result| build_result(result, &undescribed, None)),
         ))
     });

@@ -126,7 +126,7 @@ impl Collector {
             EventKind::Settled(cascade) => {
                 let assigned = self.assigned.remove(&tag).expect("its assignment came first");
                 let interfaces = SlotInterfaces::default();
-                (None, Some(build_cascade(assigned.entry(), &cascade, &interfaces, &[])), None)
+                (None, Some(build_cascade(assigned.entry(), &cascade, &interfaces)), None)
             }
             EventKind::Failed(error) => {
                 let entry = self.assigned.remove(&tag).map(|item| build_entry(item.entry(), None));

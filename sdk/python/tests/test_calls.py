@@ -115,6 +115,12 @@ class CallTest(ClusterTest):
         self.assertEqual([item.process for item in self.client.find_processes(owner=self.key.public_key)], [process])
         self.assertRaises(InvalidInputError, SecretKey.generate().write, path)
 
+    def test_command_line_verifies_a_saved_answer(self):
+        path = self.cluster.directory / "answer"
+        path.write_bytes(self.client.export_answer(self.spawn_counter(), "count"))
+        verdict = self.cluster.run_command("verify", "--file", path)
+        self.assertEqual([verdict[key] for key in ("valid", "payload", "output")], [True, "count", "0"])
+
     def test_threads_share_a_client(self):
         process = self.spawn_counter()
         with ThreadPoolExecutor(8) as pool:

@@ -36,3 +36,13 @@ class SignerTest(ClusterTest):
             with self.subTest(cause), self.assertRaisesRegex(error_type, cause):
                 self.client.send(ExternalSigner(self.key.public_key, sign), process)
         self.assertEqual(self.client.read_state(process).slot, 1)
+
+    def test_transfer_moves_control_and_usage_follows_it(self):
+        old, new_key = self.key.public_key, SecretKey.generate()
+        process = self.spawn_counter(controller=old)
+        transfer = self.client.transfer_owner(self.key, old, new_key.public_key)
+        self.assertEqual((transfer.passed, transfer.remaining), ([process], {}))
+        self.assertRaisesRegex(InvalidInputError, "was replaced", self.spawn_counter)
+        self.client.upgrade_process(new_key, process, "example:counter")
+        (usage,) = self.client.compute_usage(owner=old)
+        self.assertEqual((usage.transferred_to, usage.slot_count, usage.stored_bytes), (new_key.public_key, 3, 768))

@@ -22,6 +22,8 @@ export {
   signSpawn,
   type SpawnOptions,
 } from "./client/signing.js";
+export { readTimestamps } from "./client/timestamps.js";
+export type { OwnerTransfer } from "./client/transfer.js";
 export {
   type VerifiedCascade,
   findRefutedMessages,
@@ -52,7 +54,7 @@ export {
 } from "./protocol/bytes.js";
 export { computeNetworkId, decodeGenesis, type Genesis, parseGenesis } from "./protocol/genesis.js";
 export { hashObject } from "./protocol/hash.js";
-export { SecretKey } from "./protocol/keys.js";
+export { createWebCryptoSigner, SecretKey, type Signer } from "./protocol/keys.js";
 export {
   type ClientMessage,
   getShard,
@@ -80,6 +82,7 @@ export {
   type Outcome,
   type ProcessEvent,
 } from "./protocol/statements.js";
+export type { VerifiedAnswer } from "./verifier/answer.js";
 export type { Level, VerifiedState } from "./verifier/bundle.js";
 export type { ReplayedCascade, ReplayedMessage } from "./verifier/cascade-bundle.js";
 export {

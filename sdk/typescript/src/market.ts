@@ -6,7 +6,7 @@ import { readVarint } from "./interface/scalars.js";
 import { type OptionSchema, parseOptions } from "./options.js";
 import { concatenateBytes, decodeHex, type Hex } from "./protocol/bytes.js";
 import { Reader } from "./protocol/codec.js";
-import type { SecretKey } from "./protocol/keys.js";
+import type { Signer } from "./protocol/keys.js";
 import { getShard } from "./protocol/message.js";
 
 /** The guests derive each other's ids, which cover these values. */
@@ -104,14 +104,14 @@ export function getMessageName(moduleName: string, payload: Uint8Array): string 
 export class Market {
   private constructor(
     private readonly client: Client,
-    private readonly operator: SecretKey,
+    private readonly operator: Signer,
     private readonly modules: Record<MarketModule, Hex>,
   ) {}
 
   /** Uploads the modules. The package ships them as `@veract/sdk/modules/NAME.wasm`. */
   static async create(
     client: Client,
-    operator: SecretKey,
+    operator: Signer,
     readModule: (name: MarketModule) => Promise<Uint8Array>,
   ): Promise<Market> {
     const uploadModule = async (name: MarketModule) =>

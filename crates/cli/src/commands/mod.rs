@@ -34,6 +34,7 @@ mod state;
 mod test;
 mod trace;
 mod upgrade;
+mod usage;
 mod verify;
 
 use crate::failure::{Classify, CommandResult};
@@ -76,6 +77,7 @@ define_commands! {
     Pause => pause,
     Resume => resume,
     Policy => policy,
+    Usage => usage,
     Cluster => cluster,
     Node => node,
     Network => network,

@@ -36,7 +36,7 @@ pub struct Arguments {
     /// Replay every sender and receiver in the cascade of this message
     #[arg(long, group = "subject")]
     message: Option<MessageId>,
-    /// Verify an assignment, a bundle of a state or a cascade, or a fraud proof. It needs no network, but asks one for later restores
+    /// Verify an assignment, an answer, a bundle of a state or a cascade, or a fraud proof. It needs no network, but asks one for later restores
     #[arg(long, group = "subject")]
     file: Option<PathBuf>,
     /// What to trust [default: full for a process, segment for --message]

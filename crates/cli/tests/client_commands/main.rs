@@ -11,6 +11,7 @@ mod gateway;
 mod indexer;
 mod interfaces;
 mod invalid_input;
+mod keys;
 mod outputs;
 mod pauses;
 mod policy_commands;
@@ -23,6 +24,7 @@ mod scale;
 mod timer_outcomes;
 mod untrusted_text;
 mod upgrades;
+mod usage;
 mod verification;
 
 use std::path::Path;

@@ -83,7 +83,7 @@ impl Requester {
     /// Applies `command`, and returns a registry version that includes it. Repeating the call is safe.
     /// It needs a `confirmation` if its signer's permissions have changed since its last command.
     ///
-    /// A pause returns once its lanes enforce it, after about 2 s, and otherwise times out. A
+    /// A pause or transfer returns once its lanes enforce it, after about 2 s, and otherwise times out. A
     /// resumption waits up to 1.5 s until its processes have handled their deferred messages.
     pub async fn submit_confirmed_policy_command(
         &self,
@@ -94,6 +94,9 @@ impl Requester {
         let version = self.record_policy_command(command, confirmation).await?;
         match action {
             PolicyAction::Pause(scope) => self.wait_for_enforcement(scope, version).await?,
+            PolicyAction::TransferOwner { old, .. } => {
+                self.wait_for_enforcement(Scope::Owner(old), version).await?
+            }
             PolicyAction::Resume(scope) => {
                 let effect = Box::pin(self.wait_for_resumption(scope));
                 _ = tokio::time::timeout(EFFECT_TIMEOUT, effect).await;
@@ -105,7 +108,11 @@ impl Requester {
 
     /// Waits until the log of each lane of `scope` requires `version`. That binds every later leader
     /// and scheduler, unlike the word of the current ones.
-    async fn wait_for_enforcement(&self, scope: Scope, version: RegistryVersion) -> Result<()> {
+    pub(crate) async fn wait_for_enforcement(
+        &self,
+        scope: Scope,
+        version: RegistryVersion,
+    ) -> Result<()> {
         let lanes = match scope {
             Scope::Process(process) => vec![self.get_process_lane(process)?],
             _ => self.registry().parameters().lanes().collect(),
@@ -122,8 +129,8 @@ impl Requester {
             Err(ClientError::Timeout { timeout, cause }) => Err(ClientError::Timeout {
                 timeout,
                 cause: format!(
-                    "registry version {version} has the pause, but a lane of its processes has not \
-                     confirmed it, and may still store messages that run at once: {cause}"
+                    "registry version {version} has the command, but a lane of its processes has not \
+                     confirmed it, and may still store messages without applying it: {cause}"
                 ),
             }),
             outcome => outcome.map(drop),
@@ -136,15 +143,12 @@ impl Requester {
                 self.wait_for_deferred_messages(process, self.get_owner(process).await?).await
             }
             Scope::Owner(owner) => {
-                let filter = ProcessFilter { owner: Some(owner), module: None };
-                let mut first = Some(ProcessId([0; 24]));
-                while first.is_some() {
-                    let page = self.find_processes(filter, first).await?;
+                let registry = self.registry();
+                for owner in Vec::from_iter(registry.policy().list_held_owners(owner)) {
                     // One at a time, since each read may load a process.
-                    for (process, _) in page.processes {
+                    for process in self.list_owned_processes(owner).await? {
                         self.wait_for_deferred_messages(process, owner).await;
                     }
-                    first = page.next;
                 }
             }
         }
@@ -287,7 +291,8 @@ impl Requester {
         }
         // This registry may lack the record of the key, or the command may precede its replacement.
         let registry = self.get_current_registry().await?;
-        if signer == registry.administrator()
+        let owner = registry.policy().get_holder(&owner);
+        if [owner, registry.administrator()].contains(&signer)
             || command.sequence < registry.policy().get_next_sequence(&signer)
         {
             return Ok(());

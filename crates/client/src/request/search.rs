@@ -43,6 +43,17 @@ impl Requester {
         Ok(page)
     }
 
+    /// Returns every process whose log names `owner`.
+    pub(crate) async fn list_owned_processes(&self, owner: PublicKey) -> Result<Vec<ProcessId>> {
+        let (mut processes, mut first) = (Vec::new(), Some(ProcessId([0; 24])));
+        while let Some(start) = first {
+            let page = self.request_process_page(start, Some(owner)).await?;
+            processes.extend(page.processes.iter().map(|(process, _)| *process));
+            first = page.next;
+        }
+        Ok(processes)
+    }
+
     async fn runs_module(&self, process: ProcessId, module: Hash) -> Result<bool> {
         // A spawn can rule a process out, but only its committee knows whether it has succeeded.
         if process.is_immutable()

@@ -6,12 +6,12 @@ use veract_packets::{Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
     Error, ExecutionResult, Hash, Height, LaneId, LaneProof, LogPage, MessageId, NodeId,
-    OriginClaim, OriginDenial, ProcessId, Registry, RegistryUpdate, RegistryVersion, Result,
-    Signed, Slot, SlotClaim, SlotDenial, StateAnswer, ensure, get_term_epoch,
+    OriginClaim, OriginDenial, Outcome, ProcessId, Registry, RegistryUpdate, RegistryVersion,
+    Result, Signed, Slot, SlotClaim, SlotDenial, StateAnswer, ensure, get_term_epoch,
 };
-use veract_verifier::{DataSource, LogDetail, Verifier, Vm};
+use veract_verifier::{DataSource, LogDetail, Proof, Verifier, Vm};
 
-use super::{Requester, expect_response};
+use super::{Answer, Requester, expect_response};
 use crate::ClientError;
 use crate::timing::Backoff;
 
@@ -46,6 +46,19 @@ impl Requester {
             }
         }
         result
+    }
+
+    /// Returns a proof file of the `answer` to `query`, which verifies offline.
+    pub async fn export_answer(
+        &self,
+        query: Bytes,
+        answer: &Answer<Outcome>,
+    ) -> veract_verifier::Result<Vec<u8>> {
+        let answers = answer.statements.clone();
+        self.run_verifier(move |verifier| {
+            verifier.encode_proof(Proof::Answer(verifier.export_answer(query, answers)?.into()))
+        })
+        .await
     }
 
     /// Like [`Self::run_verifier`], for a watcher, which has to fail if a recovery loses its slots.

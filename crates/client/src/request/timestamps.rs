@@ -12,8 +12,8 @@ const MAX_CONCURRENT_READS: usize = 32;
 const MAX_SLOT_GAP: u64 = 16;
 
 impl Requester {
-    /// Returns the certified timestamp of each of the cascade's messages that has a result.
-    pub async fn read_timestamps(&self, cascade: &Cascade) -> Result<Vec<Option<Timestamp>>> {
+    /// Sets the certified timestamp of each message of `cascade` that has a result.
+    pub async fn add_timestamps(&self, cascade: &mut Cascade) -> Result<()> {
         let messages = cascade.messages().iter().enumerate();
         let mut hops =
             Vec::from_iter(messages.filter_map(|(index, hop)| Some((index, hop.result()?))));
@@ -22,12 +22,11 @@ impl Requester {
             left.process == right.process && right.slot - left.slot <= MAX_SLOT_GAP
         });
         let reads = Vec::from_iter(runs.map(|run| self.read_run_timestamps(run)));
-        let mut reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS);
-        let mut timestamps = vec![None; cascade.messages().len()];
-        while let Some(run) = reads.try_next().await? {
-            run.into_iter().for_each(|(index, timestamp)| timestamps[index] = Some(timestamp));
+        let reads = stream::iter(reads).buffer_unordered(MAX_CONCURRENT_READS);
+        for (index, timestamp) in reads.try_concat().await? {
+            cascade.set_timestamp(index, timestamp);
         }
-        Ok(timestamps)
+        Ok(())
     }
 
     /// `hops` are of one process, in slot order, and each has its index in the cascade.

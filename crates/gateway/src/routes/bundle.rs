@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use axum::body::Bytes;
 use axum::extract::{Path, Query, State};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
@@ -12,7 +13,7 @@ use veract_protocol::{Delivery, Message, MessageId, ProcessId, Slot};
 use veract_verifier::{Level, Proof, Verdict, Verifier};
 
 use super::messages::MessagePath;
-use super::processes::ProcessPath;
+use super::processes::{ProcessPath, SlotParameters};
 use crate::encoding::Binary;
 use crate::error::{ApiError, ApiResult};
 
@@ -70,6 +71,21 @@ pub(super) async fn get_bundle(
         Ok((Proof::Bundle(bundle.into()), Verdict::Bundle(verdict)))
     })
     .await
+}
+
+/// Run a query, whose payload is the request body, and download the file that verifies its answer offline
+#[utoipa::path(post, path = "/v1/processes/{process}/query/file", tag = "processes", params(ProcessPath, SlotParameters),
+    request_body(content = Binary, content_type = "application/octet-stream"),
+    responses((status = OK, body = Binary, content_type = "application/octet-stream"), ApiError))]
+pub(super) async fn export_answer(
+    State(client): State<Client>,
+    Path(path): Path<ProcessPath>,
+    Query(parameters): Query<SlotParameters>,
+    payload: Bytes,
+) -> ApiResult<Binary> {
+    let answer = client.query(path.process, parameters.slot, payload.clone()).await?;
+    let file = client.export_answer(payload, &answer).await;
+    Ok(Binary(file.map_err(ApiError::from_unavailable)?.into()))
 }
 
 #[derive(Deserialize, IntoParams)]

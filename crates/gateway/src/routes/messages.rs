@@ -204,6 +204,9 @@ pub(super) struct CascadeParameters {
     /// Respond only once the cascade is settled.
     #[serde(default)]
     wait: bool,
+    /// Add the `timestamp` of each message, which `results_proof` does not cover.
+    #[serde(default)]
+    timestamps: bool,
     /// At most 100,000; by default 30,000.
     timeout_ms: Option<u64>,
 }
@@ -219,11 +222,14 @@ pub(super) async fn get_cascade(
 ) -> ApiResult<Response> {
     let client = apply_timeout(client, parameters.timeout_ms)?;
     let assigned = client.find_message(path.message_id, parameters.process).await?;
-    let cascade = if parameters.wait {
+    let mut cascade = if parameters.wait {
         client.wait_for_settlement(&assigned).await?
     } else {
         client.trace(&assigned).await?
     };
+    if parameters.timestamps {
+        client.add_timestamps(&mut cascade).await?;
+    }
     serialize_cascade(assigned, cascade).await
 }
 

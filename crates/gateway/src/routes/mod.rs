@@ -86,7 +86,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
         define_class!(FEEDS, process_feed::subscribe_feed),
         define_class!(SUBSCRIPTIONS, messages::get_cascade),
         define_class!(MESSAGES, messages::submit_message, messages::submit_batch),
-        define_class!(DRY_RUNS, processes::run_dry_run),
+        define_class!(DRY_RUNS, processes::run_dry_run, bundle::export_answer),
         define_class!(MODULES, blobs::upload_module),
         define_class!(FRAUD_PROOFS, blobs::submit_fraud_proof),
     ];

@@ -215,7 +215,7 @@ pub(super) struct DryRunParameters {
     #[param(value_type = String)]
     sender: PublicKey,
     /// By default, the last certified slot.
-    slot: Option<u64>,
+    pub slot: Option<u64>,
     /// The message's time in microseconds since the Unix epoch, unless the slot's is later. By default,
     /// the network's current time, or with `slot` the time of that slot.
     timestamp: Option<u64>,

@@ -106,7 +106,7 @@ impl Policy {
 
     /// Whether the bounds of a process of `owner` apply to `sender`.
     pub(super) fn is_stranger(&self, sender: &PublicKey, owner: &PublicKey) -> bool {
-        sender != owner || self.is_revoked(sender)
+        *sender != self.get_holder(owner) || self.is_revoked(sender)
     }
 
     /// Returns why the bounds of `process` refuse a payload of `size` bytes from `sender`, if they do.
@@ -121,7 +121,7 @@ impl Policy {
             return Some(format!("process {process} accepts messages only from its owner"));
         }
         let limit = match bounds.max_payload_bytes {
-            Bound::Inherited if !self.is_admitted(sender) => DEFAULT_STRANGER_PAYLOAD_BYTES,
+            Bound::Inherited if !self.is_admitted_sender(sender) => DEFAULT_STRANGER_PAYLOAD_BYTES,
             bound => bound.get_maximum()?,
         };
         (size > limit as usize).then(|| {

@@ -232,7 +232,7 @@ fn list_policy_charges(
                 token_count: 1,
             }),
             Bound::Unlimited => None,
-            Bound::Inherited => (!policy.is_admitted(&message.sender)).then_some(Charge {
+            Bound::Inherited => (!policy.is_admitted_sender(&message.sender)).then_some(Charge {
                 quota: Quota::UnadmittedBytes(owner, target.shard()),
                 rate: DEFAULT_STRANGER_BYTES_PER_SECOND,
                 token_count: size,

@@ -68,6 +68,11 @@ pub enum PolicyAction {
     UpdateStrangerBounds(Scope, StrangerBounds),
     /// Removes the signer's bounds. The administrator's command also removes the owner's of the same scope.
     ResetStrangerBounds(Scope),
+    /// Gives `new` the rights of `old` and of the owners that `old` holds, and leaves the key `old` none.
+    TransferOwner {
+        old: PublicKey,
+        new: PublicKey,
+    },
 }
 
 impl PolicyAction {
@@ -79,7 +84,9 @@ impl PolicyAction {
             | Self::SetStrangerBounds(scope, _)
             | Self::UpdateStrangerBounds(scope, _)
             | Self::ResetStrangerBounds(scope) => Some(scope),
-            Self::Unthrottle(owner) => Some(Scope::Owner(owner)),
+            Self::Unthrottle(owner) | Self::TransferOwner { old: owner, .. } => {
+                Some(Scope::Owner(owner))
+            }
             Self::SetLimits(..)
             | Self::UpdateLimits(..)
             | Self::SetAdmitted(..)

@@ -12,6 +12,7 @@ mod pause_periods;
 mod permissions;
 mod record_limiter;
 mod rotation;
+mod transfer;
 mod update;
 mod usage;
 mod view;
@@ -23,6 +24,7 @@ pub use command::*;
 pub use contention::ContentionMeter;
 use imbl::{OrdMap, OrdSet};
 pub use record_limiter::{RecordLimiter, verify_ownership};
+pub use transfer::MAX_RECEIVED_OWNER_COUNT;
 pub use usage::*;
 pub use view::{OwnerView, PolicyView};
 
@@ -66,6 +68,12 @@ pub struct OwnerPolicy {
     pub shard_count: u16,
     /// The `sequence` of this key's next command.
     pub command_count: u64,
+    /// The key that has this owner's rights since a transfer. It has no successor itself.
+    successor: Option<PublicKey>,
+    /// The owners whose `successor` is this key.
+    held_owners: OrdSet<PublicKey>,
+    /// It never falls, so a transfer that it has made fail cannot apply later.
+    received_owner_count: u64,
     /// The processes that this key has paused one by one, and not yet resumed.
     paused_process_count: u64,
     last_signature: Option<Signature>,
@@ -213,11 +221,18 @@ impl Policy {
             || self.find_owner(key).is_some_and(|policy| policy.is_admitted)
     }
 
+    /// Like [`Self::is_admitted`], for the sender of a message. A replaced key's admission is its processes'.
+    fn is_admitted_sender(&self, key: &PublicKey) -> bool {
+        !self.is_closed || (self.is_admitted(key) && !self.is_revoked(key))
+    }
+
     /// Whether `key` has only the rights of a stranger, even to what it owns or controls.
     pub fn is_revoked(&self, key: &PublicKey) -> bool {
         self.has_revocations
             && *key != self.administrator
-            && self.find_owner(key).is_some_and(|policy| policy.is_revoked)
+            && self
+                .find_owner(key)
+                .is_some_and(|policy| policy.is_revoked || policy.successor.is_some())
     }
 
     /// Whether [`Self::check_message`] can refuse any message, or a bound can limit its rate.
@@ -320,6 +335,7 @@ impl Policy {
             );
             return Ok(());
         };
+        self.check_unreplaced(owner)?;
         ensure!(self.is_admitted(&owner), Unauthorized, "{}", describe_unadmitted_key(owner));
         let Some(policy) = self.find_owner(&owner) else { return Ok(()) };
         let limit = policy.limits.max_modules.unwrap_or(u64::MAX);
@@ -350,8 +366,11 @@ impl Policy {
         let refusal = match self.find_pause(*target, Some(owner)).filter(|pause| !is_exempt(pause))
         {
             Some(pause) => Some(pause.to_string()),
-            None if (body.spawn().is_some() || body.is_control()) && self.is_revoked(sender) => {
-                Some(describe_revoked_key(*sender))
+            None if (body.spawn().is_some() || body.is_control())
+                && self.is_revoked(sender)
+                && !self.is_control_hand_over(message) =>
+            {
+                Some(self.describe_revoked_key(*sender))
             }
             None if body.spawn().is_some() => find_spawn_refusal(),
             None if self.can_replace_code(body) && !may_replace_code() => {
@@ -370,13 +389,6 @@ fn describe_unadmitted_key(key: PublicKey) -> String {
     format!(
         "key {key} is not admitted to this closed network; its administrator can run `veract \
          policy admit {key}`"
-    )
-}
-
-fn describe_revoked_key(key: PublicKey) -> String {
-    format!(
-        "key {key} is not admitted, because it was revoked or replaced as the administrator's; the \
-         administrator can run `veract policy admit {key}`"
     )
 }
 

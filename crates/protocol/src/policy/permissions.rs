@@ -4,7 +4,7 @@
 //! again. So the control lane's leader takes it only if its signer has gained no permission since it
 //! signed. Stored records are not checked again, because earlier releases lack these rules.
 
-use super::{Policy, PolicyAction, PolicyCommand, Scope, describe_revoked_key};
+use super::{Policy, PolicyAction, PolicyCommand, Scope};
 use crate::{PublicKey, RegistryVersion, Result, ensure};
 
 impl Policy {
@@ -15,7 +15,7 @@ impl Policy {
         confirmed_version: Option<RegistryVersion>,
     ) -> Result<()> {
         let signer = command.signer;
-        ensure!(!self.is_revoked(&signer), Unauthorized, "{}", describe_revoked_key(signer));
+        ensure!(!self.is_revoked(&signer), Unauthorized, "{}", self.describe_revoked_key(signer));
         self.check_permission_version(command, confirmed_version)
     }
 
@@ -43,6 +43,24 @@ impl Policy {
         Ok(())
     }
 
+    pub(super) fn check_unreplaced(&self, key: PublicKey) -> Result<()> {
+        let is_replaced = self.find_successor(&key).is_some() && key != self.administrator;
+        ensure!(!is_replaced, Unauthorized, "{}", self.describe_revoked_key(key));
+        Ok(())
+    }
+
+    pub(super) fn describe_revoked_key(&self, key: PublicKey) -> String {
+        match self.find_successor(&key) {
+            Some(holder) => {
+                format!("key {key} was replaced, and its rights belong to key {holder}")
+            }
+            None => format!(
+                "key {key} is not admitted, because it was revoked or replaced as the \
+                 administrator's; the administrator can run `veract policy admit {key}`"
+            ),
+        }
+    }
+
     /// It precedes the `action`.
     pub(super) fn record_administrator_action(
         &mut self,
@@ -51,7 +69,7 @@ impl Policy {
     ) {
         match action {
             PolicyAction::SetAdmitted(key, _) | PolicyAction::Resume(Scope::Owner(key)) => {
-                self.record_permission_change(version, key)
+                self.record_permission_change(version, self.get_holder(&key))
             }
             PolicyAction::Resume(Scope::Process(_)) => self.resumption_version = version,
             PolicyAction::SetClosed(false) if self.is_closed => self.permission_version = version,

@@ -11,7 +11,8 @@ use super::{
     UNPACED_OWNER_COMMAND_COUNT,
 };
 use crate::{
-    Assignment, Error, PublicKey, Registry, RegistryChange, Result, SECOND, Timestamp, ensure,
+    Assignment, Error, PublicKey, Registry, RegistryChange, Result, SECOND, Spawn, Timestamp,
+    ensure,
     limits::{MAX_MODULE_COUNT, check_limit},
 };
 
@@ -118,8 +119,8 @@ pub fn verify_ownership(
 ) -> Result<Timestamp> {
     assignment.verify(registry)?;
     let mut entries = assignment.entries();
-    let entry =
-        entries.find(|entry| entry.message.spawn().is_some_and(|spawn| spawn.owner == owner));
+    let is_held = |spawn: &Spawn| registry.policy().get_holder(&spawn.owner) == owner;
+    let entry = entries.find(|entry| entry.message.spawn().is_some_and(is_held));
     let build_error =
         || Error::InvalidProof(format!("the assignment has no spawn of owner {owner}"));
     Ok(entry.ok_or_else(build_error)?.timestamp)

@@ -59,8 +59,11 @@ impl Policy {
             policy.last_command_version = version;
         });
         self.version = version;
-        self.record_pause_period(signer, action);
-        self.apply_action(signer, action)
+        for (signer, action) in self.expand_action(signer, action) {
+            self.record_pause_period(signer, action);
+            self.apply_action(signer, action)?;
+        }
+        Ok(())
     }
 
     pub(crate) fn apply_usage(&mut self, version: RegistryVersion, owner: PublicKey, usage: Usage) {
@@ -116,9 +119,12 @@ impl Policy {
     }
 
     fn authorize_owner(&self, signer: PublicKey, action: PolicyAction) -> Result<()> {
+        self.check_unreplaced(signer)?;
         let is_remedy = !matches!(action, PolicyAction::Unthrottle(_));
+        let may_sign =
+            |owner| self.is_admitted(&owner) || (is_remedy && self.is_former_owner(&owner));
         ensure!(
-            self.is_admitted(&signer) || (is_remedy && self.is_former_owner(&signer)),
+            self.list_held_owners(signer).any(may_sign),
             Unauthorized,
             "{}",
             describe_unadmitted_key(signer)
@@ -137,7 +143,7 @@ impl Policy {
             Some(Scope::Process(process)) => self.find_pause(process, Some(signer)),
             Some(Scope::Owner(owner)) => {
                 ensure!(
-                    owner == signer,
+                    self.get_holder(&owner) == signer,
                     Unauthorized,
                     "key {signer} is neither owner {owner} nor the administrator"
                 );
@@ -176,7 +182,8 @@ impl Policy {
                 })
             }
             PolicyAction::Resume(Scope::Owner(owner)) => self.update_owner(owner, |policy| {
-                (policy.is_paused_by_administrator, policy.is_paused_by_owner) = (false, false)
+                policy.is_paused_by_owner = false;
+                policy.is_paused_by_administrator &= !is_administrator;
             }),
             PolicyAction::SetStrangerBounds(scope, values) => {
                 let bounds = values.map(|values| Bounds::new(values, Bound::Unlimited));
@@ -211,6 +218,9 @@ impl Policy {
             PolicyAction::SetAdmitted(key, is_admitted) => {
                 key.validate()?;
                 self.set_admitted(key, is_admitted)
+            }
+            PolicyAction::TransferOwner { old, new } => {
+                self.transfer_owner(self.version, is_administrator, old, new)?
             }
             PolicyAction::SetClosed(is_closed) => {
                 (self.is_closed, self.has_been_open) = (is_closed, self.has_been_open || !is_closed)

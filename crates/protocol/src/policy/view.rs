@@ -17,6 +17,8 @@ pub struct OwnerView {
     pub owner: PublicKey,
     pub admitted: bool,
     pub revoked: bool,
+    /// The key that has this owner's rights since a transfer.
+    pub transferred_to: Option<PublicKey>,
     pub paused_by_owner: bool,
     pub paused_by_administrator: bool,
     pub limits: OwnerLimits,
@@ -41,14 +43,17 @@ pub struct ProcessView {
 }
 
 impl Policy {
-    /// Describes the rules about `owner`, or about every key.
+    /// Describes the rules about `owner` and the owners that it holds, or about every key.
     pub fn build_view(&self, owner: Option<PublicKey>) -> PolicyView {
-        let is_selected = |key: PublicKey| owner.is_none_or(|owner| owner == key);
+        let is_selected = |key: PublicKey| {
+            owner.is_none_or(|owner| owner == key || owner == self.get_holder(&key))
+        };
         let owners = self.owners().filter(|(key, _)| is_selected(**key));
         let owners = owners.map(|(key, policy)| OwnerView {
             owner: *key,
             admitted: self.is_admitted(key),
             revoked: self.is_revoked(key),
+            transferred_to: policy.successor,
             paused_by_owner: policy.is_paused_by_owner,
             paused_by_administrator: policy.is_paused_by_administrator,
             limits: policy.limits,

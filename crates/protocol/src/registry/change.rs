@@ -60,7 +60,7 @@ impl AdministratorCommand {
         Self { sequence, change, signature }
     }
 
-    pub(super) fn compute_digest(sequence: u64, change: &MembershipChange) -> Hash {
+    pub fn compute_digest(sequence: u64, change: &MembershipChange) -> Hash {
         hash_value(Domain::AdministratorCommand, &(sequence, change))
     }
 }

@@ -11,6 +11,7 @@ mod partition;
 mod policy_history;
 mod report;
 mod settlement;
+mod usage;
 
 use std::thread;
 
@@ -21,10 +22,11 @@ use veract_vm::Process;
 
 pub use self::follower::*;
 pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
+pub use self::usage::{OwnerUsage, UsageOptions, UsageTotals};
 use self::{
     backlog::Traffic,
     lane::{BlockChecks, BlockMerger, LaneAudit},
-    partition::{AuditedProcess, Partition, distribute_work},
+    partition::{AuditedProcess, Partition, apply_partitioned},
     policy_history::PolicyHistory,
     settlement::Deadlines,
 };
@@ -91,9 +93,7 @@ impl Verifier<'_> {
         options: &AuditOptions,
         visit_state: &(dyn Fn(&mut FinalState) -> Result<()> + Sync),
     ) -> Result<AuditReport> {
-        let lanes = self.get_registry().parameters().lanes().chain([LaneId::CONTROL]);
-        let get_height = |lane| Ok((lane, self.source.get_height(lane).map_err(Error::Source)?));
-        let heights: Vec<_> = lanes.map(get_height).collect::<Result<_>>()?;
+        let heights = self.read_heights()?;
         // A lagging replica's registry may lack a pause, whose held messages would count as missing.
         let confirmation = self.source.confirm_registry_version();
         let registry = self.refresh_registry_to(*confirmation.as_ref().unwrap_or(&0))?;
@@ -102,8 +102,16 @@ impl Verifier<'_> {
             .collect();
         let mut report = AuditReport::default();
         let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);
-        report.is_complete =
-            self.audit_lanes(&heights, &mut partitions, &mut history, options, &mut report)?;
+        let replay_round = |blocks: &[HashedBlock]| {
+            apply_partitioned(self.thread_count, blocks, &mut partitions, |partition, items| {
+                partition.apply_work(self, items)
+            })?;
+            history.apply_blocks(blocks)
+        };
+        let (block_count, violation) =
+            self.replay_lanes(&heights, options.on_progress, replay_round)?;
+        (report.block_count, report.is_complete) = (block_count, violation.is_none());
+        violation.into_iter().for_each(|violation| report.add_violation(violation));
         if report.is_complete {
             history.add_policy(options.now, registry.policy().clone());
             let mut traffic = Traffic::default();
@@ -132,15 +140,20 @@ impl Verifier<'_> {
         Ok(report)
     }
 
-    /// Returns whether the audit reached `heights`. It stops at a log that cannot be replayed.
-    fn audit_lanes(
+    fn read_heights(&self) -> Result<Vec<(LaneId, Height)>> {
+        let lanes = self.get_registry().parameters().lanes().chain([LaneId::CONTROL]);
+        let get_height = |lane| Ok((lane, self.source.get_height(lane).map_err(Error::Source)?));
+        lanes.map(get_height).collect()
+    }
+
+    /// Checks the blocks up to `heights`, and passes them to `replay_round`. Returns their count, and
+    /// the violation at which it has stopped if a log cannot be replayed.
+    fn replay_lanes(
         &self,
         heights: &[(LaneId, Height)],
-        partitions: &mut [Partition],
-        history: &mut PolicyHistory,
-        options: &AuditOptions,
-        report: &mut AuditReport,
-    ) -> Result<bool> {
+        on_progress: Option<ProgressCallback>,
+        mut replay_round: impl FnMut(&[HashedBlock]) -> Result<()> + Send,
+    ) -> Result<(u64, Option<Violation>)> {
         let registry = self.get_registry();
         let mut lanes: Vec<_> =
             heights.iter().map(|(lane, _)| LaneAudit::new(&registry, *lane)).collect();
@@ -149,31 +162,24 @@ impl Verifier<'_> {
         thread::scope(|scope| {
             let ranges = heights.iter().map(|(lane, height)| (*lane, 1..height.saturating_add(1)));
             let mut merger = BlockMerger::start(scope, self, ranges, BlockChecks::Signatures);
-            let (mut admitted, mut replayed) = (Vec::new(), Vec::new());
+            let (mut admitted, mut replayed, mut block_count) = (Vec::new(), Vec::new(), 0);
             loop {
                 // One round is admitted, and one freed, while the round between them is replayed.
                 let admit_next = || {
                     replayed.clear();
                     self.admit_round(&mut merger, &mut lanes)
                 };
-                let (replay, next) = join_tasks(
-                    self.thread_count,
-                    || self.replay_blocks(&admitted, partitions),
-                    admit_next,
-                );
+                let (replay, next) =
+                    join_tasks(self.thread_count, || replay_round(&admitted), admit_next);
                 replay?;
-                history.apply_blocks(&admitted)?;
-                report.block_count += admitted.len() as u64;
-                if let Some(on_progress) = options.on_progress {
-                    on_progress(report.block_count, total_count);
+                block_count += admitted.len() as u64;
+                if let Some(on_progress) = on_progress {
+                    on_progress(block_count, total_count);
                 }
                 match next? {
-                    Ok(blocks) if blocks.is_empty() => return Ok(true),
+                    Ok(blocks) if blocks.is_empty() => return Ok((block_count, None)),
                     Ok(blocks) => replayed = std::mem::replace(&mut admitted, blocks),
-                    Err(violation) => {
-                        report.add_violation(violation);
-                        return Ok(false);
-                    }
+                    Err(violation) => return Ok((block_count, Some(violation))),
                 }
             }
         })
@@ -193,17 +199,6 @@ impl Verifier<'_> {
             admissions.into_iter().collect::<Result<(), _>>()?;
             Ok(round.into_iter().flatten().map(|checked| checked.block).collect())
         }))
-    }
-
-    fn replay_blocks(&self, blocks: &[HashedBlock], partitions: &mut [Partition]) -> Result<()> {
-        let work = distribute_work(blocks, partitions.len());
-        let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
-        tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
-        map_parallel(self.thread_count, tasks.into_iter(), |(partition, items)| {
-            partition.apply_work(self, items)
-        })
-        .into_iter()
-        .collect()
     }
 
     /// Compares committee answers with the final states and results of the longest logs and of evenly spaced others.

@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
-    execution::create_empty_state, process::CheckpointRoots,
+    execution::create_empty_state, parallel::map_parallel, process::CheckpointRoots,
 };
 
 #[derive(Clone, Copy)]
@@ -69,6 +69,21 @@ pub(super) fn distribute_work(
         }
     }
     work
+}
+
+/// Gives each of `partitions` its work of `blocks`, on several threads and the largest first.
+pub(super) fn apply_partitioned<P: Send>(
+    thread_count: usize,
+    blocks: &[HashedBlock],
+    partitions: &mut [P],
+    apply_work: impl Fn(&mut P, Vec<WorkItem>) -> Result<()> + Sync,
+) -> Result<()> {
+    let work = distribute_work(blocks, partitions.len());
+    let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
+    tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
+    map_parallel(thread_count, tasks.into_iter(), |(partition, items)| apply_work(partition, items))
+        .into_iter()
+        .collect()
 }
 
 /// A process message that has been seen on one side only.

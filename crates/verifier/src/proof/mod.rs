@@ -1,5 +1,6 @@
 //! Proof files: assignments, dispute bundles and fraud proofs that verify from genesis alone.
 
+mod answer;
 mod bundle;
 mod cascade;
 mod compressed;
@@ -20,6 +21,7 @@ use veract_protocol::{
 use veract_vm::Vm;
 
 pub use self::{
+    answer::{AnswerVerdict, QueryAnswer},
     bundle::{Bundle, BundleVerdict, ExportLimits},
     cascade::{CascadeBundle, CascadeVerdict, MAX_CASCADE_BUNDLES},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
@@ -54,6 +56,7 @@ pub enum Proof {
     Bundle(Box<Bundle>),
     Fraud(Box<FraudProof>),
     Cascade(Box<CascadeBundle>),
+    Answer(Box<QueryAnswer>),
 }
 
 /// What follows [`FILE_MAGIC`] and [`FILE_VERSION`].
@@ -73,6 +76,7 @@ pub enum Verdict {
     Bundle(BundleVerdict),
     FraudProof(FraudVerdict),
     Cascade(CascadeVerdict),
+    Answer(AnswerVerdict),
 }
 
 impl Verdict {
@@ -86,6 +90,9 @@ impl Verdict {
             )),
             Self::Bundle(bundle) => vec![bundle.get_position()],
             Self::Cascade(cascade) => cascade.positions.clone(),
+            &Self::Answer(AnswerVerdict { process, slot, log_hash, .. }) => {
+                vec![(process, Cursor { slot, log_hash })]
+            }
             Self::FraudProof(_) => Vec::new(),
         }
     }
@@ -98,6 +105,7 @@ impl Verdict {
             Self::Cascade(CascadeVerdict { evidence, .. }) => {
                 Some((evidence.entry.process(), evidence.entry.slot))
             }
+            Self::Answer(answer) => Some((answer.process, answer.slot)),
             Self::FraudProof(_) => None,
         }
     }
@@ -107,7 +115,7 @@ impl Verdict {
         match self {
             Self::Bundle(BundleVerdict { refuted, .. })
             | Self::Cascade(CascadeVerdict { refuted, .. }) => std::mem::replace(refuted, other),
-            Self::Assignment { .. } | Self::FraudProof(_) => None,
+            Self::Assignment { .. } | Self::FraudProof(_) | Self::Answer(_) => None,
         }
     }
 }
@@ -247,6 +255,7 @@ pub fn verify_file_for_reader(
         Proof::Bundle(bundle) => bundle.verify(context).map(Verdict::Bundle),
         Proof::Fraud(proof) => proof.verify(context).map(Verdict::FraudProof),
         Proof::Cascade(cascade) => cascade.verify(context).map(Verdict::Cascade),
+        Proof::Answer(answer) => answer.verify(context).map(Verdict::Answer),
     };
     Ok((verdict?, registry.clone(), file.registry_update))
 }

@@ -114,7 +114,7 @@ impl Verifier<'_> {
         let bundles = match proof {
             Proof::Bundle(bundle) => std::slice::from_mut(&mut **bundle),
             Proof::Cascade(cascade) => &mut cascade.bundles,
-            Proof::Assignment(_) | Proof::Fraud(_) => &mut [],
+            Proof::Assignment(_) | Proof::Fraud(_) | Proof::Answer(_) => &mut [],
         };
         let bundle =
             bundles.iter_mut().find(|other| other.process == process && other.slot >= slot);

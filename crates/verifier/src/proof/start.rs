@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// The size of the largest committee.
-const MAX_ANSWER_COUNT: usize = 7;
+pub(super) const MAX_ANSWER_COUNT: usize = 7;
 /// An export replays this many times the log that it may put into a file, to reach an attested start.
 const SKIPPED_LOG_FACTOR: u64 = 128;
 
@@ -126,30 +126,42 @@ fn verify_answers(
     else {
         return Err(build_invalid_proof("the start state has no signed state root"));
     };
+    let signers = verify_quorum(registry, version, answers, "start state")?;
+    Ok(TrustedState { process, slot, state_root, signers })
+}
+
+/// Returns the signers of `answers`, which are not empty, if they agree and are the threshold of the
+/// committee at `version`. `subject` names their value in errors.
+pub(super) fn verify_quorum(
+    registry: &Registry,
+    version: RegistryVersion,
+    answers: &[Signed<StateAnswer>],
+    subject: &str,
+) -> Result<Vec<NodeId>> {
+    let StateAnswer { process, slot, ref value, .. } = answers[0].statement;
     let signers = Vec::from_iter(answers.iter().map(|answer| answer.signer));
     ensure!(
         signers.len() >= registry.get_threshold(process.shard())
             && signers.is_sorted_by(|first, second| first < second),
         InvalidProof,
-        "the start state needs {} signers in ascending order",
+        "the {subject} needs {} signers in ascending order",
         registry.get_threshold(process.shard())
     );
     let members = &registry.get_committee_at(process.shard(), version)?.members;
     for answer @ Signed { statement, signer, .. } in answers {
         ensure!(
-            (statement.process, statement.slot, &statement.value)
-                == (process, slot, &StateValue::Root(state_root)),
+            (statement.process, statement.slot, &statement.value) == (process, slot, value),
             InvalidProof,
-            "the signers of the start state disagree"
+            "the signers of the {subject} disagree"
         );
         ensure!(
             members.contains(signer) && registry.get_node(*signer)?.status != NodeStatus::Convicted,
             InvalidProof,
-            "signer {signer} of the start state is convicted or not in the committee"
+            "signer {signer} of the {subject} is convicted or not in the committee"
         );
         answer.verify(registry)?;
     }
-    Ok(TrustedState { process, slot, state_root, signers })
+    Ok(signers)
 }
 
 impl Verifier<'_> {

@@ -1,5 +1,6 @@
 //! The verifier against networks in memory whose nodes sign whatever a test gives them.
 
+mod answers;
 mod audit;
 mod audit_deadlines;
 mod bundle;

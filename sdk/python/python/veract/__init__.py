@@ -24,12 +24,14 @@ from .records import (
     Event,
     Hop,
     Outcome,
+    OwnerTransfer,
     ProcessSummary,
     Result,
     SentMessage,
     State,
     Submission,
     Timer,
+    Usage,
 )
 
 __all__ = [
@@ -49,6 +51,7 @@ __all__ = [
     "NotFoundError",
     "Outcome",
     "OutcomeUnknownError",
+    "OwnerTransfer",
     "ProcessSummary",
     "Result",
     "SecretKey",
@@ -59,6 +62,7 @@ __all__ = [
     "Submission",
     "Timer",
     "UnavailableError",
+    "Usage",
     "VeractError",
     "VerificationError",
 ]

@@ -11,7 +11,7 @@ from ._calls import Signer, Wait, complete_call, wait_in_loop
 from ._interface import Interface, Payload, pack_payload
 from ._native import SignedMessage
 from .errors import InvalidInputError, OutcomeUnknownError, UnavailableError, VeractError, VerificationError
-from .records import Answer, Cascade, DryRun, Entry, Result, State
+from .records import Answer, Cascade, DryRun, Entry, OwnerTransfer, Result, State, Usage
 
 Path = str | os.PathLike[str]
 Module = bytes | Path
@@ -137,9 +137,15 @@ class AsyncClient(BaseClient):
 
     async def query(self, process: str, payload: Payload = b"", *, json: Any = ..., slot: int | None = None) -> Answer:
         """Runs the query handler on the state after `slot`, by default the last. A failure is an `ExecutionError`."""
-        answer: Answer = await self._run(self._native.query(process, slot, pack_payload(payload, json)))
+        answer: Answer = await self._run(self._native.query(process, slot, pack_payload(payload, json), False))
         answer.raise_for_status()
         return answer
+
+    async def export_answer(
+        self, process: str, payload: Payload = b"", *, json: Any = ..., slot: int | None = None
+    ) -> bytes:
+        """Like `query`, and returns a file of the signed answer, which `veract verify --file` checks."""
+        return cast(bytes, await self._run(self._native.query(process, slot, pack_payload(payload, json), True)))
 
     async def dry_run(
         self,
@@ -192,6 +198,14 @@ class AsyncClient(BaseClient):
 
     async def resume(self, key: Signer, subject: str) -> None:
         await self._run(self._native.set_paused(key, subject, False), key)
+
+    async def transfer_owner(self, key: Signer, old: str, new: str) -> OwnerTransfer:
+        """Gives the public key `new` all rights of `old`, and the control that `key` had. Repeating it is safe."""
+        return cast(OwnerTransfer, await self._run(self._native.transfer_owner(key, old, new), key))
+
+    async def compute_usage(self, *, owner: str | None = None, until: int | None = None) -> list[Usage]:
+        """Recomputes each owner's totals from the whole history, up to the timestamp `until`."""
+        return cast(list[Usage], await self._run(self._native.compute_usage(owner, until)))
 
     async def verify_process(self, process: str, *, slot: int | None = None, level: Level = "full") -> dict[str, Any]:
         """Replays the log, and returns the JSON of `veract verify`."""

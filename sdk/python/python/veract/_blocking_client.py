@@ -56,3 +56,6 @@ class Client(BaseClient):
     resume = _wrap_operation(AsyncClient.resume)
     verify_process = _wrap_operation(AsyncClient.verify_process)
     verify_cascade = _wrap_operation(AsyncClient.verify_cascade)
+    export_answer = _wrap_operation(AsyncClient.export_answer)
+    transfer_owner = _wrap_operation(AsyncClient.transfer_owner)
+    compute_usage = _wrap_operation(AsyncClient.compute_usage)

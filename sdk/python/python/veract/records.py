@@ -175,3 +175,23 @@ class ProcessSummary:
     process: str
     owner: str
     last_slot: int
+
+
+@dataclass(slots=True)
+class OwnerTransfer:
+    passed: list[str]
+    """The processes whose control has passed to the new key."""
+    remaining: dict[str, str]
+    """The processes that a replaced key may still control, each with the cause. That key repeats the call."""
+
+
+@dataclass(slots=True)
+class Usage:
+    """The totals of the processes whose logs name `owner`."""
+
+    owner: str
+    transferred_to: str | None
+    process_count: int
+    slot_count: int
+    fuel: int
+    stored_bytes: int

@@ -5,7 +5,7 @@ import { type OptionSchema, parseOptions, selectOptions } from "../options.js";
 import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
-import type { SecretKey } from "../protocol/keys.js";
+import { signDigest, type Signer } from "../protocol/keys.js";
 import { type ClientMessage, hashClientMessage, type HashedEntry } from "../protocol/message.js";
 import { hashModuleUpload, type PolicyAction, type PolicyScope } from "../protocol/policy.js";
 import type { Registry } from "../protocol/registry.js";
@@ -81,6 +81,7 @@ import {
   SPAWN_OPTIONS,
   type SpawnOptions,
 } from "./signing.js";
+import { type OwnerTransfer, transferOwner } from "./transfer.js";
 
 const MAX_TRACKED_PROCESS_COUNT = 100_000;
 
@@ -169,11 +170,12 @@ export class Client {
   }
 
   /** Uploads `module` unless the registry has it, and returns its hash. A closed network needs `key`. */
-  async uploadModule(module: Uint8Array, key?: SecretKey): Promise<Hex> {
+  async uploadModule(module: Uint8Array, key?: Signer): Promise<Hex> {
     module = new Uint8Array(module);
     const hash = hashObject(module);
     if ((await this.refreshRegistry()).hasModule(hash)) return hash;
-    const signature = await key?.signDigest(this.registry.networkId, hashModuleUpload(hash));
+    const signature =
+      key && (await signDigest(key, this.registry.networkId, hashModuleUpload(hash)));
     const query = { owner: key?.publicKey, signature };
     return this.#connection.pool.runOperation(async (gateway) => {
       await gateway.fetchJson({ path: "modules", query, body: module });
@@ -185,22 +187,27 @@ export class Client {
   }
 
   /** Holds the outboxes and timers of `scope`. `key` is the owner's or the administrator's. */
-  pause(key: SecretKey, scope: PolicyScope): Promise<Registry> {
+  pause(key: Signer, scope: PolicyScope): Promise<Registry> {
     return this.changePolicy(key, { kind: "pause", scope });
   }
 
-  resume(key: SecretKey, scope: PolicyScope): Promise<Registry> {
+  resume(key: Signer, scope: PolicyScope): Promise<Registry> {
     return this.changePolicy(key, { kind: "resume", scope });
   }
 
   /** Signs and applies `action`, and returns a registry that includes it. */
-  changePolicy(key: SecretKey, action: PolicyAction): Promise<Registry> {
+  changePolicy(key: Signer, action: PolicyAction): Promise<Registry> {
     return changePolicy(this.#connection, key, action);
+  }
+
+  /** Gives `newKey` all rights of the owner `oldKey`, and the control that `key` had. Repeating it is safe. */
+  transferOwner(key: Signer, oldKey: Hex, newKey: Hex): Promise<OwnerTransfer> {
+    return transferOwner(this, key, oldKey, newKey);
   }
 
   /** Spawns a process from a module or its hash, and waits for the outcome of its init call. */
   async spawnProcess(
-    key: SecretKey,
+    key: Signer,
     module: Uint8Array | Hex,
     options?: SpawnOptions & SpawnOverrides,
   ): Promise<{ process: Hex; outcome: Outcome }> {
@@ -228,7 +235,7 @@ export class Client {
    * Without `allowIncompatible`, an interface that changes the meaning of a payload is an error.
    */
   async upgradeProcess(
-    key: SecretKey,
+    key: Signer,
     process: Hex,
     module: Uint8Array | Hex,
     options?: ControlOptions & { allowIncompatible?: boolean; allowFinal?: boolean },
@@ -259,7 +266,7 @@ export class Client {
    * Without `allowMissing`, a process that is not running is an error.
    */
   async setController(
-    key: SecretKey,
+    key: Signer,
     process: Hex,
     controller: Hex | null,
     options?: MessageOptions & { allowMissing?: boolean },
@@ -283,7 +290,7 @@ export class Client {
 
   /** Discards the memory and timers of `process`. Every later message fails. */
   async retireProcess(
-    key: SecretKey,
+    key: Signer,
     process: Hex,
     options?: MessageOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
@@ -302,7 +309,7 @@ export class Client {
 
   /** Sends `payload`, and returns its certified entry. */
   async sendMessage(
-    key: SecretKey,
+    key: Signer,
     process: Hex,
     payload: Payload,
     options?: MessageOptions,
@@ -316,7 +323,7 @@ export class Client {
 
   /** Sends `payload`, and waits until it and all its descendants have attested results. */
   async settleMessage(
-    key: SecretKey,
+    key: Signer,
     process: Hex,
     payload: Payload,
     options?: MessageOptions,
@@ -534,6 +541,17 @@ export class Client {
   async downloadBundle(process: Hex, slot?: bigint, level?: Level): Promise<Uint8Array> {
     const query = parseOptions({ slot, level }, BUNDLE_OPTIONS);
     const request = { path: `${getProcessPath(process)}/bundle`, query };
+    const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n });
+    return this.#connection.runOperation(rule, (gateway) =>
+      gateway.fetchBytes(request, MAX_FILE_BYTES),
+    );
+  }
+
+  /** Like {@link downloadBundle}, for the committee's signed answer to a query. */
+  async downloadAnswer(process: Hex, payload: Payload, options?: ReadOptions): Promise<Uint8Array> {
+    const { slot } = parseOptions(options, READ_OPTIONS);
+    const path = `${getProcessPath(process)}/query/file`;
+    const request = { path, query: { slot }, body: encodePayload(payload) };
     const rule = defineReadRule(this.#connection, { process, slot: slot ?? 1n });
     return this.#connection.runOperation(rule, (gateway) =>
       gateway.fetchBytes(request, MAX_FILE_BYTES),

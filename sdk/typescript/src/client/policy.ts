@@ -3,9 +3,10 @@
 import { describeError, InvalidInputError, UnavailableError } from "../errors.js";
 import { encodeBase64, type Hex } from "../protocol/bytes.js";
 import { encode } from "../protocol/codec.js";
-import type { SecretKey } from "../protocol/keys.js";
+import { signDigest, type Signer } from "../protocol/keys.js";
 import { getShard } from "../protocol/message.js";
 import {
+  findEnforcedScope,
   hashPolicyCommand,
   hashPolicyConfirmation,
   type PolicyAction,
@@ -22,12 +23,12 @@ import { fetchCurrentRegistry } from "./refusals.js";
 /** States that the command with `commandSignature` is wanted under the permissions of `registry`. */
 async function signConfirmation(
   registry: Registry,
-  key: SecretKey,
+  key: Signer,
   commandSignature: Hex,
 ): Promise<string> {
   const registryVersion = registry.version;
   const digest = hashPolicyConfirmation({ commandSignature, registryVersion });
-  const signature = await key.signDigest(registry.networkId, digest);
+  const signature = await signDigest(key, registry.networkId, digest);
   return encodeBase64(encode(policyConfirmationCodec, { registryVersion, signature }));
 }
 
@@ -48,7 +49,7 @@ async function checkEnforcement(
     const requiredVersion = reports.getMaximum(({ registryVersion }) => registryVersion);
     if (requiredVersion < version)
       throw new UnavailableError(
-        `registry version ${version} has the pause, but lane ${lane} still accepts proposals of version ${requiredVersion}`,
+        `registry version ${version} has the command, but lane ${lane} still accepts proposals of version ${requiredVersion}`,
       );
   };
   await Promise.all(lanes.map(checkLane));
@@ -57,7 +58,7 @@ async function checkEnforcement(
 /** Applies `action`, and returns a verified registry that includes it. */
 export async function changePolicy(
   connection: Connection,
-  key: SecretKey,
+  key: Signer,
   action: PolicyAction,
 ): Promise<Registry> {
   try {
@@ -74,17 +75,20 @@ export async function changePolicy(
   for (;;) {
     const index = listSignatures(registry).length;
     const fields = { signer, sequence: BigInt(index), action };
-    const signature = await key.signDigest(registry.getHistoryId(), hashPolicyCommand(fields));
+    const signature = await signDigest(key, registry.getHistoryId(), hashPolicyCommand(fields));
     const command = encodeBase64(encode(policyCommandCodec, { ...fields, signature }));
+    // A signer may ask its user, so an attempt signs again only under a later registry.
+    let confirmed = { registry, confirmation: signConfirmation(registry, key, signature) };
+    await confirmed.confirmation;
     // A gateway can refuse a valid command and submit it later, so its word is no verdict.
     const rule = { proveRefusal: () => Promise.resolve(undefined) };
     registry = await connection.runOperation(rule, async (gateway) => {
       let refusal: Error | undefined;
       try {
-        const body = {
-          command,
-          confirmation: await signConfirmation(connection.registry, key, signature),
-        };
+        const latest = connection.registry;
+        if (latest.version !== confirmed.registry.version)
+          confirmed = { registry: latest, confirmation: signConfirmation(latest, key, signature) };
+        const body = { command, confirmation: await confirmed.confirmation };
         await gateway.fetchJson({ path: "policy/commands", body });
       } catch (error) {
         if (!(error instanceof InvalidInputError)) throw error;
@@ -94,9 +98,10 @@ export async function changePolicy(
       const recorded = listSignatures(next)[index];
       if (!recorded || (recorded === signature && refusal))
         throw refusal ?? new UnavailableError("the command is not yet in the registry");
-      const pauseVersion = next.findPauseVersion(signature);
-      if (action.kind === "pause" && pauseVersion)
-        await checkEnforcement(connection, gateway, action.scope, pauseVersion);
+      const enforcedVersion = next.findEnforcedVersion(signature);
+      const scope = findEnforcedScope(action);
+      if (scope && enforcedVersion)
+        await checkEnforcement(connection, gateway, scope, enforcedVersion);
       return next;
     });
     // Otherwise a concurrent command of the same key has taken the sequence number.

@@ -4,7 +4,7 @@ import { InvalidInputError, UnavailableError, VerificationError } from "../error
 import { type OptionSchema, parseOptions } from "../options.js";
 import { type ControlAction, withController } from "../protocol/body.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
-import type { SecretKey } from "../protocol/keys.js";
+import { signDigest, type Signer } from "../protocol/keys.js";
 import {
   type Body,
   checkWellFormed,
@@ -118,7 +118,7 @@ export function validateMessage(registry: Registry, message: ClientMessage): str
 
 async function signContent(
   registry: Registry,
-  key: SecretKey,
+  key: Signer,
   options: MessageOptions,
   buildContent: (nonce: bigint) => { target: Hex; body: Body },
 ): Promise<ClientMessage> {
@@ -128,7 +128,7 @@ async function signContent(
     const unsigned = { sender: key.publicKey, nonce, expiresAt, ...buildContent(nonce) };
     const message = {
       ...unsigned,
-      signature: await key.signDigest(registry.networkId, hashClientMessage(unsigned)),
+      signature: await signDigest(key, registry.networkId, hashClientMessage(unsigned)),
     };
     checkWellFormed({ kind: "client", ...message }, registry.parameters.shardCount);
     return message;
@@ -139,7 +139,7 @@ async function signContent(
 
 export async function signMessage(
   registry: Registry,
-  key: SecretKey,
+  key: Signer,
   process: Hex,
   payload: Payload,
   options: MessageOptions = {},
@@ -170,7 +170,7 @@ export const CONTROL_OPTIONS: OptionSchema<ControlOptions> = {
 /** Signs an upgrade, change of controller or retirement, which succeeds if `key` is the controller. */
 export async function signControl(
   registry: Registry,
-  key: SecretKey,
+  key: Signer,
   process: Hex,
   control: ControlAction,
   options: ControlOptions = {},
@@ -195,7 +195,7 @@ function chooseShard(registry: Registry, { nonce, signedAtMs }: MessageOptions):
 /** Signs the spawn of an uploaded `module`. The message's `target` is the new process id. */
 export async function signSpawn(
   registry: Registry,
-  key: SecretKey,
+  key: Signer,
   module: Hex,
   options: SpawnOptions = {},
 ): Promise<ClientMessage> {

@@ -2,6 +2,7 @@
 
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { InvalidInputError } from "../errors.js";
 import { concatenateBytes, decodeHex, encodeHex, encodePayload, type Hex } from "./bytes.js";
 
 const SIGNATURE_PREFIX = encodePayload("veract\x01");
@@ -59,8 +60,40 @@ export async function isSignatureValid(
   return ed25519.verify(signatureBytes, signedBytes, decodeHex(publicKey), { zip215: true });
 }
 
+/** An Ed25519 key, which may stay in a hardware security module or in WebCrypto. */
+export interface Signer {
+  readonly publicKey: Hex;
+  /** Returns the plain Ed25519 signature (RFC 8032) of `data`, which has 71 bytes. */
+  sign(data: Uint8Array<ArrayBuffer>): Promise<Uint8Array>;
+}
+
+/** Returns the signer of an Ed25519 pair of WebCrypto, whose private key need not be extractable. */
+export async function createWebCryptoSigner(pair: CryptoKeyPair): Promise<Signer> {
+  const { name } = pair.privateKey.algorithm;
+  if (name !== "Ed25519") throw new InvalidInputError(`the algorithm is ${name}, expected Ed25519`);
+  return {
+    publicKey: encodeHex(new Uint8Array(await crypto.subtle.exportKey("raw", pair.publicKey))),
+    sign: async (data) => new Uint8Array(await crypto.subtle.sign(name, pair.privateKey, data)),
+  };
+}
+
+/** Signs a domain-tagged `digest`. A signature that does not match the public key is an error. */
+export async function signDigest(key: Signer, networkId: Hex, digest: Hex): Promise<Hex> {
+  if (key instanceof SecretKey) return key.signDigest(networkId, digest);
+  const { publicKey } = key;
+  if (!/^[0-9a-f]{64}$/.test(publicKey))
+    throw new InvalidInputError("the signer's publicKey is not 64 lowercase hexadecimal digits");
+  const bytes = new Uint8Array(await key.sign(encodeSignedBytes(networkId, digest)));
+  const signature = encodeHex(bytes);
+  if (bytes.length !== 64 || !(await isSignatureValid(networkId, publicKey, digest, signature)))
+    throw new InvalidInputError(
+      `the signer of key ${publicKey} returned ${bytes.length} bytes that are not its signature`,
+    );
+  return signature;
+}
+
 /** A signing key. Its seed does not appear in logs or JSON. */
-export class SecretKey {
+export class SecretKey implements Signer {
   readonly publicKey: Hex;
   readonly #seed: Uint8Array;
   readonly #hostKey: Promise<CryptoKey | undefined>;
@@ -84,10 +117,13 @@ export class SecretKey {
     return encodeHex(this.#seed);
   }
 
-  async signDigest(networkId: Hex, digest: Hex): Promise<Hex> {
-    const signedBytes = encodeSignedBytes(networkId, digest);
+  async sign(data: Uint8Array<ArrayBuffer>): Promise<Uint8Array> {
     const hostKey = await this.#hostKey;
-    if (!hostKey) return encodeHex(ed25519.sign(signedBytes, this.#seed));
-    return encodeHex(new Uint8Array(await crypto.subtle.sign("Ed25519", hostKey, signedBytes)));
+    if (!hostKey) return ed25519.sign(data, this.#seed);
+    return new Uint8Array(await crypto.subtle.sign("Ed25519", hostKey, data));
+  }
+
+  async signDigest(networkId: Hex, digest: Hex): Promise<Hex> {
+    return encodeHex(await this.sign(encodeSignedBytes(networkId, digest)));
   }
 }

@@ -80,6 +80,7 @@ export const policyActionCodec = defineUnion({
     bounds: defineUpdate(boundsCodec, ["maxPayloadBytes", "messagesPerSecond"]),
   }),
   resetStrangerBounds: defineStruct({ scope: scopeCodec }),
+  transferOwner: defineStruct({ old: publicKeyCodec, new: publicKeyCodec }),
 });
 const commandFields = { signer: publicKeyCodec, sequence: u64, action: policyActionCodec };
 export const policyCommandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -120,6 +121,11 @@ export interface Policy {
   pauseSigners: Map<Hex, Set<Hex>>;
   /** The throttled runaways of each owner. */
   runaways: Map<Hex, Runaway[]>;
+  /** The key that has the rights of each transferred owner. */
+  successors: Map<Hex, Hex>;
+  /** The reverse of `successors`. */
+  heldOwners: Map<Hex, Set<Hex>>;
+  revokedKeys: Set<Hex>;
   /** The signatures of each key's commands. A command's `sequence` is its index. */
   signatures: Map<Hex, Hex[]>;
 }
@@ -131,6 +137,9 @@ export function createPolicy(administrator: Hex, admittedKeys: Hex[] | undefined
     admittedKeys: new Set(admittedKeys),
     pauseSigners: new Map(),
     runaways: new Map(),
+    successors: new Map(),
+    heldOwners: new Map(),
+    revokedKeys: new Set(),
     signatures: new Map(),
   };
 }
@@ -142,30 +151,80 @@ export function isPaused(policy: Policy, process: Hex, owner: Hex): boolean {
   );
 }
 
+/** Returns the processes whose lanes enforce `action` before its call returns. */
+export function findEnforcedScope(action: PolicyAction): PolicyScope | undefined {
+  if (action.kind === "transferOwner") return { kind: "owner", owner: action.old };
+  return action.kind === "pause" ? action.scope : undefined;
+}
+
+/** Returns `key`, followed by the owners that were transferred to it. */
+export function listHeldOwners(policy: Policy, key: Hex): Hex[] {
+  return [key, ...(policy.heldOwners.get(key) ?? [])];
+}
+
 /** Applies a `command` that the control lane has certified, and so has found authorized. */
 export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void {
   const { signer, action, signature } = command;
+  const isAdministrator = signer === policy.administrator;
   appendItem(policy.signatures, signer, signature);
+  // A command applies once for each owner that its subject holds.
+  const listOwners = (key: Hex) =>
+    listHeldOwners(policy, key).filter(
+      (owner) => isAdministrator || owner !== policy.administrator,
+    );
   if (action.kind === "pause" || action.kind === "resume") {
-    const id = action.scope.kind === "process" ? action.scope.process : action.scope.owner;
-    const signers = policy.pauseSigners.get(id) ?? new Set();
-    policy.pauseSigners.set(id, signers);
-    if (action.kind === "pause") signers.add(signer);
-    else if (signer === policy.administrator) signers.clear();
-    else signers.delete(signer);
+    const { scope } = action;
+    for (const owner of listOwners(scope.kind === "owner" ? scope.owner : signer)) {
+      const id = scope.kind === "process" ? scope.process : owner;
+      const signers = policy.pauseSigners.get(id) ?? new Set();
+      policy.pauseSigners.set(id, signers);
+      if (action.kind === "pause") signers.add(isAdministrator ? signer : owner);
+      else if (isAdministrator) signers.clear();
+      else signers.delete(owner);
+    }
   } else if (action.kind === "unthrottle") {
-    policy.runaways.delete(action.owner);
+    for (const owner of listOwners(action.owner)) policy.runaways.delete(owner);
   } else if (action.kind === "setAdmitted") {
-    policy.admittedKeys[action.isAdmitted ? "add" : "delete"](action.owner);
+    for (const owner of listOwners(action.owner)) setAdmitted(policy, owner, action.isAdmitted);
   } else if (action.kind === "setClosed") {
     policy.isClosed = action.isClosed;
+  } else if (action.kind === "transferOwner") {
+    transferOwner(policy, action, isAdministrator);
   }
+}
+
+function setAdmitted(policy: Policy, key: Hex, isAdmitted: boolean): void {
+  policy.admittedKeys[isAdmitted ? "add" : "delete"](key);
+  policy.revokedKeys[isAdmitted ? "delete" : "add"](key);
+}
+
+function transferOwner(
+  policy: Policy,
+  keys: { old: Hex; new: Hex },
+  isAdministrator: boolean,
+): void {
+  const [moved, held] = [
+    listHeldOwners(policy, keys.old),
+    policy.heldOwners.get(keys.new) ?? new Set<Hex>(),
+  ];
+  const previous = policy.heldOwners.get(policy.successors.get(keys.old) ?? keys.old);
+  policy.heldOwners.set(keys.new, held);
+  for (const owner of moved) {
+    previous?.delete(owner);
+    held.add(owner);
+    policy.successors.set(owner, keys.new);
+  }
+  const isAdmitted = policy.admittedKeys.has(keys.old) || policy.admittedKeys.has(keys.new);
+  if (isAdministrator && isAdmitted && !policy.revokedKeys.has(keys.new))
+    for (const key of [...moved, keys.new]) setAdmitted(policy, key, true);
 }
 
 /** Makes `key` the administrator, and the signer of the previous one's pauses. */
 export function replaceAdministrator(policy: Policy, key: Hex): void {
   for (const signers of policy.pauseSigners.values())
     if (signers.delete(policy.administrator)) signers.add(key);
+  if (key !== policy.administrator && !policy.admittedKeys.has(policy.administrator))
+    policy.revokedKeys.add(policy.administrator);
   policy.administrator = key;
 }
 

@@ -53,6 +53,7 @@ import {
   applyPolicyCommand,
   applyUsage,
   createPolicy,
+  findEnforcedScope,
   type Policy,
   policyCommandCodec,
   replaceAdministrator,
@@ -155,7 +156,7 @@ export class Registry {
     publicKeys: new Set<Hex>(),
     /** The versions that added each module, alternating with those of recoveries that lost it. */
     moduleVersions: new Map<Hex, bigint[]>(),
-    pauseVersions: new Map<Hex, bigint>(),
+    enforcedVersions: new Map<Hex, bigint>(),
     recoveries: [] as { epoch: bigint; version: bigint; historyId: Hex }[],
     convictions: [] as Conviction[],
     placement: createPlacement(),
@@ -250,9 +251,9 @@ export class Registry {
     );
   }
 
-  /** Returns the version that recorded the pause command with `signature`. */
-  findPauseVersion(signature: Hex): bigint | undefined {
-    return this.#state.pauseVersions.get(signature);
+  /** Returns the version that recorded the pause or transfer with `signature`. */
+  findEnforcedVersion(signature: Hex): bigint | undefined {
+    return this.#state.enforcedVersions.get(signature);
   }
 
   hasModule(module: Hex, version = this.version): boolean {
@@ -304,8 +305,8 @@ export class Registry {
     switch (change.kind) {
       case "policy":
         applyPolicyCommand(state.policy, change);
-        if (change.action.kind === "pause")
-          state.pauseVersions.set(change.signature, state.version);
+        if (findEnforcedScope(change.action))
+          state.enforcedVersions.set(change.signature, state.version);
         return;
       case "usage":
         applyUsage(state.policy, change);

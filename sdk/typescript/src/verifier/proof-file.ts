@@ -18,6 +18,7 @@ import { hashCodec } from "../protocol/hash.js";
 import type { HashedEntry } from "../protocol/message.js";
 import { Registry, registryUpdateCodec } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
+import { queryAnswerCodec, type VerifiedAnswer, verifyAnswer } from "./answer.js";
 import {
   buildLastEvidence,
   bundleCodec,
@@ -45,6 +46,7 @@ export const proofFileCodec = defineStruct({
     bundle: bundleCodec,
     fraud_proof: defineStruct({ fraud: fraudProofCodec }),
     cascade: cascadeBundleCodec,
+    answer: queryAnswerCodec,
   }),
 });
 
@@ -54,6 +56,7 @@ type Finding =
       RefutedMessages)
   | ({ kind: "cascade"; evidence: Evidence; positions: LogPosition[] } & ReplayedCascade &
       RefutedMessages)
+  | ({ kind: "answer"; positions: LogPosition[] } & VerifiedAnswer)
   | ({ kind: "fraud_proof" } & VerifiedFraud);
 
 /**
@@ -88,7 +91,7 @@ export async function openProofFile(registry: Registry, file: Uint8Array) {
 }
 
 /**
- * Verifies an assignment, a bundle of a state or a cascade, or a fraud proof, with no network access.
+ * Verifies an assignment, an answer, a bundle of a state or a cascade, or a fraud proof, with no network access.
  * So the verdict does not cover later restores; `verifyProofFileOnline` does.
  *
  * @throws VerificationError if the file is invalid. Any other error is not a verdict.
@@ -123,6 +126,10 @@ async function verifyProof(
     }
     case "cascade":
       return { kind: proof.kind, ...(await verifyCascadeBundle(registry, proof, options)) };
+    case "answer": {
+      const answer = await verifyAnswer(registry, proof, options);
+      return { kind: proof.kind, ...answer, positions: [answer] };
+    }
     case "fraud_proof":
       return { kind: proof.kind, ...(await verifyFraudProof(registry, proof.fraud, options)) };
   }

@@ -12,16 +12,18 @@ import {
   countedCheckpointCodec,
   defineSigned,
   hashStateAnswer,
+  type StateAnswer,
   stateAnswerCodec,
 } from "../protocol/statements.js";
 import type { Dependency } from "./revocation.js";
 
 const MAX_ANSWER_COUNT = 7;
 
-const attestedStartCodec = defineStruct({
+export const attestedFields = {
   registryVersion: u64,
   answers: defineList(defineSigned(stateAnswerCodec), MAX_ANSWER_COUNT),
-});
+};
+const attestedStartCodec = defineStruct(attestedFields);
 export const bundleStartCodec = defineUnion({
   empty: defineStruct({}),
   checkpoint: countedCheckpointCodec,
@@ -36,35 +38,41 @@ export interface TrustedState {
   signers: number[];
 }
 
-function checkAnswers(
+/** Returns the statement in which the threshold of a committee agrees. `subject` names its value in errors. */
+export function checkQuorum(
   context: CheckContext,
   { registryVersion, answers }: Decoded<typeof attestedStartCodec>,
-): TrustedState {
+  subject: string,
+): StateAnswer & { signers: number[] } {
   const { registry } = context;
   const first = answers[0]?.statement;
-  ensure(first?.value.kind === "root", "the start state has no signed state root");
-  const { process, slot, value } = first;
   const [signers, threshold] = [listSigners(answers), registry.parameters.committeeThreshold];
   ensure(
-    signers.length >= threshold && isStrictlyAscending(signers),
-    `the start state needs ${threshold} signers in ascending order`,
+    first && signers.length >= threshold && isStrictlyAscending(signers),
+    `the ${subject} needs ${threshold} signers in ascending order`,
   );
-  const members = registry.getCommittee(getShard(process), registryVersion);
+  const members = registry.getCommittee(getShard(first.process), registryVersion);
+  const hashValue = (statement: StateAnswer) =>
+    hashStateAnswer({ ...statement, logHash: first.logHash, parent: null });
   for (const answer of answers) {
     const { statement, signer } = answer;
-    ensure(
-      statement.process === process &&
-        statement.slot === slot &&
-        statement.value.kind === "root" &&
-        statement.value.stateRoot === value.stateRoot,
-      "the signers of the start state disagree",
-    );
+    ensure(hashValue(statement) === hashValue(first), `the signers of the ${subject} disagree`);
     ensure(
       members.includes(signer) && registry.getNode(signer).status !== "convicted",
-      `signer ${signer} of the start state is convicted or not in the committee`,
+      `signer ${signer} of the ${subject} is convicted or not in the committee`,
     );
     context.requireNodeSignature("compute", answer, hashStateAnswer(statement));
   }
+  return { ...first, signers };
+}
+
+function checkAnswers(
+  context: CheckContext,
+  start: Decoded<typeof attestedStartCodec>,
+): TrustedState {
+  const value = start.answers[0]?.statement.value;
+  ensure(value?.kind === "root", "the start state has no signed state root");
+  const { process, slot, signers } = checkQuorum(context, start, "start state");
   return { process, slot, stateRoot: value.stateRoot, signers };
 }
 

@@ -55,7 +55,7 @@ function convertVerdict(verdict: Verdict): object {
     }));
     return { kind: verdict.kind, entries };
   }
-  assert(verdict.kind !== "cascade");
+  assert(verdict.kind !== "cascade" && verdict.kind !== "answer");
   const common = { kind: verdict.kind, process: verdict.process, slot: Number(verdict.slot) };
   if (verdict.kind === "bundle") {
     const { logHash, messageId, outcome } = verdict.result;

@@ -67,7 +67,7 @@ function mutateSegment(bytes: Uint8Array, offset: number, byte: number): Uint8Ar
   const file = decode(proofFileCodec, bytes);
   const proof = file.proof.kind === "fraud_proof" ? file.proof.fraud : file.proof;
   const holder = proof.kind === "false_origin" ? proof.execution : proof;
-  assert("segment" in holder);
+  assert("segment" in holder && "data" in holder.segment);
   holder.segment.data = deflateSync(
     inflateSync(holder.segment.data).fill(byte, offset, offset + 1),
   );

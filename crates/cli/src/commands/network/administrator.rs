@@ -10,12 +10,13 @@ use veract_config::{
     read_registry, write_registry_file, write_registry_updates,
 };
 use veract_protocol::{
-    AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion, SecretKey,
+    AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryVersion,
 };
 
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
+use crate::signing_key::{SIGNER_COMMAND_HELP, SigningKey};
 
 /// The sites and the validator count.
 const MAX_INITIAL_COMMAND_COUNT: u64 = 2;
@@ -25,6 +26,8 @@ pub struct AdministratorArguments {
     /// The administrator's key file [default: administrator.key beside the genesis file]
     #[arg(long, value_name = "FILE")]
     administrator_key: Option<PathBuf>,
+    #[arg(long, value_name = "COMMAND", conflicts_with = "administrator_key", help = SIGNER_COMMAND_HELP)]
+    signer_command: Option<String>,
 }
 
 pub struct Administrator {
@@ -32,7 +35,7 @@ pub struct Administrator {
     /// The directory of the genesis file.
     pub directory: NetworkDirectory,
     network_file: PathBuf,
-    key: SecretKey,
+    key: SigningKey,
     output: Output,
 }
 
@@ -64,7 +67,12 @@ impl Administrator {
         let directory =
             NetworkDirectory(network_file.parent().unwrap_or(Path::new("/")).to_owned());
         let key_file = arguments.administrator_key.clone();
-        let key = read_key_file(&key_file.unwrap_or(directory.administrator_key_file()))?;
+        let key = match &arguments.signer_command {
+            Some(command) => SigningKey::from_command(command)?,
+            None => SigningKey::File(read_key_file(
+                &key_file.unwrap_or(directory.administrator_key_file()),
+            )?),
+        };
         let client = Client::new(registry);
         client.refresh_registry().await?;
         // Commands are checked against this registry, so it must not be a deposed leader's.
@@ -84,8 +92,9 @@ impl Administrator {
     pub fn sign_change(&self, change: MembershipChange) -> CommandResult<AdministratorCommand> {
         let registry = self.client.registry();
         let sequence = registry.command_count();
-        let command =
-            AdministratorCommand::sign(registry.history_id(), &self.key, sequence, change);
+        let digest = AdministratorCommand::compute_digest(sequence, &change);
+        let signature = self.key.sign_blocking(registry.history_id(), digest)?;
+        let command = AdministratorCommand { sequence, change, signature };
         let record = registry.build_record(RegistryChange::Membership(command.clone()));
         registry.apply_record(&record).or_invalid_input()?;
         Ok(command)
@@ -145,12 +154,20 @@ fn find_initial_commands(
 pub async fn save_policy_command(
     client: &Client,
     options: &GlobalOptions,
-    key: &SecretKey,
+    key: &SigningKey,
     version: RegistryVersion,
 ) {
-    if key.public_key() == client.registry().administrator()
-        && let Ok(network_file) = options.find_network_file()
-    {
+    if key.public_key() == client.registry().administrator() {
+        save_registry_or_warn(client, options, version).await;
+    }
+}
+
+pub async fn save_registry_or_warn(
+    client: &Client,
+    options: &GlobalOptions,
+    version: RegistryVersion,
+) {
+    if let Ok(network_file) = options.find_network_file() {
         warn_if_unsaved(&options.output, save_registry_file(client, &network_file, version).await);
     }
 }

@@ -4,11 +4,12 @@ use std::path::PathBuf;
 
 use serde_json::json;
 use veract_config::read_key_file;
-use veract_protocol::MembershipChange;
+use veract_protocol::{Hash, MembershipChange, NetworkId};
 
 use super::administrator::{Administrator, AdministratorArguments};
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
+use crate::signing_key::SigningKey;
 
 const EXAMPLE: &str = "Example:
   veract key generate --out new.key
@@ -19,14 +20,23 @@ const EXAMPLE: &str = "Example:
 #[command(after_help = EXAMPLE)]
 pub struct Arguments {
     /// The new key's file. A public key is not accepted, because a mistake could not be undone
-    #[arg(value_name = "FILE")]
-    new_key: PathBuf,
+    #[arg(value_name = "FILE", required_unless_present = "new_signer_command")]
+    new_key: Option<PathBuf>,
+    /// Instead of a file, the --signer-command of the new key
+    #[arg(long, value_name = "COMMAND", conflicts_with = "new_key")]
+    new_signer_command: Option<String>,
     #[command(flatten)]
     administrator: AdministratorArguments,
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
-    let new_key = read_key_file(&arguments.new_key)?.public_key();
+    let signer = match &arguments.new_key {
+        Some(path) => SigningKey::File(read_key_file(path)?),
+        None => SigningKey::from_command(&arguments.new_signer_command.unwrap_or_default())?,
+    };
+    // No network has this id, so the signature only proves that the new key can sign.
+    signer.sign_blocking(NetworkId([0; 32]), Hash::ZERO)?;
+    let new_key = signer.public_key();
     // The command can be repeated after a timeout, when the old key may no longer be valid.
     let administrator = Administrator::connect_unchecked(&arguments.administrator, options).await?;
     let registry = administrator.client.registry();
@@ -40,12 +50,15 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     };
     let result = json!({ "administrator": new_key, "registry_version": registry_version });
     options.output.print_result(&result, || {
-        format!(
-            "The administrator key is {new_key} as of registry version {registry_version}. Move {} to \
-             {}, or pass it with --administrator-key.",
-            arguments.new_key.display(),
-            administrator.directory.administrator_key_file().display()
-        )
+        let next_step = match &arguments.new_key {
+            Some(path) => format!(
+                "Move {} to {}, or pass it with --administrator-key",
+                path.display(),
+                administrator.directory.administrator_key_file().display()
+            ),
+            None => "Pass its command with --signer-command".to_owned(),
+        };
+        format!("The administrator key is {new_key} as of registry version {registry_version}. {next_step}.")
     });
     Ok(())
 }

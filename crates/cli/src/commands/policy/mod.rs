@@ -3,6 +3,7 @@
 mod bound;
 mod scope;
 mod show;
+mod transfer;
 
 use clap::value_parser;
 pub use scope::ScopeArguments;
@@ -21,6 +22,7 @@ const EXAMPLES: &str = "Examples:
   veract policy admit KEY --key network/administrator.key
   veract policy limit KEY --bytes-per-second 1000000 --processes 5000 --key network/administrator.key
   veract policy bound PROCESS --payload-bytes 256 --messages-per-second 1000
+  veract policy transfer-owner OLD_KEY NEW_KEY --key old.key
   veract policy show";
 
 /// Show or change admission, the limits of owners, and their bounds on strangers
@@ -39,6 +41,8 @@ enum Command {
     Bound(bound::Arguments),
     /// Let an owner's throttled runaways run until they pass the limit again (owner or administrator)
     Unthrottle(OwnerArguments),
+    /// Give all rights of an owner to another key, such as after a leak (owner or administrator)
+    TransferOwner(transfer::Arguments),
     /// Change the limits of an owner; omitted ones are kept (administrator)
     Limit(LimitArguments),
     /// Let a key upload and spawn in a closed network (administrator)
@@ -121,6 +125,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let (signer, action) = match arguments.command {
         Command::Show(arguments) => return show::run(arguments, options),
         Command::Bound(arguments) => return bound::run(arguments, options),
+        Command::TransferOwner(arguments) => return transfer::run(arguments, options),
         Command::Limit(limits) => {
             let action = limits.build_action();
             (limits.owner.signer, action)

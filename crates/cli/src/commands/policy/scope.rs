@@ -42,7 +42,8 @@ impl ScopeArguments {
                 Scope::Process(process) => {
                     registry.policy().find_pause(process, client.get_head(process).await?.owner)
                 }
-                Scope::Owner(owner) => registry.policy().find_owner_pause(owner),
+                Scope::Owner(owner) => (registry.policy().list_held_owners(owner))
+                    .find_map(|owner| registry.policy().find_owner_pause(owner)),
             };
             let result = json!({
                 "process": self.process,

@@ -70,7 +70,8 @@ fn list_owner_rules(owner: &OwnerView, is_closed: bool) -> Vec<String> {
         (owner.limits.max_cascade_bytes, "bytes per cascade"),
     ];
     let mut rules = vec![format!("uploaded modules: {}", owner.module_count)];
-    rules.extend(owner.revoked.then(|| "revoked".to_owned()));
+    let transfer = owner.transferred_to.map(|key| format!("transferred to {key}"));
+    rules.extend(transfer.or(owner.revoked.then(|| "revoked".to_owned())));
     rules.extend(is_closed.then(|| format!("admitted: {}", owner.admitted)));
     rules.extend(
         limits.iter().filter_map(|(limit, unit)| Some(format!("limit: {} {unit}", (*limit)?))),

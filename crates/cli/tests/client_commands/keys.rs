@@ -1,0 +1,107 @@
+//! Transfers of owners, and keys that sign through a command.
+
+use serde_json::json;
+use veract_protocol::policy::{PolicyAction, PolicyCommand, Scope};
+
+use crate::Fixture;
+
+/// OpenSSL reads its input only from a file.
+const SIGNER_SCRIPT: &str = r#"case $2 in
+  public-key) openssl pkey -in "$1" -pubout -outform DER | tail -c 32 ;;
+  sign) cat > "$1.input" && openssl pkeyutl -sign -rawin -inkey "$1" -in "$1.input" ;;
+esac"#;
+
+impl Fixture {
+    fn generate_key(&self, path: &str) -> String {
+        self.run_json(&["key", "generate", "--out", path])["public_key"].as_str().unwrap().into()
+    }
+
+    /// Returns the signer command of a new OpenSSL key.
+    fn generate_external_key(&self, path: &str) -> String {
+        self.write_file("signer.sh", SIGNER_SCRIPT.as_bytes());
+        let mut command = std::process::Command::new("openssl");
+        command.args(["genpkey", "-algorithm", "ed25519", "-out", path]);
+        assert!(command.current_dir(&self.home_directory).status().unwrap().success());
+        format!("sh signer.sh {path}")
+    }
+}
+
+#[tokio::test]
+async fn transfer_covers_control_later_children_and_commands_signed_earlier() {
+    let fixture = Fixture::start();
+    let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));
+    let run_as = |key, arguments: &[&str]| fixture.run_json(&[arguments, &["--key", key]].concat());
+    let spawned = run_as("old.key", &["spawn", "example:stress", "--controller", "self"]);
+    let parent = spawned["process"].as_str().unwrap();
+    let old_key =
+        veract_config::read_key_file(&fixture.home_directory.path().join("old.key")).unwrap();
+    let (history_id, pause) = (
+        fixture.client.registry().history_id(),
+        PolicyAction::Pause(Scope::Owner(old_key.public_key())),
+    );
+
+    let administrator = fixture.cluster.directory().administrator_key_file();
+    let transfer = ["policy", "transfer-owner", &old, &new];
+    assert_eq!(
+        run_as(administrator.to_str().unwrap(), &transfer)["remaining"][0]["process"],
+        parent
+    );
+    let error = fixture
+        .client
+        .submit_policy_command(PolicyCommand::sign(history_id, &old_key, 0, pause))
+        .await;
+    assert!(error.unwrap_err().to_string().contains("was replaced"));
+    fixture.assert_failure(&["retire", parent, "--key", "old.key"], 2, "was replaced");
+    let repeated = run_as("old.key", &transfer);
+    assert_eq!(json!([repeated["passed"], repeated["remaining"]]), json!([[parent], []]));
+    run_as("new.key", &["upgrade", parent, "example:stress"]);
+
+    let data = format!("spawn {} inherit", veract_examples::STRESS.hash());
+    let sent = run_as("new.key", &["send", parent, "--data", &data, "--wait"]);
+    let child = sent["messages"][1]["process"].as_str().unwrap();
+    fixture.assert_failure(&["pause", child, "--key", "old.key"], 2, "was replaced");
+    assert_eq!(run_as("new.key", &["pause", child])["paused"], true);
+    fixture.assert_failure(&["send", child], 2, "paused by the owner");
+    assert_eq!(run_as("new.key", &["resume", child])["paused"], false);
+    assert_eq!(fixture.run_json(&["policy", "show", child])["owners"][0]["transferred_to"], new);
+    assert_eq!(fixture.run_json(&["audit"])["violation_count"], 0);
+}
+
+#[test]
+fn signer_command_signs_uploads_messages_and_commands_of_owners_and_the_administrator() {
+    let fixture = Fixture::start();
+    let signer = fixture.generate_external_key("key.pem");
+    let run_signed = |arguments: &[&str]| {
+        fixture.run_json(&[arguments, &["--signer-command", &signer]].concat())
+    };
+    let spawned = run_signed(&["spawn", "example:counter"]);
+    let process = spawned["process"].as_str().unwrap();
+    assert_eq!(run_signed(&["send", process, "--wait"])["output"], "1");
+    run_signed(&["policy", "bound", process, "--payload-bytes", "9"]);
+
+    fixture.generate_external_key("other.pem");
+    for (command, cause) in [
+        ("false", "`public-key` ended with exit status: 1"),
+        ("true", "wrote 0 bytes, expected 32"),
+        ("yes", "expected raw bytes"),
+        ("f() { [ $1 = sign ] && k=other || k=key; sh signer.sh $k.pem $1; }; f", "another key"),
+    ] {
+        fixture.assert_failure(&["send", process, "--signer-command", command], 2, cause);
+    }
+    assert_eq!(fixture.run_json(&["state", process])["slot"], 2);
+    assert!(!fixture.home_directory.path().join(".veract/client.key").exists());
+
+    fixture.run_json(&["network", "rotate-administrator", "--new-signer-command", &signer]);
+    run_signed(&["policy", "close"]);
+    run_signed(&[
+        "network",
+        "rotate-administrator",
+        "--new-signer-command",
+        "sh signer.sh other.pem",
+    ]);
+    fixture.assert_failure(
+        &["policy", "open", "--signer-command", &signer],
+        2,
+        "not the administrator",
+    );
+}

@@ -1,0 +1,92 @@
+//! Replaces an owner's key: in the policy, and as the controller of its processes.
+
+use futures::stream::{self, StreamExt};
+use veract_protocol::policy::{PolicyAction, Scope};
+use veract_protocol::{Controller, ProcessId, PublicKey, RegistryVersion, Status};
+
+use crate::{Client, Result, Signer};
+
+const MAX_CONCURRENT_PROCESSES: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OwnerTransfer {
+    /// A version that includes the transfer.
+    pub registry_version: RegistryVersion,
+    /// The processes whose control this call has passed to the new key.
+    pub passed: Vec<ProcessId>,
+    /// The processes that a replaced key may still control, each with the cause. That key can do
+    /// nothing with them but pass them on, for which it repeats the call.
+    pub remaining: Vec<(ProcessId, String)>,
+}
+
+enum Control {
+    Unaffected,
+    Passed,
+    Remaining(String),
+}
+
+impl Client {
+    /// Gives `new` all rights of the owner `old`, and leaves the key `old` none. `key` has those rights,
+    /// or is the administrator's. It then passes `new` the control that a replaced `key` has over these
+    /// processes. Repeating the call is safe.
+    pub async fn transfer_owner(
+        &self,
+        key: &dyn Signer,
+        old: PublicKey,
+        new: PublicKey,
+    ) -> Result<OwnerTransfer> {
+        let registry = self.get_current_registry().await?;
+        let registry_version = match registry.policy().find_successor(&old) == Some(new) {
+            true => {
+                self.wait_for_enforcement(Scope::Owner(old), registry.version()).await?;
+                registry.version()
+            }
+            false => self.change_policy(key, PolicyAction::TransferOwner { old, new }).await?,
+        };
+        let mut transfer =
+            OwnerTransfer { registry_version, passed: Vec::new(), remaining: Vec::new() };
+        let owners = Vec::from_iter(self.registry().policy().list_held_owners(new));
+        for owner in owners {
+            let mut processes = self.list_owned_processes(owner).await?;
+            processes.retain(|process| !process.is_immutable());
+            let mut outcomes = stream::iter(processes)
+                .map(|process| async move { (process, self.pass_control(key, process, new).await) })
+                .buffered(MAX_CONCURRENT_PROCESSES);
+            while let Some((process, outcome)) = outcomes.next().await {
+                match outcome.unwrap_or_else(|error| Control::Remaining(error.to_string())) {
+                    Control::Unaffected => {}
+                    Control::Passed => transfer.passed.push(process),
+                    Control::Remaining(cause) => transfer.remaining.push((process, cause)),
+                }
+            }
+        }
+        Ok(transfer)
+    }
+
+    async fn pass_control(
+        &self,
+        key: &dyn Signer,
+        process: ProcessId,
+        new: PublicKey,
+    ) -> Result<Control> {
+        let code = self.read_code(process, None).await?.value;
+        let Some(Controller::Key(controller)) = code.controller else {
+            return Ok(Control::Unaffected);
+        };
+        if code.is_retired || self.registry().policy().find_successor(&controller) != Some(new) {
+            return Ok(Control::Unaffected);
+        } else if controller != key.public_key() {
+            return Ok(Control::Remaining(format!(
+                "only key {controller} can pass on its control"
+            )));
+        }
+        let result =
+            self.set_controller_unchecked(key, process, Some(Controller::Key(new))).await?;
+        Ok(match result.outcome.status {
+            Status::Success => Control::Passed,
+            status => {
+                Control::Remaining(format!("the change of controller has the status {status:?}"))
+            }
+        })
+    }
+}

@@ -1,0 +1,155 @@
+//! The transfer of an owner's rights to another key.
+
+use super::*;
+
+fn build_transfer(old: &str, new: &str) -> PolicyAction {
+    TransferOwner { old: get_key(old), new: get_key(new) }
+}
+
+impl Fixture {
+    fn transfer_owner(&mut self, signer: &str, old: &str, new: &str) -> Result<()> {
+        self.network.change_policy(signer, build_transfer(old, new)).map(drop)
+    }
+
+    fn apply_actions(&mut self, signer: &str, actions: &[PolicyAction]) {
+        actions.iter().for_each(|action| self.network.change_policy(signer, *action).unwrap());
+    }
+
+    fn is_paused(&self) -> bool {
+        self.network.registry.policy().is_paused(self.process, Some(get_key("owner")))
+    }
+}
+
+#[test]
+fn replaced_key_loses_every_right_for_ever() {
+    let mut fixture = Fixture::new();
+    fixture.spawn_controlled_process("owner");
+    let (scope, owner) = (Scope::Process(fixture.process), get_key("owner"));
+    let bounds = StrangerBounds { max_payload_bytes: Some(1), messages_per_second: None };
+    fixture.apply_actions("owner", &[UpdateStrangerBounds(scope, bounds)]);
+    assert_error(fixture.transfer_owner("new", "owner", "new"), "neither owner");
+    fixture.transfer_owner("owner", "owner", "new").unwrap();
+    fixture.apply_actions(ADMINISTRATOR, &[SetAdmitted(owner, true)]);
+
+    for action in [Pause(scope), Pause(Scope::Owner(owner)), build_transfer("owner", "thief")] {
+        assert_error(fixture.network.change_policy("owner", action), "was replaced");
+    }
+    let pass_control = |name| Action::SetController(Some(Controller::Key(get_key(name))));
+    for action in [Action::Upgrade(fixture.module), Action::Retire, pass_control("thief")] {
+        assert_error(fixture.send_action("owner", action), "was replaced");
+    }
+    assert_error(fixture.spawn_process("owner"), "was replaced");
+    assert_error(fixture.add_module("owner"), "was replaced");
+    assert_error(fixture.send_bytes("owner", 2), "other than its owner");
+    assert_error(fixture.transfer_owner(ADMINISTRATOR, "new", "owner"), "never regains");
+    fixture.send_bytes("new", 2).unwrap();
+    fixture.send_action("owner", pass_control("new")).unwrap();
+}
+
+#[test]
+fn holder_lifts_and_sets_the_rules_of_the_owner_but_not_the_administrators() {
+    let mut fixture = Fixture::new();
+    let scopes = [
+        Scope::Process(fixture.process),
+        Scope::Owner(get_key("owner")),
+        Scope::Owner(get_key("third")),
+    ];
+    fixture.apply_actions("owner", &[Pause(scopes[0]), build_transfer("owner", "second")]);
+    fixture.transfer_owner("second", "second", "third").unwrap();
+    assert!(fixture.is_paused());
+    assert_error(fixture.network.change_policy("second", Resume(scopes[0])), "was replaced");
+    fixture.apply_actions("third", &[Resume(scopes[0])]);
+    for scope in scopes {
+        assert!(!fixture.is_paused());
+        fixture.apply_actions("third", &[Pause(scope)]);
+        let (policy, version) =
+            (fixture.network.registry.policy(), fixture.network.registry.version());
+        assert!(
+            policy.is_paused_since(fixture.process, Some(get_key("owner")), version),
+            "{scope}"
+        );
+        fixture.apply_actions("third", &[Resume(scope)]);
+    }
+    fixture.apply_actions(ADMINISTRATOR, &[Pause(scopes[1])]);
+    fixture.apply_actions("third", &[Resume(scopes[0]), Resume(scopes[2])]);
+    assert_error(fixture.send_bytes("third", 0), "paused by the administrator");
+}
+
+#[test]
+fn transfer_imposes_nothing_on_its_recipient_and_admits_no_key() {
+    let mut fixture = Fixture::new();
+    let limits = OwnerLimits { max_processes: Some(0), ..Default::default() };
+    let key = get_key("stranger");
+    fixture.apply_actions(
+        ADMINISTRATOR,
+        &[SetClosed(true), SetAdmitted(get_key("owner"), true), SetLimits(key, limits)],
+    );
+    fixture.apply_actions(
+        "stranger",
+        &[Pause(Scope::Owner(key)), build_transfer("stranger", "owner")],
+    );
+    fixture.spawn_process("owner").unwrap();
+    assert!(!fixture.is_paused() && !fixture.network.registry.policy().is_admitted(&key));
+
+    fixture.transfer_owner("owner", "owner", "new").unwrap();
+    assert_error(fixture.spawn_process("new"), "is not admitted");
+    assert!(!fixture.network.registry.policy().has_output_rules(&get_key("owner")));
+    let size = DEFAULT_STRANGER_PAYLOAD_BYTES as usize + 1;
+    assert_error(fixture.send_bytes("owner", size), "other than its owner");
+    assert!(fixture.count_admitted("owner", 0) < 5_000);
+    assert_eq!(fixture.count_admitted("new", size), 10_000);
+}
+
+#[test]
+fn administrator_takes_an_owner_from_a_thief_with_its_admission_and_limits() {
+    let mut fixture = Fixture::new();
+    let (owner, scope) = (get_key("owner"), Scope::Process(fixture.process));
+    let limits = OwnerLimits { max_processes: Some(1), ..Default::default() };
+    fixture.apply_actions(
+        ADMINISTRATOR,
+        &[SetClosed(true), SetAdmitted(owner, true), SetLimits(owner, limits)],
+    );
+    fixture.transfer_owner("owner", "owner", "thief").unwrap();
+    fixture.apply_actions("thief", &[Pause(scope)]);
+    fixture.transfer_owner(ADMINISTRATOR, "owner", "new").unwrap();
+    fixture.apply_actions("new", &[Resume(scope)]);
+    fixture.apply_actions("thief", &[Pause(scope), Pause(Scope::Owner(get_key("thief")))]);
+    assert!(!fixture.is_paused());
+    assert_error(fixture.transfer_owner("thief", "owner", "thief"), "neither owner");
+    fixture.spawn_process("new").unwrap();
+    assert_error(fixture.spawn_process("new"), "limit of 1 processes");
+    assert_error(
+        fixture.transfer_owner(ADMINISTRATOR, ADMINISTRATOR, "new"),
+        "rotate-administrator",
+    );
+}
+
+#[test]
+fn command_that_was_refused_before_a_transfer_needs_a_new_confirmation() {
+    let mut fixture = Fixture::new();
+    let (history_id, version) =
+        (fixture.network.registry.history_id(), fixture.network.registry.version());
+    let command = PolicyCommand::sign(
+        history_id,
+        &derive_key("new"),
+        0,
+        Pause(Scope::Owner(get_key("owner"))),
+    );
+    fixture.transfer_owner("owner", "owner", "new").unwrap();
+    let policy = fixture.network.registry.policy();
+    assert_error(policy.check_new_command(&command, Some(version)), "needs a confirmation");
+    policy.check_new_command(&command, Some(version + 1)).unwrap();
+}
+
+#[test]
+fn only_the_administrator_lets_a_key_hold_many_owners() {
+    let mut fixture = Fixture::new();
+    let get_name = |index: u64| format!("key {index}");
+    for index in 0..MAX_RECEIVED_OWNER_COUNT {
+        fixture.transfer_owner(&get_name(index), &get_name(index), &get_name(index + 1)).unwrap();
+    }
+    let last = get_name(MAX_RECEIVED_OWNER_COUNT);
+    assert_error(fixture.transfer_owner(&last, &last, "new"), "only the administrator");
+    fixture.transfer_owner(ADMINISTRATOR, &last, "new").unwrap();
+    assert_eq!(fixture.network.registry.policy().get_holder(&get_key("key 0")), get_key("new"));
+}

@@ -1,0 +1,101 @@
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import {
+  createWebCryptoSigner,
+  decodeText,
+  InvalidInputError,
+  isPaused,
+  readTimestamps,
+  SecretKey,
+  VerificationError,
+  verifyProofFile,
+  verifyProofFileOnline,
+} from "@veract/sdk";
+import { decode, encode } from "../../src/protocol/codec.js";
+import { proofFileCodec } from "../../src/verifier/proof-file.js";
+import { TestCluster } from "../support/cluster.js";
+import { readModule } from "../support/fixtures.js";
+
+const cluster = await TestCluster.start();
+after(() => cluster.stop());
+const client = await cluster.connectClient();
+const counter = await readModule("counter");
+
+test("a key that WebCrypto does not reveal takes over an owner's rights and control", async () => {
+  const pair = await crypto.subtle.generateKey("Ed25519", false, ["sign", "verify"]);
+  const [oldKey, signer] = [SecretKey.generate(), await createWebCryptoSigner(pair)];
+  const owner = oldKey.publicKey;
+  const { process } = await client.spawnProcess(oldKey, counter, { controller: owner });
+  const transferOwner = () => client.transferOwner(oldKey, owner, signer.publicKey);
+  assert.deepEqual(await transferOwner(), { passed: [process], remaining: [] });
+  assert.deepEqual(await transferOwner(), { passed: [], remaining: [] });
+
+  const scope = { kind: "process", process } as const;
+  await assert.rejects(client.pause(oldKey, scope), /was replaced/);
+  assert(isPaused((await client.pause(signer, scope)).policy, process, owner));
+  assert(!isPaused((await client.resume(signer, scope)).policy, process, owner));
+  assert.equal((await client.upgradeProcess(signer, process, counter)).outcome.status, "success");
+  const bundle = await client.downloadBundle(process);
+  assert.equal((await verifyProofFileOnline(client, bundle)).history, "current");
+});
+
+test("a signer's wrong signature or error ends the call at once", async () => {
+  const [key, otherKey] = [SecretKey.generate(), SecretKey.generate()];
+  const { process } = await client.spawnProcess(key, counter);
+  const wrong = { publicKey: key.publicKey, sign: otherKey.sign.bind(otherKey) };
+  await assert.rejects(client.sendMessage(wrong, process, ""), InvalidInputError);
+  // A command needs a second signature, for its confirmation.
+  const refusal = new Error("the user declined");
+  let signatureCount = 0;
+  const sign = (data: Uint8Array<ArrayBuffer>) =>
+    signatureCount++ === 0 ? key.sign(data) : Promise.reject(refusal);
+  await assert.rejects(client.pause({ ...wrong, sign }, { kind: "process", process }), refusal);
+  assert.deepEqual([signatureCount, (await client.readState(process)).slot], [2, 1n]);
+});
+
+test("a saved answer verifies, and none of its parts can be replaced", async () => {
+  const { genesis } = client.registry;
+  const key = SecretKey.generate();
+  const { process } = await client.spawnProcess(key, counter);
+  const { timestamp } = await client.sendMessage(key, process, "");
+  const file = await client.downloadAnswer(process, "count", { slot: 2n });
+  const verdict = await verifyProofFileOnline(client, file);
+  assert(verdict.kind === "answer");
+  assert.deepEqual(
+    [decodeText(verdict.query), decodeText(verdict.outcome.output), verdict.timestamp],
+    ["count", "1", timestamp],
+  );
+  const decoded = decode(proofFileCodec, file);
+  const earlier = decode(
+    proofFileCodec,
+    await client.downloadAnswer(process, "count", { slot: 1n }),
+  );
+  const { proof } = decoded;
+  assert(proof.kind === "answer" && earlier.proof.kind === "answer");
+  const [first, second] = proof.answers;
+  const value = earlier.proof.answers[0]?.statement.value;
+  assert(first && second && value);
+  for (const change of [
+    { query: new Uint8Array(1) },
+    { answers: [first] },
+    { answers: [first, first] },
+    { answers: [first, { ...second, signature: first.signature }] },
+    {
+      answers: proof.answers.map((item) => ({ ...item, statement: { ...item.statement, value } })),
+    },
+    { segment: earlier.proof.segment },
+  ]) {
+    const altered = encode(proofFileCodec, { ...decoded, proof: { ...proof, ...change } });
+    await assert.rejects(verifyProofFile(genesis, altered), VerificationError);
+  }
+});
+
+test("each hop has the timestamp of its entry", async () => {
+  const key = SecretKey.generate();
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  const cascade = await client.settleMessage(key, process, "relay 3");
+  const { entries } = await client.readLog(process, { from: 2n });
+  assert.equal(entries.length, 4);
+  const expected = new Map(entries.map(({ messageId, timestamp }) => [messageId, timestamp]));
+  assert.deepEqual(await readTimestamps(client, cascade), expected);
+});
