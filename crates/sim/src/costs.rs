@@ -3,7 +3,7 @@
 use veract_packets::Packet;
 use veract_protocol::{
     get_encoded_size,
-    work::{Operation, take_work},
+    work::{OPERATION_COUNT, Operation},
 };
 
 /// Microseconds on one core of the virtual machines of docs/scale.md.
@@ -35,9 +35,8 @@ pub struct Costs {
     pub execution_scale: f64,
 }
 
-/// Returns the cost of this thread's operations since the last call.
-pub(crate) fn take_operation_cost(scale: f64) -> f64 {
-    let mut counts = take_work();
+/// `counts` is indexed by [`Operation`].
+pub(crate) fn compute_operation_cost(mut counts: [u64; OPERATION_COUNT], scale: f64) -> f64 {
     let header_count = counts[Operation::HeaderSignatureCheck as usize];
     let check_count = &mut counts[Operation::SignatureCheck as usize];
     *check_count = check_count.saturating_sub(header_count);

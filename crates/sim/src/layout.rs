@@ -2,6 +2,7 @@
 
 use rand::{RngExt, SeedableRng};
 use veract_archive::ArchiveOptions;
+use veract_log_store::StoreOptions;
 use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
 use veract_state_machine::Peer;
 
@@ -43,6 +44,7 @@ pub struct Layout {
     pub has_connections: bool,
     /// Without costs, work takes no CPU time.
     pub costs: Option<Costs>,
+    pub store_options: StoreOptions,
     /// Without these, the storage nodes run no archive.
     pub archive: Option<ArchiveOptions>,
     /// The validators per lane, if the administrator sets them.
@@ -75,6 +77,7 @@ impl Default for Layout {
             has_registered_sites: false,
             has_connections: false,
             costs: None,
+            store_options: StoreOptions::for_simulation(),
             archive: None,
             validator_count: None,
             has_local_states: false,

@@ -19,6 +19,7 @@ mod recovery_scenario;
 mod repair_scenario;
 mod scenario;
 mod trace;
+mod traffic;
 mod virtual_machines;
 mod workload;
 mod world;
@@ -36,6 +37,7 @@ pub use recovery_scenario::run_recovery_scenario;
 pub use repair_scenario::run_repair_scenario;
 pub use scenario::{Report, list_unreached_counters, run_scenario};
 pub use trace::Tracer;
+pub use traffic::Traffic;
 pub use workload::Workload;
 pub use world::World;
 

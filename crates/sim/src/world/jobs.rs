@@ -1,11 +1,11 @@
 //! Delays a node's rounds, tasks and packets by their CPU time, if the layout has costs.
 
-use veract_protocol::{LaneId, NodeId, NodeRole};
+use veract_protocol::{LaneId, NodeId, NodeRole, work::take_work};
 use veract_state_machine::{Effect, Peer};
 
 use super::{Event, World};
 use crate::{
-    costs::TRANSACTION_COST,
+    costs::{TRANSACTION_COST, compute_operation_cost},
     cpu::Thread,
     host::{Completion, Input},
 };
@@ -37,6 +37,15 @@ impl World {
     pub(super) fn get_cost_scale(&self, id: NodeId) -> Option<f64> {
         let costs = self.layout.costs?;
         Some(if self.nodes[&id].role == NodeRole::Storage { costs.storage_scale } else { 1.0 })
+    }
+
+    /// Returns the cost for node `id` of the operations since the last [`take_work`].
+    pub(super) fn take_operation_cost(&mut self, id: NodeId, scale: f64) -> f64 {
+        let counts = take_work();
+        if let Some(traffic) = &mut self.traffic {
+            traffic.add_operations(self.nodes[&id].role, counts);
+        }
+        compute_operation_cost(counts, scale)
     }
 
     /// Returns the cost of the units' transactions since the last call.

@@ -67,6 +67,8 @@ pub struct World {
     pub archive: ArchiveHistory,
     /// If present, collects the sender, receiver and packet of every send.
     pub recorded_packets: Option<Vec<(Address, Address, Packet)>>,
+    /// If present, counts packets and operations.
+    pub traffic: Option<crate::Traffic>,
     /// Adds to the delay of every fsync.
     pub extra_sync_delay: u64,
     pub(crate) now: Instant,
@@ -95,6 +97,7 @@ impl World {
             counters: Counters::new(),
             archive: ArchiveHistory::default(),
             recorded_packets: None,
+            traffic: None,
             extra_sync_delay: 0,
             now: 0,
             layout,

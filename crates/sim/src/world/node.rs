@@ -4,8 +4,10 @@ use std::{collections::BTreeMap, fmt::Write, mem, sync::Arc};
 
 use rand::RngExt;
 use veract_compute::{ComputeOptions, ComputeRole, MemoryStateStore, StateRecords};
-use veract_log_store::{DiskSnapshot, LaneLog, MemoryDisk, Store, StoreOptions};
-use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity};
+use veract_log_store::{DiskSnapshot, LaneLog, MemoryDisk, Store};
+use veract_protocol::{
+    Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity, work::take_work,
+};
 use veract_scheduler::SchedulerRole;
 use veract_state_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
 use veract_storage::{Archive, StorageRole};
@@ -13,7 +15,7 @@ use veract_storage::{Archive, StorageRole};
 use super::{Event, LaneEvent, World, jobs::Job};
 use crate::{
     Fault, Lie,
-    costs::{compute_round_cost, take_operation_cost},
+    costs::compute_round_cost,
     cpu::{Cpu, Thread},
     host::{AnyMachine, AnyRole, Completion, Input, Round},
 };
@@ -172,7 +174,7 @@ impl World {
                 ))
             }
             NodeRole::Storage => {
-                let options = StoreOptions::for_simulation();
+                let options = self.layout.store_options.clone();
                 match Store::open(Arc::new(node.disk.clone()), identity.network_id, options) {
                     Ok(opened) => {
                         let mut role = StorageRole::new(identity, store.insert(opened).clone());
@@ -276,10 +278,11 @@ impl World {
             let time = self.draw_time(self.layout.round_delay);
             return self.schedule_lane_event(time, id, lane, LaneEvent::Completion(task()));
         };
-        take_operation_cost(scale);
+        take_work();
         let job = Job::Input(lane, Input::Completion(task()));
-        let cost =
-            compute_round_cost(0, 0) + take_operation_cost(scale) + self.take_execution_cost();
+        let cost = compute_round_cost(0, 0)
+            + self.take_operation_cost(id, scale)
+            + self.take_execution_cost();
         let thread = Thread::Worker {
             id: self.event_count,
             has_low_priority: matches!(kind, TaskKind::Bulk | TaskKind::Coding),
@@ -341,7 +344,7 @@ impl World {
             return;
         }
         let input_count = state.inputs.len();
-        take_operation_cost(1.0);
+        take_work();
         let effects = state.machine.run_round(Round {
             lane,
             now: now - process.started_at,
@@ -349,14 +352,16 @@ impl World {
             registry: process.registry.clone(),
             inputs: mem::take(&mut state.inputs),
         });
-        let cost = scale.map(|scale| {
-            take_operation_cost(scale) + compute_round_cost(input_count, count_sends(&effects))
-        });
         state.is_busy = true;
         let committed_height = state.log.as_ref().map_or(0, LaneLog::get_committed_height);
-        if mem::replace(&mut state.observed_height, committed_height) != committed_height
-            && let Some(store) = process.store.clone()
-        {
+        let has_committed =
+            mem::replace(&mut state.observed_height, committed_height) != committed_height;
+        let store = process.store.clone().filter(|_| has_committed);
+        let cost = scale.map(|scale| {
+            self.take_operation_cost(id, scale)
+                + compute_round_cost(input_count, count_sends(&effects))
+        });
+        if let Some(store) = store {
             self.observe_commit(id, lane, &store);
         }
         match cost.map(|cost| cost + self.take_execution_cost()) {
