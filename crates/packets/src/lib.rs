@@ -3,6 +3,7 @@
 mod audit;
 mod credit;
 mod cuts;
+mod forwarding;
 mod result_feed;
 mod units;
 mod validators;
@@ -14,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
 pub use cuts::*;
+pub use forwarding::*;
 pub use result_feed::*;
 pub use units::*;
 pub use validators::*;
@@ -236,6 +238,11 @@ pub enum Packet {
         request: Box<Request>,
         block: Option<veract_protocol::LaneHead>,
     },
+    /// Compute unit or scheduler to scheduler.
+    Forward(
+        ForwardingStage,
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<ForwardedPacket>,
+    ),
 }
 
 /// The record of a scheduler that has ignored escalated messages.

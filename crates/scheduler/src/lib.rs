@@ -4,6 +4,7 @@
 
 mod account;
 mod delivery_pool;
+mod forwarder;
 mod input;
 mod lane;
 mod pipeline;

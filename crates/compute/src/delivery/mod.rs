@@ -3,6 +3,7 @@
 mod batches;
 mod channel;
 mod escalation;
+mod forwarding;
 mod outbox;
 mod poller;
 mod repairs;
@@ -15,6 +16,7 @@ mod withheld_results;
 
 pub use batches::Leaf;
 pub use channel::PendingDelivery;
+pub use forwarding::Forwarding;
 pub use outbox::Outbox;
 pub use poller::Poll;
 pub use repairs::submit_repairs;

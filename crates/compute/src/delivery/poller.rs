@@ -3,7 +3,7 @@
 //! One request covers all lanes if every storage node validates them all, and otherwise one. It names the
 //! open channels, so storage keeps nothing about the unit, and any replica can answer the next one.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use veract_packets::{ChannelAnswer, ChannelQuery, Request, Response};
 use veract_protocol::{
@@ -43,9 +43,14 @@ pub struct Poll {
 /// Returns the poll interval at which storage nodes receive [`POLL_RATE_PER_STORAGE_NODE`].
 pub fn compute_poll_interval(registry: &Registry) -> u64 {
     let active = || registry.nodes().iter().filter(|node| node.status == NodeStatus::Active);
-    let units = active().filter(|node| node.role == NodeRole::Compute);
-    let poller_count: usize = units.map(|unit| registry.get_node_lanes(unit.id).len()).sum();
+    let count_units = |lane| {
+        let shards = registry.parameters().get_shards(lane);
+        BTreeSet::from_iter(shards.flat_map(|shard| registry.get_committee(shard))).len()
+    };
+    let poller_count: usize = registry.parameters().lanes().map(count_units).sum();
     let storage_count = active().filter(|node| node.role == NodeRole::Storage).count().max(1);
+    let storage_count =
+        veract_packets::read_switch!("VERACT_TIER_SIZE", storage_count as u64) as usize;
     let lane_count = registry.parameters().lane_count.into();
     let cost =
         if registry.has_shared_validators() { MAX_POLL_COST.min(lane_count) } else { lane_count };

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport};
+use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, read_switch};
 use veract_protocol::{
     BatchHeader, Block, BlockMetadata, GenerationNumber, HashedBlock, Height, Identity, LaneHead,
     LaneId, MILLISECOND, NodeId, SECOND, Signed,
@@ -45,6 +45,8 @@ pub struct Pusher {
     lane: LaneId,
     generation: GenerationNumber,
     block_pacer: Pacer,
+    /// The lane's recent entries per second.
+    entry_rate: u64,
     /// When pacing admits the block that `begin_block` refused.
     next_block_at: Option<Instant>,
     /// When each uncertified block was built, oldest first.
@@ -77,6 +79,7 @@ impl Pusher {
             lane,
             generation: term.to_generation(),
             block_pacer: Pacer::default(),
+            entry_rate: 0,
             next_block_at: None,
             build_times: VecDeque::new(),
             pushed_height: height,
@@ -145,7 +148,10 @@ impl Pusher {
         state_machine: &LaneStateMachine,
         block: &HashedBlock,
     ) {
-        let mut interval = scale_interval(context, BLOCK_INTERVAL_PER_REPLICA, MIN_BLOCK_INTERVAL);
+        let per_replica = (BLOCK_INTERVAL_PER_REPLICA * self.entry_rate
+            / read_switch!("VERACT_PACED_RATE", 5_000))
+        .clamp(BLOCK_INTERVAL_PER_REPLICA, read_switch!("VERACT_MAX_BLOCK_INTERVAL", 100));
+        let mut interval = scale_interval(context, per_replica, MIN_BLOCK_INTERVAL);
         if state_machine.log.is_sealing_behind() {
             interval =
                 interval.max(block.bytes().len() as u64 * SECOND / BACKLOGGED_BYTES_PER_SECOND);
@@ -198,6 +204,7 @@ impl Pusher {
         state_machine: &LaneStateMachine,
     ) {
         let now = context.now;
+        self.entry_rate = lane.leader().map_or(0, Leader::get_entry_rate);
         self.next_block_at.take_if(|deadline| now >= *deadline);
         let is_due = self.has_unpushed_blocks && now >= self.push_pacer.next_batch_at();
         let unpushed_count =
@@ -219,7 +226,10 @@ impl Pusher {
             true => MIN_BUSY_PUSH_INTERVAL,
             false => MIN_PUSH_INTERVAL,
         };
-        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, minimum);
+        let per_replica = (PUSH_INTERVAL_PER_REPLICA * self.entry_rate
+            / read_switch!("VERACT_PACED_RATE", 5_000))
+        .clamp(PUSH_INTERVAL_PER_REPLICA, read_switch!("VERACT_MAX_PUSH_INTERVAL", 200));
+        let interval = scale_interval(context, per_replica, minimum);
         self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,
@@ -305,5 +315,6 @@ impl Pusher {
 
 /// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
 fn scale_interval(context: &Context, per_replica: u64, minimum: u64) -> u64 {
-    (context.registry.get_replicas(LaneId::CUTS).len() as u64 * per_replica).max(minimum)
+    let replica_count = context.registry.get_replicas(LaneId::CUTS).len() as u64;
+    (read_switch!("VERACT_TIER_SIZE", replica_count) * per_replica).max(minimum)
 }

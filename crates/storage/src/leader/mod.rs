@@ -348,6 +348,10 @@ impl Leader {
         self.builder.credits.busy_schedulers().len() > 1 && self.subscriptions.is_speculating()
     }
 
+    pub fn get_entry_rate(&self) -> u64 {
+        self.builder.credits.get_entry_rate()
+    }
+
     pub fn send_due_feeds(&mut self, context: &mut Context, reader: &Reader) {
         self.subscriptions.send_due_feeds(context, reader);
     }

@@ -135,7 +135,7 @@ pub struct ProposalRate {
     /// high, so that the backlog which a new leader meets is no burst.
     usual_entry_rate: u64,
     /// The same over the last few periods, and in the last one, at any time.
-    recent_entry_rate: u64,
+    pub recent_entry_rate: u64,
     last_entry_rate: u64,
     /// The recent peak of the interval that a load spike has needed. If the interval fell with the lag,
     /// the queue would form again at once.

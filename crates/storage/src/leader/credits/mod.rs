@@ -146,6 +146,11 @@ impl Credits {
         &self.busy_schedulers
     }
 
+    /// Returns the lane's entries per second in the last few periods.
+    pub fn get_entry_rate(&self) -> u64 {
+        self.proposal_rate.recent_entry_rate
+    }
+
     fn get_lag(&self) -> u64 {
         self.inbound_delay + self.commit.age
     }
