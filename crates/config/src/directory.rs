@@ -15,7 +15,7 @@ use std::collections::HashMap;
 use std::num::NonZeroU16;
 use std::path::{Path, PathBuf};
 
-use veract_protocol::{Error, Genesis, NodeRole, Registry, SecretKey};
+use veract_protocol::{AdministratorCommand, Error, Genesis, NodeRole, Registry, SecretKey};
 
 use crate::file::{WriteMode, read_toml, write_toml};
 use crate::initial_commands::{sign_initial_commands, write_initial_commands};
@@ -67,24 +67,10 @@ impl NetworkDirectory {
     ) -> Result<Registry> {
         let (nodes, auditors) = (inventory.plan_nodes()?, inventory.plan_auditors()?);
         let administrator_key = key.cloned().unwrap_or_else(SecretKey::generate);
-        let descriptors: Vec<_> = nodes.iter().map(|node| node.descriptor.clone()).collect();
-        let administrator = inventory.administrator.unwrap_or(administrator_key.public_key());
-        let parameters = inventory.parameters.size_parameters(&descriptors);
-        let genesis =
-            inventory.apply_admission(Genesis::new(administrator, parameters, descriptors))?;
-        let (registry, commands) = Registry::new(genesis)
-            .and_then(|registry| {
-                sign_initial_commands(
-                    registry,
-                    &nodes,
-                    inventory.validator_count,
-                    &administrator_key,
-                )
-            })
-            .map_err(|error| match error {
-                Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
-                error => ConfigError::InvalidLayout(error.to_string()),
-            })?;
+        let build_registry =
+            |nodes: &[PlannedNode]| build_initial_registry(inventory, nodes, &administrator_key);
+        let nodes = crate::spreading::spread_workers(&build_registry(&nodes)?.0, &nodes);
+        let (registry, commands) = build_registry(&nodes)?;
         let outputs = [self.network_file(), self.administrator_key_file(), self.nodes_directory()];
         if let Some(path) = outputs.into_iter().find(|path| path.exists()) {
             return Err(ConfigError::AlreadyExists(path));
@@ -164,4 +150,25 @@ impl NetworkDirectory {
         write_toml(&path, &format!("Veract node {name}."), &config, WriteMode::Replace)?;
         Ok(path)
     }
+}
+
+/// Returns the registry of `nodes` after the initial commands, and those commands.
+fn build_initial_registry(
+    inventory: &Inventory,
+    nodes: &[PlannedNode],
+    administrator_key: &SecretKey,
+) -> Result<(Registry, Vec<AdministratorCommand>)> {
+    let descriptors = nodes.iter().map(|node| node.descriptor.clone()).collect();
+    let administrator = inventory.administrator.unwrap_or(administrator_key.public_key());
+    let parameters = inventory.parameters.size_parameters(nodes);
+    let genesis =
+        inventory.apply_admission(Genesis::new(administrator, parameters, descriptors))?;
+    Registry::new(genesis)
+        .and_then(|registry| {
+            sign_initial_commands(registry, nodes, inventory.validator_count, administrator_key)
+        })
+        .map_err(|error| match error {
+            Error::Malformed(reason) => ConfigError::InvalidLayout(reason),
+            error => ConfigError::InvalidLayout(error.to_string()),
+        })
 }

@@ -16,6 +16,7 @@ mod node_config;
 mod node_defaults;
 mod report;
 mod sizing;
+mod spreading;
 
 pub use archive_delay::ArchiveDelay;
 pub use auditors::PlannedAuditor;

@@ -1,12 +1,12 @@
 //! Operator files as users save them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
 use veract_config::*;
-use veract_protocol::{NodeRole, Registry, SecretKey};
+use veract_protocol::{NodeId, NodeRole, Registry, SecretKey, ShardId};
 
 const SMALL_INVENTORY: &str = r#"
 [[nodes]]
@@ -89,21 +89,61 @@ fn invalid_inventory_names_the_cause_and_writes_nothing() {
     }
 }
 
-#[test]
-fn thousand_nodes_get_distinct_addresses_and_every_scheduler_gets_shards() {
-    let format_group = |role: &str, host_prefix: &str, host_count: usize, count: usize| {
-        let hosts: Vec<_> = (0..host_count).map(|index| format!("{host_prefix}{index}")).collect();
-        format!("[[nodes]]\nrole = '{role}'\nhosts = {hosts:?}\ncount = {count}\n")
-    };
-    let inventory = format_group("storage", "disk", 100, 1)
-        + &format_group("scheduler", "shared", 50, 8)
-        + &format_group("compute", "shared", 50, 10);
-    let registry = initialize_network(inventory).1.unwrap();
+/// Initializes 1,000 nodes whose schedulers and compute units share `host_count` hosts in each of `sites`.
+fn initialize_thousand_nodes(host_count: usize, sites: &[&str], suffix: &str) -> Registry {
+    let mut inventory = String::new();
+    for site in sites {
+        let site_line = if site.is_empty() { String::new() } else { format!("site = '{site}'") };
+        let groups =
+            [("storage", "disk", 100), ("scheduler", "shared", 400), ("compute", "shared", 500)];
+        for (role, prefix, node_count) in groups {
+            let node_count = node_count / sites.len();
+            let host_count = host_count.min(node_count);
+            let hosts =
+                Vec::from_iter((0..host_count).map(|index| format!("{prefix}{site}{index}")));
+            let count = node_count / host_count;
+            inventory += &format!(
+                "[[nodes]]\nrole = '{role}'\nhosts = {hosts:?}\ncount = {count}\n{site_line}\n"
+            );
+        }
+    }
+    let registry = initialize_network(inventory + suffix).1.unwrap();
     let addresses: BTreeSet<_> = registry.nodes().iter().map(|node| &node.address).collect();
     assert_eq!(addresses.len(), 1000);
-    assert_eq!((registry.parameters().lane_count, registry.parameters().shard_count), (20, 800));
-    let mut schedulers = registry.nodes().iter().filter(|node| node.role == NodeRole::Scheduler);
-    assert!(schedulers.all(|node| registry.get_home_shards(node.id).len() == 2));
+    registry
+}
+
+#[test]
+fn thousand_nodes_get_distinct_addresses_and_every_scheduler_gets_shards() {
+    for (host_count, suffix) in [(500, ""), (50, "[parameters]\nshard_count = 800")] {
+        let registry = initialize_thousand_nodes(host_count, &[""], suffix);
+        assert_eq!(
+            (registry.parameters().lane_count, registry.parameters().shard_count),
+            (20, 800)
+        );
+        let mut schedulers =
+            registry.nodes().iter().filter(|node| node.role == NodeRole::Scheduler);
+        assert!(schedulers.all(|node| registry.get_home_shards(node.id).len() == 2));
+    }
+}
+
+#[test]
+fn crowded_hosts_get_one_active_scheduler_or_two_units_of_different_committees() {
+    for sites in [&[""][..], &["east", "west"]] {
+        let registry = initialize_thousand_nodes(100 / sites.len(), sites, "");
+        assert_eq!(registry.parameters().shard_count, 40);
+        let get_host = |id: &NodeId| registry.get_node(*id).unwrap().address.split(':').next();
+        let mut roles = BTreeMap::<_, Vec<_>>::new();
+        for shard in (0..40).map(ShardId) {
+            let committee = registry.get_committee(shard);
+            assert_eq!(BTreeSet::from_iter(committee.iter().map(get_host)).len(), 3);
+            for id in committee.iter().chain(&registry.get_home(shard)) {
+                roles.entry(get_host(id)).or_default().push(registry.get_node(*id).unwrap().role);
+            }
+        }
+        let expected = BTreeSet::from([vec![NodeRole::Scheduler], vec![NodeRole::Compute; 2]]);
+        assert_eq!((roles.len(), roles.into_values().collect()), (100, expected));
+    }
 }
 
 #[test]
