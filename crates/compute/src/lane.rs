@@ -15,7 +15,7 @@ use veract_state_machine::{
 use crate::{
     ComputeOptions, Context,
     cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
-    delivery::{Forwarding, Poll, ResultSender},
+    delivery::{Forwarding, Piggyback, Poll, ResultSender},
     execution::Executor,
     preload::Preloader,
     reads::{FinishedRead, Reads},
@@ -57,6 +57,7 @@ pub struct LaneUnit {
     subscription: Subscription,
     executor: Executor,
     results: ResultSender,
+    piggyback: Piggyback,
     forwarding: Forwarding,
     cursors: CursorWriter,
     /// `None` during a check.
@@ -105,6 +106,7 @@ impl LaneUnit {
             forwarding: Forwarding::new(options.forwarding_slot_rate),
             executor: Executor::new(io.clone(), options),
             results: ResultSender::new(io.clone()),
+            piggyback: Piggyback::default(),
             cursors: CursorWriter::new(io.clone(), seed),
             monitor: Some(PeerMonitor::default()),
             reads: Reads::new(io.clone()),
@@ -183,6 +185,7 @@ impl LaneUnit {
         self.flush_work(context);
         let sender = (self.io.identity.node_id, self.io.lane);
         self.forwarding.regroup_packets(context, &self.executor.outbox, sender);
+        self.piggyback.move_results(context);
     }
 
     fn flush_work(&mut self, context: &mut Context) {
@@ -231,6 +234,7 @@ impl LaneUnit {
             self.executor.writer.get_deadline(),
             self.executor.get_policy_deadline(),
             self.results.get_deadline(),
+            self.piggyback.get_deadline(),
             self.reads.get_deadline(),
         ];
         deadlines.into_iter().flatten().min()

@@ -1,4 +1,4 @@
-//! The format and keys of UDP datagrams: `sender id || nonce || AES-256-GCM-SIV(kind || token || frame)`.
+//! The format and keys of UDP datagrams: `sender id || nonce || AES-256-GCM-SIV(kind || token || frames)`.
 //!
 //! Keys come from X25519 over the two nodes' registered keys, so no handshake is needed. They last as
 //! long as those keys, which GCM-SIV allows with random nonces. Anyone on the path can replay a
@@ -9,6 +9,7 @@ use aws_lc_rs::aead::{
 };
 use aws_lc_rs::{digest, hkdf};
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::{Buf, BufMut, Bytes};
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use veract_protocol::{NetworkId, NodeId, PublicKey, SecretKey};
 
@@ -17,16 +18,37 @@ use crate::handshake::WIRE_VERSION;
 const KEY_LABEL: &[u8] = b"veract datagram key";
 const SENDER_BYTES: usize = size_of::<u16>();
 const PREFIX_BYTES: usize = SENDER_BYTES + NONCE_LEN;
-/// The most bytes that a datagram adds to its frame.
+/// The most bytes that a datagram adds to its frames and their lengths.
 pub(crate) const OVERHEAD_BYTES: usize = PREFIX_BYTES + 1 + size_of::<u64>() + MAX_TAG_LEN;
 
-/// What precedes the frame, which is empty in probes and acknowledgements.
+/// What precedes the frames, of which probes and acknowledgements have none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Header {
     Plain,
     /// Asks for an acknowledgement with this token.
     Request(u64),
     Acknowledgement(u64),
+}
+
+/// Returns `frames`, each after its length as a `u16`; `None` if a datagram with them would exceed `max_bytes`.
+pub(crate) fn join_frames(frames: &[Bytes], max_bytes: u16) -> Option<Vec<u8>> {
+    let byte_count: usize = frames.iter().map(|frame| size_of::<u16>() + frame.len()).sum();
+    (OVERHEAD_BYTES + byte_count <= max_bytes.into()).then(|| {
+        let mut content = Vec::with_capacity(byte_count);
+        for frame in frames {
+            content.put_u16_le(frame.len() as u16);
+            content.put_slice(frame);
+        }
+        content
+    })
+}
+
+/// The inverse of [`join_frames`]. It stops at a length that exceeds the remaining `content`.
+pub(crate) fn split_frames(mut content: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = content.try_get_u16_le().ok()?;
+        content.split_off(..usize::from(length))
+    })
 }
 
 /// One node's side of the key agreement.

@@ -313,19 +313,19 @@ async fn datagrams_need_no_connection_and_come_only_from_registered_nodes() {
         node.endpoint.listen_udp(address, is_sending_enabled).unwrap();
     }
     for (node, id) in [(&first, NodeId(1)), (&removed, NodeId(3))] {
-        assert!(node.endpoint.send_datagram(NodeId(2), b"before"));
+        assert!(node.endpoint.send_datagram(NodeId(2), &["before".into()]));
         assert_eq!(second.receive_event().await, Event::Datagram(id, "before".into()));
     }
     registry.lock().remove(&NodeId(3));
-    assert!(removed.endpoint.send_datagram(NodeId(2), b"after"));
-    assert!(first.endpoint.send_datagram(NodeId(2), b"after"));
+    assert!(removed.endpoint.send_datagram(NodeId(2), &["after".into()]));
+    assert!(first.endpoint.send_datagram(NodeId(2), &["after".into()]));
     assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "after".into()));
     let statistics = second.endpoint.get_statistics();
     assert_eq!((statistics.invalid_datagram_count, statistics.node_connection_count), (1, 0));
 
-    assert!(!first.endpoint.send_datagram(NodeId(2), &[0; 16 << 10]));
-    assert!(!first.endpoint.send_datagram(NodeId(3), b"unregistered"));
-    assert!(!second.endpoint.send_datagram(NodeId(1), b"disabled"));
+    assert!(!first.endpoint.send_datagram(NodeId(2), &[vec![0; 16 << 10].into()]));
+    assert!(!first.endpoint.send_datagram(NodeId(3), &["unregistered".into()]));
+    assert!(!second.endpoint.send_datagram(NodeId(1), &["disabled".into()]));
 }
 
 impl TestNode {
@@ -336,7 +336,7 @@ impl TestNode {
     /// Sends frames to node 2 until `send_datagram` returns `is_sent`.
     async fn send_datagrams_until(&self, is_sent: bool) {
         let send_frames = async {
-            while self.endpoint.send_datagram(NodeId(2), b"frame") != is_sent {
+            while self.endpoint.send_datagram(NodeId(2), &["frame".into()]) != is_sent {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
         };
@@ -373,11 +373,11 @@ async fn large_frames_arrive_on_a_path_that_drops_large_datagrams_silently() {
     });
 
     let large_frame = Bytes::from(vec![1; 3_000]);
-    assert!(first.endpoint.send_datagram(NodeId(2), &large_frame));
+    assert!(first.endpoint.send_datagram(NodeId(2), &[large_frame.to_vec().into()]));
     assert_eq!(second.receive_event().await, Event::Frame(first.peer, large_frame.clone()));
-    assert!(first.endpoint.send_datagram(NodeId(2), b"small"));
+    assert!(first.endpoint.send_datagram(NodeId(2), &["small".into()]));
     assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "small".into()));
-    assert!(!first.endpoint.send_datagram(NodeId(2), &large_frame));
+    assert!(!first.endpoint.send_datagram(NodeId(2), &[large_frame.to_vec().into()]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

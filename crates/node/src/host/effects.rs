@@ -1,11 +1,12 @@
 //! Performs the effects of one round.
 
 use std::collections::BTreeMap;
+use std::slice;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use veract_packets::{Envelope, Packet, Request, Response};
-use veract_protocol::encode;
+use veract_protocol::{NodeId, encode};
 use veract_state_machine::{Effect, Machine, Peer, Role, TaskKind};
 
 use super::batch_writer::{Envelopes, count_batch_items, has_large_batches};
@@ -34,6 +35,13 @@ fn is_datagram_packet(packet: &Packet) -> bool {
     }
 }
 
+/// The encoded envelopes of one round.
+#[derive(Default)]
+struct Frames {
+    for_connections: Vec<(Peer, Bytes)>,
+    for_datagrams: BTreeMap<NodeId, Vec<Bytes>>,
+}
+
 impl<R: Role> Lane<R> {
     /// Frames are written last, so each peer costs one system call and tasks overlap with the writes.
     pub(super) fn perform_effects(
@@ -41,7 +49,7 @@ impl<R: Role> Lane<R> {
         effects: Vec<Effect<Completion<R>>>,
         counters: &mut BTreeMap<&'static str, u64>,
     ) {
-        let (mut frames, mut source_lane) = (Vec::new(), self.id);
+        let (mut frames, mut source_lane) = (Frames::default(), self.id);
         let mut batches = has_large_batches(&effects).then(Envelopes::new);
         for effect in effects {
             match effect {
@@ -72,17 +80,30 @@ impl<R: Role> Lane<R> {
             let lane = self.clone();
             self.batch_writer.write_envelopes(batches, move |batches| lane.send_batches(batches));
         }
-        if !frames.is_empty() {
-            self.host.endpoint().send_frames(frames);
-        }
+        self.send_frames(frames);
     }
 
     fn send_batches(&self, batches: Envelopes) {
-        let mut frames = Vec::new();
+        let mut frames = Frames::default();
         for (peer, envelope) in batches {
             self.route_envelope([peer], envelope, &mut frames);
         }
-        self.host.endpoint().send_frames(frames);
+        self.send_frames(frames);
+    }
+
+    /// The frames to one node share a datagram if its path takes that size.
+    fn send_frames(&self, Frames { mut for_connections, for_datagrams }: Frames) {
+        for (node, frames) in for_datagrams {
+            let send_datagram = |frames: &[Bytes]| self.host.endpoint().send_datagram(node, frames);
+            if frames.len() == 1 || !send_datagram(&frames) {
+                let unsent =
+                    frames.into_iter().filter(|frame| !send_datagram(slice::from_ref(frame)));
+                for_connections.extend(unsent.map(|frame| (Peer::Node(node), frame)));
+            }
+        }
+        if !for_connections.is_empty() {
+            self.host.endpoint().send_frames(for_connections);
+        }
     }
 
     /// Encodes `envelope` once for all `peers`. A packet to this node bypasses the network.
@@ -90,19 +111,19 @@ impl<R: Role> Lane<R> {
         &self,
         peers: impl IntoIterator<Item = Peer>,
         envelope: Envelope,
-        frames: &mut Vec<(Peer, Bytes)>,
+        frames: &mut Frames,
     ) {
         let frame = Bytes::from(encode(&envelope));
-        let is_datagram = is_datagram_packet(&envelope.packet);
+        let is_datagram =
+            is_datagram_packet(&envelope.packet) && self.host.endpoint().is_sending_datagrams();
         for peer in peers {
-            if let Peer::Node(node) = peer
-                && is_datagram
-                && self.host.endpoint().send_datagram(node, &frame)
-            {
-                continue;
-            }
             if peer != Peer::Node(self.host.node_id) {
-                frames.push((peer, frame.clone()));
+                match peer {
+                    Peer::Node(node) if is_datagram => {
+                        frames.for_datagrams.entry(node).or_default().push(frame.clone())
+                    }
+                    _ => frames.for_connections.push((peer, frame.clone())),
+                }
             } else if let Some(lane) = self.host.find_receiver(peer, &envelope) {
                 lane.accept_envelope(peer, envelope.clone(), None);
                 lane.request_round();

@@ -18,11 +18,13 @@ use veract_state_machine::Peer;
 
 use super::Endpoint;
 use super::path::{Action, Path};
-use crate::datagram::{DatagramKeys, Header, OVERHEAD_BYTES, read_sender};
+use crate::datagram::{
+    DatagramKeys, Header, OVERHEAD_BYTES, join_frames, read_sender, split_frames,
+};
 use crate::socket::bind_udp_socket;
 
 /// A frame also uses the connection if its datagram would exceed the path's MTU.
-const MAX_DATAGRAM_BYTES: usize = 16 << 10;
+const MAX_DATAGRAM_BYTES: u16 = 16 << 10;
 /// A frame that probes a size is repeated on the connection unless it is acknowledged in this time.
 const SIZE_PROBE_TIMEOUT: Duration = Duration::from_millis(200);
 /// Datagrams per call of the handler.
@@ -67,20 +69,22 @@ impl Endpoint {
         builder.spawn(move || endpoint.receive_datagrams(&udp)).map(drop)
     }
 
-    /// Sends `frame` to `node` without blocking. If it returns false, the frame needs a connection.
-    pub fn send_datagram(self: &Arc<Self>, node: NodeId, frame: &[u8]) -> bool {
-        let byte_count = frame.len() + OVERHEAD_BYTES;
-        let fits = byte_count <= MAX_DATAGRAM_BYTES;
-        let Some(udp) = self.udp.get().filter(|udp| udp.is_sending_enabled && fits) else {
-            return false;
-        };
+    pub fn is_sending_datagrams(&self) -> bool {
+        self.udp.get().is_some_and(|udp| udp.is_sending_enabled)
+    }
+
+    /// Sends `frames` to `node` in one datagram, without blocking. If it returns false, none has left.
+    pub fn send_datagram(self: &Arc<Self>, node: NodeId, frames: &[Bytes]) -> bool {
+        let Some(udp) = self.udp.get().filter(|udp| udp.is_sending_enabled) else { return false };
+        let Some(content) = join_frames(frames, MAX_DATAGRAM_BYTES) else { return false };
+        let byte_count = content.len() + OVERHEAD_BYTES;
         let Some(peer) = self.find_udp_peer(udp, node) else { return false };
         let (action, address) = {
             let mut route = peer.route.lock();
             (route.path.choose_action(Instant::now(), byte_count), route.address)
         };
         let send_frame = |header| {
-            let datagram = peer.keys.seal_frame(header, frame);
+            let datagram = peer.keys.seal_frame(header, &content);
             match address {
                 Some(address) => udp.send_to(&datagram, address),
                 None => self.send_after_resolution(udp, node, &peer, datagram),
@@ -98,12 +102,11 @@ impl Endpoint {
             Action::ProbeSize(token) => {
                 let is_sent = send_frame(Header::Request(token));
                 if is_sent {
-                    let frame = Bytes::copy_from_slice(frame);
                     self.worker_runtime.spawn(self.clone().repeat_lost_probe(
                         node,
                         peer.clone(),
                         token,
-                        frame,
+                        frames.to_vec(),
                     ));
                 }
                 is_sent
@@ -124,11 +127,11 @@ impl Endpoint {
         node: NodeId,
         peer: Arc<UdpPeer>,
         token: u64,
-        frame: Bytes,
+        frames: Vec<Bytes>,
     ) {
         tokio::time::sleep(SIZE_PROBE_TIMEOUT).await;
         if peer.route.lock().path.is_size_unconfirmed(token) {
-            self.send_frames([(Peer::Node(node), frame)]);
+            self.send_frames(frames.into_iter().map(|frame| (Peer::Node(node), frame)));
         }
     }
 
@@ -165,7 +168,7 @@ impl Endpoint {
     }
 
     fn receive_datagrams(&self, udp: &UdpEndpoint) {
-        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
+        let mut buffer = vec![0; MAX_DATAGRAM_BYTES.into()];
         loop {
             let mut frames = Vec::new();
             for index in 0..MAX_RECEIVED_DATAGRAMS {
@@ -176,16 +179,19 @@ impl Endpoint {
                 let source = source.and_then(|source| source.try_into().ok());
                 match self.handle_datagram(udp, source, &mut buffer[..length]) {
                     Some((_, [])) => {}
-                    Some((sender, frame)) => frames.push((sender, Bytes::copy_from_slice(frame))),
+                    Some((sender, content)) => {
+                        self.counters.received_datagrams.fetch_add(1, Ordering::Relaxed);
+                        let copies = split_frames(content).map(Bytes::copy_from_slice);
+                        frames.extend(copies.map(|frame| (sender, frame)));
+                    }
                     None => _ = self.counters.invalid_datagrams.fetch_add(1, Ordering::Relaxed),
                 }
             }
-            self.counters.received_datagrams.fetch_add(frames.len() as u64, Ordering::Relaxed);
             self.handler.handle_datagrams(frames);
         }
     }
 
-    /// Acts on the header of a valid `datagram`, and returns its sender and frame.
+    /// Acts on the header of a valid `datagram`, and returns its sender and joined frames.
     fn handle_datagram<'a>(
         &self,
         udp: &UdpEndpoint,
