@@ -15,7 +15,7 @@ use veract_state_machine::{
 use crate::{
     ComputeOptions, Context,
     cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
-    delivery::{Forwarding, Piggyback, Poll, ResultSender},
+    delivery::{Piggyback, Poll, ResultSender},
     execution::Executor,
     preload::Preloader,
     reads::{FinishedRead, Reads},
@@ -58,7 +58,6 @@ pub struct LaneUnit {
     executor: Executor,
     results: ResultSender,
     piggyback: Piggyback,
-    forwarding: Forwarding,
     cursors: CursorWriter,
     /// `None` during a check.
     monitor: Option<PeerMonitor>,
@@ -103,7 +102,6 @@ impl LaneUnit {
             warm_up: WarmUp::default(),
             tasks: Tasks::new(io.clone()),
             subscription: Subscription::new(io.clone(), seed),
-            forwarding: Forwarding::new(options.forwarding_slot_rate),
             executor: Executor::new(io.clone(), options),
             results: ResultSender::new(io.clone()),
             piggyback: Piggyback::default(),
@@ -183,8 +181,6 @@ impl LaneUnit {
 
     pub(crate) fn flush(&mut self, context: &mut Context) {
         self.flush_work(context);
-        let sender = (self.io.identity.node_id, self.io.lane);
-        self.forwarding.regroup_packets(context, &self.executor.outbox, sender);
         self.piggyback.move_results(context);
     }
 
@@ -272,7 +268,6 @@ impl LaneUnit {
     fn flush_deferred_work(&mut self, context: &mut Context) {
         self.executor.count_logged_slots(context);
         let log = &mut self.executor.log;
-        self.forwarding.count_slots(context.now, log.slots.len());
         if !log.slots.is_empty() {
             context.count("compute_executed_slots", log.slots.len() as u64);
             context
@@ -286,7 +281,7 @@ impl LaneUnit {
         }
         self.results.add_start_times(log.result_start_times.drain(..));
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
-        self.results.flush(context, &mut self.executor.outbox, self.forwarding.is_enabled);
+        self.results.flush(context, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor);
         self.start_recovery(context);
         self.subscription.flush(context);

@@ -8,8 +8,6 @@ pub struct ComputeOptions {
     pub max_concurrent_loads: usize,
     /// Whether to execute blocks before they are certified (journal/speculation.md).
     pub is_speculative: bool,
-    /// The slots per second in one lane from which the unit uses forwarders (journal/forwarders.md).
-    pub forwarding_slot_rate: u64,
     /// The cache of states that outlives a restart.
     pub state_store: Option<std::sync::Arc<dyn crate::local_states::StateStore>>,
     /// Receives the count of executed slots by process and owner.
@@ -24,7 +22,6 @@ impl Default for ComputeOptions {
             memory_budget_bytes: 4 << 30,
             max_concurrent_loads: 32,
             is_speculative: true,
-            forwarding_slot_rate: veract_packets::read_switch!("VERACT_FORWARDING_RATE", u64::MAX),
             state_store: None,
             workload: Default::default(),
             stalls: Default::default(),

@@ -3,7 +3,6 @@
 mod audit;
 mod credit;
 mod cuts;
-mod forwarding;
 mod result_feed;
 mod units;
 mod validators;
@@ -15,7 +14,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
 pub use cuts::*;
-pub use forwarding::*;
 pub use result_feed::*;
 pub use units::*;
 pub use validators::*;
@@ -238,11 +236,6 @@ pub enum Packet {
         request: Box<Request>,
         block: Option<veract_protocol::LaneHead>,
     },
-    /// Compute unit or scheduler to scheduler.
-    Forward(
-        ForwardingStage,
-        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<ForwardedPacket>,
-    ),
 }
 
 /// The record of a scheduler that has ignored escalated messages.

@@ -37,8 +37,6 @@ pub struct Deliveries {
     signed: SignedDigest,
     /// The lane leader forwarded it and waits for it, so it bypasses the quota and the queue.
     is_escalated: bool,
-    /// Its signature is verified, but it may be a replay.
-    is_forwarded: bool,
     /// The lane leader has found that other messages have taken their sequence numbers.
     pub are_corrections: bool,
 }
@@ -68,28 +66,8 @@ impl Deliveries {
             message_ids,
             signed: SignedDigest { key, history_id, digest },
             is_escalated,
-            is_forwarded: false,
             are_corrections: false,
         })
-    }
-
-    /// Returns the valid ones of `batches`. A forwarder must not be able to displace an attestation.
-    pub fn verify_forwarded(registry: &Registry, batches: Vec<Attested<Message>>) -> Vec<Self> {
-        let check_batch = |attested| {
-            Some(Self { is_forwarded: true, ..Self::new(registry, attested, false).ok()? })
-        };
-        let mut batches = Vec::from_iter(batches.into_iter().filter_map(check_batch));
-        let are_valid = |batches: &[Self]| {
-            let mut signatures = SignatureBatch::new(registry.history_id());
-            for Self { signed, attested, .. } in batches {
-                signatures.push(signed.key, signed.digest, attested.signature);
-            }
-            batches.is_empty() || signatures.verify().is_ok()
-        };
-        if !are_valid(&batches) {
-            batches.retain(|batch| are_valid(std::slice::from_ref(batch)));
-        }
-        batches
     }
 
     /// Verifies the signature at once, since a storage node has sent it.
@@ -253,14 +231,8 @@ impl DeliveryPool {
         deliveries: Deliveries,
         is_needed: impl Fn(&ChannelPosition) -> bool,
     ) -> bool {
-        let Deliveries {
-            attested,
-            message_ids,
-            signed,
-            is_escalated,
-            is_forwarded,
-            are_corrections,
-        } = deliveries;
+        let Deliveries { attested, message_ids, signed, is_escalated, are_corrections } =
+            deliveries;
         let is_ignored = self.ignored_signers.get(&attested.signer).is_some_and(|end| now < *end);
         if self.filter.is_void(attested.premise) || is_ignored && !is_escalated {
             return true;
@@ -282,7 +254,7 @@ impl DeliveryPool {
             attested,
             message_ids,
             signed,
-            is_verified: (is_escalated || is_forwarded).into(),
+            is_verified: is_escalated.into(),
             are_corrections,
             received_at: now,
             byte_count,
@@ -296,11 +268,6 @@ impl DeliveryPool {
             let position = message.get_filled_position(message_id, are_corrections);
             let Some(position) = position.filter(&is_needed) else { continue };
             let attestations = self.positions.entry(position).or_default();
-            let is_resend =
-                |other: &Attestation| other.signer() == signer && other.get_premise().is_none();
-            if is_forwarded && attestations.iter().any(is_resend) {
-                continue;
-            }
             attestations.retain(|attestation| attestation.signer() != signer);
             if batch.attested.premise.is_some() {
                 for other in attestations.iter().filter(|other| other.get_premise().is_none()) {

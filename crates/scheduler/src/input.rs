@@ -1,6 +1,6 @@
 //! The checks on incoming packets that need no scheduler state.
 
-use veract_packets::{ForwardedPacket, ForwardingStage, Packet};
+use veract_packets::Packet;
 use veract_protocol::{
     Attested, CascadeId, Error, ExecutionResult, Message, MessageId, NodeId, NodeRole, Registry,
     Result,
@@ -45,10 +45,6 @@ pub enum Input {
     ForwardedResults(Vec<SummarizedResults>),
     /// The pool verifies the signature if a proposal needs it.
     Deliver(Deliveries),
-    /// For this scheduler to pass on.
-    Forward(ForwardingStage, Vec<ForwardedPacket>),
-    /// From an inbound forwarder. The deliveries are verified, and the results are not.
-    Forwarded(Vec<Deliveries>, Vec<SummarizedResults>),
     /// From a compute unit.
     Ping,
     /// Any packet from a storage node.
@@ -84,32 +80,6 @@ impl Input {
                 let forwarder = from.peer.require_role(registry, NodeRole::Scheduler)?;
                 let summarize = |results| SummarizedResults::new(forwarder, results);
                 Self::ForwardedResults(batches.into_iter().map(summarize).collect())
-            }
-            Packet::Forward(ForwardingStage::Holder, packets) => {
-                let forwarder = from.peer.require_role(registry, NodeRole::Scheduler)?;
-                let (mut deliveries, mut results) = (Vec::new(), Vec::new());
-                for packet in packets {
-                    match veract_protocol::decode(&packet.payload) {
-                        Ok(Packet::Deliver(attested)) => deliveries.push(attested),
-                        Ok(Packet::Results(attested)) => {
-                            results.push(SummarizedResults::new(forwarder, attested))
-                        }
-                        _ => {}
-                    }
-                }
-                Self::Forwarded(Deliveries::verify_forwarded(registry, deliveries), results)
-            }
-            Packet::Forward(stage, packets) => {
-                let is_outbound = stage == ForwardingStage::Outbound;
-                let role = if is_outbound { NodeRole::Compute } else { NodeRole::Scheduler };
-                from.peer.require_role(registry, role)?;
-                for packet in &packets {
-                    registry.get_key(packet.inbound_forwarder, NodeRole::Scheduler)?;
-                    registry.get_key(packet.holder, NodeRole::Scheduler)?;
-                    let last_lane = registry.parameters().lane_count - 1;
-                    check_limit("lane of a forwarded packet", packet.lane.0, last_lane)?;
-                }
-                Self::Forward(stage, packets)
             }
             Packet::Deliver(deliveries) => {
                 let is_escalated = from.peer.require_role(registry, NodeRole::Compute).is_err();

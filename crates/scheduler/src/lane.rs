@@ -18,7 +18,6 @@ use veract_state_machine::{
 use crate::{
     Context, Input,
     delivery_pool::Deliveries,
-    forwarder::Forwarder,
     input::SummarizedResults,
     registry_probe::RegistryProbe,
     relay::Relay,
@@ -52,7 +51,6 @@ pub struct LaneScheduler {
     /// It outlasts a grant, because the cascades do.
     window: CascadeWindow,
     relay: Relay,
-    forwarder: Forwarder,
     result_buffer: ResultBuffer,
     rejections: Rejections,
     /// The shards of this lane whose home this scheduler is.
@@ -81,7 +79,6 @@ impl LaneScheduler {
             sequencers: Vec::new(),
             window: CascadeWindow::default(),
             relay: Relay::default(),
-            forwarder: Forwarder::default(),
             result_buffer: ResultBuffer::default(),
             rejections: Rejections::new(),
             home_shards: Vec::new(),
@@ -119,13 +116,6 @@ impl LaneScheduler {
             Input::ForwardedResults(batches) => {
                 batches.into_iter().for_each(|results| self.relay_results(context, results))
             }
-            Input::Forward(stage, packets) => {
-                self.forwarder.add_packets(context, (stage, self.lane), packets)
-            }
-            Input::Forwarded(deliveries, results) => {
-                deliveries.into_iter().for_each(|batch| self.route_deliveries(context, batch));
-                results.into_iter().for_each(|batch| self.relay_results(context, batch))
-            }
             // A correction of a scheduled message would cost this scheduler its grant.
             Input::Deliver(deliveries)
                 if deliveries.are_corrections && self.tracker.get_leader() != Some(from) => {}
@@ -160,7 +150,6 @@ impl LaneScheduler {
                 );
             }
         }
-        self.forwarder.flush(context);
         self.advance_registry_probe(context);
         for (client, results) in self.relay.early_results.take_due(context.now) {
             self.send_results(context, client, vec![results]);
@@ -197,7 +186,6 @@ impl LaneScheduler {
             .chain([self.next_heartbeat])
             .chain(self.sequencers.iter().any(Sequencer::has_queued_snapshots).then_some(0))
             .chain(self.result_buffer.get_deadline())
-            .chain(self.forwarder.get_deadline())
             .min()
     }
 

@@ -4,7 +4,6 @@
 
 mod account;
 mod delivery_pool;
-mod forwarder;
 mod input;
 mod lane;
 mod pipeline;

@@ -1,6 +1,6 @@
 //! Dishonest nodes: production machines whose packets are replaced and signed again.
 
-use rand::{RngExt, seq::IndexedMutRandom};
+use rand::RngExt;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     Assignment, Attested, BlockId, Body, Cursor, Entry, Evidence, ExecutionResult,
@@ -68,9 +68,6 @@ pub enum Lie {
     InflateHeads,
     /// A storage node claims that it leads every lane.
     ClaimLeadership,
-    /// A scheduler forwards nothing, or changes a bit in each delivery and drops the results.
-    DropForwarded,
-    AlterForwarded,
 }
 
 impl Lie {
@@ -119,7 +116,6 @@ impl Lie {
             Self::ClaimSlots | Self::DenySlots | Self::InflateHeads | Self::ClaimLeadership => {
                 "lie_false_lookup"
             }
-            Self::DropForwarded | Self::AlterForwarded => "lie_false_forwarding",
         }
     }
 
@@ -184,17 +180,6 @@ impl<'a> ByzantineNode<'a> {
                 let Packet::Response { response, .. } = packet else { return None };
                 self.falsify_lookup(response.as_mut().as_mut().ok()?)?
             }
-            (Lie::DropForwarded, Packet::Forward(_, packets)) => packets.clear(),
-            (Lie::AlterForwarded, Packet::Forward(_, packets)) => {
-                // The holder relays results unverified, which the oracle would take for its own lie.
-                packets.retain(|packet| !matches!(decode(&packet.payload), Ok(Packet::Results(_))));
-                for packet in packets {
-                    let mut payload = packet.payload.to_vec();
-                    *payload.choose_mut(self.random)? ^= 1;
-                    packet.payload = payload.into();
-                }
-            }
-            (Lie::DropForwarded | Lie::AlterForwarded, _) => return None,
             (Lie::AlterMessages, packet) => self.alter_messages(find_attested_messages(packet)?)?,
             (Lie::WithholdMessages, Packet::Request { request, .. })
                 if matches!(**request, Request::AppendCursor(_)) =>

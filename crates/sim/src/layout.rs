@@ -29,7 +29,6 @@ pub struct Layout {
     pub compute_memory_bytes: usize,
     /// Whether leaders send blocks to compute units before they are certified.
     pub is_speculative: bool,
-    pub forwarding_slot_rate: u64,
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
     /// Upper bounds, in microseconds, of a one-way trip, a worker task and the wait for a round.
@@ -70,7 +69,6 @@ impl Default for Layout {
             },
             compute_memory_bytes: 64 << 20,
             is_speculative: true,
-            forwarding_slot_rate: veract_compute::ComputeOptions::default().forwarding_slot_rate,
             max_fan_out: veract_storage::DEFAULT_MAX_FAN_OUT,
             network_delay: 300,
             task_delay: MILLISECOND,

@@ -373,11 +373,17 @@ async fn large_frames_arrive_on_a_path_that_drops_large_datagrams_silently() {
     });
 
     let large_frame = Bytes::from(vec![1; 3_000]);
-    assert!(first.endpoint.send_datagram(NodeId(2), &[large_frame.to_vec().into()]));
-    assert_eq!(second.receive_event().await, Event::Frame(first.peer, large_frame.clone()));
-    assert!(first.endpoint.send_datagram(NodeId(2), &["small".into()]));
-    assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), "small".into()));
-    assert!(!first.endpoint.send_datagram(NodeId(2), &[large_frame.to_vec().into()]));
+    let frames = [large_frame.clone(), "second".into()];
+    assert!(first.endpoint.send_datagram(NodeId(2), &frames));
+    for frame in frames {
+        assert_eq!(second.receive_event().await, Event::Frame(first.peer, frame));
+    }
+    let frames = ["small", "second"].map(Bytes::from);
+    assert!(first.endpoint.send_datagram(NodeId(2), &frames));
+    for frame in frames {
+        assert_eq!(second.receive_event().await, Event::Datagram(NodeId(1), frame));
+    }
+    assert!(!first.endpoint.send_datagram(NodeId(2), &[large_frame]));
 }
 
 #[tokio::test(flavor = "multi_thread")]

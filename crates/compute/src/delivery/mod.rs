@@ -3,7 +3,6 @@
 mod batches;
 mod channel;
 mod escalation;
-mod forwarding;
 mod outbox;
 mod piggyback;
 mod poller;
@@ -17,7 +16,6 @@ mod withheld_results;
 
 pub use batches::Leaf;
 pub use channel::PendingDelivery;
-pub use forwarding::Forwarding;
 pub use outbox::Outbox;
 pub use piggyback::Piggyback;
 pub use poller::Poll;

@@ -234,10 +234,6 @@ impl Outbox {
         self.targets[usize::from(lane.0)].route.get_holder(self.parameters.get_shard_index(shard))
     }
 
-    pub(super) fn get_forwarders(&self, lane: LaneId) -> &[NodeId] {
-        &self.targets[usize::from(lane.0)].route.forwarders
-    }
-
     pub fn is_route_known(&self, shard: ShardId) -> bool {
         self.targets[usize::from(self.parameters.get_lane(shard).0)].route.is_known()
     }

@@ -29,10 +29,7 @@ impl Piggyback {
     pub fn move_results(&mut self, context: &mut Context) {
         let is_delivery = |effect: &&_| matches!(effect, Effect::Send(_, Packet::Deliver(_)));
         let delivery_count = context.effects.iter().filter(is_delivery).count();
-        if delivery_count
-            >= veract_packets::read_switch!("VERACT_PIGGYBACK_COUNT", MIN_PACKET_COUNT as u64)
-                as usize
-        {
+        if delivery_count >= MIN_PACKET_COUNT {
             self.deadline = context.now + MAX_DELAY;
         } else if context.now < self.deadline {
             let is_result = |effect: &mut _| matches!(effect, Effect::Send(_, Packet::Results(_)));

@@ -42,15 +42,14 @@ pub struct Poll {
 
 /// Returns the poll interval at which storage nodes receive [`POLL_RATE_PER_STORAGE_NODE`].
 pub fn compute_poll_interval(registry: &Registry) -> u64 {
-    let active = || registry.nodes().iter().filter(|node| node.status == NodeStatus::Active);
+    // A unit without a shard does not poll.
     let count_units = |lane| {
         let shards = registry.parameters().get_shards(lane);
         BTreeSet::from_iter(shards.flat_map(|shard| registry.get_committee(shard))).len()
     };
     let poller_count: usize = registry.parameters().lanes().map(count_units).sum();
-    let storage_count = active().filter(|node| node.role == NodeRole::Storage).count().max(1);
-    let storage_count =
-        veract_packets::read_switch!("VERACT_TIER_SIZE", storage_count as u64) as usize;
+    let active = registry.nodes().iter().filter(|node| node.status == NodeStatus::Active);
+    let storage_count = active.filter(|node| node.role == NodeRole::Storage).count().max(1);
     let lane_count = registry.parameters().lane_count.into();
     let cost =
         if registry.has_shared_validators() { MAX_POLL_COST.min(lane_count) } else { lane_count };
@@ -222,4 +221,20 @@ async fn fetch_answers(
         "replica {replica} did not return one sequence number for each polled channel"
     );
     Ok((replica, answers))
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::{Parameters, testing::build_genesis};
+
+    use super::*;
+
+    #[test]
+    fn poll_interval_counts_only_the_units_with_a_shard() {
+        let intervals = [40, 800].map(|shard_count| {
+            let parameters = Parameters { lane_count: 20, shard_count, ..Parameters::default() };
+            compute_poll_interval(&Registry::new(build_genesis(parameters, 400, 500, 100)).unwrap())
+        });
+        assert_eq!(intervals, [120 * MILLISECOND, 500 * MILLISECOND]);
+    }
 }

@@ -109,16 +109,13 @@ impl ResultSender {
         (!self.pending.is_empty()).then_some(self.next_batch).into_iter().chain(route_check).min()
     }
 
-    pub fn flush(&mut self, context: &mut Context, outbox: &mut Outbox, is_forwarding: bool) {
+    pub fn flush(&mut self, context: &mut Context, outbox: &mut Outbox) {
         let (now, unit) = (context.now, self.io.identity.node_id);
         self.pending.append(&mut outbox.withheld_results.released);
         if now >= self.next_route_check {
             self.next_route_check = now + ROUTE_CHECK_INTERVAL;
             self.requeue_misrouted(context, outbox);
             self.routes.update_hot_shards(&context.registry, now);
-            if is_forwarding {
-                self.routes = ResultRoutes::default();
-            }
         }
         if self.pending.is_empty() || now < self.next_batch {
             return;

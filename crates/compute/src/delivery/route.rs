@@ -8,8 +8,6 @@ pub struct Route {
     pub lane: LaneId,
     /// Indexed by `Parameters::get_shard_index`; empty before the first status.
     holders: Vec<Option<Holder>>,
-    /// The distinct holders, from the last shard on.
-    pub forwarders: Vec<NodeId>,
     pub holder_digest: u64,
     leader: Option<NodeId>,
     /// The highest certified height reported.
@@ -19,14 +17,7 @@ pub struct Route {
 impl Route {
     pub fn new(lane: LaneId) -> Self {
         let holder_digest = compute_holder_digest(&[]);
-        Self {
-            lane,
-            holders: Vec::new(),
-            forwarders: Vec::new(),
-            holder_digest,
-            leader: None,
-            height: 0,
-        }
+        Self { lane, holders: Vec::new(), holder_digest, leader: None, height: 0 }
     }
 
     pub fn is_known(&self) -> bool {
@@ -61,9 +52,6 @@ impl Route {
         let changed = Vec::from_iter((0..status.holders.len()).filter(has_changed));
         if !changed.is_empty() {
             self.holders.clone_from(&status.holders);
-            let schedulers = self.holders.iter().rev().flatten().map(|holder| holder.scheduler);
-            let mut seen = std::collections::BTreeSet::new();
-            self.forwarders = schedulers.filter(|scheduler| seen.insert(*scheduler)).collect();
             self.holder_digest = compute_holder_digest(&self.holders);
         }
         changed

@@ -23,7 +23,6 @@ fn is_datagram_packet(packet: &Packet) -> bool {
         Packet::Deliver(_)
         | Packet::TentativeBlock { .. }
         | Packet::Results(_)
-        | Packet::Forward(..)
         | Packet::UnorderedReplication(_) => true,
         Packet::Request { request, .. } => {
             matches!(**request, Request::PollChannels(_))

@@ -42,12 +42,6 @@ impl Oracle {
             }
             Packet::Deliver(messages) if messages.signer != sender => self.check_relayed(messages),
             Packet::Repair { messages, .. } => self.check_relayed(messages),
-            Packet::Forward(veract_packets::ForwardingStage::Outbound, packets) => {
-                packets.iter().try_for_each(|packet| {
-                    let packet = veract_protocol::decode(&packet.payload);
-                    self.check_packet(sender, lane, version, &packet.expect("a unit encoded it"))
-                })
-            }
             Packet::Propose(proposal) => self.check_proposal(proposal),
             Packet::Assigned(assignment) => self.check_assignment(assignment),
             Packet::Feed(feed) => self.check_feed(lane, feed),

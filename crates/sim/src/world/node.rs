@@ -165,7 +165,6 @@ impl World {
                 let options = ComputeOptions {
                     memory_budget_bytes,
                     state_store: self.layout.has_local_states.then(|| node.states.clone() as _),
-                    forwarding_slot_rate: self.layout.forwarding_slot_rate,
                     ..ComputeOptions::default()
                 };
                 Box::new(ComputeRole::with_vm(

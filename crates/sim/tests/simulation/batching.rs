@@ -1,7 +1,8 @@
 //! Work that is shared under load, and never delayed without it.
 
-use veract_protocol::{MILLISECOND, ProcessId};
-use veract_sim::Layout;
+use veract_log_store::StoreOptions;
+use veract_protocol::{MILLISECOND, NodeRole, ProcessId};
+use veract_sim::{CascadeLoad, Layout, LoadShape, Traffic, World};
 
 use crate::support::Simulation;
 
@@ -77,4 +78,35 @@ fn frequent_proposals_of_single_messages_wait_for_no_other() {
     let (mut simulation, processes) = start_simulation(true);
     let [wait_time] = measure_load(&mut simulation, (&processes, 700), [BLOCK_WAIT_COUNTER]);
     assert!(wait_time < MILLISECOND, "proposals waited {wait_time} µs");
+}
+
+/// One committee sends to 16 schedulers, and 20 replicas space a quiet lane's blocks by 0.7 ms.
+#[test]
+fn busy_lane_of_a_large_network_sends_one_packet_per_block_unit_and_scheduler() {
+    const RATE: u64 = 16_000;
+    const DURATION: u64 = 200 * MILLISECOND;
+    let mut layout = Layout {
+        scheduler_count: 16,
+        compute_count: 3,
+        storage_count: 20,
+        store_options: StoreOptions { wal_file_bytes: 1 << 20, ..StoreOptions::default() },
+        ..Layout::default()
+    };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 16);
+    let world = &mut World::new(1, layout);
+    let shape = LoadShape { process_count: 320, hot_fraction: 0.0 };
+    let mut load = CascadeLoad::spawn_traced_processes(world, shape);
+    load.run_load(world, RATE, 3 * DURATION);
+    world.traffic = Some(Traffic::default());
+    let period = load.run_load(world, RATE, DURATION);
+    let packets = world.traffic.take().unwrap().packets;
+    let [delivery_count, result_count] = ["Deliver", "Results"].map(|kind| {
+        packets[&(Some(NodeRole::Compute), Some(NodeRole::Scheduler), kind.to_owned())].0
+    });
+    assert!(delivery_count <= 3 * 16 * DURATION / (2 * MILLISECOND), "{delivery_count} packets");
+    assert!(result_count <= delivery_count / 8, "{result_count} packets have only results");
+    // No deliveries follow the last results. A client would fetch those after 300 ms.
+    load.run_load(world, 0, DURATION);
+    assert_eq!(load.count_unsettled(), 0);
+    assert!(load.get_percentile(world, period, 100) <= 100);
 }

@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport, read_switch};
+use veract_packets::{CutPacket, InstructionId, LeaderInstruction, LeaderReport};
 use veract_protocol::{
     BatchHeader, Block, BlockMetadata, GenerationNumber, HashedBlock, Height, Identity, LaneHead,
     LaneId, MILLISECOND, NodeId, SECOND, Signed,
@@ -26,6 +26,10 @@ const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 /// The least average time between blocks, for each replica. A block costs a packet to every unit with
 /// an entry in it, and a larger network has more of those.
 const BLOCK_INTERVAL_PER_REPLICA: u64 = 35;
+/// Above this many entries per second it grows in proportion, up to the maximum. A unit then sends to most
+/// schedulers after each block, so fewer blocks mean fewer packets and signatures (journal/forwarders.md).
+const MAX_UNPACED_ENTRY_RATE: u64 = 5_000;
+const MAX_BLOCK_INTERVAL_PER_REPLICA: u64 = 100;
 const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
 /// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
 const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
@@ -148,9 +152,8 @@ impl Pusher {
         state_machine: &LaneStateMachine,
         block: &HashedBlock,
     ) {
-        let per_replica = (BLOCK_INTERVAL_PER_REPLICA * self.entry_rate
-            / read_switch!("VERACT_PACED_RATE", 5_000))
-        .clamp(BLOCK_INTERVAL_PER_REPLICA, read_switch!("VERACT_MAX_BLOCK_INTERVAL", 100));
+        let per_replica = (BLOCK_INTERVAL_PER_REPLICA * self.entry_rate / MAX_UNPACED_ENTRY_RATE)
+            .clamp(BLOCK_INTERVAL_PER_REPLICA, MAX_BLOCK_INTERVAL_PER_REPLICA);
         let mut interval = scale_interval(context, per_replica, MIN_BLOCK_INTERVAL);
         if state_machine.log.is_sealing_behind() {
             interval =
@@ -226,10 +229,7 @@ impl Pusher {
             true => MIN_BUSY_PUSH_INTERVAL,
             false => MIN_PUSH_INTERVAL,
         };
-        let per_replica = (PUSH_INTERVAL_PER_REPLICA * self.entry_rate
-            / read_switch!("VERACT_PACED_RATE", 5_000))
-        .clamp(PUSH_INTERVAL_PER_REPLICA, read_switch!("VERACT_MAX_PUSH_INTERVAL", 200));
-        let interval = scale_interval(context, per_replica, minimum);
+        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, minimum);
         self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,
@@ -315,6 +315,5 @@ impl Pusher {
 
 /// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
 fn scale_interval(context: &Context, per_replica: u64, minimum: u64) -> u64 {
-    let replica_count = context.registry.get_replicas(LaneId::CUTS).len() as u64;
-    (read_switch!("VERACT_TIER_SIZE", replica_count) * per_replica).max(minimum)
+    (context.registry.get_replicas(LaneId::CUTS).len() as u64 * per_replica).max(minimum)
 }
