@@ -20,7 +20,7 @@ use crate::{
     delivery_pool::Deliveries,
     input::SummarizedResults,
     registry_probe::RegistryProbe,
-    relay::Relay,
+    relay::{Relay, ResultParts},
     result_buffer::ResultBuffer,
     sequencer::{LaneView, Rejections, Sequencer, Submission},
     window::{CascadeWindow, Urgency},
@@ -124,6 +124,11 @@ impl LaneScheduler {
         }
     }
 
+    pub fn handle_completion(&mut self, context: &mut Context, parts: ResultParts) {
+        self.relay.splitter.finish_task();
+        self.buffer_results(context, parts);
+    }
+
     pub fn handle_disconnect(&mut self, peer: Peer) {
         if let Peer::Client(_) = peer {
             // Nobody awaits these messages. A client that reconnects sends them again.
@@ -151,6 +156,8 @@ impl LaneScheduler {
             }
         }
         self.advance_registry_probe(context);
+        let parts = self.relay.splitter.flush(context);
+        self.buffer_results(context, parts);
         for (client, results) in self.relay.early_results.take_due(context.now) {
             self.send_results(context, client, vec![results]);
         }
@@ -329,10 +336,12 @@ impl LaneScheduler {
             &veract_state_machine::SETTLEMENT_LATENCY,
             self.window.finished_open_times.drain(..),
         );
-        for (peer, urgency, results) in
-            self.relay.split_results(now, attested, &cascades, &urgencies)
-        {
-            let batches = self.result_buffer.push_results(now, peer, urgency, results);
+        self.relay.add_results(now, attested, &cascades, &urgencies);
+    }
+
+    fn buffer_results(&mut self, context: &mut Context, ResultParts(parts): ResultParts) {
+        for (peer, urgency, results) in parts {
+            let batches = self.result_buffer.push_results(context.now, peer, urgency, results);
             self.send_results(context, peer, batches);
         }
     }

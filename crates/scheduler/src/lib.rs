@@ -15,7 +15,7 @@ mod sequencer;
 mod window;
 
 pub use input::Input;
+pub use relay::ResultParts;
 pub use role::{SchedulerMachine, SchedulerRole};
 
-/// A scheduler spawns no tasks.
-type Context = veract_state_machine::Context<std::convert::Infallible>;
+type Context = veract_state_machine::Context<ResultParts>;

@@ -1,14 +1,12 @@
 //! Connects the scheduler's logic to its host.
 
-use std::convert::Infallible;
-
 use veract_packets::Packet;
 use veract_protocol::{Identity, LaneId, Registry, Result};
 use veract_state_machine::{
     Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };
 
-use crate::{Context, Input, lane::LaneScheduler};
+use crate::{Context, Input, ResultParts, lane::LaneScheduler};
 
 pub struct SchedulerRole {
     identity: Identity,
@@ -49,7 +47,7 @@ pub enum SchedulerMachine {
 
 impl Machine for SchedulerMachine {
     type Input = Input;
-    type Completion = Infallible;
+    type Completion = ResultParts;
 
     fn prepare(registry: &Registry, _: LaneId, from: Address, packet: Packet) -> Result<Input> {
         Input::from_packet(registry, from, packet)
@@ -66,8 +64,10 @@ impl Machine for SchedulerMachine {
         }
     }
 
-    fn handle_completion(&mut self, _: &mut Context, completion: Infallible) {
-        match completion {}
+    fn handle_completion(&mut self, context: &mut Context, parts: ResultParts) {
+        if let Self::Lane(scheduler) = self {
+            scheduler.handle_completion(context, parts);
+        }
     }
 
     fn handle_disconnect(&mut self, _: &mut Context, peer: Peer) {

@@ -1,12 +1,15 @@
 //! Relays attested results to the clients that watch their cascades.
 
 mod early_results;
+mod splitter;
 
 use std::collections::BTreeMap;
 
 use early_results::EarlyResults;
 use foldhash::{HashMap, HashSet};
 use smallvec::SmallVec;
+pub use splitter::ResultParts;
+use splitter::{Selections, Splitter};
 use veract_protocol::{Attestable, Attested, CascadeId, ExecutionResult};
 use veract_state_machine::{Instant, Peer};
 
@@ -22,6 +25,7 @@ pub struct Relay {
     watchers: HashMap<CascadeId, SmallVec<[Peer; 1]>>,
     cascades: BTreeMap<Peer, HashSet<CascadeId>>,
     pub early_results: EarlyResults,
+    pub splitter: Splitter,
 }
 
 impl Relay {
@@ -58,15 +62,15 @@ impl Relay {
         }
     }
 
-    /// Returns each watching client's part of `results`, with the highest of that part's `urgencies`.
+    /// Queues each watching client's part of `results`, with the highest of that part's `urgencies`.
     /// `cascades` are those of the results.
-    pub fn split_results(
+    pub fn add_results(
         &mut self,
         now: Instant,
         results: Attested<ExecutionResult>,
         cascades: &[CascadeId],
         urgencies: &[Urgency],
-    ) -> Vec<(Peer, Urgency, Attested<ExecutionResult>)> {
+    ) {
         self.early_results.add_results(now, &results, |id| !self.watchers.contains_key(id));
         let mut selections = BTreeMap::<Peer, (Vec<usize>, Urgency)>::new();
         // The cache misses of this short loop overlap.
@@ -81,20 +85,9 @@ impl Relay {
                 *highest_urgency = urgency.max(*highest_urgency);
             }
         }
-
-        match selections.first_key_value() {
-            None => return Vec::new(),
-            // Results are public, and forwarding the whole batch saves hashing it.
-            Some((client, (indexes, urgency)))
-                if selections.len() == 1 && 2 * indexes.len() >= results.batch.items.len() =>
-            {
-                return vec![(*client, *urgency, results)];
-            }
-            Some(_) => {}
+        if !selections.is_empty() {
+            self.splitter.add_batch(Selections { results, clients: Vec::from_iter(selections) });
         }
-        let parts = split_batch(&results, selections.values().map(|(indexes, _)| &indexes[..]));
-        let parts = selections.iter().zip(parts);
-        parts.map(|((client, (_, urgency)), part)| (*client, *urgency, part)).collect()
     }
 }
 
