@@ -25,7 +25,7 @@ pub struct Archive {
     pub disk: ArchiveDisk,
     pub(crate) identity: Identity,
     pub(crate) store: Arc<Store>,
-    /// Whether this process may discard segments until its refill ends.
+    /// Whether this process may start from a base, and discard segments until its refill ends.
     pub(crate) may_discard: bool,
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
@@ -61,6 +61,16 @@ impl Archive {
         });
         archive.store.set_archive_reader(Arc::<Self>::downgrade(&archive));
         archive
+    }
+
+    /// Whether this process has begun with an empty disk, or continues the refill of one.
+    pub fn is_refilling_empty_disk(&self) -> bool {
+        self.may_discard && self.status.read().is_refilling
+    }
+
+    /// Makes later processes continue the refill of this one. Blocking.
+    pub fn begin_refill(&self) -> Result<(), ArchiveError> {
+        refill_marker::write_marker(&self.disk)
     }
 
     /// It is empty until the machine has loaded it.

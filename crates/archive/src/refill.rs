@@ -30,7 +30,7 @@ pub struct Refill {
 
 /// Discards the segments up to `heights` if that is needed, and returns their number. Blocking.
 fn discard_segments(archive: &Archive, heights: &[(LaneId, Height)]) -> Result<u32> {
-    refill_marker::write_marker(&archive.disk)?;
+    archive.begin_refill()?;
     let min_free_bytes = MIN_FREE_FILE_COUNT * archive.options.file_bytes as u64;
     let mut total_count = 0;
     if archive.disk.check_space(min_free_bytes) == Err(StoreError::Full) {

@@ -40,7 +40,7 @@ pub use error::{Result, StoreError};
 pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
-pub use lane::{LaneLog, LaneOutline, NodePosition};
+pub use lane::{LaneLog, LaneOutline, LogBase, NodePosition, SkippedBlocks};
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;

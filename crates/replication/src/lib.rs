@@ -32,7 +32,9 @@ pub use replica::{Completion, DEFAULT_MAX_FAN_OUT, Replica};
 pub use status::{GateStatus, Status};
 pub use transfer_rate::TransferRate;
 use veract_log_store::LaneOutline;
-use veract_protocol::{HashedBlock, Height, LaneId, Registry, Result, encode, hash_object};
+use veract_protocol::{
+    Certificate, Error, HashedBlock, Height, LaneId, Registry, Result, encode, hash_object,
+};
 pub use wire::{OtherRoles, Prepared};
 
 /// What became of a valid block.
@@ -41,6 +43,15 @@ pub enum Admission {
     Applied,
     /// The block refers to data that has not arrived. It is offered again at each [`Replica::flush`].
     Deferred,
+}
+
+/// What a leader has for an empty follower. See [`Replica::with_base_request`].
+pub enum BaseOffer {
+    Absent,
+    /// The follower repeats its request.
+    Pending,
+    /// The task returns the encoded base, or `None` if the follower should repeat its request.
+    Available(Box<dyn FnOnce() -> Option<Vec<u8>> + Send>),
 }
 
 /// The state that a replica's owner derives from the log, uncommitted blocks included.
@@ -61,6 +72,17 @@ pub trait Application {
         lane: LaneId,
         outline: LaneOutline,
     ) -> Result<()>;
+
+    /// On the leader, returns a base that ends at `certificate`, which is its last.
+    fn offer_base(&self, _registry: &Registry, _certificate: Arc<Certificate>) -> BaseOffer {
+        BaseOffer::Absent
+    }
+
+    /// Fills the empty log from the `bytes` of [`Self::offer_base`], and derives the state again, also
+    /// after an error. Blocking.
+    fn install_base(&mut self, _bytes: &[u8]) -> Result<()> {
+        Err(Error::Malformed("this log takes no base".to_owned()))
+    }
 }
 
 /// Returns 64 bits of the hash of `value`, for digests, rankings and seeded jitter.

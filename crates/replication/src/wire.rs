@@ -182,6 +182,8 @@ pub(crate) enum OutlineBody {
         offset: u64,
         bytes: Bytes,
     },
+    /// Answers a request for a base: the refill starts at height 1.
+    NoBase,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -260,6 +262,10 @@ fn decode_layer(lane: LaneId, mut bytes: Bytes, is_enclosed: bool) -> Result<Pre
 }
 
 impl Prepared {
+    pub fn is_repair_request(&self) -> bool {
+        matches!(self.body, Body::RepairRequest { .. })
+    }
+
     /// The blocks that this message, or one that it encloses, asks the replica to append.
     pub fn appended_blocks(&self) -> impl Iterator<Item = &HashedBlock> {
         let messages = [self].into_iter().chain(self.enclosed.iter().map(|(_, message)| message));

@@ -114,7 +114,13 @@ impl LaneLog {
         for (number, damage) in self.0.damaged_segments.lock().iter_mut() {
             damage.is_loss_accepted = saved.segments.contains(&manifest.get_source_id(*number));
         }
-        *self.0.retained_nodes.lock() = saved.nodes.clone();
+        // An installation that did not reach its manifest may have been of another history.
+        let is_sealed = |(level, index): NodePosition| {
+            locate_node(level, index).0 <= manifest.get_last_height()
+        };
+        let nodes = saved.nodes.iter().map(|(position, node)| (*position, *node));
+        *self.0.retained_nodes.lock() =
+            nodes.filter(|(position, _)| is_sealed(*position)).collect();
         *self.0.saved_losses.lock() = saved;
         self.retain_lost_peaks();
         self.retain_boundary_nodes()

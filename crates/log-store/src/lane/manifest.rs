@@ -144,6 +144,24 @@ impl Manifest {
         )
     }
 
+    /// Whether its parts agree, which those of a peer's manifest need not.
+    pub fn is_valid(&self) -> bool {
+        let (Self { segments, peaks, term_starts, .. }, last_height) =
+            (self, self.get_last_height());
+        let heights = [0].into_iter().chain(segments.iter().map(|segment| segment.last_height));
+        heights.is_sorted_by(|left, right| left < right)
+            && last_height < Height::MAX / 4
+            && peaks.len() == last_height.count_ones() as usize
+            && term_starts.first().is_some_and(|(height, _)| *height == 1)
+            && term_starts.last().is_some_and(|(height, _)| *height <= last_height)
+            && term_starts.is_sorted_by(|left, right| left.0 < right.0 && left.1 < right.1)
+    }
+
+    /// Returns the lane's root at the last block of a segment.
+    pub fn get_root(&self, segment_number: u32) -> Hash {
+        self.segments[segment_number as usize].root
+    }
+
     pub fn get_segment_count(&self) -> u32 {
         self.segments.len() as u32
     }

@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod archive_files;
 mod archived;
+mod base;
 mod blocks;
 mod boundary_nodes;
 mod entries;
@@ -38,6 +39,7 @@ use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId, Term};
 use self::accepted_losses::LossRecord;
 pub(crate) use self::archived::ArchivedPrefix;
 use self::archived::ArchivedState;
+pub use self::base::{LogBase, SkippedBlocks};
 pub(crate) use self::blocks::scan_recent_segments;
 use self::manifest::get_lane_path;
 pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};

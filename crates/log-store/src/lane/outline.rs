@@ -39,15 +39,7 @@ impl LaneOutline {
 
     /// Whether its parts agree, which those of a decoded outline need not.
     pub fn is_valid(&self) -> bool {
-        let Manifest { segments, peaks, term_starts, .. } = &self.manifest;
-        let heights = [0].into_iter().chain(segments.iter().map(|segment| segment.last_height));
-        heights.is_sorted_by(|left, right| left < right)
-            && self.get_height() < Height::MAX / 4
-            && segments.len() == self.are_lost.len()
-            && peaks.len() == self.get_height().count_ones() as usize
-            && term_starts.first().is_some_and(|(height, _)| *height == 1)
-            && term_starts.last().is_some_and(|(height, _)| *height <= self.get_height())
-            && term_starts.is_sorted_by(|left, right| left.0 < right.0 && left.1 < right.1)
+        self.manifest.is_valid() && self.manifest.segments.len() == self.are_lost.len()
     }
 }
 
@@ -62,6 +54,16 @@ impl LaneLog {
         if height < self.get_loss_horizon().max(1) {
             return Ok(None);
         }
+        let manifest = self.describe_prefix(height)?;
+        let are_lost = (0..manifest.get_segment_count()).map(|number| self.is_segment_lost(number));
+        // The follower may already have the salvaged blocks, so no repair would bring it their nodes.
+        let mut retained_nodes = BTreeMap::from_iter(self.list_salvaged_nodes());
+        retained_nodes.extend(self.0.retained_nodes.lock().clone());
+        Ok(Some(LaneOutline { are_lost: are_lost.collect(), manifest, retained_nodes, snapshot }))
+    }
+
+    /// Returns the manifest of a log with the committed blocks up to `height`, all sealed. Blocking.
+    pub(super) fn describe_prefix(&self, height: Height) -> Result<Manifest> {
         let mut manifest = Manifest::clone(&self.get_manifest());
         manifest.segments.retain(|segment| segment.last_height < height);
         manifest
@@ -69,11 +71,7 @@ impl LaneLog {
             .push(SegmentDescriptor { last_height: height, root: self.get_root(height)? });
         manifest.peaks = get_peaks(&StoredTree(self), height)?;
         manifest.term_starts = self.0.state.read().get_term_starts(height).to_vec();
-        let are_lost = (0..manifest.get_segment_count()).map(|number| self.is_segment_lost(number));
-        // The follower may already have the salvaged blocks, so no repair would bring it their nodes.
-        let mut retained_nodes = BTreeMap::from_iter(self.list_salvaged_nodes());
-        retained_nodes.extend(self.0.retained_nodes.lock().clone());
-        Ok(Some(LaneOutline { are_lost: are_lost.collect(), manifest, retained_nodes, snapshot }))
+        Ok(manifest)
     }
 
     /// Returns the number of blocks that this log has in common with `outline`. A height has one

@@ -28,6 +28,8 @@ pub(super) struct SegmentDamage {
     /// Whether the file is missing, cannot be opened or holds other blocks.
     pub is_file_lost: bool,
     pub is_loss_accepted: bool,
+    /// Whether this process has started from a base above it, and so has never claimed to hold it.
+    pub is_skipped: bool,
 }
 
 type HeightSet = rangemap::RangeInclusiveSet<Height>;
@@ -37,6 +39,10 @@ impl SegmentDamage {
     pub fn for_missing_file(heights: RangeInclusive<Height>, is_loss_accepted: bool) -> Self {
         let missing_heights = HeightSet::from_iter([heights]);
         Self { missing_heights, is_file_lost: true, is_loss_accepted, ..Self::default() }
+    }
+
+    pub fn into_skipped(self) -> Self {
+        Self { is_skipped: true, ..self }
     }
 
     /// Has the block at `height` fetched again.
@@ -54,6 +60,13 @@ impl LaneLog {
         segments.values().flat_map(|damage| damage.missing_heights.iter().cloned()).collect()
     }
 
+    /// Returns the number of [`Self::get_damaged_ranges`] that are not below a base.
+    pub fn count_damaged_ranges(&self) -> usize {
+        let segments = self.0.damaged_segments.lock();
+        let damages = segments.values().filter(|damage| !damage.is_skipped);
+        damages.map(|damage| damage.missing_heights.len()).sum()
+    }
+
     /// Returns the first of [`Self::get_damaged_ranges`] whose loss was not accepted.
     pub fn find_unaccepted_damage(&self) -> Option<RangeInclusive<Height>> {
         let segments = self.0.damaged_segments.lock();
@@ -63,10 +76,11 @@ impl LaneLog {
 
     /// Returns the number of segments of which no block can be read, as after the loss of a volume.
     /// It is complete when the store has been opened, and the scrub finds later losses. It excludes
-    /// those of [`Self::accept_lost_segments`].
+    /// those of [`Self::accept_lost_segments`], and those that [`Self::install_base`] has skipped.
     pub fn count_lost_segments(&self) -> usize {
         let segments = self.0.damaged_segments.lock();
-        segments.values().filter(|damage| damage.is_file_lost && !damage.is_loss_accepted).count()
+        let damages = segments.values().filter(|damage| !damage.is_skipped);
+        damages.filter(|damage| damage.is_file_lost && !damage.is_loss_accepted).count()
     }
 
     /// Opens each segment, and records those that are lost.

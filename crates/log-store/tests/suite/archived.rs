@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
 use veract_log_store::*;
-use veract_protocol::{Hash, HashedBlock, Height, LaneId, Term, hash_object};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, Term, decode, encode, hash_object};
 
 use crate::faulty_disk::{Failure, FaultyDisk};
 use crate::imitation::copy_disk;
@@ -264,4 +264,99 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
         log.repair_from_archive().unwrap();
     }
     scenario.model.assert_equal(&log);
+}
+
+/// Returns the base that skips the archived blocks, after the source has deleted half of them.
+fn read_base(scenario: &Scenario, skipped_blocks: SkippedBlocks) -> Vec<u8> {
+    let store = open_store(&scenario.disk);
+    let (log, height) = (scenario.attach_archive(&store), scenario.archived_height + 1);
+    log.delete_segments(scenario.archived_height / 2).unwrap();
+    encode(&log.read_base(height..=height, skipped_blocks).unwrap())
+}
+
+fn append_later_blocks(store: &Store, model: &LaneModel) {
+    let log = store.open_lane(LANE);
+    let later_blocks = &model.blocks[log.get_last_height() as usize..];
+    later_blocks.iter().for_each(|block| log.append(block.clone()));
+    log.set_certificate(model.certificate.clone().unwrap());
+    store.sync().unwrap();
+}
+
+#[test]
+fn log_with_a_base_has_its_roots_and_last_hashes_and_reads_the_rest_from_the_archive() {
+    let (scenario, disk) = (Scenario::new(30 << 10), MemoryDisk::new(2));
+    let (store, height) = (open_store(&disk), scenario.archived_height);
+    let base = decode(&read_base(&scenario, SkippedBlocks::Archived)).unwrap();
+    store.open_lane(LANE).install_base(base).unwrap();
+    append_later_blocks(&store, &scenario.model);
+    for store in [store, open_store(&copy_disk(&disk, 3))] {
+        let log = store.open_lane(LANE);
+        assert!(scenario.model.matches_state(&log) && log.count_lost_segments() == 0);
+        for block in &scenario.model.blocks[(height - store.get_kept_hash_count()) as usize..] {
+            assert_eq!(log.read_block_hash(block.height()), Ok(block.hash()));
+        }
+        scenario.attach_archive(&store);
+        finish_maintenance(&store);
+        scenario.model.assert_equal(&log);
+    }
+}
+
+#[test]
+fn skipped_segments_are_repaired_and_count_as_lost_only_after_a_restart() {
+    let (scenario, disk) = (Scenario::new(30 << 10), MemoryDisk::new(2));
+    let store = open_store(&disk);
+    let base = decode(&read_base(&scenario, SkippedBlocks::Backfilled)).unwrap();
+    store.open_lane(LANE).install_base(base).unwrap();
+    append_later_blocks(&store, &scenario.model);
+    for (store, is_restarted) in [(store, false), (open_store(&copy_disk(&disk, 3)), true)] {
+        let log = store.open_lane(LANE);
+        assert!(
+            !scenario.model.compare_reads(&log).is_empty() && scenario.model.matches_state(&log)
+        );
+        assert_eq!(log.count_lost_segments() > 0, is_restarted);
+        assert_eq!(log.count_damaged_ranges() > 0, is_restarted);
+        log.repair(&scenario.model.blocks).unwrap();
+        finish_maintenance(&store);
+        scenario.model.assert_equal(&log);
+    }
+}
+
+#[test]
+fn any_call_of_the_installation_of_a_base_can_fail() {
+    let scenario = Scenario::new(30 << 10);
+    for skipped_blocks in [SkippedBlocks::Archived, SkippedBlocks::Backfilled] {
+        let base = read_base(&scenario, skipped_blocks);
+        for failure in [Failure::BeforeEffect, Failure::AfterEffect] {
+            for failed_index in 1_u64.. {
+                let disk = FaultyDisk::new(MemoryDisk::new(failed_index));
+                let (log, call_count) =
+                    (disk.open_store().unwrap().open_lane(LANE), Arc::new(Mutex::new(0)));
+                let shared_count = call_count.clone();
+                log.set_metadata("opaque".into());
+                disk.set_rule(move |_, _| {
+                    *shared_count.lock() += 1;
+                    (*shared_count.lock() == failed_index).then_some(failure)
+                });
+                let is_installed = log.install_base(decode(&base).unwrap()).is_ok();
+                if *call_count.lock() < failed_index {
+                    assert!(failed_index > 20);
+                    break;
+                }
+                disk.inner.simulate_power_loss();
+                let store = open_store(&disk.inner);
+                let log = scenario.attach_archive(&store);
+                let has_base = log.get_last_height() == scenario.archived_height + 1;
+                assert!(
+                    has_base || !is_installed && log.get_last_height() == 0,
+                    "call {failed_index}"
+                );
+                assert!(!has_base || log.get_metadata().is_some(), "call {failed_index}: metadata");
+                append_later_blocks(&store, &scenario.model);
+                log.repair(&scenario.model.blocks).unwrap();
+                for block in scenario.model.blocks.iter().step_by(9) {
+                    assert_eq!(log.read_block_bytes(block.height()).as_ref(), Ok(block.bytes()));
+                }
+            }
+        }
+    }
 }

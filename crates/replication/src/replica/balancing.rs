@@ -60,6 +60,7 @@ impl Replica {
     pub(super) fn can_lead(&self) -> bool {
         self.is_ready()
             && self.can_campaign()
+            && !self.is_backfilling
             && !self.is_disk_full()
             && self.clock.uptime >= self.balancer.demoted_until
     }

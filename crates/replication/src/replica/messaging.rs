@@ -173,6 +173,12 @@ impl Replica {
         body: RaftBody,
         blocks: &[Arc<HashedBlock>],
     ) {
+        let body = match body {
+            RaftBody::Append { certificate, .. } if self.postpones_append(certificate.as_ref()) => {
+                RaftBody::Heartbeat { certificate, needs_response: true }
+            }
+            body => body,
+        };
         match body {
             RaftBody::Append { previous, certificate } => {
                 let matched_height =
@@ -285,7 +291,9 @@ impl Replica {
                 hint: Position { height: message.reject_hint, ..position },
             },
             MsgHeartbeatResponse => {
-                RaftBody::HeartbeatResponse { is_waiting: self.deferred_blocks().next().is_some() }
+                let is_waiting =
+                    self.deferred_blocks().next().is_some() || self.has_requested_base();
+                RaftBody::HeartbeatResponse { is_waiting }
             }
             MsgRequestPreVote => {
                 RaftBody::ElectionVoteRequest { kind: CampaignKind::PreElection, last: position }

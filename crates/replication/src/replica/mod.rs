@@ -1,6 +1,7 @@
 //! The replica's state and entry points. Each submodule implements one part of the protocol.
 
 mod balancing;
+mod base_transfer;
 mod block_time;
 mod certification;
 mod durability;
@@ -131,6 +132,10 @@ pub struct Replica {
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
     outline_transfer: OutlineTransfer,
+    /// Present while an empty log would take a base. It is `Uptime::MAX` before the first request.
+    base_deadline: Option<Uptime>,
+    /// See [`Replica::set_backfilling`].
+    is_backfilling: bool,
     prober: Prober,
     lag_meter: lag::LagMeter,
 }
@@ -206,6 +211,8 @@ impl Replica {
             deferred_appends: None,
             repair: Repair::default(),
             outline_transfer: OutlineTransfer::default(),
+            base_deadline: None,
+            is_backfilling: false,
             prober: Prober::default(),
             lag_meter: lag::LagMeter::default(),
         };
@@ -349,6 +356,7 @@ impl Replica {
         self.run_leader(context, application);
         self.run_repair(context);
         self.offer_outlines(context);
+        self.request_base(context);
         self.run_prober(context);
         self.flush_writes(context);
         if self.deferred_appends.as_ref().is_some_and(|batch| self.clock.uptime >= batch.deadline) {
@@ -441,7 +449,7 @@ impl Replica {
             membership: self.get_last_membership(),
             is_changing_membership: self.is_member()
                 && (self.membership.is_changing() || self.membership.next_set.is_some()),
-            damaged_range_count: self.log().lane_log.get_damaged_ranges().len(),
+            damaged_range_count: self.log().lane_log.count_damaged_ranges(),
             is_disk_full: self.is_disk_full(),
             is_demoted: self.is_demoted(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),

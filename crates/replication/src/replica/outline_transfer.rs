@@ -7,10 +7,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use veract_log_store::{LaneLog, LaneOutline};
-use veract_protocol::{Height, LaneId, NodeId, Result, decode, encode, ensure, hash_object};
+use veract_protocol::{
+    Height, LaneId, NodeId, Registry, Result, decode, encode, ensure, hash_object,
+};
 use veract_state_machine::{Context, TaskKind};
 
-use super::{Completion, Replica, TaskResult};
+use super::{Completion, Replica, TaskResult, base_transfer::BASE_LANE};
 use crate::{
     Application,
     clock::Uptime,
@@ -29,15 +31,25 @@ pub(super) struct EncodedOutline {
     bytes: Bytes,
 }
 
+impl EncodedOutline {
+    pub fn new(lane: LaneId, height: Height, bytes: Vec<u8>) -> Self {
+        let (byte_count, hash) = (bytes.len() as u64, hash_object(&bytes));
+        Self {
+            description: OutlineDescription { lane, height, byte_count, hash },
+            bytes: bytes.into(),
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct OutlineTransfer {
     offer_at: Uptime,
     /// The outline of each requested lane, or `None` while it is read, and the time of its last request.
-    served: BTreeMap<LaneId, (Option<EncodedOutline>, Uptime)>,
+    pub served: BTreeMap<LaneId, (Option<EncodedOutline>, Uptime)>,
     /// The parts that this follower has received.
     download: Option<(OutlineDescription, Vec<u8>)>,
     /// An offer starts no request before then.
-    request_at: Uptime,
+    pub request_at: Uptime,
 }
 
 /// Blocking.
@@ -47,12 +59,7 @@ fn read_outline(lane: LaneId, log: &LaneLog) -> Option<EncodedOutline> {
         tracing::warn!(%lane, error = ?result.err(), "no snapshot follows the lost blocks");
         return None;
     };
-    let (height, bytes) = (outline.get_height(), Bytes::from(encode(&outline)));
-    let (byte_count, hash) = (bytes.len() as u64, hash_object(&bytes));
-    Some(EncodedOutline {
-        description: OutlineDescription { lane, height, byte_count, hash },
-        bytes,
-    })
+    Some(EncodedOutline::new(lane, outline.get_height(), encode(&outline)))
 }
 
 impl Replica {
@@ -94,10 +101,11 @@ impl Replica {
     ) {
         match body {
             OutlineBody::Request { lane, offset } => {
-                self.handle_outline_request(context, from, lane, offset)
+                self.handle_outline_request(context, application, from, lane, offset)
             }
             // Another node's log may be of an abandoned history.
             _ if self.get_leader() != Some(from) => {}
+            OutlineBody::NoBase => self.base_deadline = None,
             OutlineBody::Offer(horizons) => {
                 let is_due = self.clock.uptime >= self.outline_transfer.request_at;
                 let needs_outline = |(lane, height): &(LaneId, Height)| {
@@ -136,6 +144,7 @@ impl Replica {
     fn handle_outline_request<C: From<Completion>>(
         &mut self,
         context: &mut Context<C>,
+        application: &impl Application,
         requester: NodeId,
         lane: LaneId,
         offset: u64,
@@ -143,6 +152,8 @@ impl Replica {
         if let Some((_, requested_at)) = self.outline_transfer.served.get_mut(&lane) {
             *requested_at = self.clock.uptime;
             self.send_outline_part(context, requester, lane, offset);
+        } else if lane == BASE_LANE {
+            self.start_base_read(context, application, requester);
         } else if self.list_repaired_lanes(&context.registry).any(|other| other == lane) {
             self.outline_transfer.served.insert(lane, (None, self.clock.uptime));
             let log = self.store.open_lane(lane);
@@ -168,7 +179,12 @@ impl Replica {
         self.send(context, vec![requester], Body::Outline(part), &[]);
     }
 
-    fn request_outline_part<C>(&mut self, context: &mut Context<C>, leader: NodeId, lane: LaneId) {
+    pub(super) fn request_outline_part<C>(
+        &mut self,
+        context: &mut Context<C>,
+        leader: NodeId,
+        lane: LaneId,
+    ) {
         let transfer = &mut self.outline_transfer;
         transfer.request_at = self.clock.uptime + REQUEST_TIMEOUT;
         transfer.download.take_if(|(description, _)| description.lane != lane);
@@ -186,7 +202,10 @@ impl Replica {
         part: &[u8],
     ) {
         let OutlineDescription { lane, height, byte_count, .. } = description;
-        let is_needed = self.is_committed_below(context, lane, height);
+        let is_needed = match lane {
+            BASE_LANE => self.awaits_base(),
+            _ => self.is_committed_below(context, lane, height),
+        };
         let download = &mut self.outline_transfer.download;
         download.take_if(|(other, _)| *other != description || !is_needed);
         if !is_needed || offset != download.as_ref().map_or(0, |(_, bytes)| bytes.len() as u64) {
@@ -195,6 +214,7 @@ impl Replica {
         download.get_or_insert((description, Vec::new())).1.extend_from_slice(part);
         let Some((_, bytes)) = download.take_if(|(_, bytes)| bytes.len() as u64 >= byte_count)
         else {
+            self.extend_base_deadline();
             return self.request_outline_part(context, leader, lane);
         };
         match self.install_outline(context, application, description, &bytes) {
@@ -211,8 +231,12 @@ impl Replica {
         OutlineDescription { lane, hash, .. }: OutlineDescription,
         bytes: &[u8],
     ) -> Result<()> {
+        ensure!(hash_object(bytes) == hash, Malformed, "its parts are of different transfers");
+        if lane == BASE_LANE {
+            return self.install_base(context, application, bytes);
+        }
         let (outline, log) = (decode::<LaneOutline>(bytes)?, self.store.open_lane(lane));
-        ensure!(hash_object(bytes) == hash && outline.is_valid(), Malformed, "it is inconsistent");
+        ensure!(outline.is_valid(), Malformed, "it is inconsistent");
         let shared_height = log.find_shared_height(&outline);
         ensure!(shared_height < outline.get_height(), Inadmissible, "the log has its last block");
         if shared_height < log.get_committed_height() {
@@ -221,14 +245,18 @@ impl Replica {
         ensure!(self.diverged_height.is_none(), Inadmissible, "it contradicts a committed block");
         let result = application.install_outline(&context.registry, lane, outline);
         if lane == self.lane {
-            *self.raft.mut_store() = Log::open(&self.store, lane, self.raft.id);
-            self.deferred_blocks = None;
-            self.stabilize_raft_log();
-            self.refresh_membership(&context.registry);
+            self.reopen_log(&context.registry);
         }
         // A vote would count this replica as a holder of the segments that it has yet to fetch.
         self.update_lost_segment_count(&context.registry);
         self.start_incarnation(context.wall_time);
         result.map(|()| context.count("replication_installed_outlines", 1))
+    }
+
+    pub(super) fn reopen_log(&mut self, registry: &Registry) {
+        *self.raft.mut_store() = Log::open(&self.store, self.lane, self.raft.id);
+        self.deferred_blocks = None;
+        self.stabilize_raft_log();
+        self.refresh_membership(registry);
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
 use veract_log_store::{NodePosition, StoreError};
-use veract_protocol::{Hash, HashedBlock, Height, LaneId, NodeId, Registry};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, NodeId, NodeRole, Registry};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
@@ -78,8 +78,14 @@ impl Replica {
                 (0, self.repair.loss_index + 1);
         }
         let Some((lane, heights)) = self.select_damage(&context.registry) else { return };
-        let sources: Vec<_> =
-            self.membership.members.iter().filter(|node| **node != self.identity.node_id).collect();
+        let mut sources = self.membership.members.clone();
+        if lane == LaneId::CUTS {
+            // The members may all have started from a base.
+            let nodes = context.registry.nodes().iter();
+            let nodes = nodes.filter(|node| node.role == NodeRole::Storage && node.can_connect());
+            sources.extend(nodes.map(|node| node.id));
+        }
+        let sources = Vec::from_iter(sources.iter().filter(|node| **node != self.identity.node_id));
         if let Some(index) = self.repair.request_count.checked_rem(sources.len()) {
             self.repair.request_count += 1;
             self.repair.unanswered_count += 1;

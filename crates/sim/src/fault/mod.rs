@@ -60,6 +60,8 @@ pub enum Fault {
     FalseBlocks(NodeId),
     /// The node's packets to the other replicas of the lane are lost. Its other lanes make progress.
     ReplicationLoss(NodeId, LaneId),
+    /// The storage node's requests for missing sealed blocks are lost.
+    RepairLoss(NodeId),
     /// One bit is wrong in each part of a snapshot that the storage node sends to a new validator.
     FalseSnapshots(NodeId),
     /// An operator keeps accepting data loss on those of the storage nodes whose disks are intact.
@@ -103,6 +105,7 @@ impl Fault {
             Self::InvalidVotes(_) => "fault_invalid_votes",
             Self::FalseBlocks(_) => "fault_false_blocks",
             Self::ReplicationLoss(..) => "fault_replication_loss",
+            Self::RepairLoss(_) => "fault_repair_loss",
             Self::FalseSnapshots(_) => "fault_false_snapshots",
             Self::GateOverride(_) => "fault_gate_override",
             Self::HostFailures(_) => "fault_host_failures",
@@ -192,6 +195,7 @@ impl World {
             Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
+            | Fault::RepairLoss(_)
             | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_) => {}
@@ -240,6 +244,7 @@ impl World {
             | Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
+            | Fault::RepairLoss(_)
             | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_)

@@ -3,6 +3,7 @@
 use rand::RngExt;
 use veract_packets::{CutPacket, Packet, ValidatorPacket};
 use veract_protocol::{Bytes, Height, LaneId, NodeId, Signature, decode};
+use veract_replication::Replica;
 use veract_state_machine::{Address, Peer};
 
 use crate::{Fault, World};
@@ -18,6 +19,13 @@ impl World {
         lane: LaneId,
         packet: &Packet,
     ) -> bool {
+        if let Packet::Replication(bytes) = packet
+            && self.has_fault(|fault| matches!(fault, Fault::RepairLoss(node) if *node == sender))
+            && Replica::prepare(self.oracle.registry(), lane, bytes.clone())
+                .is_ok_and(|message| message.is_repair_request())
+        {
+            return true;
+        }
         let lane = match packet {
             Packet::Replication(_) => lane,
             Packet::Cuts(CutPacket::Push { lane, .. }) => *lane,

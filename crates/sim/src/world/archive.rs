@@ -23,6 +23,8 @@ pub struct ArchiveHistory {
     pub(super) deleted_heights: BTreeMap<(NodeId, LaneId), Height>,
     /// The highest of those that a deletion has ever reached in each lane.
     pub(super) max_deleted_heights: BTreeMap<LaneId, Height>,
+    /// Each node's deleted height of each lane, as of its last base.
+    pub(super) base_heights: BTreeMap<(NodeId, LaneId), Height>,
     block_count: usize,
 }
 

@@ -73,18 +73,38 @@ impl World {
         }
     }
 
-    /// Requires that `node` has lost its disk, and that some node has deleted what it has just discarded.
-    pub(super) fn check_discard(&mut self, node: NodeId) {
+    /// Requires that `node` has lost its disk, and that its base skips only complete files.
+    pub(super) fn check_base(&mut self, node: NodeId) {
+        self.check_empty_disk(node);
+        for lane in self.oracle.registry().parameters().lanes() {
+            let height = self.get_deleted_height(node, lane);
+            self.archive.deleted_heights.insert((node, lane), height);
+            self.archive.base_heights.insert((node, lane), height);
+            let mut files = self.archive.complete_versions.values().map(|version| version.file);
+            assert!(
+                height == 0 || files.any(|file| file.lane == lane && file.last_height >= height),
+                "P1: the base of node {node} skips block {height} of lane {lane}, which is not archived"
+            );
+        }
+    }
+
+    fn check_empty_disk(&self, node: NodeId) {
         let is_added = usize::from(node.0) >= self.oracle.registry().genesis().nodes.len();
         assert!(
             is_added || self.nodes[&node].damaged_at.is_some(),
             "P1: node {node} has discarded blocks of an intact disk"
         );
+    }
+
+    /// Requires that `node` has lost its disk, and that some node has deleted what it has just discarded.
+    pub(super) fn check_discard(&mut self, node: NodeId) {
+        self.check_empty_disk(node);
         for lane in self.layout.parameters.lanes() {
             let height = self.get_deleted_height(node, lane);
             self.archive.deleted_heights.insert((node, lane), height);
             assert!(
-                height <= self.archive.max_deleted_heights.get(&lane).copied().unwrap_or(0),
+                height <= self.archive.max_deleted_heights.get(&lane).copied().unwrap_or(0)
+                    || self.archive.base_heights.get(&(node, lane)) == Some(&height),
                 "P1: node {node} has discarded block {height} of lane {lane}, which no node has deleted"
             );
         }

@@ -463,6 +463,8 @@ impl World {
                         self.check_deletion(id);
                     } else if name == "archive_discarded_segments" && amount > 0 {
                         self.check_discard(id);
+                    } else if name == "replication_installed_bases" {
+                        self.check_base(id);
                     }
                 }
                 Effect::Halt(reason) => return self.halt_node(id, &reason),

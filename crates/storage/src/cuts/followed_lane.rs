@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, mem, sync::Arc};
 
-use veract_log_store::{LaneLog, LaneOutline, StoreError};
+use veract_log_store::{LaneLog, LaneOutline, LogBase, StoreError};
 use veract_packets::{LaneBase, LaneReadiness};
 use veract_protocol::{
     BlockId, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneCertificate, LaneHead,
@@ -23,6 +23,7 @@ use crate::{
     completion::LeaderCommand,
     lane_block::{LaneBlock, ListedBlock},
     lane_record::LaneRecord,
+    reader::convert_store_error,
     shared_lane::SharedLane,
     state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
@@ -313,6 +314,14 @@ impl FollowedLane {
         self.edit_state_machine(|state_machine| {
             state_machine.install_outline(registry, node, outline)
         })
+    }
+
+    /// Starts the empty lane at `base`, without an admission state. Blocking.
+    pub fn install_base(&mut self, base: LogBase) -> Result<()> {
+        // This stores the mode, which a start needs together with the base.
+        self.edit_state_machine(LaneStateMachine::make_opaque);
+        let result = self.log.install_base(base).map_err(convert_store_error);
+        result.and(self.edit_state_machine(LaneStateMachine::replay_log))
     }
 
     /// Lists the `blocks` that this node's leader has appended and pushed.

@@ -117,6 +117,10 @@ impl CutLog {
         }
     }
 
+    pub fn log(&self) -> &LaneLog {
+        &self.log
+    }
+
     pub fn last(&self) -> Option<&Cut> {
         self.last.as_ref()
     }

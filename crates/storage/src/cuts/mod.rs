@@ -4,6 +4,7 @@
 //! blocks that it holds, and a replica appends a cut once it holds them too.
 
 mod adoption;
+pub mod base;
 mod batch_sender;
 mod batch_signatures;
 mod batch_signer;

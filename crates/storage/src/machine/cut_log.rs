@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rayon::prelude::*;
+use veract_archive::Archive;
 use veract_log_store::LaneOutline;
 use veract_packets::{CutPacket, ValidatorPacket};
-use veract_protocol::{HashedBlock, Height, LaneId, Registry, RegistryVersion, Result};
-use veract_replication::{Admission, Application, Replica};
+use veract_protocol::{
+    Certificate, HashedBlock, Height, LaneId, Registry, RegistryVersion, Result,
+};
+use veract_replication::{Admission, Application, BaseOffer, Replica};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
 
 use super::{job::StorageJob, maintenance::Maintenance};
 use crate::{
     Completion, Context, Input,
-    cuts::{CutLog, Cuts, FollowedLane, seed_cut_log},
+    cuts::{CutLog, Cuts, FollowedLane, base, seed_cut_log},
     shared_lane::{ReplicaState, SharedNode},
     validators::ValidatorDuties,
 };
@@ -23,9 +26,25 @@ struct Lanes {
     /// Indexed by lane.
     lanes: Vec<FollowedLane>,
     cuts: Cuts,
+    archive: Option<Arc<Archive>>,
 }
 
 impl Application for Lanes {
+    fn offer_base(&self, registry: &Registry, certificate: Arc<Certificate>) -> BaseOffer {
+        let offer_base =
+            |archive| base::offer_base(archive, &self.cuts.log, &self.lanes, certificate);
+        let archive =
+            self.archive.as_deref().filter(|archive| archive.options.is_enabled(registry));
+        archive.map_or(BaseOffer::Absent, offer_base)
+    }
+
+    fn install_base(&mut self, bytes: &[u8]) -> Result<()> {
+        let archive = self.archive.as_deref().expect("only a node with an archive requests a base");
+        let result = base::install_base(archive, &self.cuts.log, &mut self.lanes, bytes);
+        self.cuts.log.reload(&self.lanes);
+        result
+    }
+
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
         self.cuts.log.apply_block(&mut self.lanes, block)
     }
@@ -75,11 +94,20 @@ impl CutMachine {
         };
         let lanes = ids.par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
         log.reload(&lanes);
+        let archive = node.archive.clone();
+        let accepts_base =
+            archive.as_ref().is_some_and(|archive| archive.is_refilling_empty_disk());
         Ok(Self {
-            replica: node.open_replica(registry, LaneId::CUTS, seed),
+            replica: node
+                .open_replica(registry, LaneId::CUTS, seed)
+                .with_base_request(accepts_base),
             node: node.clone(),
             replica_state,
-            committed: Lanes { cuts: Cuts::new(node.identity.clone(), log, &lanes), lanes },
+            committed: Lanes {
+                cuts: Cuts::new(node.identity.clone(), log, &lanes),
+                lanes,
+                archive,
+            },
             maintenance: Maintenance::new(store, false),
             duties: ValidatorDuties::new(node.clone()),
             step_deadline: 0,
@@ -89,7 +117,7 @@ impl CutMachine {
 
     /// Retries the replay of repaired logs, and lets every lane advance its snapshot.
     fn poll_lanes(&mut self, context: &mut Context) {
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         for lane in lanes.iter_mut() {
             lane.needs_commit = true;
             if lane.retry_replay() {
@@ -103,7 +131,7 @@ impl CutMachine {
 
     /// Passes the replica's state on to the lanes, and starts or stops their leaders.
     fn follow_replica(&mut self, context: &mut Context) {
-        let (replica, Lanes { lanes, cuts }) = (&mut self.replica, &mut self.committed);
+        let (replica, Lanes { lanes, cuts, .. }) = (&mut self.replica, &mut self.committed);
         cuts.log.follow_replica(context, replica, lanes);
         *self.replica_state.lock() = ReplicaState::new(context, replica);
         cuts.follow_leader_instances(context, replica, lanes);
@@ -115,7 +143,11 @@ impl CutMachine {
             self.poll_lanes(context);
         }
         self.follow_replica(context);
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, archive } = &mut self.committed;
+        let archive = archive.as_ref().filter(|archive| archive.is_refilling_empty_disk());
+        self.replica.set_backfilling(
+            archive.is_some_and(|archive| base::lacks_catalog(archive, &cuts.log, lanes)),
+        );
         self.duties.run_step(context, &self.replica, &cuts.log, lanes);
         let leads_lane = lanes.iter().any(FollowedLane::has_active_leader);
         self.node.roles.exchange_for_cuts(&mut self.replica, leads_lane);
@@ -124,7 +156,7 @@ impl CutMachine {
         cuts.run_proposer(context, &mut self.replica, lanes, max_premise_age);
         self.replica.flush(context, &mut self.committed);
         self.follow_replica(context);
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         self.replica.record_write(cuts.fetcher.take_fetched_bytes());
         // A new cut may have opened the generation of waiting batches.
         cuts.sign_batches(context, lanes);
@@ -132,7 +164,7 @@ impl CutMachine {
     }
 
     fn compute_step_deadline(&self) -> Option<Instant> {
-        let Lanes { lanes, cuts } = &self.committed;
+        let Lanes { lanes, cuts, .. } = &self.committed;
         let needs_poll = !cuts.log.is_complete() && lanes.iter().any(|lane| !lane.can_append());
         let poll_deadline = needs_poll.then_some(self.maintenance.next_poll());
         [
@@ -160,7 +192,7 @@ impl StorageJob for CutMachine {
         ) {
             self.step_deadline = 0;
         }
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         match input {
             Input::Replication(node, message) => {
                 self.replica.handle_message(context, &mut self.committed, node, message)
@@ -190,7 +222,7 @@ impl StorageJob for CutMachine {
         if !matches!(completion, Completion::LanesCommitted(_)) {
             self.step_deadline = 0;
         }
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         match completion {
             Completion::LanesCommitted(effects) => {
                 cuts.is_committing = false;
@@ -235,7 +267,7 @@ impl StorageJob for CutMachine {
     }
 
     fn flush(&mut self, context: &mut Context) {
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         if cuts.check_blocks(context, &mut self.replica, lanes)
             || self.replica.has_certificate_query_input()
             || context.now >= self.step_deadline
@@ -245,7 +277,7 @@ impl StorageJob for CutMachine {
             self.step_deadline = self.compute_step_deadline().unwrap_or(Instant::MAX);
             self.registry_version = context.registry.version();
         }
-        let Lanes { lanes, cuts } = &mut self.committed;
+        let Lanes { lanes, cuts, .. } = &mut self.committed;
         cuts.commit_lanes(context, &self.replica, lanes);
     }
 

@@ -149,7 +149,10 @@ impl ValidatorDuties {
                 && log
                     .last()
                     .is_some_and(|cut| cut.generation.number == log.certified_generation());
-            lanes.iter_mut().for_each(|lane| self.update_mode(context, lane, is_current));
+            // A snapshot may precede the base. Without the archive, its check would fail.
+            for lane in lanes.iter_mut().filter(|_| !replica.is_backfilling()) {
+                self.update_mode(context, lane, is_current);
+            }
             self.send_status(context, replica, lanes);
         }
     }

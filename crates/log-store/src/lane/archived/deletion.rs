@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use veract_protocol::Height;
+use veract_protocol::{Hash, Height};
 
 use super::prefix::{ArchivedPrefix, SEGMENTS_PER_PAGE, UpperNodes};
 use crate::error::{Result, ignore_unreadable};
@@ -71,6 +71,39 @@ impl LaneLog {
         self.get_archived_prefix().scrub(&self.0.shared.files, self.0.id)
     }
 
+    /// Returns the hashes that a lane keeps of its blocks up to the committed one at `last_height`. Blocking.
+    pub(in crate::lane) fn read_last_hashes(&self, last_height: Height) -> Result<Vec<Hash>> {
+        let (prefix, manifest) = (self.get_archived_prefix(), self.get_manifest());
+        let hash_count = self.0.shared.options.archived_hash_count;
+        let first_height = (last_height.saturating_sub(hash_count))
+            .max(prefix.last_height - prefix.block_hashes.len() as Height)
+            + 1;
+        let mut hashes = Vec::new();
+        while let height = first_height + hashes.len() as Height
+            && height <= last_height
+        {
+            if height <= prefix.last_height || height > manifest.get_last_height() {
+                hashes.push(
+                    prefix
+                        .get_node(0, height - 1)
+                        .map_or_else(|| self.read_block_hash(height), Ok)?,
+                );
+                continue;
+            }
+            let number = manifest.find_segment(height);
+            let (start_height, end_height) = manifest.get_heights(number).into_inner();
+            self.read_segment(number, |segment| {
+                let (mut cursor, first_node) =
+                    (segment.create_cursor(), count_nodes(start_height - 1));
+                for height in height..=end_height.min(last_height) {
+                    hashes.push(cursor.read_node(count_nodes(height - 1) - first_node)?);
+                }
+                Ok(())
+            })?;
+        }
+        Ok(hashes)
+    }
+
     /// Saves the upper nodes of the segments up to `last_height`, and returns the record that deletes them.
     fn extend_prefix(
         &self,
@@ -80,7 +113,7 @@ impl LaneLog {
     ) -> Result<ArchivedPrefix> {
         let (files, lane, manifest) = (&self.0.shared.files, self.0.id, self.get_manifest());
         let segment_count = manifest.find_segment(last_height) + 1;
-        let max_hash_count = self.0.shared.options.archived_hash_count;
+
         let mut upper_nodes = UpperNodes::read(files, lane, previous.segment_count)?;
         let mut prefix = ArchivedPrefix {
             segment_count,
@@ -88,7 +121,8 @@ impl LaneLog {
             source_id: manifest.get_source_id(segment_count - 1),
             removed_count,
             peaks: get_peaks(&StoredTree(self), last_height)?,
-            ..previous.clone()
+            block_hashes: self.read_last_hashes(last_height)?,
+            deleted_bytes: previous.deleted_bytes,
         };
         for number in previous.segment_count..segment_count {
             let (first_height, end_height) = manifest.get_heights(number).into_inner();
@@ -102,22 +136,14 @@ impl LaneLog {
                         nodes.insert(node_number, cursor.read_node(node_number - first_node)?);
                     }
                 }
-                for height in
-                    first_height.max((last_height + 1).saturating_sub(max_hash_count))..=end_height
-                {
-                    prefix
-                        .block_hashes
-                        .push(cursor.read_node(count_nodes(height - 1) - first_node)?);
-                }
+
                 Ok(())
             })?;
             let file = files.disk.open_file(&get_segment_name(lane, number));
             prefix.deleted_bytes +=
                 ignore_unreadable(file.and_then(|file| file.get_length()))?.unwrap_or(0);
         }
-        prefix
-            .block_hashes
-            .drain(..prefix.block_hashes.len().saturating_sub(max_hash_count as usize));
+
         upper_nodes.write(files, lane, previous.segment_count)?;
         Ok(prefix)
     }

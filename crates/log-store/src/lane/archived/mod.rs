@@ -22,9 +22,9 @@ use crate::segment::IndexedBlock;
 
 #[derive(Default)]
 pub(super) struct ArchivedState {
-    prefix: RwLock<Arc<ArchivedPrefix>>,
+    pub prefix: RwLock<Arc<ArchivedPrefix>>,
     /// The segments below this number have no file. Its lock is held by whoever deletes segments.
-    removed_count: Mutex<u32>,
+    pub removed_count: Mutex<u32>,
     /// The height of the snapshot that a start would load, or 0 if that is unknown.
     pub snapshot_height: AtomicU64,
     /// Whether an operator has accepted data loss, and the archive has not yet taken note of that.

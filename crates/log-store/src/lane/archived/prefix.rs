@@ -35,6 +35,20 @@ pub(crate) struct ArchivedPrefix {
 }
 
 impl ArchivedPrefix {
+    /// Returns the record of a log that has never had any segment of `manifest` but the last.
+    pub fn for_base(manifest: &Manifest, peaks: Vec<Hash>, block_hashes: Vec<Hash>) -> Self {
+        let segment_count = manifest.get_segment_count() - 1;
+        Self {
+            segment_count,
+            last_height: *manifest.get_heights(segment_count - 1).end(),
+            source_id: manifest.get_source_id(segment_count - 1),
+            removed_count: segment_count,
+            deleted_bytes: manifest.stored_bytes,
+            peaks,
+            block_hashes,
+        }
+    }
+
     /// Returns the latest intact copy that belongs to `manifest`, or an empty prefix.
     pub fn read(files: &Files, lane: LaneId, manifest: &Manifest) -> Result<Self> {
         let is_current = |copy: &Self| {
@@ -55,7 +69,7 @@ impl ArchivedPrefix {
         Ok(Self::read(files, lane, &Manifest::read(files, lane)?)?.segment_count)
     }
 
-    pub(super) fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
+    pub(in crate::lane) fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
         COPY_NAMES
             .iter()
             .try_for_each(|name| files.write_value(&get_lane_path(lane, name), PREFIX_FORMAT, self))
