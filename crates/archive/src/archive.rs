@@ -11,7 +11,7 @@ use crate::{
     error::ArchiveError,
     fragments::FragmentStore,
     options::ArchiveOptions,
-    read_cache::{CachedFile, ReadCache},
+    read_cache::{CachedFile, ReadCache, ReadLease},
     refill_marker,
     status::ArchiveStatus,
     version::Version,
@@ -71,6 +71,10 @@ impl Archive {
     /// Makes later processes continue the refill of this one. Blocking.
     pub fn begin_refill(&self) -> Result<(), ArchiveError> {
         refill_marker::write_marker(&self.disk)
+    }
+
+    pub fn create_lease(&self) -> ReadLease {
+        ReadLease::new(self.read_cache.clone())
     }
 
     /// It is empty until the machine has loaded it.

@@ -87,6 +87,10 @@ impl Fetcher {
     pub fn take_due_waiters(&mut self) -> BTreeMap<LaneId, Ticket> {
         let first_open = self.active.keys().next().copied().unwrap_or(self.started_count);
         let due = std::iter::from_fn(|| self.waiters.pop_front_if(|(end, _)| *end <= first_open));
-        due.map(|(_, waiter)| waiter).collect()
+        due.fold(BTreeMap::new(), |mut tickets, (_, (machine, ticket))| {
+            let last = tickets.entry(machine).or_default();
+            *last = ticket.max(*last);
+            tickets
+        })
     }
 }

@@ -45,6 +45,7 @@ pub use machine::{ArchiveMachine, Output};
 pub use message::Message;
 pub use options::ArchiveOptions;
 pub use placement::{Holders, get_failure_tolerance};
+pub use read_cache::ReadLease;
 pub use record::{ArchiveClaim, ArchiveRecord, CompletionProof, StartedVersion};
 pub use round::ReplicaView;
 pub use status::ArchiveStatus;

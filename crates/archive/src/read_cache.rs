@@ -1,10 +1,17 @@
 //! The chunks that reads of the store have needed, and those that they wait for.
+//!
+//! A read needs all its chunks at once, and is repeated until it has them. So it keeps them in a
+//! [`ReadLease`], from which no other read evicts them.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, VecDeque},
     io::{self, ErrorKind},
     ops::Range,
-    sync::Arc,
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
 };
 
 use parking_lot::Mutex;
@@ -24,11 +31,56 @@ const BUSY_DIVISOR: usize = 128;
 /// A chunk of a data fragment: the root of its version, the fragment's index, and its own.
 type ChunkId = (Hash, u16, u32);
 
-enum ChunkState {
-    Requested,
-    Resident(Bytes),
-    /// Reads fail at once until the machine clears this.
-    Failed,
+/// It is empty while it is requested. With `None`, reads fail at once until the machine clears it.
+type Chunk = Arc<OnceLock<Option<Bytes>>>;
+
+/// A lease below this fraction of the cache is small. Large leases leave half of the limit to those.
+const SMALL_LEASE_DIVISOR: usize = 128;
+
+thread_local! {
+    /// The lease whose read this thread runs. The store's calls carry no context of their caller.
+    static CURRENT_LEASE: Cell<Option<u64>> = const { Cell::new(None) };
+}
+
+/// Keeps the chunks of one read over its repetitions. While all leases together exceed the size of the
+/// cache, only the oldest requests further chunks, so it ends and frees its own.
+pub struct ReadLease {
+    cache: Arc<ReadCache>,
+    /// Later leases have greater numbers.
+    number: u64,
+}
+
+#[derive(Default)]
+struct LeaseState {
+    chunks: BTreeMap<ChunkId, Chunk>,
+    byte_count: usize,
+    is_refused: bool,
+}
+
+impl ReadLease {
+    pub(crate) fn new(cache: Arc<ReadCache>) -> Self {
+        Self { number: cache.lease_count.fetch_add(1, Ordering::Relaxed), cache }
+    }
+
+    pub fn run_read<T>(&self, read: impl FnOnce() -> T) -> T {
+        CURRENT_LEASE.set(Some(self.number));
+        let result = read();
+        CURRENT_LEASE.set(None);
+        result
+    }
+
+    /// Returns whether a read since the last call could not request a chunk because of older leases.
+    pub fn take_refusal(&self) -> bool {
+        let leases = &mut self.cache.state.lock().leases;
+        leases.get_mut(&self.number).is_some_and(|lease| std::mem::take(&mut lease.is_refused))
+    }
+}
+
+impl Drop for ReadLease {
+    fn drop(&mut self) {
+        let state = &mut *self.cache.state.lock();
+        state.leased_bytes -= state.leases.remove(&self.number).map_or(0, |lease| lease.byte_count);
+    }
 }
 
 /// Consecutive chunks of one data fragment.
@@ -51,7 +103,10 @@ impl ChunkRun {
 
 #[derive(Default)]
 struct CacheState {
-    chunks: BTreeMap<ChunkId, ChunkState>,
+    chunks: BTreeMap<ChunkId, Chunk>,
+    /// Those that have needed a chunk, by number.
+    leases: BTreeMap<u64, LeaseState>,
+    leased_bytes: usize,
     /// The resident runs, oldest first.
     resident: VecDeque<ChunkRun>,
     resident_bytes: usize,
@@ -62,15 +117,51 @@ struct CacheState {
     failed: Vec<ChunkRun>,
 }
 
+impl CacheState {
+    fn get_chunk(&self, id: &ChunkId) -> Option<&Chunk> {
+        let lease = CURRENT_LEASE.get().and_then(|number| self.leases.get(&number));
+        lease.and_then(|lease| lease.chunks.get(id)).or_else(|| self.chunks.get(id))
+    }
+
+    fn is_resident(&self, id: &ChunkId) -> bool {
+        self.get_chunk(id).is_some_and(|chunk| matches!(chunk.get(), Some(Some(_))))
+    }
+
+    /// Whether this thread's read may have a further chunk.
+    fn can_extend_lease(&mut self, max_bytes: usize) -> bool {
+        let Some(number) = CURRENT_LEASE.get() else { return true };
+        let is_small =
+            self.leases.entry(number).or_default().byte_count < max_bytes / SMALL_LEASE_DIVISOR;
+        self.leased_bytes < max_bytes << u8::from(is_small)
+            || self.leases.keys().next() == Some(&number)
+    }
+
+    fn get_current_lease(&mut self) -> Option<&mut LeaseState> {
+        self.leases.get_mut(&CURRENT_LEASE.get()?)
+    }
+
+    /// Adds the chunk `id` to the lease of this thread's read, if the cache knows it.
+    fn extend_lease(&mut self, id: ChunkId, byte_count: usize) {
+        if let Some(chunk) = self.get_chunk(&id).cloned()
+            && let Some(lease) = self.get_current_lease()
+            && lease.chunks.insert(id, chunk).is_none()
+        {
+            lease.byte_count += byte_count;
+            self.leased_bytes += byte_count;
+        }
+    }
+}
+
 pub struct ReadCache {
     /// Requests may have half as many bytes.
     max_bytes: usize,
     state: Mutex<CacheState>,
+    lease_count: AtomicU64,
 }
 
 impl ReadCache {
     pub fn new(max_bytes: usize) -> Self {
-        Self { max_bytes, state: Mutex::default() }
+        Self { max_bytes, state: Mutex::default(), lease_count: AtomicU64::new(0) }
     }
 
     pub fn take_requests(&self) -> VecDeque<ChunkRun> {
@@ -81,14 +172,17 @@ impl ReadCache {
     pub fn finish_request(&self, run: ChunkRun, bytes: Option<Bytes>) {
         let state = &mut *self.state.lock();
         state.requested_bytes -= run.byte_count();
-        let Some(bytes) = bytes else {
-            state.chunks.extend(run.list_ids().map(|id| (id, ChunkState::Failed)));
+        // Each chunk is a copy, because a lease may keep it without the rest of its run.
+        let mut parts =
+            bytes.iter().flat_map(|bytes| bytes.chunks(run.version.layout.chunk_bytes as usize));
+        for id in run.list_ids() {
+            state.chunks[&id]
+                .set(parts.next().map(Bytes::copy_from_slice))
+                .expect("a request ends once");
+        }
+        if bytes.is_none() {
             return state.failed.push(run);
-        };
-        let chunks = bytes.chunks(run.version.layout.chunk_bytes as usize);
-        state.chunks.extend(
-            run.list_ids().zip(chunks.map(|chunk| ChunkState::Resident(bytes.slice_ref(chunk)))),
-        );
+        }
         state.resident_bytes += run.byte_count();
         state.resident.push_back(run);
         while state.resident_bytes > self.max_bytes
@@ -144,29 +238,37 @@ impl CachedFile {
 
     /// Returns whether all of `numbers` are resident. Beyond the limit on requests, it adds none.
     fn request_chunks(&self, state: &mut CacheState, numbers: Range<u64>) -> bool {
-        let mut is_resident = true;
-        for id @ (root, index, chunk) in numbers.map(|number| self.get_chunk_id(number)) {
-            let known = state.chunks.get(&id);
-            is_resident &= matches!(known, Some(ChunkState::Resident(_)));
-            if known.is_some() || state.requested_bytes >= self.cache.max_bytes / 2 {
+        let (mut is_resident, chunk_bytes) = (true, self.version.layout.chunk_bytes as usize);
+        for id in numbers.map(|number| self.get_chunk_id(number)) {
+            is_resident &= state.is_resident(&id);
+            let is_known = state.get_chunk(&id).is_some();
+            if !state.can_extend_lease(self.cache.max_bytes) {
+                state.get_current_lease().expect("only a lease is refused").is_refused |= !is_known;
                 continue;
             }
-            state.chunks.insert(id, ChunkState::Requested);
-            state.requested_bytes += self.version.layout.chunk_bytes as usize;
-            let is_continued = |run: &&mut ChunkRun| {
-                (run.version.fragments_root, run.index, run.chunks.end) == (root, index, chunk)
-                    && (run.chunks.len() as u64) < READ_AHEAD_CHUNK_COUNT
-            };
-            match state.queue.back_mut().filter(is_continued) {
-                Some(run) => run.chunks.end += 1,
-                None => state.queue.push_back(ChunkRun {
-                    version: self.version.clone(),
-                    index,
-                    chunks: chunk..chunk + 1,
-                }),
+            if !is_known && state.requested_bytes < self.cache.max_bytes / 2 {
+                self.queue_chunk(state, id);
             }
+            state.extend_lease(id, chunk_bytes);
         }
         is_resident
+    }
+
+    fn queue_chunk(&self, state: &mut CacheState, id @ (root, index, chunk): ChunkId) {
+        state.chunks.insert(id, Chunk::default());
+        state.requested_bytes += self.version.layout.chunk_bytes as usize;
+        let is_continued = |run: &&mut ChunkRun| {
+            (run.version.fragments_root, run.index, run.chunks.end) == (root, index, chunk)
+                && (run.chunks.len() as u64) < READ_AHEAD_CHUNK_COUNT
+        };
+        match state.queue.back_mut().filter(is_continued) {
+            Some(run) => run.chunks.end += 1,
+            None => state.queue.push_back(ChunkRun {
+                version: self.version.clone(),
+                index,
+                chunks: chunk..chunk + 1,
+            }),
+        }
     }
 }
 
@@ -195,9 +297,7 @@ impl ArchivedBytes for CachedFile {
             return true;
         }
         let end_number = self.locate_range(0..u64::MAX).end;
-        let is_resident = |number: u64| {
-            matches!(state.chunks.get(&self.get_chunk_id(number)), Some(ChunkState::Resident(_)))
-        };
+        let is_resident = |number: u64| state.is_resident(&self.get_chunk_id(number));
         if numbers.end == end_number {
             self.request_chunks(state, end_number.saturating_sub(FOOTER_CHUNK_COUNT)..end_number);
         } else if (numbers.start.saturating_sub(2)..numbers.start)
@@ -221,17 +321,17 @@ impl ArchivedBytes for CachedFile {
         self.request_range(range.clone());
         let (mut start, state) = (self.locate_byte(offset).1, self.cache.state.lock());
         for number in self.locate_range(range) {
-            match state.chunks.get(&self.get_chunk_id(number)) {
-                Some(ChunkState::Resident(bytes)) => {
+            match state.get_chunk(&self.get_chunk_id(number)).and_then(|chunk| chunk.get()) {
+                Some(Some(bytes)) => {
                     _ = io::Write::write(&mut buffer, &bytes[std::mem::take(&mut start)..])?
                 }
-                Some(ChunkState::Failed) => {
+                Some(None) => {
                     let ArchiveFile { lane, first_height, last_height, .. } = self.version.file;
                     return Err(io::Error::other(format!(
                         "the storage nodes that answer have too few fragments of blocks {first_height} to {last_height} of lane {lane}"
                     )));
                 }
-                Some(ChunkState::Requested) | None => return Err(ErrorKind::WouldBlock.into()),
+                None => return Err(ErrorKind::WouldBlock.into()),
             }
         }
         Ok(())

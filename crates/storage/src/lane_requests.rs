@@ -16,7 +16,7 @@ use crate::{
     shared_lane::{SharedLane, SharedNode},
     slot_waiters::SlotWaiters,
     state_reader::{StateReader, TailChanges},
-    step::{Caller, DeferredStep, Step},
+    step::{Caller, DeferredStep, RepeatedRequest, Step},
     validators::{ValidatorQueries, needs_only_blocks, plan_query},
 };
 
@@ -85,18 +85,22 @@ impl LaneRequests {
         caller: Caller,
         request: Request,
         request_size: usize,
+        repeated: Option<Box<RepeatedRequest>>,
     ) -> usize {
         let shared = self.shared.clone();
         let copy = accepts_committed_state(&request).then(|| Box::new(request.clone()));
-        let archive_copy = (shared.log.get_deleted_height() > 0).then(|| Box::new(request.clone()));
+        let archive_copy = repeated.or_else(|| {
+            let archive =
+                self.node.archive.as_ref().filter(|_| shared.log.get_deleted_height() > 0)?;
+            let (request, lease) = (request.clone(), archive.create_lease());
+            Some(Box::new(RepeatedRequest { request, lease, retry_count: 0, refusal_count: 0 }))
+        });
         let mut changes =
             self.tail_changes.take().filter(|held| held.is_current(&shared.state_machine.read()));
         let mut state = StateReader::new(&shared, changes.as_mut().filter(|_| copy.is_some()));
         let step = self.plan_first_step(context, &mut state, caller, request);
         let step = match archive_copy {
-            Some(request) => {
-                step.map(|step| step.map(|step| make_repeatable(step, request, caller.retry_count)))
-            }
+            Some(request) => step.map(|step| step.map(|step| make_repeatable(step, request))),
             None => step,
         };
         let item_count = state.item_count;

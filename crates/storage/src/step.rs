@@ -1,5 +1,6 @@
 //! The caller of a request, and the steps that remain until its response.
 
+use veract_archive::ReadLease;
 use veract_packets::{Request, Response};
 use veract_protocol::{
     BlockMetadata, Bytes, Checkpoint, Cursor, Error, LaneHead, LaneId, RegistryChange,
@@ -14,8 +15,7 @@ use crate::{corrections::Repair, reader::Reader};
 pub struct Caller {
     pub address: Address,
     pub request_id: u64,
-    /// How often the request has waited for the archive.
-    pub retry_count: u8,
+
     /// Whether a storage node has passed the request on, so that it goes no further.
     pub is_forwarded: bool,
 }
@@ -30,7 +30,7 @@ pub fn get_request_machine(peer: Peer) -> LaneId {
 
 impl Caller {
     pub fn new(address: Address, request_id: u64) -> Self {
-        Self { address, request_id, retry_count: 0, is_forwarded: false }
+        Self { address, request_id, is_forwarded: false }
     }
 
     pub fn send_response<C>(self, context: &mut Context<C>, response: Result<Response>) {
@@ -67,8 +67,17 @@ pub enum Step {
     Validate(Validation),
     Append(Box<Append>),
     /// Start this request again once the archive has fetched what its read has lacked.
-    AwaitArchive(Box<Request>),
+    AwaitArchive(Box<RepeatedRequest>),
     AskValidators(Box<ValidatorQuery>),
+}
+
+/// A request whose read may need bytes of the archive.
+pub struct RepeatedRequest {
+    pub request: Request,
+    pub lease: ReadLease,
+    /// How often it has waited for fetches, and for older leases.
+    pub retry_count: u8,
+    pub refusal_count: u64,
 }
 
 /// A request that this node cannot answer from its own state.

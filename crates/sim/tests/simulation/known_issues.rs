@@ -4,7 +4,6 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-mod archive_reads;
 mod channels;
 mod latency;
 

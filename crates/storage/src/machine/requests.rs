@@ -16,11 +16,11 @@ use veract_state_machine::{Address, FairQueue, Instant, MachineStatus, Peer};
 use super::job::StorageJob;
 use crate::{
     Completion, Context, Input,
-    archive_reads::ArchiveReads,
+    archive_reads::{ArchiveReads, WaitingRequest},
     jobs::{JOB_OVERHEAD_BYTES, MAX_QUEUED_BYTES_PER_PEER, MAX_READ_QUEUE_DELAY},
     lane_requests::LaneRequests,
     shared_lane::SharedNode,
-    step::{Caller, Step},
+    step::{Caller, RepeatedRequest, Step},
     validators::require_block,
 };
 
@@ -30,8 +30,8 @@ const MAX_ITEMS_PER_ROUND: usize = 4_096;
 const ITEMS_PER_REQUEST: usize = 16;
 
 enum Work {
-    /// With its encoded size.
-    Request(Caller, Box<Request>, usize),
+    /// With its encoded size, and what it has from earlier attempts.
+    Request(Caller, Box<Request>, usize, Option<Box<RepeatedRequest>>),
     /// For a node whose heartbeat has this old version.
     RegistryUpdate(Address, RegistryVersion),
 }
@@ -85,10 +85,28 @@ impl RequestMachine {
         caller: Caller,
         request: Result<Box<Request>>,
     ) {
+        self.queue_work(context, lane, caller, request, None);
+    }
+
+    fn repeat_request(&mut self, context: &mut Context, (lane, caller, repeated): WaitingRequest) {
+        self.queue_work(context, lane, caller, Ok(repeated.request.clone().into()), Some(repeated));
+    }
+
+    fn queue_work(
+        &mut self,
+        context: &mut Context,
+        lane: LaneId,
+        caller: Caller,
+        request: Result<Box<Request>>,
+        repeated: Option<Box<RepeatedRequest>>,
+    ) {
         let result = request.and_then(|request| {
             let size = get_encoded_size(&request);
-            let item =
-                (lane, context.now + MAX_READ_QUEUE_DELAY, Work::Request(caller, request, size));
+            let item = (
+                lane,
+                context.now + MAX_READ_QUEUE_DELAY,
+                Work::Request(caller, request, size, repeated),
+            );
             self.queue.push(caller.address.peer, JOB_OVERHEAD_BYTES + size, item)
         });
         context.select_lane(lane);
@@ -106,8 +124,8 @@ impl RequestMachine {
         match (work, self.select_lane(context, id)) {
             (Work::Request(caller, ..), Err(error)) => caller.send_response(context, Err(error)),
             (Work::Request(caller, ..), _) if is_late => caller.report_expiry(context),
-            (Work::Request(caller, request, size), Ok(lane)) => {
-                return lane.start_request(context, caller, *request, size);
+            (Work::Request(caller, request, size, repeated), Ok(lane)) => {
+                return lane.start_request(context, caller, *request, size, repeated);
             }
             (Work::RegistryUpdate(address, version), Ok(lane)) if !is_late => {
                 if let Ok(Some(update)) = lane.shared.read_registry_update(version) {
@@ -154,8 +172,8 @@ impl StorageJob for RequestMachine {
                 caller.report_error(context, result);
             }
             Completion::ArchiveFetched(ticket) => {
-                for (lane, caller, request) in self.archive_reads.0.take_items(ticket) {
-                    self.queue_request(context, lane, caller, Ok(request));
+                for request in self.archive_reads.take_fetched_requests(ticket) {
+                    self.repeat_request(context, request);
                 }
             }
             Completion::Job { lane, kind, caller, step } => {
@@ -188,6 +206,9 @@ impl StorageJob for RequestMachine {
     }
 
     fn flush(&mut self, context: &mut Context) {
+        while let Some(request) = self.archive_reads.pop_refused_request(context.now) {
+            self.repeat_request(context, request);
+        }
         let mut item_count = 0;
         while item_count < MAX_ITEMS_PER_ROUND
             && let Some((lane, deadline, work)) = self.queue.pop()
@@ -209,7 +230,10 @@ impl StorageJob for RequestMachine {
     fn get_deadline(&self) -> Option<Instant> {
         let lanes = self.active_lanes.iter().map(|id| &self.lanes[id]);
         let deadlines = lanes.filter_map(LaneRequests::get_deadline);
-        deadlines.chain((!self.queue.is_empty()).then_some(0)).min()
+        deadlines
+            .chain(self.archive_reads.get_deadline())
+            .chain((!self.queue.is_empty()).then_some(0))
+            .min()
     }
 
     fn get_status(&self) -> MachineStatus {

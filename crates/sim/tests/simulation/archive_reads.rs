@@ -1,4 +1,4 @@
-//! Nothing limits the reads of deleted blocks that share a node's cache.
+//! Reads of deleted blocks that share a node's cache.
 
 use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::{Fault, Layout, StateDamage};
@@ -41,5 +41,5 @@ fn concurrent_loads_of_deleted_logs_fetch_few_chunks_again() {
     let [min_count, count] = [1 << 20, 24 << 10].map(count_fetches);
     println!("{min_count} fetches with a large cache, and {count} with a small one");
     assert!(min_count > 0);
-    expect_failure!(assert!(count <= 2 * min_count));
+    assert!(count <= 2 * min_count);
 }
