@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veract_log_store::LaneLog;
-use veract_protocol::{Bytes, Height, LaneId, Registry, Result, admission::LaneSnapshot};
+use veract_protocol::{Bytes, Height, LaneId, Registry, Result, admission::LaneSnapshot, ensure};
 
 use crate::{
     shared_lane::SharedNode,
@@ -80,8 +80,15 @@ impl Replay {
                 state_machine.last_height() >= height
             }
             Self::Open => {
+                let miss_count = log.count_archive_misses();
                 let mut state_machine =
                     LaneStateMachine::open(log.clone(), registry, lane, node_id)?;
+                // The root of a standby's snapshot may be in deleted blocks.
+                ensure!(
+                    state_machine.last_height() > 0 || log.count_archive_misses() == miss_count,
+                    Unavailable,
+                    "the stored snapshot cannot be checked yet"
+                );
                 node.apply_snapshot_interval(&mut state_machine);
                 *self = Self::CatchUp(state_machine.into());
                 false

@@ -113,6 +113,8 @@ struct Lane {
     index: Index,
     /// See [`LaneLog::set_indexed`].
     is_indexed: AtomicBool,
+    /// See [`LaneLog::set_standby`].
+    is_standby: AtomicBool,
     archived: ArchivedState,
     damaged_segments: Mutex<BTreeMap<u32, SegmentDamage>>,
     /// Merkle nodes of the segments whose loss is accepted.
@@ -142,6 +144,7 @@ impl LaneLog {
             shared,
             state: RwLock::new(state),
             is_indexed: AtomicBool::new(true),
+            is_standby: AtomicBool::new(false),
             archived: ArchivedState::default(),
             damaged_segments: Mutex::default(),
             retained_nodes: Mutex::default(),

@@ -25,6 +25,15 @@ impl LaneLog {
         self.0.is_indexed.store(is_indexed, Ordering::Relaxed);
     }
 
+    /// Sets whether maintenance indexes the sealed blocks of a lane that is not indexed otherwise.
+    pub fn set_standby(&self, is_standby: bool) {
+        self.0.is_standby.store(is_standby, Ordering::Relaxed);
+    }
+
+    pub(super) fn indexes_segments(&self) -> bool {
+        self.is_indexed() || self.0.is_standby.load(Ordering::Relaxed)
+    }
+
     pub(super) fn is_indexed(&self) -> bool {
         self.0.is_indexed.load(Ordering::Relaxed)
     }

@@ -106,7 +106,7 @@ impl LaneLog {
 
     /// Returns the first segment that has no index run, except those whose loss was accepted.
     fn find_unindexed_segment(&self, segment_count: u32) -> Option<u32> {
-        self.0.index.find_unindexed_source(segment_count).filter(|_| self.is_indexed())?;
+        self.0.index.find_unindexed_source(segment_count).filter(|_| self.indexes_segments())?;
         let (_, gaps) = self.0.index.get_partial_runs(segment_count);
         gaps.into_iter().flatten().find(|number| !self.is_segment_lost(*number))
     }
@@ -171,7 +171,7 @@ impl LaneLog {
         // A failed attempt may have left a run, which must not outlast its postings.
         let has_run =
             self.0.index.get_runs().last().is_some_and(|run| run.sources.end > segment_number);
-        if self.is_indexed() || has_run {
+        if self.indexes_segments() || has_run {
             blocks = blocks
                 .into_iter()
                 .map(IndexedBlock::decode_opaque)

@@ -19,6 +19,8 @@ const MIN_DEFAULT_TIER_SIZE: usize = 10;
 pub const MIN_VALIDATOR_COUNT: u16 = 3;
 /// The validators of a lane in its home site, and again in its fallback site.
 const VALIDATORS_PER_LANE_SITE: usize = 2;
+/// As many as a block needs signatures.
+const STANDBY_COUNT: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct ValidatorPlacement {
@@ -27,6 +29,8 @@ pub(super) struct ValidatorPlacement {
     base: Groups,
     /// The active nodes of `base`, and a substitute for each suspended one.
     current: Groups,
+    /// See [`Registry::get_standbys`].
+    standbys: Groups,
     had_subsets: bool,
 }
 
@@ -60,6 +64,12 @@ impl Registry {
         self.get_validators(lane).contains(&node) || base.is_some_and(|base| base.contains(&node))
     }
 
+    /// Returns the nodes that keep a snapshot and the index of `lane` without validating it. They are its
+    /// substitutes once fewer than two of its validators are left.
+    pub fn get_standbys(&self, lane: LaneId) -> &[NodeId] {
+        self.placement.validators.standbys.get(&lane.0).map_or(&[], Vec::as_slice)
+    }
+
     pub(super) fn set_validator_count(&mut self, count: u16) -> Result<()> {
         ensure!(
             self.parameters().has_cuts(),
@@ -85,6 +95,7 @@ impl ValidatorPlacement {
             (node_count >= MIN_DEFAULT_TIER_SIZE).then_some(DEFAULT_VALIDATOR_COUNT);
         let count = self.count.or(default_count).map_or(node_count, usize::from);
         let previous = std::mem::take(&mut self.base);
+        self.standbys.clear();
         if !parameters.has_cuts() || node_count <= count {
             return self.current.clear();
         }
@@ -98,6 +109,13 @@ impl ValidatorPlacement {
             for lane in &lanes {
                 self.base.entry(*lane).or_default().extend(&groups[lane]);
             }
+        }
+        for (lane, base) in &self.base {
+            let mut others =
+                Vec::from_iter(members.values().flatten().copied().filter(|id| !base.contains(id)));
+            others.sort_by_key(|id| compute_score(*lane, id.0));
+            others.truncate(STANDBY_COUNT);
+            self.standbys.insert(*lane, others);
         }
         self.replace_suspended(nodes);
     }
@@ -120,6 +138,7 @@ impl ValidatorPlacement {
         }
         for (lane, group) in &mut self.current {
             let base = &self.base[lane];
+            let needs_standbys = base.iter().filter(|id| is_active(id)).count() < STANDBY_COUNT;
             while group.len() < base.len() {
                 let count_in_site = |ids: &[NodeId], site: Site| {
                     ids.iter().filter(|id| get_node(id).site_id == site).count()
@@ -127,7 +146,8 @@ impl ValidatorPlacement {
                 let get_rank = |id: &NodeId| {
                     let site = get_node(id).site_id;
                     let is_site_full = count_in_site(group, site) >= count_in_site(base, site);
-                    (is_site_full, loads[id], compute_score(*lane, id.0))
+                    let is_preferred = needs_standbys && self.standbys[lane].contains(id);
+                    (!is_preferred, is_site_full, loads[id], compute_score(*lane, id.0))
                 };
                 let candidates = loads.keys().copied().filter(|id| !group.contains(id));
                 let Some(substitute) = candidates.min_by_key(get_rank) else { break };

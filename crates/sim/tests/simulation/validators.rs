@@ -4,7 +4,7 @@ use veract_packets::LaneReadiness;
 use veract_protocol::{LaneId, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout, World};
 
-use crate::support::Simulation;
+use crate::{archive::archive_files, support::Simulation};
 
 fn build_layout() -> Layout {
     Layout { storage_count: 11, ..Layout::default() }.with_validators(5)
@@ -187,4 +187,36 @@ fn validator_count_changes_under_load_without_a_rollback() {
     }
     assert_eq!(simulation.world.get_count("storage_generations"), 0);
     simulation.heal_and_verify();
+}
+
+#[test]
+fn standbys_replace_four_or_five_validators_without_reading_the_history() {
+    for lost_count in [4, 5] {
+        let mut layout = build_layout().with_deletion(SECOND);
+        layout.parameters.lane_count = 1;
+        let mut simulation = Simulation::with_validators(layout);
+        archive_files(&mut simulation, 20);
+        simulation.world.run_for(3 * SECOND);
+        let (lane, original) = (simulation.lane, simulation.list_validators());
+        let standbys = simulation.world.oracle.registry().get_standbys(lane).to_vec();
+        for node in &standbys {
+            let image = simulation.world.open_image(*node);
+            assert!(
+                image.store().open_lane(lane).is_index_complete(),
+                "standby {node} has no index"
+            );
+        }
+        simulation.world.counters.clear();
+        for node in &original[..lost_count] {
+            simulation.world.start_fault(Fault::DiskDamage(*node, DiskDamage::Empty));
+        }
+        simulation.assign_command("echo", 5 * SECOND);
+        let validators = simulation.list_validators();
+        let standby_count = standbys.iter().filter(|node| validators.contains(node)).count();
+        assert!(standby_count >= lost_count - 3, "{standbys:?} are not among {validators:?}");
+        simulation.world.run_for(10 * SECOND);
+        assert_eq!(simulation.world.get_count("storage_whole_replays"), 0, "replays from height 1");
+        simulation.check_reports();
+        simulation.heal_and_verify();
+    }
 }

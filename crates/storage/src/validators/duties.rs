@@ -11,6 +11,7 @@ use veract_state_machine::Instant;
 use super::{
     loader::LaneLoader,
     snapshot_transfer::{SnapshotServer, send_packet},
+    standby::StandbyRefresh,
 };
 use crate::{
     Context,
@@ -33,6 +34,7 @@ pub struct ValidatorDuties {
     node: Arc<SharedNode>,
     loaders: BTreeMap<LaneId, LaneLoader>,
     snapshot_server: SnapshotServer,
+    standby_refreshes: BTreeMap<LaneId, StandbyRefresh>,
     /// The decoded lanes without a duty, and since when.
     released_at: BTreeMap<LaneId, Instant>,
     /// `None` while every replica validates every lane.
@@ -44,7 +46,16 @@ pub struct ValidatorDuties {
 impl ValidatorDuties {
     pub fn new(node: Arc<SharedNode>) -> Self {
         let (loaders, snapshot_server, released_at, next_status, cut_leader) = Default::default();
-        Self { node, loaders, snapshot_server, released_at, next_status, cut_leader }
+        let standby_refreshes = BTreeMap::new();
+        Self {
+            node,
+            loaders,
+            snapshot_server,
+            standby_refreshes,
+            released_at,
+            next_status,
+            cut_leader,
+        }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
@@ -99,6 +110,9 @@ impl ValidatorDuties {
         let (id, is_assigned) = (lane.id(), self.has_duty(context, lane));
         let loader = self.loaders.get_mut(&id).expect("a loader outlasts its task");
         let state_machine = loader.finish_step(context, outcome);
+        if loader.is_standby {
+            return loader.advance(context, &self.node);
+        }
         // An outline may have replaced the lane's state machine meanwhile.
         if is_assigned && lane.is_opaque() {
             match state_machine.map(|state_machine| lane.adopt_state_machine(*state_machine)) {
@@ -166,10 +180,23 @@ impl ValidatorDuties {
 
     fn update_mode(&mut self, context: &mut Context, lane: &mut FollowedLane, is_current: bool) {
         let (id, now, has_duty) = (lane.id(), context.now, self.has_duty(context, lane));
-        let is_loading = has_duty && lane.is_opaque();
+        let standbys = context.registry.get_standbys(id).to_vec();
+        let is_standby = standbys.contains(&self.node.identity.node_id);
+        lane.log.set_standby(is_standby);
+        let refresh = self.standby_refreshes.entry(id).or_default();
+        if let Some(snapshot_bytes) =
+            self.loaders.get(&id).and_then(LaneLoader::find_standby_result)
+        {
+            *refresh =
+                StandbyRefresh { sealed_height: lane.log.get_sealed_height(), snapshot_bytes };
+        }
+        let is_refreshing = is_standby && is_current && refresh.is_outdated(&self.node, &lane.log);
+        let is_loading = (has_duty || is_refreshing) && lane.is_opaque();
         let is_obsolete = |loader: &LaneLoader| {
             !loader.is_running()
-                && (!is_loading || loader.restart_at.is_some_and(|time| time <= now))
+                && (!is_loading
+                    || loader.is_standby == has_duty
+                    || loader.restart_at.is_some_and(|time| time <= now))
         };
         if self.loaders.get(&id).is_some_and(is_obsolete) {
             self.loaders.remove(&id);
@@ -177,8 +204,14 @@ impl ValidatorDuties {
         if is_loading {
             let create_loader = || {
                 let mut sources = lane.shared.list_other_validators(&context.registry);
+                // They are asked last, because their snapshots are older.
+                let standbys =
+                    standbys.iter().filter(|node| !is_standby && !sources.contains(node));
+                sources = [Vec::from_iter(standbys.copied()), sources].concat();
                 sources.retain(|node| !is_suspended(&context.registry, *node));
-                LaneLoader::new(id, sources)
+                let mut loader = LaneLoader::new(id, sources);
+                loader.is_standby = !has_duty;
+                loader
             };
             self.loaders.entry(id).or_insert_with(create_loader).advance(context, &self.node);
         }

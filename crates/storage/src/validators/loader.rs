@@ -38,6 +38,8 @@ pub struct LaneLoader {
     has_opened: bool,
     /// Set by a failure of that replay.
     pub restart_at: Option<Instant>,
+    /// Whether it ends once it has stored a snapshot, or found none.
+    pub is_standby: bool,
 }
 
 impl LaneLoader {
@@ -53,12 +55,20 @@ impl LaneLoader {
             replay,
             is_running: false,
             has_opened: false,
+            is_standby: false,
             restart_at,
         }
     }
 
     pub fn is_running(&self) -> bool {
         self.is_running
+    }
+
+    /// Returns the size of the largest download, if this is a standby's loader that has ended.
+    pub fn find_standby_result(&self) -> Option<u64> {
+        let sizes = self.snapshots.iter().map(|(_, _, bytes)| bytes.len() as u64);
+        (self.is_standby && matches!(self.replay, Some((Replay::Open, _))))
+            .then(|| sizes.max().unwrap_or(0))
     }
 
     pub fn advance(&mut self, context: &mut Context, node: &Arc<SharedNode>) {
@@ -75,7 +85,9 @@ impl LaneLoader {
             });
             self.replay = replay.map(|replay| (replay, 0));
         }
-        if let Some((replay, _)) = self.replay.take_if(|(_, due_at)| *due_at <= context.now) {
+        if self.find_standby_result().is_none()
+            && let Some((replay, _)) = self.replay.take_if(|(_, due_at)| *due_at <= context.now)
+        {
             if matches!(replay, Replay::Open) {
                 *self = Self { has_opened: true, ..Self::new(self.lane, Vec::new()) };
             }
@@ -111,7 +123,15 @@ impl LaneLoader {
         match outcome {
             ReplayOutcome::Continue(replay) => {
                 let has_agreement = !self.has_opened && matches!(replay, Replay::Open);
-                context.count("storage_snapshots_loaded", has_agreement.into());
+                let name = if self.is_standby {
+                    "storage_standby_snapshots"
+                } else {
+                    "storage_snapshots_loaded"
+                };
+                context.count(name, has_agreement.into());
+                let is_at_start =
+                    matches!(&replay, Replay::CatchUp(lane) if lane.last_height() == 0);
+                context.count("storage_whole_replays", is_at_start.into());
                 self.replay = Some((replay, 0));
             }
             ReplayOutcome::AwaitArchive(replay) => {

@@ -5,6 +5,7 @@ mod duties;
 mod loader;
 mod queries;
 mod snapshot_transfer;
+mod standby;
 
 pub use confirmation::plan_query;
 pub use duties::ValidatorDuties;
