@@ -184,7 +184,8 @@ def erase_node(cluster: Cluster, load: str) -> str:
     first = int(erased_at - start_time)
     before, during = seconds[3:15], seconds[first : first + int(ready_s) + 1]
     p99 = " -> ".join(f"{statistics.median(part):.0f} (max {max(part):.0f})" for part in (before, during))
-    return f"votes after {vote_s:.1f} s, ready after {ready_s:.0f} s, p99 per second {p99} ms"
+    series = " ".join(f"{value:.0f}" for value in during[:20])
+    return f"votes after {vote_s:.1f} s, ready after {ready_s:.0f} s, p99 per second {p99} ms: {series}"
 
 
 def measure_age(cluster: Cluster, arguments: argparse.Namespace) -> None:
