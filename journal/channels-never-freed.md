@@ -1,6 +1,6 @@
 # Channels are never freed
 
-**Found by** the model that [measured memory](memory.md) for 30 minutes. **It is still open.** This run separates growth per channel from growth per message.
+**Found by** the model that [measured memory](memory.md) for 30 minutes. [Rows on disk](admission-on-disk.md) have since closed it. This run separates growth per channel from growth per message.
 
 ## Method
 
@@ -74,4 +74,4 @@ These were worked through on the code, and none was built.
 | Let deliveries expire | An outage or pause that outlasts the expiry would lose messages. |
 | Keep cold channels on the disk | The only safe bound. It needs a new stored table, reads in every replica's admission, and a look-up protocol for schedulers, which have no disk. That was too large a change to exactly-once delivery to test in the time. |
 
-**Test.** `channels_that_are_idle_for_longer_than_any_expiry_leave_the_memory` is an expected failure.
+**Test.** `channels_that_are_idle_for_longer_than_any_expiry_leave_the_memory` was an expected failure.

@@ -12,13 +12,17 @@ use crate::disk::{Disk, MemoryDisk, Placement};
 use crate::error::{Result, StoreError, ignore_damage, is_damage};
 use crate::files::Files;
 use crate::image::{StoreImage, capture_state};
-use crate::lane::{ArchivedPrefix, Manifest, get_segment_name, list_derived_files};
+use crate::lane::{
+    ArchivedPrefix, Manifest, get_segment_name, get_snapshot_name, list_derived_files,
+    list_snapshot_rows,
+};
 use crate::objects::list_object_files;
 use crate::wal::CapturedFiles;
 use crate::{RESTORE_MARKER_NAME, Store, StoreOptions};
 
 /// Bounds the writeback for which a node on the same disk may have to wait.
 const SYNC_BYTES: usize = 4 << 20;
+const MAX_SNAPSHOT_ATTEMPT_COUNT: usize = 8;
 
 /// What a copy holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -145,8 +149,35 @@ impl<'a, 'b> Copier<'a, 'b> {
     fn copy_sealed_files(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {
         self.copy_segments(manifests)?;
         manifests.iter().try_for_each(|(lane, manifest)| {
-            self.copy_optional_files(list_derived_files(&self.source, *lane, manifest)?)
+            self.copy_optional_files(list_derived_files(&self.source, *lane, manifest)?)?;
+            self.copy_snapshot(*lane)
         })
+    }
+
+    /// A running node may replace the snapshot and remove its row files. They are immutable, so the next
+    /// attempt copies only the new ones. A snapshot that is damaged is left out, and is rebuilt.
+    fn copy_snapshot(&mut self, lane: LaneId) -> Result<()> {
+        let (name, mut copied) = (get_snapshot_name(lane), Vec::new());
+        for _ in 0..MAX_SNAPSHOT_ATTEMPT_COUNT {
+            let bytes = self.source.disk.open_file(&name).and_then(|file| file.read_all());
+            let Some(bytes) = ignore_damage(bytes)? else { continue };
+            let row_names = list_snapshot_rows(&self.source, lane, &bytes);
+            for obsolete in copied.extract_if(.., |name| !row_names.contains(name)) {
+                self.destination.disk.remove_file(&obsolete)?;
+            }
+            // The oldest files are the least likely to be replaced.
+            for row_name in row_names.iter().rev() {
+                if !copied.contains(row_name)
+                    && ignore_damage(self.copy_file(row_name, Placement::Primary))?.is_some()
+                {
+                    copied.push(row_name.clone());
+                }
+            }
+            if copied.len() == row_names.len() {
+                return Ok(self.write_file(&name, Placement::Primary, &bytes)?);
+            }
+        }
+        Ok(())
     }
 
     /// Files that have been replaced since they were listed are rebuilt or recomputed.

@@ -23,6 +23,7 @@ mod options;
 mod pacing;
 mod recovery;
 mod removed_files;
+mod rows;
 mod segment;
 mod store;
 mod wal;
@@ -40,8 +41,12 @@ pub use error::{Result, StoreError};
 pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
-pub use lane::{LaneLog, LaneOutline, LogBase, NodePosition, SkippedBlocks};
+pub use lane::{
+    LaneLog, LaneOutline, LogBase, NodePosition, RowFileReceiver, RowFileWriter, SkippedBlocks,
+    StoredSnapshot,
+};
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::StoreOptions;
 pub use recovery::DAMAGE_MARKER_NAME;
+pub use rows::RowFiles;
 pub use store::{RESTORE_MARKER_NAME, Store, StoreStatistics};

@@ -11,6 +11,7 @@ pub mod denials;
 pub mod gate;
 pub mod grants;
 pub mod premises;
+pub mod rows;
 pub mod validators;
 
 use std::{fmt::Debug, hash::Hash, process::ExitCode};

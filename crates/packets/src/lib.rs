@@ -24,7 +24,7 @@ use veract_protocol::{
     FeedBlock, Hash, Height, LaneId, LogPage, MAX_PATCH_COUNT, Message, MessageId, NodeId,
     ObjectPatch, ProcessId, Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion,
     ShardId, Signed, Slot, StateAnswer, Term, Timestamp,
-    admission::{Head, MessagePage, PageKey, ShardSnapshot},
+    admission::{Head, MessagePage, PageKey, Row, RowKey, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
 };
@@ -268,6 +268,17 @@ pub struct EntryRange {
     pub log_hash: Hash,
 }
 
+/// Rows that a scheduler lacks, from a log with `grant` and at least `certified_count` of its proposals.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct RowQuery {
+    pub grant: Hash,
+    pub certified_count: u64,
+    pub keys: Vec<(ShardId, RowKey)>,
+}
+
+/// The keys in one [`RowQuery`].
+pub const MAX_REQUESTED_ROWS: usize = 512;
+
 /// A node sends or loads `Snapshot` parts in one round only until they hold this many items. A shard
 /// with millions of processes would otherwise silence it, and so lose the grant again.
 pub const SNAPSHOT_ITEMS_PER_ROUND: usize = 5_000;
@@ -446,6 +457,8 @@ pub enum Request {
     SubmitRepairs(Attested<Message>),
     /// To any node. `Done`: its `Observation` repeats the report for a few seconds.
     ReportAudit(AuditorReport),
+    /// Scheduler to its lane's leader. `Rows`: for each key the row, or `None` if it is absent.
+    GetRows(RowQuery),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -496,4 +509,5 @@ pub enum Response {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")]
         Vec<(ProcessId, Slot)>,
     ),
+    Rows(#[borsh(deserialize_with = "deserialize_list::<MAX_REQUESTED_ROWS, _>")] Vec<Option<Row>>),
 }

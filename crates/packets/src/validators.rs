@@ -41,5 +41,13 @@ pub enum ValidatorPacket {
     /// From a new validator to another: send a part of the stored snapshot of `lane`.
     FetchSnapshot { lane: LaneId, offset: u64 },
     /// The part at `offset` of the snapshot at `height`, which has `size` bytes; 0 if there is none.
-    SnapshotPart { lane: LaneId, height: Height, size: u64, offset: u64, bytes: Bytes },
+    /// Its row files follow those bytes, and no part spans two of them.
+    SnapshotPart {
+        lane: LaneId,
+        height: Height,
+        size: u64,
+        row_file_sizes: Vec<u64>,
+        offset: u64,
+        bytes: Bytes,
+    },
 }

@@ -43,19 +43,19 @@ fn refuse_last_block(network: &TestNetwork, process: ProcessId) -> String {
     while !state.advance_copy(&mut copy, 1) {}
     let mut state = LaneState::from_snapshot(
         &network.registry,
-        decode(&encode(&copy.into_snapshot())).unwrap(),
+        decode(&encode(&copy.into_snapshot(&Default::default(), 0).0)).unwrap(),
     );
     let expected = (
         *state.metadata(),
-        state.shards()[0].get_head(process),
-        state.shards()[0].get_sequence(process),
+        state.shards()[0].get_head(process).unwrap(),
+        state.shards()[0].get_sequence(process).unwrap(),
     );
     let error = state.apply_block(last).unwrap_err();
     assert_eq!(
         (
             *state.metadata(),
-            state.shards()[0].get_head(process),
-            state.shards()[0].get_sequence(process)
+            state.shards()[0].get_head(process).unwrap(),
+            state.shards()[0].get_sequence(process).unwrap()
         ),
         expected
     );
@@ -108,7 +108,7 @@ fn reverted_correction_is_admissible_again() {
     earlier.iter().for_each(|block| drop(state.apply_block(block).unwrap()));
     let undo = state.apply_block(last).unwrap();
     state.revert_block(last, undo);
-    assert_eq!(state.shards()[0].get_sequence(process), 1);
+    assert_eq!(state.shards()[0].get_sequence(process).unwrap(), 1);
     state.apply_block(last).unwrap();
 }
 
@@ -187,7 +187,7 @@ fn log_parts_have_the_listed_sizes() {
         let processes = (0..process_count)
             .map(|index| ProcessId::new(ShardId(0), hash_object(&encode(&index))));
         let controller = veract_protocol::Controller::Key(PublicKey([1; 32]));
-        let heads = processes.clone().map(|id| (id, state.get_head(id))).collect();
+        let heads = processes.clone().map(|id| (id, state.get_head(id).unwrap())).collect();
         state.import_snapshot(admission::ShardSnapshot::Heads(heads));
         let channels = processes.clone().step_by(2).map(|id| (id, 1)).collect();
         state.import_snapshot(admission::ShardSnapshot::Channels(channels));
@@ -235,8 +235,11 @@ fn log_parts_are_small_and_rebuild_the_heads_and_process_counts() {
     let network = TestNetwork::new(Parameters::default());
     let create_state = || admission::ShardState::new(network.registry.network_id());
     let (mut state, mut copy, owner) = (create_state(), create_state(), PublicKey([1; 32]));
-    let head =
-        admission::Head { slot: 1, owner: Some(owner), ..state.get_head(ProcessId([0; 24])) };
+    let head = admission::Head {
+        slot: 1,
+        owner: Some(owner),
+        ..state.get_head(ProcessId([0; 24])).unwrap()
+    };
     let processes =
         (0..50_000_u32).map(|index| ProcessId::new(ShardId(0), hash_object(&encode(&index))));
     state.import_snapshot(admission::ShardSnapshot::Heads(
@@ -251,7 +254,9 @@ fn log_parts_are_small_and_rebuild_the_heads_and_process_counts() {
     }
     assert_eq!((copy.item_count(), copy.get_process_count(&owner)), (100_000, 50_000));
     assert!(
-        processes.into_iter().all(|id| (copy.get_head(id), copy.get_sequence(id)) == (head, 7))
+        processes
+            .into_iter()
+            .all(|id| (copy.get_head(id).unwrap(), copy.get_sequence(id).unwrap()) == (head, 7))
     );
 }
 
@@ -291,7 +296,7 @@ fn only_known_flags_and_marks_are_decoded() {
 /// Appends a message, or a spawn without its module, for each of `kinds`.
 fn append_to_log(state: &mut admission::ShardState, process: ProcessId, kinds: &[&str]) {
     for &kind in kinds {
-        let head = state.get_head(process);
+        let head = state.get_head(process).unwrap();
         let mut message = build_delivery(process, head.slot + 1);
         if let (Message::Delivery(delivery), "spawn") = (&mut message, kind) {
             let spawn = Spawn::new(Hash::ZERO, PublicKey([1; 32]));
@@ -309,11 +314,11 @@ fn head_names_the_first_spawn_even_if_it_has_failed() {
     let mut state = admission::ShardState::new(network.registry.network_id());
     let process = ProcessId([0; 24]);
     append_to_log(&mut state, process, &["message", "message"]);
-    assert!(state.get_head(process).get_spawn_slots(3).is_empty());
+    assert!(state.get_head(process).unwrap().get_spawn_slots(3).is_empty());
     // The head of a lagging replica says nothing about later slots.
-    assert!(state.get_head(process).get_spawn_slots(4).contains(&3));
+    assert!(state.get_head(process).unwrap().get_spawn_slots(4).contains(&3));
     append_to_log(&mut state, process, &["spawn", "message", "spawn"]);
-    let head = state.get_head(process);
+    let head = state.get_head(process).unwrap();
     assert!(head.owner.is_none() && head.get_spawn_slots(3).is_empty());
     assert_eq!([4, 9].map(|end_slot| head.get_spawn_slots(end_slot)), [3..4, 3..4]);
 }
@@ -326,7 +331,7 @@ fn head_of_a_version_4_snapshot_bounds_the_first_spawn() {
     let head = (2_u64, Hash::ZERO, 0_u64, 0_u64, false, None::<PublicKey>);
     state.import_snapshot(decode(&encode(&(0_u8, vec![(process, head)]))).unwrap());
     append_to_log(&mut state, process, &["message", "message"]);
-    assert_eq!(state.get_head(process).get_spawn_slots(5), 1..3);
+    assert_eq!(state.get_head(process).unwrap().get_spawn_slots(5), 1..3);
     append_to_log(&mut state, process, &["spawn", "message"]);
-    assert_eq!(state.get_head(process).get_spawn_slots(7), 1..6);
+    assert_eq!(state.get_head(process).unwrap().get_spawn_slots(7), 1..6);
 }

@@ -77,7 +77,7 @@ impl Fixture {
 
     fn charge_message(&mut self, message: &Message) -> Result<()> {
         let (policy, head) =
-            (self.network.registry.policy(), self.state.get_head(message.target()));
+            (self.network.registry.policy(), self.state.get_head(message.target()).unwrap());
         self.limiter.check_message(policy, self.now, &self.state, message)?;
         self.limiter.record_message(policy, self.now, &head, message);
         Ok(())
@@ -85,7 +85,7 @@ impl Fixture {
 
     fn submit_message(&mut self, message: Message) -> Result<()> {
         self.charge_message(&message)?;
-        let head = self.state.get_head(message.target());
+        let head = self.state.get_head(message.target()).unwrap();
         self.state.append_entry(&self.network.build_entry(message), head);
         Ok(())
     }
@@ -515,7 +515,7 @@ fn scheduler_can_neither_invent_a_pause_nor_withhold_the_current_rules() {
         let entry = network.build_entry(message.into());
         let entry = HashedEntry::new(Entry { flags, ..entry.into_entry() });
         let proposal = network.build_proposal(vec![entry]);
-        admission::check_flags(&network.registry, &proposal, |_| Some(get_key("owner"))).is_ok()
+        admission::check_flags(&network.registry, &proposal, |_| Ok(Some(get_key("owner")))).is_ok()
     };
     let shard_count = network.registry.parameters().shard_count;
     let [unpaused, paused] =
@@ -543,7 +543,7 @@ fn scheduler_cannot_omit_a_pause_that_its_registry_version_has() {
             network.build_proposal(vec![entry])
         };
         let is_admissible = |network: &TestNetwork, proposal| {
-            admission::check_flags(&network.registry, proposal, |_| Some(owner)).is_ok()
+            admission::check_flags(&network.registry, proposal, |_| Ok(Some(owner))).is_ok()
         };
         let earlier = build_unflagged_proposal(&mut network);
         network.change_policy(signer, Pause(scope)).unwrap();
@@ -591,7 +591,7 @@ fn owners_pause_applies_after_a_spawn_in_the_same_proposal_unless_its_module_is_
                 }))
             });
         let proposal = network.build_proposal(entries.into());
-        let result = admission::check_flags(&network.registry, &proposal, |_| None);
+        let result = admission::check_flags(&network.registry, &proposal, |_| Ok(None));
         assert_eq!(result.is_ok(), is_module_missing, "{result:?}");
     }
 }

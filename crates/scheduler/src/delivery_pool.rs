@@ -211,6 +211,11 @@ impl DeliveryPool {
         self.positions.len()
     }
 
+    pub fn list_attestations(&self) -> impl Iterator<Item = (&ChannelPosition, &Attestation)> {
+        (self.positions.iter())
+            .flat_map(|(position, items)| items.iter().map(move |item| (position, item)))
+    }
+
     /// Returns the number of omitted premises of each signer that has any.
     pub fn list_omitted_premises(&self) -> impl Iterator<Item = (u64, NodeId)> {
         self.omitted_premise_counts.iter().map(|(signer, count)| (*count, *signer))

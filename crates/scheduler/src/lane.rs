@@ -8,7 +8,8 @@ use veract_packets::{
 };
 use veract_protocol::{
     Attested, CascadeId, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message,
-    MessageId, NodeId, Result, SECOND, ShardId, Term, Timestamp, limits::MAX_BATCH_ITEMS,
+    MessageId, NodeId, Result, SECOND, ShardId, Term, Timestamp, admission::CacheLimits,
+    limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{
     Address, Instant, LaneCondition, LeaderTracker, MachineStatus, Peer, SchedulerCondition,
@@ -37,6 +38,7 @@ const CLEANUP_INTERVAL: u64 = SECOND;
 
 pub struct LaneScheduler {
     identity: Identity,
+    cache_limits: CacheLimits,
     lane: LaneId,
     random: StdRng,
     tracker: LeaderTracker,
@@ -67,9 +69,10 @@ pub struct LaneScheduler {
 }
 
 impl LaneScheduler {
-    pub fn new(identity: Identity, lane: LaneId, seed: u64) -> Self {
+    pub fn new(identity: Identity, cache_limits: CacheLimits, lane: LaneId, seed: u64) -> Self {
         Self {
             identity,
+            cache_limits,
             lane,
             random: StdRng::seed_from_u64(seed),
             tracker: LeaderTracker::new(lane, seed),
@@ -132,7 +135,7 @@ impl LaneScheduler {
     pub fn handle_disconnect(&mut self, peer: Peer) {
         if let Peer::Client(_) = peer {
             // Nobody awaits these messages. A client that reconnects sends them again.
-            self.sequencers.iter_mut().for_each(|item| item.client_queue.remove_peer(peer));
+            self.sequencers.iter_mut().for_each(|item| item.remove_client(peer));
         }
         self.tracker.handle_disconnect(peer);
         self.relay.remove_client(peer);
@@ -140,7 +143,8 @@ impl LaneScheduler {
 
     pub fn flush(&mut self, context: &mut Context) {
         for sequencer in self.sequencers.iter_mut().filter(|item| item.has_queued_snapshots()) {
-            sequencer.load_snapshots(context.now);
+            let time = self.status.as_ref().map_or(0, |(status, _)| status.time);
+            sequencer.load_snapshots(context.now, time, &mut self.rejections);
             sequencer.report_progress(context);
         }
         if let Some(view) = self.get_lane_view(context) {
@@ -153,6 +157,7 @@ impl LaneScheduler {
                     &mut self.window,
                     &mut self.rejections,
                 );
+                sequencer.request_rows(context, view.leader);
             }
         }
         self.advance_registry_probe(context);
@@ -221,6 +226,7 @@ impl LaneScheduler {
                     "scheduler_queued_client_bytes",
                     sum(|sequencer| sequencer.client_queue.byte_count()),
                 ),
+                ("scheduler_resident_rows", sum(Sequencer::count_resident_rows)),
                 ("scheduler_open_cascades", self.window.open_count() as u64),
                 ("scheduler_waiting_deliveries", sum(|sequencer| sequencer.pool.position_count())),
                 ("scheduler_proposals_in_flight", in_flight_count),
@@ -370,13 +376,19 @@ impl LaneScheduler {
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
         match packet {
             Packet::Status(status) => self.handle_status(context, replica, status),
-            Packet::Response { response, .. } => {
-                if let (Some(probe), Ok(Response::Report(report))) =
-                    (&mut self.registry_probe, *response)
-                {
-                    probe.add_report(&context.registry, *report);
+            Packet::Response { id, response } => match (&mut self.registry_probe, *response) {
+                (Some(probe), Ok(Response::Report(report))) => {
+                    probe.add_report(&context.registry, *report)
                 }
-            }
+                (_, Ok(Response::Rows(rows))) => {
+                    let sequencer =
+                        self.sequencers.iter_mut().find(|item| item.has_row_request(id));
+                    if let Some(sequencer) = sequencer {
+                        sequencer.load_rows(context, (id, rows), &mut self.rejections);
+                    }
+                }
+                _ => {}
+            },
             Packet::DistrustedUnits(units) => self.distrusted_units.extend(units),
             Packet::Credit(credit)
                 if self.tracker.get_leader() == Some(Address::for_node(replica, self.lane)) =>
@@ -567,7 +579,9 @@ impl LaneScheduler {
         self.abandon_sequencers(|sequencer| {
             !sequencer.is_active() && now >= sequencer.progressed_at + SNAPSHOT_TIMEOUT
         });
+        let time = self.status.as_ref().map_or(0, |(status, _)| status.time);
         for sequencer in self.sequencers.iter_mut() {
+            sequencer.unload_rows(context, &self.cache_limits, time);
             sequencer.drains.release_holds(now);
             sequencer.retry_early_timers();
             if !sequencer.is_active() {

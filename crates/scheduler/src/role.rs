@@ -1,7 +1,7 @@
 //! Connects the scheduler's logic to its host.
 
 use veract_packets::Packet;
-use veract_protocol::{Identity, LaneId, Registry, Result};
+use veract_protocol::{Identity, LaneId, Registry, Result, admission::CacheLimits};
 use veract_state_machine::{
     Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };
@@ -10,11 +10,17 @@ use crate::{Context, Input, ResultParts, lane::LaneScheduler};
 
 pub struct SchedulerRole {
     identity: Identity,
+    cache_limits: CacheLimits,
 }
 
 impl SchedulerRole {
     pub fn new(identity: Identity) -> Self {
-        Self { identity }
+        Self { identity, cache_limits: CacheLimits::default() }
+    }
+
+    /// Sets which rows of the admission state stay in memory. Tests lower the limits.
+    pub fn with_cache_limits(self, cache_limits: CacheLimits) -> Self {
+        Self { cache_limits, ..self }
     }
 }
 
@@ -33,6 +39,7 @@ impl Role for SchedulerRole {
             LaneId::CONTROL => SchedulerMachine::Control(RegistryFollower::new(seed)),
             _ => SchedulerMachine::Lane(Box::new(LaneScheduler::new(
                 self.identity.clone(),
+                self.cache_limits,
                 lane,
                 seed,
             ))),

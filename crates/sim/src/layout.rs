@@ -3,7 +3,7 @@
 use rand::{RngExt, SeedableRng};
 use veract_archive::ArchiveOptions;
 use veract_log_store::StoreOptions;
-use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment};
+use veract_protocol::{MILLISECOND, NodeId, Parameters, SiteAssignment, admission::CacheLimits};
 use veract_state_machine::Peer;
 
 use crate::{Costs, Random};
@@ -27,6 +27,8 @@ pub struct Layout {
     pub storage_count: usize,
     pub parameters: Parameters,
     pub compute_memory_bytes: usize,
+    /// Which rows of the admission state schedulers and storage nodes keep in memory.
+    pub cache_limits: CacheLimits,
     /// Whether leaders send blocks to compute units before they are certified.
     pub is_speculative: bool,
     /// A Raft log with more replicas has relays.
@@ -68,6 +70,7 @@ impl Default for Layout {
                 ..Parameters::default()
             },
             compute_memory_bytes: 64 << 20,
+            cache_limits: CacheLimits::default(),
             is_speculative: true,
             max_fan_out: veract_storage::DEFAULT_MAX_FAN_OUT,
             network_delay: 300,
@@ -208,6 +211,11 @@ impl Layout {
     pub fn with_archive(mut self) -> Self {
         self.parameters.replication_factor = None;
         Self { archive: Some(ArchiveOptions::for_simulation()), ..self }
+    }
+
+    /// Makes each shard keep one head and one channel in memory.
+    pub fn with_one_row(self) -> Self {
+        Self { cache_limits: CacheLimits::ONE_ROW, ..self }
     }
 
     /// Like [`Self::with_archive`], and nodes delete what has been archived for `delay`.

@@ -31,6 +31,8 @@ static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 const RECOVERY_PERIOD: u64 = 10;
 /// Without options, the extended variant of one seed in this many has three or four validators per lane, and frequent snapshots.
 const VALIDATOR_PERIOD: u64 = 10;
+/// Without options, the extended variant of one seed in this many runs again, as with `--one-row`.
+const ONE_ROW_PERIOD: u64 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum Variant {
@@ -70,6 +72,9 @@ struct Arguments {
     /// Gives each lane this many validators, among at least two more storage nodes.
     #[arg(long, value_name = "N")]
     validators: Option<u16>,
+    /// Schedulers and storage nodes keep one head and one channel of each shard in memory.
+    #[arg(long, conflicts_with_all = ["recovery", "repair"])]
+    one_row: bool,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "validators"])]
     recovery: bool,
@@ -131,7 +136,10 @@ impl Arguments {
             }
             [_, extended] => extended,
         };
-        let mut reports = vec![run_scenario(seed, layout)];
+        let mut reports = vec![run_scenario(seed, layout.clone())];
+        if seed.is_multiple_of(ONE_ROW_PERIOD) && is_default && is_extended && !self.one_row {
+            reports.push(run_scenario(seed, layout.with_one_row()));
+        }
         if seed % RECOVERY_PERIOD == RECOVERY_PERIOD - 1 && is_default {
             reports.push(run_recovery_scenario(seed, is_extended));
             reports.extend(is_extended.then(|| run_repair_scenario(seed)));
@@ -150,6 +158,7 @@ impl Arguments {
             None if self.archive => layout.with_archive(),
             None => layout,
         };
+        let layout = if self.one_row { layout.with_one_row() } else { layout };
         self.validators.into_iter().fold(layout, Layout::with_validators)
     }
 

@@ -49,6 +49,11 @@ impl<T, K: Copy + Ord> FairQueue<T, K> {
         self.queues.iter().map(|(key, queue)| (*key, &queue.items[0].0))
     }
 
+    /// Iterates over all items.
+    pub fn items(&self) -> impl Iterator<Item = &T> {
+        self.queues.values().flat_map(|queue| &queue.items).map(|(item, _)| item)
+    }
+
     pub fn get_head(&self, key: &K) -> Option<&T> {
         self.queues.get(key).map(|queue| &queue.items[0].0)
     }

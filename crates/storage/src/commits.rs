@@ -40,6 +40,7 @@ pub fn commit_state_machine(
         context.halt(format!("a committed registry record is invalid: {error}"));
         Vec::new()
     });
+    state_machine.advance_time(context.wall_time);
     if let Some(write_snapshot) = state_machine.take_snapshot_task() {
         context.spawn(TaskKind::Background, || Completion::Snapshot(write_snapshot()));
     }

@@ -37,7 +37,10 @@ pub enum Completion {
     Maintenance(veract_log_store::Result<()>),
     Snapshot(veract_log_store::Result<()>),
     /// The stored snapshot of a lane, for a new validator. It is empty if there is none.
-    SnapshotRead(LaneId, (veract_protocol::Height, Bytes)),
+    SnapshotRead(LaneId, veract_log_store::StoredSnapshot),
+    /// A part of a row file, for that node.
+    SnapshotPartRead(NodeId, veract_packets::ValidatorPacket),
+    SnapshotPartWritten,
     LaneReplayed(LaneId, crate::lane_replay::ReplayOutcome),
 
     // Messages between the machines of one node.

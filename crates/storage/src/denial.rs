@@ -49,7 +49,7 @@ pub fn plan_slot_denial(
 ) -> Result<Step> {
     let (SlotClaim { process, slot, .. }, lane) = (claim, state.lane);
     let (membership, last_slot) = state.read(1, |state_machine| {
-        let head = state_machine.state.get_shard(process.shard())?.get_head(process);
+        let head = state_machine.state.get_shard(process.shard())?.get_head(process)?;
         Ok((require_membership(lane.get_replica_state().membership)?, head.slot))
     })?;
     ensure!(!(1..=last_slot).contains(&slot), Inadmissible, "process {process} has slot {slot}");

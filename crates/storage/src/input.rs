@@ -240,6 +240,10 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
     let check_item_count = |count| check_limit("request item count", count, MAX_BATCH_ITEMS);
     match request {
         Request::GetHeads(items) => check_item_count(items.len()),
+        Request::GetRows(query) => {
+            ensure!(matches!(peer, Peer::Node(_)), Unauthorized, "only nodes may request rows");
+            check_limit("requested row count", query.keys.len(), veract_packets::MAX_REQUESTED_ROWS)
+        }
         Request::CountProcesses(items) => check_item_count(items.len()),
         Request::PollChannels(queries) => {
             let lane_count = registry.parameters().lane_count;

@@ -181,7 +181,9 @@ impl Lane {
             None => self.shared.log.get_committed_height(),
         };
         let mut blocks = Vec::new();
-        if height > state_machine.committed().height || state_machine.has_pending_snapshot() {
+        if height > state_machine.committed().height
+            || state_machine.has_snapshot_work(context.wall_time)
+        {
             blocks = state_machine.with_upgraded(|state_machine| {
                 commit_state_machine(context, state_machine, height)
             });

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use veract_log_store::LaneLog;
-use veract_protocol::{Bytes, Height, LaneId, Registry, Result, admission::LaneSnapshot, ensure};
+use veract_log_store::{LaneLog, RowFiles, StoredSnapshot};
+use veract_protocol::{Height, LaneId, Registry, Result, admission::LaneSnapshot, ensure};
 
 use crate::{
     shared_lane::SharedNode,
@@ -17,9 +17,9 @@ const MAX_REMAINING_BLOCKS: Height = 32;
 
 pub enum Replay {
     /// The snapshots of two validators, the earlier first.
-    Decode([Bytes; 2]),
+    Decode([StoredSnapshot; 2]),
     /// Replays from the earlier one to the height of the later.
-    Compare(Box<LaneStateMachine>, LaneSnapshot),
+    Compare(Box<LaneStateMachine>, (LaneSnapshot, RowFiles)),
     /// Starts from the stored snapshot, or else from height 1.
     Open,
     CatchUp(Box<LaneStateMachine>),
@@ -62,8 +62,10 @@ impl Replay {
         let node_id = node.identity.node_id;
         let is_due = match self {
             Self::Decode([earlier, later]) => {
-                let [earlier, later] =
-                    [earlier, later].map(|bytes| decode_foreign_snapshot(log, lane, bytes));
+                let [earlier, later] = [earlier, later].map(|stored| {
+                    let state = decode_foreign_snapshot(log, lane, &stored.bytes);
+                    state.map(|state| (state, stored.row_files.clone()))
+                });
                 let state_machine = LaneStateMachine::from_foreign_snapshot(
                     log.clone(),
                     registry,
@@ -75,7 +77,7 @@ impl Replay {
             }
             Self::Compare(state_machine, later) => {
                 let (height, step_end) =
-                    (later.metadata().height, state_machine.last_height() + STEP_BLOCK_COUNT);
+                    (later.0.metadata().height, state_machine.last_height() + STEP_BLOCK_COUNT);
                 state_machine.replay_to_height(height.min(step_end))?;
                 state_machine.last_height() >= height
             }
@@ -89,7 +91,7 @@ impl Replay {
                     Unavailable,
                     "the stored snapshot cannot be checked yet"
                 );
-                node.apply_snapshot_interval(&mut state_machine);
+                node.apply_snapshot_options(&mut state_machine);
                 *self = Self::CatchUp(state_machine.into());
                 false
             }

@@ -227,14 +227,14 @@ impl LaneRequests {
                 state.defer_step(Response::Processes(processes))
             }
             Request::FindProcesses { first, owner } => {
-                let processes =
+                let step =
                     self.process_ranking.find_processes(state, &registry, now, first, owner)?;
-                state.defer_step(Response::Processes(processes))
+                state.defer_step(step)
             }
             Request::ListHeads { first } => {
-                let heads =
+                let step =
                     self.process_ranking.find_heads(state, &registry, now, first, |_| true)?;
-                state.defer_step(Response::Processes(heads))
+                state.defer_step(step)
             }
             Request::WaitForSlot { process, slot } => {
                 // The slot's commit must not fall between the read and the subscription.

@@ -2,13 +2,16 @@
 
 use std::cmp::Reverse;
 
-use veract_packets::PROCESS_PAGE_SIZE;
+use veract_packets::{PROCESS_PAGE_SIZE, Response};
 use veract_protocol::{
-    ProcessId, PublicKey, Registry, Result, admission::Head, ensure, limits::MAX_BATCH_ITEMS,
+    ProcessId, PublicKey, Registry, Result,
+    admission::{Head, Row, RowKey},
+    ensure,
+    limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::Instant;
 
-use crate::state_reader::StateReader;
+use crate::{state_reader::StateReader, step::Step};
 
 /// Microseconds for which a ranking is reused, for each head that its scan visited.
 const REUSE_TIME_PER_HEAD: u64 = 5;
@@ -49,29 +52,31 @@ impl ProcessRanking {
         now: Instant,
         first: ProcessId,
         owner: Option<PublicKey>,
-    ) -> Result<Vec<(ProcessId, Head)>> {
+    ) -> Result<Step> {
         let owned_count = state.read(1, |state_machine| {
             let shard = state_machine.state.get_shard(first.shard())?;
             Ok(owner.map(|owner| shard.get_process_count(&owner)))
         })?;
         if owned_count == Some(0) {
-            return Ok(Vec::new());
+            return Ok(Response::Processes(Vec::new()).into());
         }
-        let is_match = |head: &Head| head.is_spawned && (owner.is_none() || head.owner == owner);
+        let is_match =
+            move |head: &Head| head.is_spawned && (owner.is_none() || head.owner == owner);
         self.find_heads(state, registry, now, first, is_match)
     }
 
-    /// Returns one page of the ids in the shard of `first`, from it on, whose head `is_match`.
+    /// Returns one page of the ids in the shard of `first`, from it on, whose head `is_match`. A later head
+    /// of a matching process must match too.
     pub fn find_heads(
         &mut self,
         state: &mut StateReader,
         registry: &Registry,
         now: Instant,
         first: ProcessId,
-        is_match: impl Fn(&Head) -> bool,
-    ) -> Result<Vec<(ProcessId, Head)>> {
+        is_match: impl Fn(&Head) -> bool + Send + 'static,
+    ) -> Result<Step> {
         let head_count = state.read(0, |state_machine| {
-            Ok(state_machine.state.get_shard(first.shard())?.process_count())
+            Ok(state_machine.state.get_shard(first.shard())?.resident_counts()[0])
         })?;
         ensure!(
             now >= self.next_search_at,
@@ -80,17 +85,36 @@ impl ProcessRanking {
         );
         self.next_search_at = now + head_count as u64 / SEARCHED_HEADS_PER_MICROSECOND;
         let mut matches = Vec::new();
-        state.scan_heads(
-            registry.parameters().get_shard_index(first.shard()),
-            |process, head| {
-                if process >= first && is_match(head) {
-                    matches.push(process);
+        let shard_index = registry.parameters().get_shard_index(first.shard());
+        state.scan_heads(shard_index, |process, head| {
+            if process >= first && is_match(head) {
+                matches.push(process);
+            }
+        })?;
+        let mut page = read_processes(state, &select_lowest(matches, PROCESS_PAGE_SIZE))?;
+        // They follow the scan, so they have every row that was evicted during it.
+        let files = state.read(0, |state_machine| Ok(state_machine.row_files().clone()))?;
+        if files.is_empty() {
+            return Ok(Response::Processes(page).into());
+        }
+        Ok(Step::ReadObjects(Box::new(move || {
+            let end_length = page.len() + PROCESS_PAGE_SIZE;
+            for row in files.scan_rows(shard_index as u16, RowKey::Head(first)) {
+                let (index, Row::Head(process, row)) = row? else { break };
+                if usize::from(index) != shard_index || page.len() == end_length {
+                    break;
                 }
-            },
-        )?;
-        read_processes(state, &select_lowest(matches, PROCESS_PAGE_SIZE))
+                page.extend(is_match(&row.head).then_some((process, row.head)));
+            }
+            // The sort is stable, so a resident head hides the stored one.
+            page.sort_by_key(|(process, _)| *process);
+            page.dedup_by_key(|(process, _)| *process);
+            page.truncate(PROCESS_PAGE_SIZE);
+            Ok(Response::Processes(page).into())
+        })))
     }
 
+    /// The latest heads of a lane are always resident.
     fn rank_processes(&mut self, state: &mut StateReader, now: Instant) -> Result<()> {
         let mut ranks = Vec::new();
         for shard_index in

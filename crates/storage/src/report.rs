@@ -27,7 +27,7 @@ pub fn plan_report(
     let block = state_machine.state.metadata();
     let report = begin_report(query, registry, block, require_membership(membership)?, &status)?;
     let get_head = |process: veract_protocol::ProcessId| {
-        state_machine.state.get_shard(process.shard()).map(|shard| shard.get_head(process))
+        state_machine.state.get_shard(process.shard())?.get_head(process)
     };
     let head = query.process.map(get_head).transpose()?;
     let report = LaneReport {

@@ -2,6 +2,7 @@
 
 mod channels;
 mod repairs;
+mod rows;
 
 use std::sync::Arc;
 
@@ -69,6 +70,7 @@ pub fn plan_request(
             let heads = state.read_heads(&processes)?;
             state.defer_step(Response::Heads(heads))?
         }
+        Request::GetRows(query) => rows::plan_rows(query, state)?,
         Request::CountProcesses(owners) => {
             let counts = state.count_processes(&owners)?;
             state.defer_step(Response::ProcessCounts(counts))?

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use veract_archive::{Archive, ArchiveOptions};
 use veract_log_store::Store;
 use veract_packets::{Packet, Request};
-use veract_protocol::{Identity, LaneId, Registry, Result};
+use veract_protocol::{Identity, LaneId, Registry, Result, admission::CacheLimits};
 use veract_replication::{DiskOrigin, ObservedCertificates};
 use veract_state_machine::{Peer, Role};
 
@@ -34,6 +34,12 @@ impl StorageRole {
     /// the code of a hundred.
     pub fn with_max_fan_out(mut self, max_fan_out: usize) -> Self {
         self.get_unshared_node().max_fan_out = max_fan_out;
+        self
+    }
+
+    /// Sets which rows of the admission state stay in memory. Tests lower the limits.
+    pub fn with_cache_limits(mut self, limits: CacheLimits) -> Self {
+        self.get_unshared_node().cache_limits = limits;
         self
     }
 

@@ -11,7 +11,9 @@ use veract_log_store::{LaneLog, Store};
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
     Error, Height, Identity, LaneCertificate, LaneId, LaneValidators, NodeId, NodeRole, Registry,
-    RegistryUpdate, RegistryVersion, Result, Timestamp, ensure,
+    RegistryUpdate, RegistryVersion, Result, Timestamp,
+    admission::{CacheLimits, ShardState},
+    ensure,
 };
 use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica};
 use veract_state_machine::{Context, Instant, MachineStatus, Peer};
@@ -27,6 +29,7 @@ pub struct SharedNode {
     pub roles: NodeRoles,
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
+    pub cache_limits: CacheLimits,
     pub disk_origin: DiskOrigin,
     pub observed_certificates: Option<Arc<ObservedCertificates>>,
     pub archive: Option<Arc<Archive>>,
@@ -43,6 +46,7 @@ impl SharedNode {
             store,
             roles,
             max_fan_out,
+            cache_limits: CacheLimits::default(),
             disk_origin,
             observed_certificates,
             archive,
@@ -86,7 +90,7 @@ impl SharedNode {
         if record.is_some() && state_machine.last_height() < log.get_deleted_height() {
             state_machine.make_opaque();
         }
-        self.apply_snapshot_interval(&mut state_machine);
+        self.apply_snapshot_options(&mut state_machine);
         if let Err(error) = state_machine.replay_log() {
             tracing::warn!(lane = %id, %error, "the log cannot be replayed until it is repaired");
         }
@@ -96,7 +100,8 @@ impl SharedNode {
         Ok(lane)
     }
 
-    pub fn apply_snapshot_interval(&self, state_machine: &mut LaneStateMachine) {
+    pub fn apply_snapshot_options(&self, state_machine: &mut LaneStateMachine) {
+        state_machine.set_cache_limits(self.cache_limits);
         if let Some(byte_count) =
             self.archive.as_ref().and_then(|archive| archive.options.snapshot_bytes)
         {
@@ -225,6 +230,11 @@ impl SharedLane {
         reader.ok_or_else(|| describe_unavailable_lane(self.id))
     }
 
+    /// Whether the admission state needs a file of rows that is damaged.
+    pub fn has_damaged_rows(&self) -> bool {
+        self.log.may_have_damaged_rows() && self.state_machine.read().row_files().is_damaged()
+    }
+
     /// Whether this node lacks the lane's state, or its index while validators are named.
     pub fn needs_validators(&self) -> bool {
         let has_names = self.view.lock().validators.is_named();
@@ -311,6 +321,8 @@ impl SharedLane {
         }
         let process_count =
             state_machine.state.shards().iter().map(|shard| shard.process_count() as u64);
+        let resident_counts =
+            state_machine.state.shards().iter().flat_map(ShardState::resident_counts);
         let registry_version = state_machine.get_registry_version();
         let backlog_bytes = self.view.lock().backlog_bytes.unwrap_or(0) as u64;
         if let Some(replica) = &mut status.condition.replica {
@@ -318,6 +330,8 @@ impl SharedLane {
         }
         status.gauges.extend([
             ("storage_processes", process_count.sum()),
+            ("storage_resident_rows", resident_counts.sum::<usize>() as u64),
+            ("storage_row_file_bytes", state_machine.row_files().list_sizes().iter().sum()),
             ("storage_registry_version", registry_version),
             ("storage_backlog_bytes", backlog_bytes),
         ]);

@@ -2,6 +2,7 @@
 
 mod foreign_snapshots;
 mod opaque;
+mod snapshots;
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -11,16 +12,16 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use veract_log_store::{LaneLog, LaneOutline};
+use veract_log_store::{LaneLog, LaneOutline, RowFiles, StoredSnapshot};
 use veract_protocol::{
     Block, BlockMetadata, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId, Record,
     Registry, RegistryVersion, Result,
-    admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState, ShardState},
+    admission::{BlockUndo, LaneCopy, LaneSnapshot, LaneState},
     decode, ensure,
 };
 
 pub(crate) use self::foreign_snapshots::decode_foreign_snapshot;
-use self::opaque::OpaqueTail;
+use self::{opaque::OpaqueTail, snapshots::RowCache};
 use crate::{
     corrections::check_corrections,
     reader::convert_store_error,
@@ -42,10 +43,6 @@ const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
 const MIN_SHARING_LANE_COUNT: u16 = 4;
 /// Selected by node id, so that the replicas of a lane write their snapshots at different times.
 const SNAPSHOT_BYTES_PER_ITEM: [usize; 5] = [380, 410, 440, 470, 500];
-/// One flush copies this many items for a snapshot, in tens of microseconds.
-const MIN_COPIED_ITEM_COUNT: usize = 400;
-/// It copies one more for this many new block bytes, so that the copy outpaces the changes.
-const BLOCK_BYTES_PER_COPIED_ITEM: usize = 32;
 /// Per grant. The receipt of an older proposal is repeated without a proof.
 const MAX_RECENT_PROPOSALS: usize = 512;
 const REPLAY_BATCH_BYTES: usize = 1 << 20;
@@ -59,13 +56,6 @@ struct Snapshot {
     root: Hash,
     state: LaneSnapshot,
     registry_records: Vec<LocatedRecord>,
-}
-
-/// A copy of the state, to write once it is complete and its last block is committed.
-struct PendingSnapshot {
-    copy: LaneCopy,
-    /// The value of `bytes_since_snapshot` when the copy last advanced.
-    accounted_bytes: usize,
 }
 
 /// Where a committed proposal is.
@@ -112,14 +102,16 @@ pub struct LaneStateMachine {
     bytes_since_snapshot: usize,
     snapshot_interval_bytes: usize,
     snapshot_bytes_per_item: usize,
-    pending_snapshot: Option<PendingSnapshot>,
+    /// A copy of the state, to write once it is complete and its last block is committed.
+    pending_snapshot: Option<LaneCopy>,
+    rows: RowCache,
 }
 
 impl LaneStateMachine {
     /// Starts from the stored snapshot if it matches the log. [`LaneStateMachine::replay_log`] comes next.
     pub fn open(log: LaneLog, registry: &Registry, lane: LaneId, node: NodeId) -> Result<Self> {
         let load_snapshot = || {
-            let (height, bytes) = log.read_snapshot().ok()??;
+            let StoredSnapshot { height, bytes, row_files } = log.read_stored_snapshot().ok()??;
             let Snapshot { version, root, state, registry_records } = decode(&bytes).ok()?;
             (READABLE_SNAPSHOT_VERSIONS.contains(&version) && log.get_root(height) == Ok(root))
                 .then(|| {
@@ -127,6 +119,7 @@ impl LaneStateMachine {
                     (
                         LaneState::from_snapshot(registry, state).with_previous_term(previous_term),
                         registry_records,
+                        row_files,
                     )
                 })
         };
@@ -139,17 +132,17 @@ impl LaneStateMachine {
         registry: &Registry,
         lane: LaneId,
         node: NodeId,
-        snapshot: Option<(LaneState, Vec<LocatedRecord>)>,
+        snapshot: Option<(LaneState, Vec<LocatedRecord>, RowFiles)>,
     ) -> Result<Self> {
-        let (state, registry_records) =
-            snapshot.unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new()));
+        let (state, registry_records, row_files) = snapshot
+            .unwrap_or_else(|| (LaneState::new(registry, lane), Vec::new(), RowFiles::default()));
         // A snapshot holds only committed blocks.
         log.set_committed_height(state.metadata().height);
         let initial_registry = match lane {
             LaneId::CONTROL => Registry::new(registry.genesis().clone())?,
             _ => registry.clone(),
         };
-        Ok(Self {
+        let mut state_machine = Self {
             restored_epoch: None,
             registry_log: RegistryLog::new(initial_registry, registry_records)?,
             committed: *state.metadata(),
@@ -170,7 +163,10 @@ impl LaneStateMachine {
             snapshot_bytes_per_item: SNAPSHOT_BYTES_PER_ITEM
                 [usize::from(node.0) % SNAPSHOT_BYTES_PER_ITEM.len()],
             pending_snapshot: None,
-        })
+            rows: RowCache::default(),
+        };
+        state_machine.set_row_files(row_files);
+        Ok(state_machine)
     }
 
     /// Applies the stored blocks that `state` lacks. It blocks on the disk, and can be repeated
@@ -204,6 +200,7 @@ impl LaneStateMachine {
             let (applied, next_blocks) =
                 rayon::join(apply_blocks, || read_blocks(&log, last_height + 1..=max_height));
             applied?;
+            self.evict_replayed_rows();
             blocks = next_blocks?;
         }
         Ok(())
@@ -229,10 +226,18 @@ impl LaneStateMachine {
             "the leader has no snapshot of lane {lane}"
         );
         let result = self.log.install_outline(outline).map_err(convert_store_error);
-        let open = if is_opaque { Self::open_opaque } else { Self::open };
-        *self = open(self.log.clone(), registry, lane, node)?;
+        self.reopen(registry, node, is_opaque)?;
         // An opaque lane reads its last block, which the repair has yet to fetch.
         result.and(self.replay_log().or_else(|error| if is_opaque { Ok(()) } else { Err(error) }))
+    }
+
+    /// Starts again from the stored snapshot, if that is intact. [`Self::replay_log`] comes next. Blocking.
+    pub fn reopen(&mut self, registry: &Registry, node: NodeId, is_opaque: bool) -> Result<()> {
+        let open = if is_opaque { Self::open_opaque } else { Self::open };
+        let previous =
+            std::mem::replace(self, open(self.log.clone(), registry, self.lane(), node)?);
+        self.rows.copy_settings(&previous.rows);
+        Ok(())
     }
 
     /// Makes a snapshot due after every `byte_count` bytes of blocks, however large the state is.
@@ -324,11 +329,7 @@ impl LaneStateMachine {
             self.tail_bytes -= block.bytes().len();
             self.state.revert_block(block.without_evidence(), undo);
         }
-        if self
-            .pending_snapshot
-            .as_ref()
-            .is_some_and(|pending| pending.copy.metadata().height > height)
-        {
+        if self.pending_snapshot.as_ref().is_some_and(|copy| copy.metadata().height > height) {
             self.begin_snapshot();
         }
     }
@@ -398,56 +399,6 @@ impl LaneStateMachine {
         proposals.any(|(_, proposal)| {
             (proposal.header.grant, proposal.header.sequence) == (grant, sequence)
         })
-    }
-
-    pub fn has_pending_snapshot(&self) -> bool {
-        self.pending_snapshot.is_some()
-    }
-
-    /// Returns the task that writes a snapshot, when one is due.
-    pub fn take_snapshot_task(
-        &mut self,
-    ) -> Option<impl FnOnce() -> veract_log_store::Result<()> + use<>> {
-        let item_count = || self.state.shards().iter().map(ShardState::item_count).sum::<usize>();
-        let excess_bytes = self.bytes_since_snapshot.checked_sub(self.snapshot_interval_bytes);
-        // In a refill, each commit may bring a whole interval, and would replace the last one's snapshot.
-        if self.pending_snapshot.is_none()
-            && excess_bytes.is_some_and(|bytes| bytes > self.snapshot_bytes_per_item * item_count())
-        {
-            self.begin_snapshot();
-        }
-        let is_writable = |PendingSnapshot { copy, accounted_bytes }: &mut PendingSnapshot| {
-            let new_bytes = self.bytes_since_snapshot - *accounted_bytes;
-            *accounted_bytes = self.bytes_since_snapshot;
-            let item_count = MIN_COPIED_ITEM_COUNT + new_bytes / BLOCK_BYTES_PER_COPIED_ITEM;
-            self.state.advance_copy(copy, item_count)
-                && copy.metadata().height <= self.committed.height
-        };
-        let state = self.pending_snapshot.take_if(is_writable)?.copy;
-        let (log, registry_log) = (self.log.clone(), self.registry_log.clone());
-        Some(move || {
-            let height = state.metadata().height;
-            let records = registry_log.get_records_after(0).iter();
-            let registry_records = records
-                .take_while(|located| located.location.height() <= height)
-                .cloned()
-                .collect();
-            let snapshot = Snapshot {
-                version: SNAPSHOT_VERSION,
-                root: log.get_root(height)?,
-                state: state.into_snapshot(),
-                registry_records,
-            };
-            log.write_snapshot_value(height, &snapshot)
-        })
-    }
-
-    /// Makes a snapshot of the present state due.
-    pub fn begin_snapshot(&mut self) {
-        assert!(!self.is_opaque(), "opaque lane {} has no state for a snapshot", self.lane());
-        self.bytes_since_snapshot = 0;
-        self.pending_snapshot =
-            Some(PendingSnapshot { copy: self.state.begin_copy(), accounted_bytes: 0 });
     }
 }
 

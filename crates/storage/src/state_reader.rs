@@ -84,7 +84,7 @@ impl<'a> StateReader<'a> {
         self.read_items(processes, |state_machine, changes, process| {
             let shard = state_machine.state.get_shard(process.shard())?;
             let committed = changes.and_then(|changes| changes.committed_heads.get(process));
-            Ok(committed.copied().unwrap_or_else(|| shard.get_head(*process)))
+            committed.map_or_else(|| shard.get_head(*process), |head| Ok(*head))
         })
     }
 
@@ -101,7 +101,7 @@ impl<'a> StateReader<'a> {
         })
     }
 
-    /// Visits each process of the shard with `shard_index` that had entries at the start, some twice.
+    /// Visits each head of the shard with `shard_index` that stays resident meanwhile, some twice.
     pub fn scan_heads(
         &mut self,
         shard_index: usize,

@@ -18,6 +18,7 @@ mod prefix;
 mod proofs;
 mod recent_blocks;
 mod repair;
+mod row_files;
 mod salvage;
 mod scrub;
 mod sealing;
@@ -46,8 +47,12 @@ pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, r
 pub(crate) use self::operation::Operation;
 pub use self::outline::LaneOutline;
 use self::repair::SegmentDamage;
+use self::row_files::RowFileState;
+pub use self::row_files::{RowFileReceiver, RowFileWriter};
 use self::scrub::ScrubCursor;
 pub(crate) use self::sealing::compute_nodes;
+pub use self::snapshot::StoredSnapshot;
+pub(crate) use self::snapshot::{get_snapshot_name, list_snapshot_rows};
 pub(crate) use self::state::LaneState;
 pub use self::tree::NodePosition;
 pub(crate) use self::tree::{count_nodes, get_peaks, locate_node};
@@ -131,6 +136,7 @@ struct Lane {
     /// be on the disk all the same, so the retry writes only this manifest again.
     pending_manifest: Mutex<Option<Arc<Manifest>>>,
     snapshot_lock: Mutex<()>,
+    row_files: RowFileState,
 }
 
 impl LaneLog {
@@ -154,6 +160,7 @@ impl LaneLog {
             maintenance: Mutex::default(),
             pending_manifest: Mutex::default(),
             snapshot_lock: Mutex::default(),
+            row_files: RowFileState::default(),
         }))
     }
 
@@ -270,7 +277,7 @@ impl LaneLog {
     }
 }
 
-/// Returns the files of `lane` that can be rebuilt or fetched: its snapshot, boundary nodes, salvaged blocks and index runs.
+/// Returns the files of `lane` that can be rebuilt or fetched: its boundary nodes, salvaged blocks and index runs.
 /// A run beyond `manifest` is left out, since its segment may yet be sealed with other blocks.
 pub(crate) fn list_derived_files(
     files: &Files,
@@ -283,6 +290,5 @@ pub(crate) fn list_derived_files(
         .map(|number| (boundary_nodes::get_boundary_name(lane, number), Placement::Primary));
     names.extend(boundaries);
     names.push((salvage::get_salvage_name(lane), Placement::Primary));
-    names.push((get_lane_path(lane, snapshot::SNAPSHOT_NAME), Placement::Primary));
     Ok(names)
 }

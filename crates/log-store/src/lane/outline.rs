@@ -7,12 +7,14 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use veract_protocol::admission::{LaneRow, RowKey};
 use veract_protocol::{Hash, Height, Term};
 
 use super::LaneLog;
 use super::manifest::{Manifest, SegmentDescriptor};
 use super::proofs::StoredTree;
 use super::repair::SegmentDamage;
+use super::row_files::RowFileWriter;
 use super::tree::{NodePosition, get_peaks, list_peak_positions};
 use crate::error::{Result, StoreError};
 
@@ -26,6 +28,8 @@ pub struct LaneOutline {
     retained_nodes: BTreeMap<NodePosition, Hash>,
     /// The state after the last block.
     snapshot: Option<Bytes>,
+    /// The rows that `snapshot` omits, in ascending order.
+    rows: Vec<LaneRow>,
 }
 
 impl LaneOutline {
@@ -48,9 +52,8 @@ impl LaneLog {
     /// unless it covers every accepted loss. Blocking.
     pub fn read_outline(&self) -> Result<Option<LaneOutline>> {
         // The snapshot of an opaque lane is from an earlier time.
-        let (height, snapshot) =
-            if self.is_indexed() { self.read_snapshot()?.unzip() } else { (None, None) };
-        let height = height.unwrap_or(self.get_committed_height());
+        let stored = if self.is_indexed() { self.read_stored_snapshot()? } else { None };
+        let height = stored.as_ref().map_or(self.get_committed_height(), |stored| stored.height);
         if height < self.get_loss_horizon().max(1) {
             return Ok(None);
         }
@@ -59,7 +62,11 @@ impl LaneLog {
         // The follower may already have the salvaged blocks, so no repair would bring it their nodes.
         let mut retained_nodes = BTreeMap::from_iter(self.list_salvaged_nodes());
         retained_nodes.extend(self.0.retained_nodes.lock().clone());
-        Ok(Some(LaneOutline { are_lost: are_lost.collect(), manifest, retained_nodes, snapshot }))
+        let rows = stored.iter().flat_map(|stored| stored.row_files.scan_rows(0, RowKey::MIN));
+        let rows = (rows.collect::<Result<_, _>>())
+            .map_err(|error| StoreError::Io { cause: error.to_string() })?;
+        let (are_lost, snapshot) = (are_lost.collect(), stored.map(|stored| stored.bytes));
+        Ok(Some(LaneOutline { are_lost, manifest, retained_nodes, snapshot, rows }))
     }
 
     /// Returns the manifest of a log with the committed blocks up to `height`, all sealed. Blocking.
@@ -108,7 +115,7 @@ impl LaneLog {
             self.seal_segment()?;
         }
 
-        let LaneOutline { mut manifest, are_lost, retained_nodes, snapshot } = outline;
+        let LaneOutline { mut manifest, are_lost, retained_nodes, snapshot, rows } = outline;
         let added = manifest.segments.iter().copied().zip(are_lost);
         let (added, are_lost): (Vec<_>, Vec<_>) =
             added.filter(|(segment, _)| segment.last_height > shared_height).unzip();
@@ -130,7 +137,9 @@ impl LaneLog {
         losses.write(files, lane)?;
         if let Some(bytes) = snapshot {
             let root = manifest.segments[manifest.segments.len() - 1].root;
-            self.write_snapshot_file(height, root, bytes)?;
+            let mut writer = RowFileWriter::new(self);
+            rows.iter().try_for_each(|row| writer.append_row(row))?;
+            self.write_snapshot_file(height, root, bytes, &writer.commit()?)?;
         }
         self.0.shared.wal.sync()?;
         manifest.write(files, lane)?;

@@ -18,13 +18,14 @@ pub(super) struct ScrubCursor {
 }
 
 impl LaneLog {
-    /// Checks about `max_bytes` of segments, an eighth as much of the index, and once per cycle the
+    /// Checks about `max_bytes` of segments, an eighth as much of the index and of the row files, and once per cycle the
     /// manifest. Does nothing while another thread is maintaining this lane.
     pub(crate) fn scrub(&self, max_bytes: usize) -> Result<()> {
         let Some(mut cursor) = self.0.maintenance.try_lock() else { return Ok(()) };
         let (manifest, mut remaining_bytes) = (self.get_manifest(), max_bytes);
         let cycle = cursor.cycle;
         self.0.index.scrub(max_bytes / 8)?;
+        self.scrub_row_files(max_bytes / 8)?;
         if cursor.segment_number < self.count_deleted_segments() {
             *cursor = ScrubCursor {
                 segment_number: self.count_deleted_segments(),

@@ -12,7 +12,7 @@ use crate::{EntryFlags, ProcessId, Proposal, PublicKey, Registry, Result, ensure
 pub fn check_flags(
     registry: &Registry,
     proposal: &Proposal,
-    find_owner: impl Fn(ProcessId) -> Option<PublicKey>,
+    find_owner: impl Fn(ProcessId) -> Result<Option<PublicKey>>,
 ) -> Result<()> {
     let (policy, version) = (registry.policy(), proposal.header.registry_version);
     let mut new_owners = BTreeMap::new();
@@ -31,7 +31,7 @@ pub fn check_flags(
                     new_owners.insert(process, spawn.owner);
                 }
             } else if !is_paused {
-                let owner = find_owner(process).or_else(|| new_owners.get(&process).copied());
+                let owner = find_owner(process)?.or_else(|| new_owners.get(&process).copied());
                 ensure!(
                     !policy.is_paused_since(process, owner, version),
                     Inadmissible,
@@ -43,7 +43,7 @@ pub fn check_flags(
         }
         if is_paused && version == registry.version() {
             // Its spawn may be in this proposal, or in one that still waits for its block.
-            let owner = find_owner(process);
+            let owner = find_owner(process)?;
             ensure!(
                 owner.is_none() || policy.is_paused(process, owner),
                 Inadmissible,

@@ -1,13 +1,14 @@
 //! The admission rules that depend on a lane's log: block order, grants and fencing.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 
 use super::{
-    Head, ShardSnapshot, ShardState, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
-    snapshot_agreement::find_common_shard,
+    CacheLimits, Head, LaneRow, RowKey, RowSource, ShardSnapshot, ShardState, StoredRows,
+    get_lane_key, partitioned_map::PARTITION_ITEM_COUNT, shard_state::ShardCopy,
+    snapshot_agreement::find_common_shards,
 };
 use crate::{
     Block, BlockMetadata, CurrentParameters, Error, GenerationNumber, Grant, Hash, HashedEntry,
@@ -68,16 +69,19 @@ impl LaneSnapshot {
         &self.metadata
     }
 
-    /// Returns a snapshot that is true if this one or `other` is, or `None` if their states differ.
-    pub fn find_common(self, other: Self) -> Option<Self> {
-        let Self { metadata, grants, shards } = self;
-        if (metadata, &grants, shards.len()) != (other.metadata, &other.grants, other.shards.len())
-        {
-            return None;
+    /// Returns a snapshot that is true if either of two is, or `None` if their states differ. It
+    /// omits the same rows as the second, and passes those to `store_row` in ascending order.
+    pub fn find_common(
+        [(first, first_rows), (second, second_rows)]: [(Self, StoredRows); 2],
+        store_row: impl FnMut(LaneRow) -> Result<()>,
+    ) -> Result<Option<Self>> {
+        let Self { metadata, grants, shards } = first;
+        if (metadata, &grants) != (second.metadata, &second.grants) {
+            return Ok(None);
         }
-        let pairs = shards.into_iter().zip(other.shards);
-        let shards = pairs.map(|(first, second)| find_common_shard(first, second, metadata.time));
-        Some(Self { metadata, grants, shards: shards.collect::<Option<_>>()? })
+        let sides = [(shards, first_rows), (second.shards, second_rows)];
+        let shards = find_common_shards(sides, metadata.time, store_row)?;
+        Ok(shards.map(|shards| Self { metadata, grants, shards }))
     }
 }
 
@@ -95,10 +99,27 @@ impl LaneCopy {
         &self.metadata
     }
 
-    /// Converts a complete copy. It takes time in proportion to the size of the state.
-    pub fn into_snapshot(self) -> LaneSnapshot {
-        let shards = self.shards.into_iter().map(ShardCopy::into_snapshot).collect();
-        LaneSnapshot { metadata: self.metadata, grants: self.grants, shards }
+    /// Divides a complete copy into the ascending rows that `limits` evict at `time`, and a snapshot of
+    /// the rest. It takes time in proportion to the size of the state.
+    pub fn into_snapshot(
+        self,
+        limits: &CacheLimits,
+        time: Timestamp,
+    ) -> (LaneSnapshot, Vec<LaneRow>) {
+        let mut times =
+            Vec::from_iter(self.shards.iter().flat_map(ShardCopy::list_head_times).map(Reverse));
+        let kept_time = match limits.latest_head_count {
+            0 => Timestamp::MAX,
+            count if count < times.len() => times.select_nth_unstable(count - 1).1.0,
+            _ => 0,
+        };
+        let mut rows = Vec::new();
+        let convert_shard = |(index, shard): (u16, ShardCopy)| {
+            shard.into_snapshot(limits, (time, kept_time), |row| rows.push((index, row)))
+        };
+        let shards = (0..=u16::MAX).zip(self.shards).map(convert_shard).collect();
+        rows.sort_unstable_by_key(get_lane_key);
+        (LaneSnapshot { metadata: self.metadata, grants: self.grants, shards }, rows)
     }
 }
 
@@ -174,6 +195,11 @@ impl LaneState {
     /// The shards in the order of [`CurrentParameters::get_shards`].
     pub fn shards(&self) -> &[ShardState] {
         &self.shards
+    }
+
+    /// Returns the index in [`Self::shards`] of a `shard` of this lane.
+    pub fn get_shard_index(&self, shard: ShardId) -> usize {
+        self.parameters.get_shard_index(shard)
     }
 
     pub fn get_shard(&self, shard: ShardId) -> Result<&ShardState> {
@@ -314,6 +340,18 @@ impl LaneState {
         (self.metadata, self.is_empty_start) = (undo.previous, undo.was_empty_start);
     }
 
+    /// Makes `source` supply the rows that are not resident.
+    pub fn set_row_source(&mut self, source: Arc<dyn RowSource>) {
+        for (shard_index, shard) in (0..=u16::MAX).zip(&mut self.shards) {
+            shard.set_row_source(source.clone(), shard_index);
+        }
+    }
+
+    /// See [`ShardState::evict_stored_row`].
+    pub fn evict_stored_row(&mut self, (shard_index, key): (u16, RowKey), version: u64) {
+        self.shards[usize::from(shard_index)].evict_stored_row(key, version);
+    }
+
     /// See [`ShardState::remove_expired`].
     pub fn remove_expired(&mut self, certified_time: u64) {
         self.shards.iter_mut().for_each(|shard| shard.remove_expired(certified_time));
@@ -336,7 +374,7 @@ impl LaneState {
         is_complete
     }
 
-    /// Unlike a copy, it takes time in proportion to the size of the state.
+    /// Returns the resident state. Unlike a copy, it takes time in proportion to its size.
     pub fn export_snapshot(&self) -> LaneSnapshot {
         let shards = self.shards.iter().map(ShardState::export_snapshot).collect();
         LaneSnapshot { metadata: self.metadata, grants: self.grants.clone(), shards }
@@ -355,6 +393,7 @@ impl LaneState {
         let mut state =
             Self { metadata, is_empty_start: false, grants, ..Self::new(registry, metadata.lane) };
         state.shards.par_iter_mut().zip(shards).for_each(|(shard, parts)| {
+            shard.advance_time(metadata.time);
             parts.into_iter().for_each(|part| shard.import_snapshot(part));
         });
         state

@@ -1,12 +1,24 @@
 //! The senders that may control each process, as far as the log shows it without execution.
 
+use std::ops::RangeInclusive;
+
 use imbl::OrdMap;
 
-use crate::{Action, Controller, Entry, EntryFlags, Message, ProcessId, Slot, Timestamp};
+use crate::{
+    Action, Controller, Entry, EntryFlags, Message, ProcessId, PublicKey, Slot, Timestamp,
+};
 
 /// A process, a controller and a slot. The slot either names that controller, and then has its
 /// timestamp here, or ends its control.
 pub type NamedController = ((ProcessId, Controller, Slot), Option<Timestamp>);
+
+/// A [`NamedController`] without its process.
+pub type ControllerChange = (Controller, Slot, Option<Timestamp>);
+
+fn get_keys(process: ProcessId) -> RangeInclusive<(ProcessId, Controller, Slot)> {
+    let (first, last) = (PublicKey([0; _]), ProcessId([u8::MAX; _]));
+    (process, Controller::Key(first), 0)..=(process, Controller::Process(last), Slot::MAX)
+}
 
 /// It contains the sender that controls each process once its deferred messages have run. After a
 /// change of control has overtaken another one, it may contain former controllers too, and it gains
@@ -56,6 +68,31 @@ impl NamedControllers {
         for controller in transfer.sender.into_iter().chain(transfer.successor) {
             self.0.remove(&(entry.process(), controller, entry.slot));
         }
+    }
+
+    /// Returns the changes of `process` in ascending order.
+    pub fn list_changes(&self, process: ProcessId) -> Vec<ControllerChange> {
+        let changes = self.0.range(get_keys(process));
+        changes.map(|(&(_, controller, slot), timestamp)| (controller, slot, *timestamp)).collect()
+    }
+
+    pub fn count_changes(&self, process: ProcessId) -> usize {
+        self.0.range(get_keys(process)).count()
+    }
+
+    pub fn add_changes(&mut self, process: ProcessId, changes: Vec<ControllerChange>) {
+        for (controller, slot, timestamp) in changes {
+            self.0.insert((process, controller, slot), timestamp);
+        }
+    }
+
+    /// Removes and returns the changes of `process`.
+    pub fn remove_changes(&mut self, process: ProcessId) -> Vec<ControllerChange> {
+        let changes = self.list_changes(process);
+        for (controller, slot, _) in &changes {
+            self.0.remove(&(process, *controller, *slot));
+        }
+        changes
     }
 
     /// The latest change comes first.

@@ -48,6 +48,10 @@ impl<K: Copy + Eq + Hash, V: Copy> PartitionedMap<K, V> {
         self.item_count == 0
     }
 
+    pub fn partition_count(&self) -> usize {
+        self.partitions.len()
+    }
+
     /// Starts loading the item with `key` into the CPU cache.
     pub fn prefetch_key(&self, key: &K) {
         self.partitions[self.find_partition(key)].prefetch_key(key);
@@ -159,6 +163,11 @@ impl<K: Copy + Eq + Hash, V: Copy> Extend<(K, V)> for PartitionedMap<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V: Copy> MapCopy<K, V> {
+    /// Returns the items as they were when the copy reached them.
+    pub fn list_visited(&self) -> impl Iterator<Item = &(K, V)> {
+        self.partitions.iter().flatten()
+    }
+
     /// Returns the items in unspecified order. It takes time in proportion to their number.
     pub fn into_items(mut self) -> impl Iterator<Item = (K, V)> {
         // The oldest record of a key is inserted last.

@@ -73,7 +73,7 @@ impl<K: Copy + Eq + Hash, V: Copy> ProbingTable<K, V> {
             index = self.get_next_index(index);
         }
         self.item_count -= 1;
-        if self.item_count < self.capacity() / 8 {
+        if self.item_count < self.capacity() / 3 {
             self.resize_buckets();
         }
         Some(value)

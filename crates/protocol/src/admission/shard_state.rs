@@ -1,13 +1,18 @@
 //! The admission rules that depend on a shard's log: continuity, time and deduplication.
 
-use std::ops::Range;
-use std::{collections::BTreeMap, num::NonZeroU64};
+mod copy;
+mod residency;
+
+use std::{collections::BTreeMap, num::NonZeroU64, ops::Range, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub(super) use self::copy::ShardCopy;
+use self::residency::Sweep;
 use super::{
+    Row, RowFilter, RowFilters, RowKey, RowSource,
     named_controllers::{NamedController, NamedControllers},
-    partitioned_map::{MapCopy, PartitionedMap},
+    partitioned_map::PartitionedMap,
 };
 use crate::{
     ChannelPosition, Controller, Delivery, Error, Hash, HashedEntry, Message, MessageId, NetworkId,
@@ -44,6 +49,19 @@ pub struct Head {
 }
 
 impl Head {
+    fn create_empty(network_id: NetworkId, process: ProcessId) -> Self {
+        Self {
+            slot: 0,
+            log_hash: compute_initial_log_hash(network_id, process),
+            timestamp: 0,
+            timer_slot: 0,
+            is_spawned: false,
+            owner: None,
+            spawn_slot: 0,
+            is_spawn_slot_exact: true,
+        }
+    }
+
     /// Returns the slots before `end_slot` that may hold the log's first spawn.
     pub fn get_spawn_slots(&self, end_slot: Slot) -> Range<Slot> {
         match self.spawn_slot {
@@ -93,6 +111,10 @@ pub enum ShardSnapshot {
     FirstControllerSlots(Vec<((ProcessId, Controller), Slot)>),
     Controllers(Vec<NamedController>),
     Heads(Vec<(ProcessId, Head)>),
+    /// The number of heads with each owner that no part holds.
+    OmittedCounts(Vec<(Option<PublicKey>, u64)>),
+    /// Only for a scheduler: they contain the keys of the rows that no part holds.
+    Filters(Vec<Arc<RowFilter>>),
 }
 
 impl ShardSnapshot {
@@ -104,6 +126,8 @@ impl ShardSnapshot {
             Self::ClientMessages(items) => items.len(),
             Self::FirstControllerSlots(items) => items.len(),
             Self::Controllers(items) => items.len(),
+            Self::OmittedCounts(items) => items.len(),
+            Self::Filters(items) => items.len(),
         }
     }
 
@@ -117,6 +141,8 @@ impl ShardSnapshot {
             Self::ClientMessages(items) => Self::ClientMessages(items.split_off(start)),
             Self::FirstControllerSlots(items) => Self::FirstControllerSlots(items.split_off(start)),
             Self::Controllers(items) => Self::Controllers(items.split_off(start)),
+            Self::OmittedCounts(items) => Self::OmittedCounts(items.split_off(start)),
+            Self::Filters(items) => Self::Filters(items.split_off(start)),
         }
     }
 }
@@ -146,14 +172,46 @@ pub struct MessagePage {
     pub messages: Vec<(MessageId, (Slot, Timestamp))>,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Channel {
+    /// The last admitted sequence number.
+    sequence: u64,
+    /// When it was last written or loaded. A nonzero value makes its bucket 40 bytes instead of 48.
+    used_at: NonZeroU64,
+}
+
+impl Channel {
+    fn new(sequence: u64, time: Timestamp) -> Self {
+        Self { sequence, used_at: NonZeroU64::new(time).unwrap_or(NonZeroU64::MIN) }
+    }
+
+    fn get_idle_time(&self, time: Timestamp) -> u64 {
+        time.saturating_sub(self.used_at.get())
+    }
+}
+
+/// The number of heads with each owner that are not resident. Clones are cheap.
+pub(super) type OmittedCounts = imbl::OrdMap<Option<PublicKey>, u64>;
+
 /// What admission needs to know about one shard's log.
 #[derive(Clone, Debug)]
 pub struct ShardState {
     network_id: NetworkId,
+    /// The resident heads. Only a scheduler has some at slot 0, which it has found to be absent.
     heads: PartitionedMap<ProcessId, Head>,
-    /// The last admitted sequence number from each source process. This table grows with the history,
-    /// and a nonzero value makes its buckets 32 bytes instead of 40.
-    channels: PartitionedMap<ProcessId, NonZeroU64>,
+    /// The resident channels by source. Only a scheduler has some with sequence number 0.
+    channels: PartitionedMap<ProcessId, Channel>,
+    /// At a storage node, the other rows, and this shard's index among them.
+    source: Option<(Arc<dyn RowSource>, u16)>,
+    /// At a scheduler, the keys of the other rows.
+    filters: RowFilters,
+    omitted_counts: OmittedCounts,
+    /// The sum of `omitted_counts`.
+    omitted_head_count: u64,
+    /// Those of `heads` and of `channels`.
+    sweeps: [Sweep; 2],
+    /// The latest time that this state has seen. No rule depends on it.
+    latest_time: Timestamp,
     /// Slot and expiry time of the client messages that have not expired.
     client_messages: PartitionedMap<MessageId, (Slot, Timestamp)>,
     /// The keys of `client_messages` by expiry second.
@@ -162,29 +220,10 @@ pub struct ShardState {
     new_message_count: usize,
     /// The number of `heads` with each owner.
     process_counts: BTreeMap<PublicKey, u64>,
+    /// Those of the processes in `heads`.
     controllers: NamedControllers,
-    /// `controllers` as of [`ShardState::begin_copy`], until that copy ends.
-    copied_controllers: NamedControllers,
-}
-
-/// A [`ShardState`] as of [`ShardState::begin_copy`].
-pub(super) struct ShardCopy {
-    heads: MapCopy<ProcessId, Head>,
-    channels: MapCopy<ProcessId, NonZeroU64>,
-    client_messages: MapCopy<MessageId, (Slot, Timestamp)>,
-    controllers: NamedControllers,
-}
-
-impl ShardCopy {
-    pub fn into_snapshot(self) -> Vec<ShardSnapshot> {
-        let Self { heads, channels, client_messages, controllers } = self;
-        build_snapshot(
-            heads.into_items(),
-            channels.into_items(),
-            client_messages.into_items(),
-            controllers.0.into_iter(),
-        )
-    }
+    /// `controllers` and `omitted_counts` as of [`ShardState::begin_copy`], until that copy ends.
+    copied_maps: (NamedControllers, OmittedCounts),
 }
 
 /// Returns the owner of the process that `entry` spawns, if it does so after `head`.
@@ -198,24 +237,26 @@ fn copy_item<K: Copy, V: Copy>((key, value): (&K, &V)) -> (K, V) {
     (*key, *value)
 }
 
-fn export_channel((source, sequence): (ProcessId, NonZeroU64)) -> (ProcessId, u64) {
-    (source, sequence.get())
+fn export_channel((source, channel): (ProcessId, Channel)) -> (ProcessId, u64) {
+    (source, channel.sequence)
 }
 
-fn build_snapshot(
+pub(super) fn build_snapshot(
     heads: impl Iterator<Item = (ProcessId, Head)>,
-    channels: impl Iterator<Item = (ProcessId, NonZeroU64)>,
+    channels: impl Iterator<Item = (ProcessId, u64)>,
     client_messages: impl Iterator<Item = (MessageId, (Slot, Timestamp))>,
     controllers: impl Iterator<Item = NamedController>,
+    omitted_counts: &OmittedCounts,
 ) -> Vec<ShardSnapshot> {
     fn split_items<T>(mut items: impl Iterator<Item = T>) -> impl Iterator<Item = Vec<T>> {
         std::iter::repeat_with(move || Vec::from_iter(items.by_ref().take(SNAPSHOT_PART_ITEMS)))
             .take_while(|part| !part.is_empty())
     }
     (split_items(heads).map(ShardSnapshot::Heads))
-        .chain(split_items(channels.map(export_channel)).map(ShardSnapshot::Channels))
+        .chain(split_items(channels).map(ShardSnapshot::Channels))
         .chain(split_items(client_messages).map(ShardSnapshot::ClientMessages))
         .chain(split_items(controllers).map(ShardSnapshot::Controllers))
+        .chain(split_items(omitted_counts.iter().map(copy_item)).map(ShardSnapshot::OmittedCounts))
         .collect()
 }
 
@@ -226,30 +267,34 @@ impl ShardState {
             network_id,
             heads,
             channels,
+            source: None,
+            filters: RowFilters::default(),
+            omitted_counts: OmittedCounts::new(),
+            omitted_head_count: 0,
+            sweeps: Default::default(),
+            latest_time: 0,
             client_messages,
             expiry_queue,
             new_message_count: 0,
             process_counts,
             controllers: NamedControllers::default(),
-            copied_controllers: NamedControllers::default(),
+            copied_maps: Default::default(),
         }
     }
 
-    /// Returns the head of `process`, at slot 0 if its log is empty.
-    pub fn get_head(&self, process: ProcessId) -> Head {
-        self.heads.get(&process).copied().unwrap_or_else(|| Head {
-            slot: 0,
-            log_hash: compute_initial_log_hash(self.network_id, process),
-            timestamp: 0,
-            timer_slot: 0,
-            is_spawned: false,
-            owner: None,
-            spawn_slot: 0,
-            is_spawn_slot_exact: true,
+    /// Returns the head of `process`, at slot 0 if its log is empty. Like every lookup, it fails if the
+    /// row is unreadable or a scheduler has not loaded it.
+    pub fn get_head(&self, process: ProcessId) -> Result<Head> {
+        if let Some(head) = self.heads.get(&process) {
+            return Ok(*head);
+        }
+        Ok(match self.read_omitted_row(RowKey::Head(process))? {
+            Some(Row::Head(_, row)) => row.head,
+            _ => Head::create_empty(self.network_id, process),
         })
     }
 
-    /// Returns a few hundred of the processes with entries; `None` after the last `index`. An
+    /// Returns a few hundred of the resident heads; `None` after the last `index`. An
     /// ascending scan misses none even if entries are appended meanwhile, but may visit one twice.
     pub fn get_head_partition(
         &self,
@@ -260,33 +305,46 @@ impl ShardState {
 
     /// The number of processes with entries.
     pub fn process_count(&self) -> usize {
-        self.heads.len()
+        self.heads.len() + self.omitted_head_count as usize
     }
 
     /// Returns the number of spawned processes of `owner`.
     pub fn get_process_count(&self, owner: &PublicKey) -> u64 {
-        self.process_counts.get(owner).copied().unwrap_or(0)
+        let counts = [self.process_counts.get(owner), self.omitted_counts.get(&Some(*owner))];
+        counts.into_iter().flatten().sum()
     }
 
     /// Whether the log has ever given `key` control of `process`, or tried to.
-    pub fn is_named_controller(&self, process: ProcessId, key: PublicKey) -> bool {
-        self.controllers.contains(process, Controller::Key(key))
+    pub fn is_named_controller(&self, process: ProcessId, key: PublicKey) -> Result<bool> {
+        let mut stored = NamedControllers::default();
+        if self.heads.get(&process).is_none()
+            && let Some(Row::Head(_, row)) = self.read_omitted_row(RowKey::Head(process))?
+        {
+            stored.add_changes(process, row.controllers);
+        }
+        let controller = Controller::Key(key);
+        Ok(self.controllers.contains(process, controller) || stored.contains(process, controller))
     }
 
-    /// The number of heads, channels and client messages held.
+    /// The number of heads, channels and client messages in memory.
     pub fn item_count(&self) -> usize {
         self.heads.len() + self.channels.len() + self.client_messages.len()
     }
 
     /// Returns the last admitted sequence number from `source`, or 0.
-    pub fn get_sequence(&self, source: ProcessId) -> u64 {
-        self.channels.get(&source).map_or(0, |sequence| sequence.get())
+    pub fn get_sequence(&self, source: ProcessId) -> Result<u64> {
+        match self.channels.get(&source) {
+            Some(channel) => Ok(channel.sequence),
+            None => {
+                Ok(self.read_omitted_row(RowKey::Channel(source))?.map_or(0, |row| row.version()))
+            }
+        }
     }
 
     fn set_sequence(&mut self, source: ProcessId, sequence: u64) {
-        match NonZeroU64::new(sequence) {
-            Some(sequence) => self.channels.insert(source, sequence),
-            None => self.channels.remove(&source),
+        match sequence {
+            0 => self.channels.remove(&source),
+            _ => self.channels.insert(source, Channel::new(sequence, self.latest_time)),
         };
     }
 
@@ -306,11 +364,11 @@ impl ShardState {
     }
 
     /// Whether the log has filled or passed `position`.
-    pub fn has_passed(&self, position: &ChannelPosition) -> bool {
-        match position.is_timer {
-            true => position.sequence <= self.get_head(position.source).timer_slot,
-            false => position.sequence <= self.get_sequence(position.source),
-        }
+    pub fn has_passed(&self, position: &ChannelPosition) -> Result<bool> {
+        Ok(match position.is_timer {
+            true => position.sequence <= self.get_head(position.source)?.timer_slot,
+            false => position.sequence <= self.get_sequence(position.source)?,
+        })
     }
 
     /// Checks that `message` may take its target's next slot in every block whose time is within
@@ -323,7 +381,7 @@ impl ShardState {
         margin: u64,
     ) -> Result<Head> {
         let target = message.target();
-        let head = self.get_head(target);
+        let head = self.get_head(target)?;
         match message {
             Message::Client(message) => {
                 if let Some((slot, _)) = self.client_messages.get(&message_id) {
@@ -342,7 +400,7 @@ impl ShardState {
             }
             Message::Delivery(delivery) => {
                 let (source, sequence) = (delivery.source, delivery.sequence);
-                let expected = self.get_sequence(source) + 1;
+                let expected = self.get_sequence(source)? + 1;
                 ensure!(
                     sequence == expected,
                     Inadmissible,
@@ -366,20 +424,21 @@ impl ShardState {
             return Err(Error::Inadmissible(format!("correction {message_id} is no delivery")));
         };
         ensure!(
-            sequence <= self.get_sequence(source),
+            sequence <= self.get_sequence(source)?,
             Inadmissible,
             "correction {message_id} has sequence {sequence}, which its channel has not reached"
         );
         ensure!(
-            !self.has_passed(&ChannelPosition::for_correction(target.shard(), message_id)),
+            !self.has_passed(&ChannelPosition::for_correction(target.shard(), message_id))?,
             Inadmissible,
             "correction {message_id} is repeated"
         );
-        Ok(self.get_head(target))
+        self.get_head(target)
     }
 
     /// Checks `entry` for a block with `block_time`, appends it, and returns the head that it replaced.
     pub fn admit_entry(&mut self, entry: &HashedEntry, block_time: Timestamp) -> Result<Head> {
+        self.load_stored_head(RowKey::Head(entry.process()))?;
         let head = match entry.flags.is_correction() {
             true => self.check_correction(&entry.message, entry.message_id())?,
             false => self.check_message(&entry.message, entry.message_id(), block_time, 0)?,
@@ -408,6 +467,7 @@ impl ShardState {
 
     /// Appends an `entry` built on `head`, which [`ShardState::check_message`] returned for its message.
     pub fn append_entry(&mut self, entry: &HashedEntry, mut head: Head) {
+        self.advance_time(entry.timestamp);
         match &entry.message {
             Message::Client(message) => {
                 self.new_message_count += 1;
@@ -457,6 +517,7 @@ impl ShardState {
     /// One call forgets a limited number, which exceeds that of the messages added since the last.
     /// A remaining one is refused as a duplicate instead of as expired.
     pub fn remove_expired(&mut self, certified_time: Timestamp) {
+        self.advance_time(certified_time);
         let mut budget = MIN_EXPIRY_BUDGET + 2 * std::mem::take(&mut self.new_message_count);
         while budget > 0
             && let Some(mut bucket) = self.expiry_queue.first_entry()
@@ -470,17 +531,28 @@ impl ShardState {
         }
     }
 
-    /// Returns parts from which [`ShardState::import_snapshot`] rebuilds this state.
+    /// Makes the channels that are imported or written from now on count as used at `time` or later.
+    pub fn advance_time(&mut self, time: Timestamp) {
+        self.latest_time = self.latest_time.max(time);
+    }
+
+    /// Returns parts from which [`ShardState::import_snapshot`] rebuilds the resident state.
     pub fn export_snapshot(&self) -> Vec<ShardSnapshot> {
         build_snapshot(
             self.heads.iter().map(copy_item),
-            self.channels.iter().map(copy_item),
+            self.channels.iter().map(copy_item).map(export_channel),
             self.client_messages.iter().map(copy_item),
             self.controllers.0.iter().map(copy_item),
+            &self.omitted_counts,
         )
     }
 
-    /// Returns the number of parts that hold the heads, channels and controllers.
+    /// Returns the part that counts the heads which are not resident.
+    pub fn export_omitted_counts(&self) -> ShardSnapshot {
+        ShardSnapshot::OmittedCounts(self.omitted_counts.iter().map(copy_item).collect())
+    }
+
+    /// Returns the number of parts that hold the resident heads, channels and controllers.
     pub fn count_log_parts(&self) -> usize {
         self.heads.count_chunks(LOG_PART_PARTITIONS)
             + self.channels.count_chunks(LOG_PART_PARTITIONS)
@@ -542,29 +614,6 @@ impl ShardState {
         page
     }
 
-    pub(super) fn begin_copy(&mut self) {
-        self.copied_controllers = self.controllers.clone();
-        self.heads.begin_copy();
-        self.channels.begin_copy();
-        self.client_messages.begin_copy();
-    }
-
-    /// Copies one more partition of a map, and returns whether there was one.
-    pub(super) fn copy_partition(&mut self) -> bool {
-        self.heads.copy_partition()
-            || self.channels.copy_partition()
-            || self.client_messages.copy_partition()
-    }
-
-    pub(super) fn finish_copy(&mut self) -> Option<ShardCopy> {
-        Some(ShardCopy {
-            heads: self.heads.finish_copy()?,
-            channels: self.channels.finish_copy()?,
-            client_messages: self.client_messages.finish_copy()?,
-            controllers: std::mem::take(&mut self.copied_controllers),
-        })
-    }
-
     pub fn import_snapshot(&mut self, part: ShardSnapshot) {
         match part {
             ShardSnapshot::Heads(heads) => {
@@ -586,6 +635,13 @@ impl ShardState {
                 self.controllers.import_first_slots(items)
             }
             ShardSnapshot::Controllers(controllers) => self.controllers.0.extend(controllers),
+            ShardSnapshot::OmittedCounts(counts) => {
+                for (owner, count) in counts {
+                    self.omitted_counts.insert(owner, count);
+                    self.omitted_head_count = self.omitted_head_count.saturating_add(count);
+                }
+            }
+            ShardSnapshot::Filters(filters) => self.filters.extend(filters),
         }
     }
 

@@ -91,7 +91,7 @@ impl ClientLimiter {
     pub fn check_rules(policy: &Policy, state: &ShardState, message: &Message) -> Result<()> {
         if policy.has_message_rules()
             && let Message::Client(client_message) = message
-            && let Some(owner) = find_owner(&state.get_head(message.target()), message)
+            && let Some(owner) = find_owner(&state.get_head(message.target())?, message)
         {
             policy.check_message(client_message, owner, state.get_process_count(&owner))?;
             let (sender, target) = (client_message.sender, client_message.target);
@@ -99,7 +99,7 @@ impl ClientLimiter {
                 && let Some(pause) = policy.find_pause(target, Some(owner))
             {
                 ensure!(
-                    state.is_named_controller(target, sender),
+                    state.is_named_controller(target, sender)?,
                     Refused,
                     "{pause}, and key {sender} is not its controller"
                 );
@@ -122,7 +122,7 @@ impl ClientLimiter {
             return Ok(());
         }
         self.remove_full_buckets(now);
-        for charge in self.list_charges(policy, now, &state.get_head(message.target()), message) {
+        for charge in self.list_charges(policy, now, &state.get_head(message.target())?, message) {
             let Some(quota) = self.buckets.get_mut(&charge.quota) else { continue };
             let recent_until = self.recent_senders.get(&(charge.quota, client_message.sender));
             let bucket = quota.bucket.set_rate(charge.rate);

@@ -200,7 +200,7 @@ impl TestNetwork {
     }
 
     fn build_marked_entry(&mut self, message: Message, is_correction: bool) -> HashedEntry {
-        let head = self.heads.get_head(message.target());
+        let head = self.heads.get_head(message.target()).expect("every row is resident");
         let is_module_missing =
             check_module(&self.registry, self.registry.version(), &message).unwrap_or(false);
         let flags = match self.is_version_5 {
@@ -360,7 +360,7 @@ impl TestNetwork {
     pub fn read_log(&self, process: ProcessId, slots: RangeInclusive<Slot>) -> LogPage {
         let lane = self.registry.get_lane(process.shard());
         let blocks = self.lanes.get(&lane).map_or(&[][..], Vec::as_slice);
-        let mut page = LogPage::new(self.heads.get_head(process).slot);
+        let mut page = LogPage::new(self.heads.get_head(process).map_or(0, |head| head.slot));
         blocks.iter().for_each(|block| page.append_block(block, process, &slots));
         page.anchor = page.entries.last().and_then(|last| {
             let block =

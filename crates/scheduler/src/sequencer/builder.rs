@@ -179,6 +179,9 @@ impl Sequencer {
             return;
         };
         let (message, message_id) = (quorum[0].message(), quorum[0].message_id());
+        if !self.require_delivery_rows(position, (message, message_id)) {
+            return;
+        }
         if message.minimum_timestamp() > view.time || self.drains.is_held(message) {
             self.early_timers.insert(position);
             return;

@@ -5,11 +5,13 @@ mod drain;
 mod paging;
 mod policy;
 mod renewal;
+mod rows;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use drain::Drains;
 use paging::MissingPages;
+use rows::{RowLoader, find_partial_state};
 use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND};
 use veract_protocol::{
     ChannelPosition, Error, GenerationNumber, Grant, Hash, Identity, Message, MessageId, NetworkId,
@@ -86,6 +88,7 @@ pub struct Sequencer {
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
     shards: BTreeMap<ShardId, ShardState>,
+    rows: RowLoader,
     /// Attested timers whose wake time the lane has not reached, and deliveries that have to wait.
     early_timers: BTreeSet<ChannelPosition>,
     pub drains: Drains,
@@ -107,6 +110,7 @@ impl Sequencer {
             pipeline: Pipeline::default(),
             grant: None,
             shards: shards.iter().map(|shard| (*shard, ShardState::new(network_id))).collect(),
+            rows: RowLoader::new(nonce),
             early_timers: BTreeSet::new(),
             unknown_module_arrivals: BTreeMap::new(),
             needs_registry_probe: false,
@@ -194,22 +198,29 @@ impl Sequencer {
         }
     }
 
-    /// Loads the queued parts of one round.
-    pub fn load_snapshots(&mut self, now: Instant) {
+    /// Loads the queued parts of one round, whose rows count as used at the lane's `time`.
+    pub fn load_snapshots(&mut self, now: Instant, time: Timestamp, rejections: &mut Rejections) {
         let mut item_count = 0;
         while item_count < SNAPSHOT_ITEMS_PER_ROUND
             && let Some((shard, part)) =
                 self.grant.as_mut().and_then(|grant| grant.queued_parts.pop_front())
         {
             (item_count, self.progressed_at) = (item_count + part.item_count(), now);
-            self.shards.entry(shard).and_modify(|state| state.import_snapshot(part));
+            self.shards.entry(shard).and_modify(|state| {
+                state.advance_time(time);
+                state.import_snapshot(part)
+            });
             if self.is_active() {
                 tracing::info!(%shard, elapsed_us = now - self.requested_at, "grant is active");
             }
         }
+        if self.is_active() && self.shards.values().any(ShardState::has_unloaded_rows) {
+            let submissions = self.take_submissions();
+            self.requeue_submissions(submissions, rejections);
+        }
     }
 
-    pub fn queue_submission(&mut self, submission: Submission) -> Result<()> {
+    fn queue_loaded_submission(&mut self, submission: Submission) -> Result<()> {
         let Submission { client, message, received_at, .. } = &submission;
         let flow = Flow { peer: client.peer, owner: find_owner(&self.shards, message) };
         if let Peer::Client(_) = flow.peer
@@ -233,8 +244,18 @@ impl Sequencer {
                 state.prefetch_message(message, MessageId(id.0));
             }
         }
+        // The request overlaps the wait for the other attestations.
+        if self.shards.values().any(ShardState::has_unloaded_rows) && self.is_active() {
+            for (message, id) in deliveries.attested.batch.values().zip(&deliveries.message_ids) {
+                if let Some(state) = find_partial_state(&self.shards, message) {
+                    let message = (message, MessageId(id.0));
+                    self.rows.require_rows(state, message, deliveries.are_corrections);
+                }
+            }
+        }
         let is_needed = |position: &ChannelPosition| {
-            self.shards.get(&position.target_shard).is_some_and(|state| !state.has_passed(position))
+            let state = self.shards.get(&position.target_shard);
+            state.is_some_and(|state| !matches!(state.has_passed(position), Ok(true)))
         };
         if !self.pool.insert_batch(
             context.now,
@@ -317,7 +338,7 @@ impl Sequencer {
                 }
             }
         }
-        while let Some(submission) = self.client_queue.pop() {
+        for submission in self.take_submissions() {
             reject(submission.client, submission.message_id, &submission.message);
         }
     }
@@ -326,7 +347,7 @@ impl Sequencer {
 /// Returns the owner whose turn and share `message` uses.
 fn find_owner(shards: &BTreeMap<ShardId, ShardState>, message: &Message) -> PublicKey {
     let target = message.target();
-    let head = shards.get(&target.shard()).map(|state| state.get_head(target));
+    let head = shards.get(&target.shard()).and_then(|state| state.get_head(target).ok());
     select_owner(head.and_then(|head| head.owner), message)
 }
 

@@ -37,7 +37,7 @@ impl Sequencer {
                 state.expect("the grant covers its entries").revert_entry(entry, *head);
             }
         }
-        let mut waiting = Vec::from_iter(std::iter::from_fn(|| self.client_queue.pop()));
+        let mut waiting = self.take_submissions();
         let mut submissions = Vec::new();
         for PendingProposal { proposal, clients, attestations, signed_at, .. } in void_proposals {
             self.pool.restore_attestations(attestations);
@@ -54,11 +54,7 @@ impl Sequencer {
         }
         // Each client's messages keep their order.
         submissions.append(&mut waiting);
-        for submission @ Submission { client, message_id, .. } in submissions {
-            if let Err(error) = self.queue_submission(submission) {
-                rejections.entry(client).or_default().push((message_id, error));
-            }
-        }
+        self.requeue_submissions(submissions, rejections);
         self.pool.set_filter(PremiseFilter { generation, bases });
         let grant = self.grant.as_mut().expect("a successor has a predecessor");
         (self.nonce, grant.hash, grant.record) =

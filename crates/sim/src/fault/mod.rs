@@ -12,7 +12,7 @@ mod replicas;
 use std::{collections::BTreeSet, mem};
 
 use rand::RngExt;
-use veract_log_store::DiskSnapshot;
+use veract_log_store::{Disk, DiskSnapshot};
 use veract_protocol::{LaneId, NodeId, ProcessId};
 use veract_state_machine::Peer;
 
@@ -283,6 +283,15 @@ impl World {
             Fault::FullDisk(faulty, _) => faulty == node && self.nodes[&node].process.is_none(),
             _ => false,
         })
+    }
+
+    /// Overwrites the first page of each row file of `lane` on the running node `id`.
+    pub fn damage_rows(&mut self, id: NodeId, lane: LaneId) {
+        let (disk, directory) = (&self.get_node_mut(id).disk, format!("lane-{lane}/rows"));
+        for name in disk.list_files(&directory).expect("the disk works") {
+            let file = disk.open_file(&format!("{directory}/{name}")).expect("it is listed");
+            file.write_at(0, b"damage").expect("the disk works");
+        }
     }
 
     fn crash_node(&mut self, node: NodeId, closes_connections: bool) {

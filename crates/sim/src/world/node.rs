@@ -159,7 +159,9 @@ impl World {
         let identity = build_identity(&registry, id);
         let (mut store, mut archive) = (None, None);
         let role: Box<dyn AnyRole> = match node.role {
-            NodeRole::Scheduler => Box::new(SchedulerRole::new(identity)),
+            NodeRole::Scheduler => {
+                Box::new(SchedulerRole::new(identity).with_cache_limits(self.layout.cache_limits))
+            }
             NodeRole::Compute => {
                 let memory_budget_bytes = self.layout.compute_memory_bytes;
                 let options = ComputeOptions {
@@ -183,7 +185,8 @@ impl World {
                         }
                         archive = role.archive().cloned();
                         Box::new(
-                            role.with_speculation(self.layout.is_speculative)
+                            role.with_cache_limits(self.layout.cache_limits)
+                                .with_speculation(self.layout.is_speculative)
                                 .with_max_fan_out(self.layout.max_fan_out),
                         )
                     }

@@ -4,7 +4,6 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-mod channels;
 mod latency;
 
 use veract_examples::STRESS;

@@ -291,7 +291,7 @@ impl Market {
         let timestamp = self.time - self.random.random_range(0..BLOCK_INTERVAL);
         let (mut entries, mut attested) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
         for (index, PendingMessage { message, premise, .. }) in (0_u16..).zip(messages) {
-            let head = self.heads.get_head(message.target());
+            let head = self.heads.get_head(message.target()).unwrap();
             let entry = HashedEntry::new(Entry {
                 previous: head.log_hash,
                 slot: head.slot + 1,

@@ -11,7 +11,7 @@ use veract_log_store::{LaneLog, StoreError};
 use veract_protocol::{
     Block, EntryFlags, Height, LaneId, Message, NodeId, ProcessId, RecoveryEpoch, Result, Slot,
     Term, Timestamp,
-    admission::{ShardSnapshot, ShardState},
+    admission::{RowKey, ShardSnapshot, ShardState},
     get_first_term, get_term_epoch,
 };
 
@@ -234,7 +234,7 @@ impl OrphanSearch<'_, '_> {
             Err(error) => return Err(convert_store_error(error)),
         };
         let Some(state_machine) = self.replay_lane(lane) else { return Ok(SlotLocation::Unknown) };
-        let head = state_machine.state.get_shard(process.shard())?.get_head(process);
+        let head = state_machine.state.get_shard(process.shard())?.get_head(process)?;
         Ok(if slot <= head.slot { SlotLocation::Lost(lost_height) } else { SlotLocation::Absent })
     }
 
@@ -242,7 +242,9 @@ impl OrphanSearch<'_, '_> {
     /// channel numbers. So it may hold an orphan if the lane of any source ends before it does.
     fn find_lost_orphan(&self, lane: LaneId, height: Height) -> Result<Option<AmbiguousOrphan>> {
         let log = &self.prefix.lanes[&lane].log;
-        let Some(LaneStateMachine { state, .. }) = self.replay_lane(lane) else { return Ok(None) };
+        let Some(state_machine @ LaneStateMachine { state, .. }) = self.replay_lane(lane) else {
+            return Ok(None);
+        };
         let next_height = (height..=log.get_last_height()).find(|next| !log.is_block_lost(*next));
         let time = next_height.map_or(Ok(state.metadata().time), |next| read_time(log, next))?;
         let mut earlier_lanes = BTreeSet::new();
@@ -258,10 +260,18 @@ impl OrphanSearch<'_, '_> {
             ShardSnapshot::Channels(channels) => channels,
             _ => Vec::new(),
         });
-        let source = channels
-            .map(|(source, _)| source)
-            .filter(|source| earlier_lanes.contains(&self.prefix.registry.get_lane(source.shard())))
-            .min();
+        let stored_keys = state_machine
+            .row_files()
+            .scan_rows(0, RowKey::MIN)
+            .map(|row| row.map(|(_, row)| row.key()));
+        let mut source = None;
+        for key in channels.map(|(source, _)| Ok(RowKey::Channel(source))).chain(stored_keys) {
+            if let RowKey::Channel(other) = key?
+                && earlier_lanes.contains(&self.prefix.registry.get_lane(other.shard()))
+            {
+                source = Some(source.map_or(other, |source: ProcessId| source.min(other)));
+            }
+        }
         Ok(source.map(|source| AmbiguousOrphan { lane, height, time, source, source_slot: None }))
     }
 

@@ -7,7 +7,7 @@ use veract_packets::{Credit, Packet, Response};
 use veract_protocol::{
     Block, Bytes, Error, Grant, HashedBlock, NodeId, NodeStatus, Proposal, ProposalHeader, Record,
     Registry, RegistryChange, RegistryVersion, Result, SECOND, ShardId,
-    admission::{BlockUndo, LaneState, check_flags},
+    admission::{BlockUndo, LaneState, check_flags, is_unreadable_row},
     get_encoded_size,
     limits::{MAX_BATCH_ITEMS, MAX_PROPOSAL_BYTES, MAX_TIMESTAMP_SKEW, TARGET_BATCH_BYTES},
     policy::PolicyCommand,
@@ -266,6 +266,10 @@ impl Draft<'_> {
                     .is_none_or(|active| active.next_sequence == header.sequence)
                     && let Err(error) = self.add_proposal(&context.registry, proposal)
                 {
+                    // The proposal may be admissible, and its scheduler resends it.
+                    if is_unreadable_row(&error) {
+                        return tracing::warn!(%lane, %error, "a proposal cannot be checked");
+                    }
                     context.count("storage_proposals_refused", 1);
                     handle_refusal(header, is_timely);
                     context.send(
@@ -325,7 +329,8 @@ impl Draft<'_> {
 
     fn add_proposal(&mut self, registry: &Registry, proposal: Proposal) -> Result<()> {
         check_flags(registry, &proposal, |process| {
-            self.state.get_shard(process.shard()).ok()?.get_head(process).owner
+            let shard = self.state.get_shard(process.shard());
+            shard.map_or(Ok(None), |shard| shard.get_head(process).map(|head| head.owner))
         })?;
         let earlier = self.block.proposals().flat_map(|(_, earlier)| &earlier.entries);
         if !check_corrections(self.log, earlier.chain(&proposal.entries), proposal.entries.iter())?

@@ -339,9 +339,9 @@ impl Escalations {
     ) {
         if !self.escalations.contains_key(&message_id)
             && let Ok(shard) = state.get_shard(message.target().shard())
+            && let Ok(head) = shard.get_head(message.target())
             && self.track_message(now, sender, message_id, &message).is_some()
         {
-            let head = shard.get_head(message.target());
             self.limiter.record_message(registry.policy(), now, &head, &message);
         }
     }

@@ -1,11 +1,14 @@
-//! Sends the state of granted shards to their scheduler.
+//! Sends the resident state of granted shards to their scheduler, with filters of the other rows.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND, SNAPSHOT_TIMEOUT};
 use veract_protocol::{
     CertifiedGrant, Grant, Hash, HashedBlock, Result, SECOND, ShardId, Term,
-    admission::{MAX_PAGE_ITEMS, PageKey, ShardSnapshot},
+    admission::{MAX_PAGE_ITEMS, PageKey, RowFilters, ShardSnapshot},
     get_encoded_size,
 };
 use veract_state_machine::{Address, Instant, Peer};
@@ -40,6 +43,8 @@ struct Handover {
     /// The time and byte count of each recent confirmation.
     confirmations: VecDeque<(Instant, usize)>,
     progressed_at: Instant,
+    /// An eviction would remove rows from the unsent parts, which the sent filters lack.
+    _pin: Arc<()>,
 }
 
 impl Handover {
@@ -120,8 +125,17 @@ impl Handovers {
             let (messages, end) = state.export_recent_messages();
             paged_shards.extend((end > 0).then_some((shard, end)));
             let log_parts = (0..).map(Part::Log).zip(state.list_log_part_sizes());
-            let message_count = messages.item_count();
-            let shard_parts = log_parts.chain([(Part::Copied(messages), message_count)]);
+            let mut filters = RowFilters::default();
+            let shard_index = state_machine.state.get_shard_index(shard) as u16;
+            filters.extend(state_machine.row_files().list_filters(shard_index));
+            // One filter fills a packet.
+            let filters = filters.into_filters().into_iter().map(|filter| vec![filter]);
+            let copied = [messages, state.export_omitted_counts()].into_iter();
+            let copied = copied.chain(filters.map(ShardSnapshot::Filters)).map(|part| {
+                let item_count = part.item_count();
+                (Part::Copied(part), item_count)
+            });
+            let shard_parts = log_parts.chain(copied);
             for (part, item_count) in shard_parts.filter(|(_, item_count)| *item_count > 0) {
                 packet_count += item_count.div_ceil(PACKET_ITEMS);
                 parts.push_back((shard, part));
@@ -150,6 +164,7 @@ impl Handovers {
             confirmed_count: 0,
             confirmations: VecDeque::new(),
             progressed_at: context.now,
+            _pin: state_machine.pin_rows(),
         });
         self.send_parts(context, state_machine);
         Ok(())

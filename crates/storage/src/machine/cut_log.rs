@@ -120,6 +120,11 @@ impl CutMachine {
         let Lanes { lanes, cuts, .. } = &mut self.committed;
         for lane in lanes.iter_mut() {
             lane.needs_commit = true;
+            if lane.shared.has_damaged_rows() {
+                tracing::warn!(lane = %lane.id(), "loading the admission state again after damage");
+                context.count("storage_states_rebuilt", 1);
+                lane.make_opaque(context);
+            }
             if lane.retry_replay() {
                 context.count("storage_replays_after_repair", 1);
             }
@@ -242,6 +247,11 @@ impl StorageJob for CutMachine {
             Completion::SnapshotRead(lane, snapshot) => {
                 self.duties.finish_snapshot_read(context, &lanes[usize::from(lane.0)], snapshot)
             }
+            Completion::SnapshotPartRead(node, part) => context.send(
+                Address::for_node(node, LaneId::CUTS),
+                veract_packets::Packet::Validators(part),
+            ),
+            Completion::SnapshotPartWritten => self.duties.advance_loaders(context),
             Completion::LaneReplayed(lane, outcome) => {
                 self.duties.finish_replay_step(context, &mut lanes[usize::from(lane.0)], outcome)
             }

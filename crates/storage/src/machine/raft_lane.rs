@@ -106,6 +106,16 @@ impl RaftLaneMachine {
 
     /// Retries the replay of a repaired log, and fetches the registry while the log cannot supply it.
     fn poll_lane(&mut self, context: &mut Context) {
+        if self.lane.shared.has_damaged_rows() {
+            tracing::warn!(lane = %self.lane.shared.id, "rebuilding the admission state after damage");
+            context.count("storage_states_rebuilt", 1);
+            self.lane.end_leader(context);
+            let mut state_machine = self.lane.shared.state_machine.write();
+            if let Err(error) = state_machine.reopen(&context.registry, self.lane.node_id(), false)
+            {
+                context.halt(error);
+            }
+        }
         if !self.is_current() && self.lane.shared.state_machine.write().replay_log().is_ok() {
             context.count("storage_replays_after_repair", 1);
         }

@@ -39,7 +39,7 @@ fn read_answer(
             state_machine.state.get_shard(*shard)?.prefetch_channel(*source);
         }
         let get_sequence = |(source, shard): &(ProcessId, ShardId)| {
-            Ok(state_machine.state.get_shard(*shard)?.get_sequence(*source))
+            state_machine.state.get_shard(*shard)?.get_sequence(*source)
         };
         let latest = channels.iter().map(get_sequence).collect::<Result<Vec<_>>>()?;
         let mut tail = Vec::new();

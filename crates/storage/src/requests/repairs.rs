@@ -15,7 +15,7 @@ pub fn plan_repairs(attested: Attested<Message>, state: &mut StateReader) -> Res
     let messages = Vec::from_iter(attested.batch.values());
     let are_passed = state.read_items(&messages, |state_machine, _, message| {
         let shard = state_machine.state.get_shard(message.target().shard())?;
-        Ok(message.get_channel_position().is_some_and(|position| shard.has_passed(&position)))
+        message.get_channel_position().map_or(Ok(false), |position| shard.has_passed(&position))
     })?;
     state.defer_step(Step::Read(Box::new(move |reader| {
         let messages = Vec::from_iter(attested.batch.values());

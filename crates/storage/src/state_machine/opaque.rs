@@ -46,6 +46,8 @@ impl LaneStateMachine {
         self.log.set_indexed(false);
         self.state = self.state.create_opaque(self.committed);
         self.opaque_tail = Some(OpaqueTail::default());
+        let previous = std::mem::take(&mut self.rows);
+        self.rows.copy_settings(&previous);
         (self.tail, self.recent_proposals, self.pending_snapshot) = Default::default();
         (self.is_current, self.tail_bytes, self.bytes_since_snapshot) = (false, 0, 0);
     }

@@ -3,8 +3,9 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
+use veract_log_store::StoredSnapshot;
 use veract_packets::{VALIDATOR_STATUS_INTERVAL, ValidatorPacket};
-use veract_protocol::{Bytes, Height, LaneId, NodeId, NodeStatus, Registry, SECOND};
+use veract_protocol::{LaneId, NodeId, NodeStatus, Registry, SECOND};
 use veract_replication::{Replica, timing::HEARTBEAT_INTERVAL};
 use veract_state_machine::Instant;
 
@@ -89,9 +90,13 @@ impl ValidatorDuties {
         &mut self,
         context: &mut Context,
         lane: &FollowedLane,
-        snapshot: (Height, Bytes),
+        snapshot: StoredSnapshot,
     ) {
         self.snapshot_server.finish_read(context, (lane.id(), &lane.log), snapshot);
+    }
+
+    pub fn advance_loaders(&mut self, context: &mut Context) {
+        self.loaders.values_mut().for_each(|loader| loader.advance(context, &self.node));
     }
 
     pub fn handle_archive_fetch(&mut self, context: &mut Context) {

@@ -5,8 +5,9 @@
 
 use std::sync::Arc;
 
+use veract_log_store::StoredSnapshot;
 use veract_packets::ValidatorPacket;
-use veract_protocol::{Bytes, Height, LaneId, NodeId, SECOND};
+use veract_protocol::{LaneId, NodeId, SECOND};
 use veract_state_machine::{Instant, TaskKind};
 
 use super::snapshot_transfer::{DownloadState, SnapshotDownload};
@@ -26,9 +27,9 @@ pub struct LaneLoader {
     sources: Vec<NodeId>,
     downloads: Vec<SnapshotDownload>,
     /// At most one from each validator.
-    snapshots: Vec<(NodeId, Height, Bytes)>,
+    snapshots: Vec<(NodeId, StoredSnapshot)>,
     /// The pairs of `snapshots` that have not been compared, each with the earlier one first.
-    pairs: Vec<([NodeId; 2], [Bytes; 2])>,
+    pairs: Vec<([NodeId; 2], [StoredSnapshot; 2])>,
     /// The sources of the last pair that was taken.
     compared_nodes: Option<[NodeId; 2]>,
     /// Present between two steps, with the time of the next.
@@ -66,7 +67,9 @@ impl LaneLoader {
 
     /// Returns the size of the largest download, if this is a standby's loader that has ended.
     pub fn find_standby_result(&self) -> Option<u64> {
-        let sizes = self.snapshots.iter().map(|(_, _, bytes)| bytes.len() as u64);
+        let sizes = self.snapshots.iter().map(|(_, snapshot)| {
+            snapshot.bytes.len() as u64 + snapshot.row_files.list_sizes().iter().sum::<u64>()
+        });
         (self.is_standby && matches!(self.replay, Some((Replay::Open, _))))
             .then(|| sizes.max().unwrap_or(0))
     }
@@ -76,9 +79,14 @@ impl LaneLoader {
             return;
         }
         if self.replay.is_none() {
+            for index in (0..self.downloads.len()).rev() {
+                let state = self.downloads[index].request_part(context);
+                self.update_download(index, state);
+            }
             let pair;
             (self.compared_nodes, pair) = self.pairs.pop().unzip();
-            let replay = pair.map(Replay::Decode).or_else(|| self.download_snapshots(context));
+            let replay =
+                pair.map(Replay::Decode).or_else(|| self.download_snapshots(context, node));
             let replay = replay.map(|replay| match replay {
                 Replay::Open => self.take_only_snapshot(node).unwrap_or(Replay::Open),
                 replay => replay,
@@ -100,11 +108,17 @@ impl LaneLoader {
     }
 
     pub fn handle_part(&mut self, context: &mut Context, source: NodeId, packet: ValidatorPacket) {
-        if let ValidatorPacket::SnapshotPart { height, size, offset, bytes, .. } = packet
+        if let ValidatorPacket::SnapshotPart { height, size, row_file_sizes, offset, bytes, .. } =
+            packet
             && let Some(index) =
                 self.downloads.iter().position(|download| download.source == source)
         {
-            let state = self.downloads[index].add_part(context, (height, size), offset, &bytes);
+            let state = self.downloads[index].add_part(
+                context,
+                (height, size, row_file_sizes),
+                offset,
+                bytes,
+            );
             self.update_download(index, state);
         }
     }
@@ -159,17 +173,13 @@ impl LaneLoader {
     /// it, as a follower trusts the snapshot in an outline. Otherwise the lane would never get a leader.
     fn take_only_snapshot(&mut self, node: &SharedNode) -> Option<Replay> {
         let lost_heights = node.store.open_lane(self.lane).list_lost_ranges().pop()?;
-        self.snapshots.retain(|(_, height, _)| height >= lost_heights.end());
-        let [(_, _, bytes)] = <[_; 1]>::try_from(std::mem::take(&mut self.snapshots)).ok()?;
-        Some(Replay::Decode([bytes.clone(), bytes]))
+        self.snapshots.retain(|(_, snapshot)| snapshot.height >= *lost_heights.end());
+        let [(_, snapshot)] = <[_; 1]>::try_from(std::mem::take(&mut self.snapshots)).ok()?;
+        Some(Replay::Decode([snapshot.clone(), snapshot]))
     }
 
     /// Returns the replay without a snapshot once no further pair can come.
-    fn download_snapshots(&mut self, context: &mut Context) -> Option<Replay> {
-        for index in (0..self.downloads.len()).rev() {
-            let state = self.downloads[index].request_part(context);
-            self.update_download(index, state);
-        }
+    fn download_snapshots(&mut self, context: &mut Context, node: &SharedNode) -> Option<Replay> {
         // Silent sources fail together, which matters when all are lost.
         let is_stalled =
             self.downloads.iter().all(SnapshotDownload::is_late) && !self.downloads.is_empty();
@@ -181,7 +191,8 @@ impl LaneLoader {
         while self.downloads.len() < target_count
             && let Some(source) = self.sources.pop()
         {
-            self.downloads.push_mut(SnapshotDownload::new(self.lane, source)).request_part(context);
+            let lane = (self.lane, node.store.open_lane(self.lane));
+            self.downloads.push_mut(SnapshotDownload::new(lane, source)).request_part(context);
         }
         (self.downloads.is_empty()
             || self.downloads.len() + self.snapshots.len() + self.sources.len() < 2)
@@ -192,14 +203,14 @@ impl LaneLoader {
         match state {
             DownloadState::Running => return,
             DownloadState::Failed => {}
-            DownloadState::Complete(height, bytes) => {
+            DownloadState::Complete(snapshot) => {
                 let source = self.downloads[index].source;
-                for (other_source, other_height, other) in &self.snapshots {
-                    let mut pair = [other.clone(), bytes.clone()];
-                    pair.rotate_left((*other_height > height).into());
+                for (other_source, other) in &self.snapshots {
+                    let mut pair = [other.clone(), snapshot.clone()];
+                    pair.rotate_left((other.height > snapshot.height).into());
                     self.pairs.push(([*other_source, source], pair));
                 }
-                self.snapshots.push((source, height, bytes));
+                self.snapshots.push((source, snapshot));
             }
         }
         self.downloads.remove(index);

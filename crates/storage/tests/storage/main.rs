@@ -17,5 +17,6 @@ mod node;
 mod non_validators;
 mod premises;
 mod replicas;
+mod stored_rows;
 mod validated_cuts;
 mod validation;

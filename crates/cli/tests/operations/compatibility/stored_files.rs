@@ -73,7 +73,7 @@ fn released_admission_snapshots_are_read_and_equal_the_state_of_their_blocks() {
         let stored = node.open_state_machine(log.clone(), lane).state;
         assert_eq!(stored.metadata().height, height, "the snapshot of {name} is ignored");
         let shard = stored.get_shard(process.shard()).unwrap();
-        assert!(shard.is_named_controller(process, controller));
+        assert!(shard.is_named_controller(process, controller).unwrap());
         let mut rebuilt = LaneState::new(&node.registry, lane);
         for height in 1..=height {
             rebuilt.apply_block(log.read_block(height).unwrap().without_evidence()).unwrap();
@@ -83,7 +83,8 @@ fn released_admission_snapshots_are_read_and_equal_the_state_of_their_blocks() {
         for part in &mut expected_parts {
             let ShardSnapshot::Heads(heads) = part else { continue };
             for (process, head) in heads {
-                let stored_head = stored.get_shard(process.shard()).unwrap().get_head(*process);
+                let stored_head =
+                    stored.get_shard(process.shard()).unwrap().get_head(*process).unwrap();
                 assert!(stored_head.get_spawn_slots(head.slot + 1).contains(&head.spawn_slot));
                 (head.spawn_slot, head.is_spawn_slot_exact) = (head.slot, false);
             }

@@ -133,6 +133,7 @@ impl Backend {
         self.attested.retain(|_, (message, _)| {
             !self.shards[usize::from(message.target().shard().0)]
                 .has_passed(&message.get_channel_position().unwrap())
+                .unwrap()
         });
     }
 
@@ -167,7 +168,7 @@ impl Backend {
         // This advances the last slot that `network` reports in a page of the log.
         self.network.build_entry(message.clone());
         let shard = &mut self.shards[usize::from(target.shard().0)];
-        let head = shard.get_head(target);
+        let head = shard.get_head(target).unwrap();
         let (previous, slot) = (head.log_hash, head.slot + 1);
         let entry = HashedEntry::new(Entry { previous, slot, timestamp, flags, message });
         shard.append_entry(&entry, head);
@@ -181,19 +182,19 @@ impl Backend {
         match request {
             Request::GetStatus => Response::Status(self.get_status(lane)),
             Request::GetHeads(processes) => Response::Heads(
-                processes.iter().map(|id| get_shard(id.shard()).get_head(*id)).collect(),
+                processes.iter().map(|id| get_shard(id.shard()).get_head(*id).unwrap()).collect(),
             ),
             Request::FindProcesses { first, .. } | Request::ListHeads { first } => {
                 let is_listed = |id: &ProcessId| {
                     matches!(request, Request::ListHeads { .. })
-                        || get_shard(id.shard()).get_head(*id).is_spawned
+                        || get_shard(id.shard()).get_head(*id).unwrap().is_spawned
                 };
                 let processes = self.logs.range(first..).map(|(id, _)| *id).filter(is_listed);
                 let page = processes
                     .filter(|id| id.shard() == first.shard())
                     .take(veract_packets::PROCESS_PAGE_SIZE);
                 Response::Processes(
-                    page.map(|id| (id, get_shard(id.shard()).get_head(id))).collect(),
+                    page.map(|id| (id, get_shard(id.shard()).get_head(id).unwrap())).collect(),
                 )
             }
             Request::CountProcesses(items) => Response::ProcessCounts(
@@ -205,8 +206,8 @@ impl Backend {
             Request::PollChannels(queries) => {
                 let answer_query = |query: &ChannelQuery| {
                     let channels = query.channels.iter();
-                    let sequences =
-                        channels.map(|(source, shard)| get_shard(*shard).get_sequence(*source));
+                    let sequences = channels
+                        .map(|(source, shard)| get_shard(*shard).get_sequence(*source).unwrap());
                     Some(query.build_answer(sequences.collect(), self.get_status(query.lane)))
                 };
                 Response::ChannelAnswers(queries.iter().map(answer_query).collect())

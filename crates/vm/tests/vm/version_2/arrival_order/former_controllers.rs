@@ -27,8 +27,11 @@ fn key_whose_transfer_was_overtaken_in_a_pause_is_no_longer_named() {
 
     let (id, mut state) = (scheduler.process.process.id(), ShardState::new(NetworkId([0; 32])));
     for entry in &scheduler.process.entries {
-        state.append_entry(entry, state.get_head(id));
+        state.append_entry(entry, state.get_head(id).unwrap());
     }
-    assert!(state.is_named_controller(id, successor) && !state.is_named_controller(id, OWNER));
-    expect_failure!(assert!(!state.is_named_controller(id, former)));
+    assert!(
+        state.is_named_controller(id, successor).unwrap()
+            && !state.is_named_controller(id, OWNER).unwrap()
+    );
+    expect_failure!(assert!(!state.is_named_controller(id, former).unwrap()));
 }

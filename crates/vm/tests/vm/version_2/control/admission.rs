@@ -26,7 +26,7 @@ fn admission_state_has_the_controller_after_any_transfers_and_pauses() {
     for seed in (0..3_000).chain([8_893]) {
         let (mut random, mut process) = (StdRng::seed_from_u64(seed), spawn_controlled());
         let (id, mut state) = (process.process.id(), ShardState::new(NetworkId([0; 32])));
-        state.append_entry(&process.entries[0], state.get_head(id));
+        state.append_entry(&process.entries[0], state.get_head(id).unwrap());
         let (mut copies, mut is_paused) = (VecDeque::new(), true);
         // The entries before this step have the flags of an earlier release.
         let upgrade_step = if seed % 2 == 0 { 0 } else { random.random_range(0..30) };
@@ -59,7 +59,7 @@ fn admission_state_has_the_controller_after_any_transfers_and_pauses() {
             };
             let entry =
                 HashedEntry::new(Entry { flags, ..process.build_entry(message).into_entry() });
-            let (head, controllers) = (state.get_head(id), state.export_snapshot().pop());
+            let (head, controllers) = (state.get_head(id).unwrap(), state.export_snapshot().pop());
             state.append_entry(&entry, head);
             state.revert_entry(&entry, head);
             assert_eq!(state.export_snapshot().pop(), controllers, "seed {seed}, step {step}");
@@ -72,7 +72,7 @@ fn admission_state_has_the_controller_after_any_transfers_and_pauses() {
             deferred_transfer_count +=
                 usize::from(is_copy && code.controller != previous_controller);
             if let (Some(Controller::Key(key)), 0) = (code.controller, code.deferred_count) {
-                assert!(state.is_named_controller(id, key), "seed {seed}, step {step}");
+                assert!(state.is_named_controller(id, key).unwrap(), "seed {seed}, step {step}");
             }
         }
     }

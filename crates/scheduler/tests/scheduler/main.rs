@@ -1,10 +1,12 @@
 //! One scheduler, driven packet by packet. The simulator tests schedulers in a whole network.
 
+mod rows;
+
 use std::{ops::Range, sync::Arc};
 
 use veract_packets::{Credit, LaneStatus, Packet, Request, Response, SCHEDULER_HEARTBEAT_INTERVAL};
 use veract_protocol::{
-    admission::{MessagePage, PageKey, ShardSnapshot, ShardState, verify_proposal},
+    admission::{CacheLimits, MessagePage, PageKey, ShardSnapshot, ShardState, verify_proposal},
     testing::{TestNetwork, derive_key},
     *,
 };
@@ -28,6 +30,10 @@ struct Harness {
 
 impl Harness {
     fn request_grant() -> (Self, CertifiedGrant) {
+        Self::request_grant_with(CacheLimits::default())
+    }
+
+    fn request_grant_with(limits: CacheLimits) -> (Self, CertifiedGrant) {
         let mut network = TestNetwork::new(Parameters::default());
         let module = network.upload_module(b"module");
         let spawn = network.sign_spawn(&derive_key("client"), SHARD, module, b"");
@@ -35,7 +41,7 @@ impl Harness {
         for entry in network.append_messages(vec![spawn.into()]).entries() {
             state.admit_entry(entry, network.time).unwrap();
         }
-        let role = SchedulerRole::new(network.get_identity(SCHEDULER));
+        let role = SchedulerRole::new(network.get_identity(SCHEDULER)).with_cache_limits(limits);
         let machine = role.create_machine(LANE, &network.registry, 0).unwrap();
         let leader = network.registry.get_replicas(LANE)[0];
         let status = LaneStatus {
