@@ -9,6 +9,8 @@ work_directory=$(mktemp -d)
 cd "$work_directory"
 trap '"$binary" cluster down --dir cluster || true; rm -rf "$work_directory"' EXIT
 
+# The two builds share their dependencies.
+export CARGO_TARGET_DIR=$work_directory/target
 python3 -m pip wheel --quiet --wheel-dir wheels "$repository/sdk/python"
 "$binary" cluster up --dir cluster --schedulers 1 --compute 3 --storage 3
 git_url="git+file://$repository@$(git -C "$repository" rev-parse HEAD)#subdirectory=sdk/python"

@@ -10,7 +10,7 @@ cd "$(dirname "$0")/.."
 PYO3_BUILD_EXTENSION_MODULE=1 cargo build --locked --workspace --features veract-python/extension \
   --lib --example measure_stream
 rm -rf target/python
-cp -r sdk/python/python target/python
+cp -R sdk/python/python target/python
 cp "${CARGO_TARGET_DIR:-target}/debug/libveract_native.so" target/python/veract/_native.abi3.so
 
 source scripts/script-tools.sh

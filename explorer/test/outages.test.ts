@@ -24,6 +24,16 @@ function signalNodes(prefix: string, signal: NodeJS.Signals): void {
   for (const { name, pid } of cluster.nodes) if (name.startsWith(prefix)) process.kill(pid, signal);
 }
 
+test("a saved answer shows its query and output", async (context) => {
+  const key = SecretKey.generate();
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  const page = await openPage(context, browser, `${url}#/file`);
+  await page.getByLabel("Network id").fill(client.registry.networkId);
+  await dropFiles(page, { "count.answer": await client.downloadAnswer(process, "how many") });
+  const report = page.locator(".report", { hasText: "Valid answer" });
+  assert.match((await report.textContent()) ?? "", /Query“how many”.*Output“0”Signed bycompute-/);
+});
+
 test("a bid that a pause holds names the paused process", async (context) => {
   const scope = { kind: "process", process: escrow.process } as const;
   await client.pause(operator, scope);

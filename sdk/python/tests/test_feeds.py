@@ -4,9 +4,10 @@ import signal
 import subprocess
 import sys
 import time
+from unittest import mock
 
 from support import ClusterTest
-from veract import HistoryChangedError, InvalidInputError
+from veract import HistoryChangedError, InvalidInputError, OutcomeUnknownError, UnavailableError
 
 
 class FeedTest(ClusterTest):
@@ -63,6 +64,36 @@ class FeedTest(ClusterTest):
         time.sleep(0.2)
         program.send_signal(signal.SIGINT)
         self.assertIn("KeyboardInterrupt", program.communicate(timeout=5)[1])
+
+    def test_interrupted_page_is_not_skipped(self):
+        feed = self.client.read_log(self.spawn_counter())
+        with mock.patch("veract.records.Entry", side_effect=KeyboardInterrupt):
+            self.assertRaises(KeyboardInterrupt, next, feed)
+        self.assertRaisesRegex(InvalidInputError, "interrupted", next, feed)
+
+    async def test_second_reader_is_refused_and_close_ends_the_first(self):
+        feed = self.client.read_log(self.spawn_counter(), first_slot=2, follow=True)
+        first = asyncio.ensure_future(anext(feed, "closed"))
+        await asyncio.sleep(0)
+        with self.assertRaisesRegex(InvalidInputError, "another thread or task"):
+            await anext(feed)
+        feed.close()
+        self.assertEqual(await first, "closed")
+
+    def test_followed_feed_outlasts_an_outage(self):
+        process = self.spawn_counter()
+        feed = self.client.with_timeout(0.3).read_results(process, follow=True)
+        self.assertEqual(next(feed).slot, 1)
+        self.cluster.run_command("cluster", "down")
+        try:
+            self.assertRaises(UnavailableError, self.client.with_timeout(0.3).query, process)
+            with self.assertRaises(OutcomeUnknownError) as caught:
+                self.client.with_timeout(0.3).send(self.key, process)
+        finally:
+            self.cluster.run_command("cluster", "up")
+        self.assertEqual(self.client.send_signed(caught.exception.signed_message).slot, 2)
+        with self.assertLogs("veract", "WARNING"):
+            self.assertEqual(next(feed).slot, 2)
 
     def test_forked_process_gets_an_error(self):
         program = self.start_program(f"os.wait() if os.fork() else client.query('{self.spawn_counter()}')")

@@ -1,5 +1,6 @@
 """Iterators over native calls that yield pages."""
 
+import asyncio
 import logging
 from collections import deque
 from collections.abc import Iterable
@@ -9,7 +10,7 @@ from . import _native
 from ._calls import Signer, Wait, complete_call, run_blocking, wait_blocking, wait_in_loop
 from ._interface import Payload
 from ._native import SecretKey, SignedMessage
-from .errors import InvalidInputError, VeractError
+from .errors import InvalidInputError
 from .records import Submission
 
 T = TypeVar("T")
@@ -19,12 +20,12 @@ logger = logging.getLogger("veract")
 
 
 class Feed(Generic[T]):
-    """An iterator for `for` and `async for`. A `VeractError` ends it; an interrupted wait loses no item."""
+    """An iterator for `for` and `async for`. It survives a cancelled wait, and no other exception."""
 
     def __init__(self, call: _native.Call) -> None:
         self._call = call
         self._items: deque[T] = deque()
-        self._error: VeractError | None = None
+        self._error: Exception | None = None
         self._is_closed = False
 
     def close(self) -> None:
@@ -50,22 +51,24 @@ class Feed(Generic[T]):
         raise StopAsyncIteration
 
     async def _load_items(self, wait: Wait) -> bool:
-        # A failed feed must not pass for a complete one.
+        # A failed feed must not pass for a complete one, nor continue after a page that Ctrl-C has lost.
         if self._error is not None:
             raise self._error
-        while not self._items:
-            try:
-                page = None if self._is_closed else await self._read_page(wait)
-            except VeractError as error:
-                self._error = error
-                raise
-            if page is None:
-                return False
-            if isinstance(page, str):
-                logger.warning("retrying: %s", page)
-            else:
-                self._items.extend(page)
-        return True
+        self._error = InvalidInputError("this iterator was interrupted, or another thread or task is reading it")
+        try:
+            while not (self._items or self._is_closed) and (page := await self._read_page(wait)) is not None:
+                if isinstance(page, str):
+                    logger.warning("retrying: %s", page)
+                else:
+                    self._items.extend(page)
+        except asyncio.CancelledError:
+            self._error = None
+            raise
+        except Exception as error:
+            self._error = error
+            raise
+        self._error = None
+        return bool(self._items)
 
     async def _read_page(self, wait: Wait) -> Any:
         """Returns items, the text of an error that is being retried, or `None` at the end."""
@@ -102,8 +105,8 @@ class Stream(Feed[Submission]):
                 raise self._input_error
             return None
         page = await wait(self._call)
-        self._last_page_size = len(page)
-        self._pending_count -= len(page)
+        self._last_page_size = len(page or ())
+        self._pending_count -= self._last_page_size
         return page
 
     async def _submit_messages(self, wait: Wait) -> None:

@@ -3,6 +3,7 @@ import { after, test } from "node:test";
 import {
   createWebCryptoSigner,
   decodeText,
+  HistoryChangedError,
   InvalidInputError,
   isPaused,
   readTimestamps,
@@ -98,4 +99,18 @@ test("each hop has the timestamp of its entry", async () => {
   assert.equal(entries.length, 4);
   const expected = new Map(entries.map(({ messageId, timestamp }) => [messageId, timestamp]));
   assert.deepEqual(await readTimestamps(client, cascade), expected);
+});
+
+test("a restore of an earlier backup keeps a transfer, and loses a later answer", async () => {
+  const [oldKey, newKey] = [SecretKey.generate(), SecretKey.generate()];
+  const { process } = await client.spawnProcess(oldKey, counter);
+  const restoreNetwork = await cluster.backUp();
+  await client.sendMessage(oldKey, process, "");
+  const file = await client.downloadAnswer(process, "");
+  await client.transferOwner(oldKey, oldKey.publicKey, newKey.publicKey);
+  await restoreNetwork();
+  const [reader, scope] = [await cluster.connectClient(), { kind: "process", process } as const];
+  await assert.rejects(reader.pause(oldKey, scope), /was replaced/);
+  assert(isPaused((await reader.pause(newKey, scope)).policy, process, oldKey.publicKey));
+  await assert.rejects(verifyProofFileOnline(reader, file), HistoryChangedError);
 });
