@@ -126,6 +126,7 @@ impl Host {
     fn answer_request(&mut self, lane: LaneId, request: Request) -> Response {
         let queries = match request {
             Request::PollChannels(queries) => queries,
+            Request::FindSlots(spawns) => return Response::Slots(vec![Some(1); spawns.len()]),
             Request::AppendCursor(_) => return Response::Done,
             Request::ListStates { .. } => return Response::Done,
             Request::SubmitCheckpoint(_) => return Response::IsCounted(true),

@@ -2,9 +2,11 @@
 
 use std::collections::VecDeque;
 
+use foldhash::HashSet;
 use veract_packets::ChannelRange;
 use veract_protocol::{
     Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
+    limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::Instant;
 
@@ -85,6 +87,11 @@ pub struct Channel {
     pub spawn_barrier: SpawnNumber,
     /// In sequence order, each with its dependency. The first `sent_count` are in flight.
     messages: VecDeque<(PendingDelivery, SpawnNumber)>,
+    spawn_count: usize,
+    /// The last certified sequence number that a poll has shown.
+    certified_sequence: u64,
+    /// The messages after this sequence number wait for the next poll.
+    last_sendable_sequence: u64,
     sent_count: usize,
     sent_bytes: usize,
     /// Whether a message in flight may have been attested only with a premise.
@@ -102,6 +109,9 @@ impl Channel {
             backoff: Backoff::new(now),
             spawn_barrier: SpawnNumber::MAX,
             messages,
+            spawn_count: 0,
+            certified_sequence: 0,
+            last_sendable_sequence: u64::MAX,
             sent_count: 0,
             sent_bytes: 0,
             is_speculative: false,
@@ -121,6 +131,30 @@ impl Channel {
     /// Whether the oldest unconfirmed message waits for a spawn in another channel.
     pub fn is_waiting_for_spawn(&self) -> bool {
         self.messages.front().is_some_and(|(_, dependency)| *dependency >= self.spawn_barrier)
+    }
+
+    /// Iterates over the spawns among the first messages, each with its dependency.
+    pub fn iterate_spawns(&self) -> impl Iterator<Item = &(PendingDelivery, SpawnNumber)> {
+        let first_messages = self.messages.iter().take(self.sent_count.max(MAX_BATCH_ITEMS));
+        let spawns = first_messages.filter(|(message, _)| message.delivery.body.spawn().is_some());
+        spawns.take(self.spawn_count)
+    }
+
+    /// Iterates over the spawns whose numbers other messages have taken, unless they wait for another channel.
+    pub fn iterate_displaced_spawns(&self) -> impl Iterator<Item = &PendingDelivery> {
+        self.iterate_spawns().map_while(|(spawn, dependency)| {
+            (spawn.delivery.sequence <= self.certified_sequence && *dependency < self.spawn_barrier)
+                .then_some(spawn)
+        })
+    }
+
+    /// Holds the messages after `sequence` until a poll has shown whether that number is taken.
+    pub fn hold_messages_after(&mut self, sequence: u64) {
+        self.last_sendable_sequence = sequence.min(self.last_sendable_sequence);
+    }
+
+    pub fn is_waiting_for_poll(&self) -> bool {
+        self.last_sendable_sequence != u64::MAX
     }
 
     /// Describes the messages in flight; `None` if there are none.
@@ -153,6 +187,7 @@ impl Channel {
             self.sent_bytes += estimate_delivery_size(&message.delivery);
             self.is_speculative = true;
         }
+        self.spawn_count += usize::from(message.delivery.body.spawn().is_some());
         self.messages.push_back((message, dependency));
     }
 
@@ -162,6 +197,7 @@ impl Channel {
             && self.sent_bytes < WINDOW_BYTES
             && let Some((message, dependency)) = self.messages.get(self.sent_count)
             && *dependency < self.spawn_barrier
+            && message.delivery.sequence <= self.last_sendable_sequence
         {
             self.sent_count += 1;
             self.sent_bytes += estimate_delivery_size(&message.delivery);
@@ -194,12 +230,21 @@ impl Channel {
         self.is_speculative && now >= self.backoff.started_at + latency.max(MIN_SPECULATION_TIMEOUT)
     }
 
-    /// Drops the messages up to `sequence`, and returns their size.
-    pub fn confirm_messages(&mut self, sequence: u64) -> usize {
+    /// Drops the messages up to `sequence`, and returns their size. It stops at a spawn that is not in
+    /// `scheduled_spawns`, which then holds all later messages.
+    pub fn confirm_messages(
+        &mut self,
+        sequence: u64,
+        scheduled_spawns: &HashSet<MessageId>,
+    ) -> usize {
         let mut byte_count = 0;
-        while let Some((message, _)) =
-            self.messages.pop_front_if(|(message, _)| message.delivery.sequence <= sequence)
-        {
+        let is_confirmed = |(message, _): &mut (PendingDelivery, _)| {
+            message.delivery.sequence <= sequence
+                && (message.delivery.body.spawn().is_none()
+                    || scheduled_spawns.contains(&message.message_id))
+        };
+        while let Some((message, _)) = self.messages.pop_front_if(is_confirmed) {
+            self.spawn_count -= usize::from(message.delivery.body.spawn().is_some());
             let size = estimate_delivery_size(&message.delivery);
             byte_count += size;
             if self.sent_count > 0 {
@@ -207,6 +252,10 @@ impl Channel {
                 self.sent_bytes -= size;
             }
         }
+        self.certified_sequence = sequence;
+        let is_displaced = |first: &PendingDelivery| first.delivery.sequence <= sequence;
+        self.last_sendable_sequence =
+            if self.first().is_some_and(is_displaced) { 0 } else { u64::MAX };
         byte_count
     }
 }

@@ -9,6 +9,7 @@ mod poller;
 mod repairs;
 mod results;
 mod route;
+mod spawn_lookup;
 mod spawn_order;
 mod timers;
 mod window;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use foldhash::{HashMap, fast::RandomState};
+use foldhash::{HashMap, HashSet, fast::RandomState};
 use indexmap::IndexMap;
 use veract_packets::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS};
 use veract_protocol::{
@@ -18,6 +18,7 @@ use super::{
     estimate_delivery_size,
     poller::{Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers},
     route::Route,
+    spawn_lookup::{PolledSpawn, correct_spawns, may_be_displaced_spawn},
     spawn_order::SpawnOrder,
     timers::Timers,
     withheld_results::WithheldResults,
@@ -63,14 +64,14 @@ impl TargetLane {
         &mut self,
         now: Instant,
         polled: &[ChannelId],
-        sequences: &[u64],
+        (sequences, scheduled_spawns): (&[u64], &HashSet<MessageId>),
         confirmed: &mut Vec<(ProcessKey, usize)>,
     ) -> Option<u64> {
         let (channels, mut longest_wait) = (&mut self.channels, None);
         polled.iter().filter_map(|id| channels.get(id)?.first()).for_each(prefetch_value);
         for (id, sequence) in polled.iter().zip(sequences) {
             let Some((index, _, channel)) = channels.get_full_mut(id) else { continue };
-            let byte_count = channel.confirm_messages(*sequence);
+            let byte_count = channel.confirm_messages(*sequence, scheduled_spawns);
             if byte_count > 0 {
                 longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
                 channel.backoff = Backoff::new(now);
@@ -86,6 +87,23 @@ impl TargetLane {
         }
         longest_wait
     }
+}
+
+fn list_polled_spawns(targets: &[TargetLane], queries: &[ChannelQuery]) -> Vec<PolledSpawn> {
+    let mut spawns = Vec::new();
+    for (query_index, (target, query)) in targets.iter().zip(queries).enumerate() {
+        for (channel_index, id) in query.channels.iter().enumerate() {
+            spawns.extend(target.channels[id].iterate_spawns().map(|(spawn, _)| PolledSpawn {
+                lane: query.lane,
+                query_index,
+                channel_index,
+                sequence: spawn.delivery.sequence,
+                child: spawn.delivery.target,
+                message_id: spawn.message_id,
+            }));
+        }
+    }
+    spawns
 }
 
 fn select_poller(pollers: &mut [Poller], lane: LaneId) -> &mut Poller {
@@ -190,6 +208,9 @@ impl Outbox {
         });
         let dependency = self.spawn_order.add_delivery(delivery, channel.get_last_dependency());
         channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
+        if may_be_displaced_spawn(&self.io, delivery) {
+            channel.hold_messages_after(delivery.sequence);
+        }
         // The source's results wait for a spawn's confirmation.
         let is_spawn = delivery.body.spawn().is_some();
         channel.push_message(message, dependency, is_sent);
@@ -216,7 +237,15 @@ impl Outbox {
         origin: Option<Parent>,
         deliveries: &[(MessageId, Delivery)],
     ) -> bool {
-        if !self.spawn_order.is_outbox_independent(deliveries.iter().map(|(_, item)| item)) {
+        let waits_for_poll = |(_, sent): &(MessageId, Delivery)| {
+            let find_channel = || self.find_channel((sent.source, sent.target.shard()));
+            may_be_displaced_spawn(&self.io, sent)
+                || !self.spawn_order.is_empty()
+                    && find_channel().is_some_and(Channel::is_waiting_for_poll)
+        };
+        if !self.spawn_order.is_outbox_independent(deliveries.iter().map(|(_, item)| item))
+            || deliveries.iter().any(waits_for_poll)
+        {
             return false;
         }
         deliveries.iter().all(|(message_id, delivery)| {
@@ -305,7 +334,8 @@ impl Outbox {
         let answers = answers.filter_map(|(query, answer)| Some((query, answer.as_ref()?)));
         let waits = answers.clone().filter_map(|(query, answer)| {
             let target = &mut self.targets[usize::from(query.lane.0)];
-            target.confirm_messages(context.now, &query.channels, &answer.sequences, &mut confirmed)
+            let certified = (&answer.sequences[..], &poll.scheduled_spawns);
+            target.confirm_messages(context.now, &query.channels, certified, &mut confirmed)
         });
         let latency = &mut select_poller(&mut self.pollers, first_lane).confirmation_latency;
         *latency = waits.max().map_or(*latency, |wait| (3 * *latency + wait) / 4);
@@ -319,7 +349,10 @@ impl Outbox {
         }
         for (ChannelQuery { lane, channels, .. }, answer) in answers {
             self.handle_status(context, *lane, &answer.status);
-            self.retry_channels(context, *lane, channels, latency);
+            let displaced_spawns = self.retry_channels(context, *lane, channels, latency);
+            if let Ok((replica, _)) = poll.result {
+                correct_spawns(&self.io, *lane, replica, displaced_spawns);
+            }
             let target = &mut self.targets[usize::from(lane.0)];
             target.escalate_messages(context, &self.io, &self.timers, is_throttled);
         }
@@ -370,7 +403,12 @@ impl Outbox {
                 let (targets, limit) =
                     (&mut self.targets[poller.lanes.clone()], get_channel_limit(poller));
                 let queries = targets.iter_mut().map(|target| target.build_query(limit));
-                poller.start_poll(&self.io, queries.collect());
+                let queries = Vec::from_iter(queries);
+                let spawns = match self.spawn_order.is_empty() {
+                    true => Vec::new(),
+                    false => list_polled_spawns(targets, &queries),
+                };
+                poller.start_poll(&self.io, queries, spawns);
             }
         }
     }
@@ -384,17 +422,17 @@ impl Outbox {
     }
 
     /// Refills the windows of the `polled` channels, and resends those that make no progress.
-    /// `latency` is the time that recent confirmations took.
+    /// `latency` is the time that recent confirmations took. Returns the spawns that need a correction.
     fn retry_channels(
         &mut self,
         context: &mut Context,
         lane: LaneId,
         polled: &[ChannelId],
         latency: u64,
-    ) {
+    ) -> Vec<Leaf> {
         let TargetLane { route, channels, recent_owners, .. } =
             &mut self.targets[usize::from(lane.0)];
-        let mut retry_count = 0;
+        let (mut retry_count, mut displaced_spawns) = (0, Vec::new());
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
             // The time for which a message waits for a spawn is no delay of its scheduler.
@@ -416,6 +454,8 @@ impl Outbox {
             {
                 retry_count += 1;
                 channel.reset_window();
+                displaced_spawns
+                    .extend(channel.iterate_displaced_spawns().map(PendingDelivery::to_leaf));
             }
             self.batches
                 .add_window(route.get_holder(self.parameters.get_shard_index(*shard)), channel);
@@ -423,6 +463,7 @@ impl Outbox {
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);
         }
+        displaced_spawns
     }
 
     fn resend_after_disconnect(&mut self, context: &mut Context) {

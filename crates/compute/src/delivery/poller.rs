@@ -5,12 +5,15 @@
 
 use std::{collections::BTreeSet, ops::Range};
 
+use foldhash::HashSet;
 use veract_packets::{ChannelAnswer, ChannelQuery, Request, Response};
 use veract_protocol::{
-    LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, Registry, Result, SECOND, Timestamp, ensure,
+    LaneId, MILLISECOND, MessageId, NodeId, NodeRole, NodeStatus, Registry, Result, SECOND,
+    Timestamp, ensure,
 };
 use veract_state_machine::Instant;
 
+use super::spawn_lookup::{PolledSpawn, find_scheduled_spawns};
 use crate::{
     storage::{self, unpack_response},
     tasks::Io,
@@ -38,6 +41,7 @@ pub struct Poll {
     pub queries: Vec<ChannelQuery>,
     /// The replica, and its answer to each query.
     pub result: Result<(NodeId, Vec<Option<ChannelAnswer>>)>,
+    pub scheduled_spawns: HashSet<MessageId>,
 }
 
 /// Returns the poll interval at which storage nodes receive [`POLL_RATE_PER_STORAGE_NODE`].
@@ -131,13 +135,17 @@ impl Poller {
         self.next_poll.filter(|_| !self.is_polling)
     }
 
-    pub fn start_poll(&mut self, io: &Io, queries: Vec<ChannelQuery>) {
+    pub fn start_poll(&mut self, io: &Io, queries: Vec<ChannelQuery>, spawns: Vec<PolledSpawn>) {
         (self.is_polling, self.next_poll) = (true, None);
         let (lane, timeout) = (self.address_lane, POLL_TIMEOUT << self.failure_count.min(3));
         io.count("compute_polls", 1);
         io.start_task(async move |io| {
             let result = fetch_answers(&io, lane, &queries, timeout).await;
-            io.emit_event(Poll { queries, result });
+            let scheduled_spawns = match &result {
+                Ok(answers) => find_scheduled_spawns(&io, answers, spawns, timeout).await,
+                Err(_) => HashSet::default(),
+            };
+            io.emit_event(Poll { queries, result, scheduled_spawns });
         });
     }
 

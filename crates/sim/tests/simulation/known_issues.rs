@@ -6,11 +6,10 @@ mod expect_failure;
 
 mod latency;
 
-use veract_examples::STRESS;
 use veract_protocol::{NodeRole, SECOND};
 use veract_sim::Fault;
 
-use crate::{repair, support::Simulation};
+use crate::support::Simulation;
 
 #[test]
 fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
@@ -38,20 +37,4 @@ fn failover_of_a_large_shard_ends_on_links_of_100_kb_per_second() {
     let is_assigned = (0..4).any(|_| simulation.is_assigned_within(50 * SECOND));
     assert!(simulation.world.get_count("storage_schedulers_replaced_by_escalation") > 0);
     expect_failure!(assert!(is_assigned));
-}
-
-/// An invented message takes the sequence number of the spawn, but not that of the message after it.
-#[test]
-fn message_to_a_child_follows_the_correction_of_its_displaced_spawn() {
-    let (mut simulation, committee, target) = repair::start_simulation(15);
-    let (process, shard) = (simulation.process, target.shard());
-    simulation.world.invent_messages(&committee[..2], (process, 1), target, 1);
-    simulation.world.run_for(SECOND);
-    repair::run_command(&mut simulation, &format!("spawn {} {shard} echo", STRESS.hash()));
-    let child = simulation.world.oracle.list_unscheduled_targets()[0];
-    repair::run_command(&mut simulation, &format!("send {child} echo"));
-    repair::wait_for_repair(&mut simulation);
-    let oracle = &simulation.world.oracle;
-    assert_eq!((oracle.count_corrections(), oracle.get_last_slot(child)), (1, 2));
-    expect_failure!(assert!(oracle.get_entry(child, 1).unwrap().message.spawn().is_some()));
 }

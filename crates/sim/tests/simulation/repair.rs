@@ -20,7 +20,7 @@ pub fn start_simulation(seed: u64) -> (Simulation, Vec<NodeId>, ProcessId) {
     (simulation, committee, target)
 }
 
-fn set_lies(simulation: &mut Simulation, units: &[NodeId], lie: Lie) {
+pub fn set_lies(simulation: &mut Simulation, units: &[NodeId], lie: Lie) {
     units.iter().for_each(|unit| simulation.world.set_lie(*unit, lie));
 }
 
@@ -30,10 +30,15 @@ pub fn run_command(simulation: &mut Simulation, command: &str) {
     simulation.world.run_for(3 * SECOND);
 }
 
-fn wait_for_convictions(simulation: &mut Simulation, units: &[NodeId]) {
+pub fn wait_for_convictions(simulation: &mut Simulation, units: &[NodeId]) {
     simulation.world.wait_until("the convictions", REPAIR_TIMEOUT, |world| {
         units.iter().all(|unit| world.oracle.registry().is_convicted(*unit))
     });
+}
+
+pub fn convict_units(simulation: &mut Simulation, units: &[NodeId]) {
+    units.iter().for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
+    wait_for_convictions(simulation, units);
 }
 
 pub fn wait_for_repair(simulation: &mut Simulation) {
@@ -95,10 +100,7 @@ fn messages_and_timers_that_a_whole_committee_has_hidden_arrive_without_a_replay
     set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     run_command(&mut simulation, &format!("fanout 5 {target} echo; timer 1000 send {target} echo"));
     let executed_count = simulation.world.get_count("compute_executed_slots");
-    committee
-        .iter()
-        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
-    wait_for_convictions(&mut simulation, &committee);
+    convict_units(&mut simulation, &committee);
     simulation.world.run_for(3 * SECOND);
     assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 5);
     assert!(simulation.world.get_count("compute_executed_slots") < executed_count + 100);
@@ -131,10 +133,7 @@ fn cursor_of_the_unconvicted_member_saves_a_replay_of_the_shard() {
     simulation.run_hot_load(SECOND);
     run_command(&mut simulation, &format!("send {target} echo"));
     let executed_count = simulation.world.get_count("compute_executed_slots");
-    committee[..2]
-        .iter()
-        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
-    wait_for_convictions(&mut simulation, &committee[..2]);
+    convict_units(&mut simulation, &committee[..2]);
     simulation.world.run_for(3 * SECOND);
     assert!(simulation.world.get_count("compute_executed_slots") < executed_count + 100);
 }
@@ -203,10 +202,7 @@ fn correction_that_a_rollback_has_voided_gets_one_slot() {
     let (mut simulation, committee, target) = start_simulation(10);
     set_lies(&mut simulation, &committee[..2], Lie::AlterMessages);
     run_command(&mut simulation, &format!("fanout 5 {target} echo"));
-    committee[..2]
-        .iter()
-        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
-    wait_for_convictions(&mut simulation, &committee[..2]);
+    convict_units(&mut simulation, &committee[..2]);
     let world = &mut simulation.world;
     world.run_for(3 * SECOND);
     world.request_repair([(simulation.process, 2)]);
@@ -231,10 +227,7 @@ fn repaired_message_waits_for_the_repaired_spawn_whose_child_it_may_name() {
     set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     let (module, shard) = (STRESS.hash(), simulation.process.shard());
     run_command(&mut simulation, &format!("spawn {module} {shard} echo; send {target} echo"));
-    committee
-        .iter()
-        .for_each(|unit| simulation.world.convict_on_purpose(*unit, simulation.process));
-    wait_for_convictions(&mut simulation, &committee);
+    convict_units(&mut simulation, &committee);
     let (process, last_slot) = (simulation.process, simulation.world.oracle.get_last_slot(target));
     for remaining_count in [1, 0] {
         simulation.world.run_for(3 * SECOND);
@@ -256,11 +249,14 @@ fn correction_for_a_child_follows_the_correction_of_its_spawn() {
     let (process, shard) = (simulation.process, target.shard());
     simulation.world.invent_messages(&committee[..2], (process, 1), target, 2 * CHILD_COUNT as u64);
     simulation.world.run_for(SECOND);
+    // An honest member would correct the spawns at once.
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     let spawn = format!("spawn {} {shard} echo", STRESS.hash());
     run_command(&mut simulation, &[spawn.as_str(); CHILD_COUNT].join(";"));
     let children = simulation.world.oracle.list_unscheduled_targets();
     let messages = Vec::from_iter(children.iter().rev().map(|child| format!("send {child} echo")));
     run_command(&mut simulation, &messages.join(";"));
+    convict_units(&mut simulation, &committee);
     wait_for_repair(&mut simulation);
     simulation.heal_and_verify();
     let oracle = &simulation.world.oracle;
@@ -293,8 +289,10 @@ fn rule_against_spawns_holds_no_correction_after_a_displaced_spawn() {
     let (process, shard) = (simulation.process, target.shard());
     simulation.world.invent_messages(&committee[..2], (process, 1), target, 2);
     simulation.world.run_for(SECOND);
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     run_command(&mut simulation, &format!("spawn {} {shard} echo", STRESS.hash()));
     run_command(&mut simulation, &format!("send {target} echo"));
+    convict_units(&mut simulation, &committee);
     simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
     simulation.world.run_for(3 * SECOND);
     assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 2);
@@ -310,11 +308,9 @@ fn rule_against_spawns_holds_no_correction_after_a_displaced_spawn() {
 #[test]
 fn rule_against_spawns_holds_the_repair_of_a_withheld_spawn() {
     let (mut simulation, committee, _) = start_simulation(19);
-    let process = simulation.process;
     set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     run_command(&mut simulation, &format!("spawn {} inherit echo", STRESS.hash()));
-    committee.iter().for_each(|unit| simulation.world.convict_on_purpose(*unit, process));
-    wait_for_convictions(&mut simulation, &committee);
+    convict_units(&mut simulation, &committee);
     simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
     simulation.world.run_for(3 * SECOND);
     assert_eq!(count_unrepaired_reports(&mut simulation, 2), 3);
@@ -375,8 +371,7 @@ fn hidden_timer_is_repaired_although_replicas_claim_a_later_slot() {
     let process = simulation.process;
     set_lies(&mut simulation, &committee, Lie::WithholdMessages);
     run_command(&mut simulation, "timer 1000 echo");
-    committee.iter().for_each(|unit| simulation.world.convict_on_purpose(*unit, process));
-    wait_for_convictions(&mut simulation, &committee);
+    convict_units(&mut simulation, &committee);
     simulation.world.run_for(3 * SECOND);
     assert_eq!(simulation.world.oracle.get_last_slot(process), 2);
     let storage_nodes = simulation.world.list_nodes(NodeRole::Storage);

@@ -212,6 +212,13 @@ impl Backend {
                 };
                 Response::ChannelAnswers(queries.iter().map(answer_query).collect())
             }
+            Request::FindSlots(messages) => {
+                let find_slot = |(process, message_id): (ProcessId, MessageId)| {
+                    let mut entries = self.logs.get(&process)?.iter();
+                    Some(entries.find(|entry| entry.message_id() == message_id)?.slot)
+                };
+                Response::Slots(messages.into_iter().map(find_slot).collect())
+            }
             Request::ReadLog { process, first_slot, last_slot, .. } => {
                 Response::Log(self.network.read_log(process, first_slot..=last_slot).into())
             }
