@@ -3,6 +3,7 @@
 mod batches;
 mod channel;
 mod escalation;
+mod novelty;
 mod outbox;
 mod piggyback;
 mod poller;
@@ -17,6 +18,7 @@ mod withheld_results;
 
 pub use batches::Leaf;
 pub use channel::PendingDelivery;
+pub use novelty::SlotInput;
 pub use outbox::Outbox;
 pub use piggyback::Piggyback;
 pub use poller::Poll;

@@ -16,6 +16,7 @@ use super::{
     batches::{Batches, Leaf},
     channel::{Backoff, Channel, ChannelId, PendingDelivery},
     estimate_delivery_size,
+    novelty::SlotInput,
     poller::{Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers},
     route::Route,
     spawn_lookup::{PolledSpawn, correct_spawns, may_be_displaced_spawn},
@@ -194,6 +195,7 @@ impl Outbox {
         source: ProcessKey,
         owner: OwnerKey,
         message: PendingDelivery,
+        input: &SlotInput,
         is_sent: bool,
     ) -> usize {
         let delivery = &message.delivery;
@@ -206,7 +208,8 @@ impl Outbox {
             target.recent_owners[0] = (owner, now + SHARING_PERIOD);
             Channel::new(source, owner, now)
         });
-        let dependency = self.spawn_order.add_delivery(delivery, channel.get_last_dependency());
+        let dependency =
+            self.spawn_order.add_delivery(delivery, input, channel.get_last_dependency());
         channel.spawn_barrier = self.spawn_order.find_barrier((delivery.source, shard));
         if may_be_displaced_spawn(&self.io, delivery) {
             channel.hold_messages_after(delivery.sequence);

@@ -5,21 +5,27 @@
 //! storage has confirmed the earlier spawns of its source in all other channels.
 //!
 //! A spawn that waits, by itself or behind another message, starts a new **stage**. Stages are confirmed
-//! one after the other, so a message waits only for the first few, unless it names a later child.
+//! one after the other, so a message waits only for the first few, unless its payload may name a later child.
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use veract_protocol::{Delivery, Payload, ProcessId, ShardId, Slot};
 
-use super::channel::ChannelId;
+use super::{
+    channel::ChannelId,
+    novelty::{SlotInput, is_novel},
+};
 
 /// The unpredictable part of a process id has at least this many bytes.
 const MIN_ID_BYTES: usize = 20;
-/// The stages for which a spawn waits in any case, since it may have an id that is not in bytes or hexadecimal.
+/// The stages for which a spawn waits in any case, since its input may have had a derived id.
 const SPAWN_STAGE_COUNT: usize = 1;
 /// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out or chain.
 const MESSAGE_STAGE_COUNT: usize = 3;
+
+/// The kinds of payload that a source can alternate without a new stage.
+const MAX_REFERENCE_COUNT: usize = 4;
 
 /// Numbers the spawns of all sources from 1, in the order of their addition. 0 is no spawn.
 pub type SpawnNumber = u64;
@@ -39,6 +45,8 @@ struct UnconfirmedSpawns {
     runs: VecDeque<SpawnRun>,
     /// The payload of the source's last spawn, and the dependency of that spawn.
     last_spawn: (Payload, SpawnNumber),
+    /// The latest novel payloads, each with the last spawn whose child it may name.
+    references: VecDeque<(Payload, SpawnNumber)>,
     /// The spawns of `runs`, by child.
     numbers: HashMap<IdSuffix, SpawnNumber>,
     /// The first spawn of each stage.
@@ -47,7 +55,12 @@ struct UnconfirmedSpawns {
 
 impl UnconfirmedSpawns {
     /// Returns the last spawn, up to `last_number`, for which the payload of `delivery` has to wait.
-    fn find_dependency(&self, delivery: &Delivery, last_number: SpawnNumber) -> SpawnNumber {
+    fn find_dependency(
+        &mut self,
+        delivery: &Delivery,
+        input: &SlotInput,
+        last_number: SpawnNumber,
+    ) -> SpawnNumber {
         let (is_spawn, payload) = (delivery.body.spawn().is_some(), &delivery.body.payload);
         // An id is a hash of its spawn's payload, so an equal payload cannot contain it.
         if is_spawn && *payload == self.last_spawn.0 {
@@ -58,7 +71,32 @@ impl UnconfirmedSpawns {
         if minimum == last_number {
             return minimum;
         }
-        self.find_named_spawn(payload).max(minimum)
+        let encoded = self.find_encodable_spawn(payload, input, last_number);
+        self.find_named_spawn(payload).max(encoded).max(minimum)
+    }
+
+    /// Returns the last spawn, up to `last_number`, whose child's id the guest may have encoded in `payload`.
+    fn find_encodable_spawn(
+        &mut self,
+        payload: &Payload,
+        input: &SlotInput,
+        last_number: SpawnNumber,
+    ) -> SpawnNumber {
+        if payload.len() < MIN_ID_BYTES {
+            return 0;
+        }
+        let are_copied = input.mark_copied_bytes(payload);
+        let mut references = self.references.iter();
+        if let Some((_, number)) =
+            references.find(|(other, _)| !is_novel(payload, &are_copied, other))
+        {
+            return *number;
+        }
+        if self.references.len() == MAX_REFERENCE_COUNT {
+            self.references.pop_front();
+        }
+        self.references.push_back((payload.clone(), last_number));
+        last_number
     }
 
     /// Returns the last spawn whose child's id is in `payload`, as bytes or in hexadecimal.
@@ -100,11 +138,12 @@ impl SpawnOrder {
     pub fn add_delivery(
         &mut self,
         delivery: &Delivery,
+        input: &SlotInput,
         channel_dependency: SpawnNumber,
     ) -> SpawnNumber {
-        let source = self.sources.get(&delivery.source).filter(|_| may_carry_id(delivery));
+        let source = self.sources.get_mut(&delivery.source).filter(|_| may_carry_id(delivery));
         let dependency =
-            source.map_or(0, |source| source.find_dependency(delivery, self.last_number));
+            source.map_or(0, |source| source.find_dependency(delivery, input, self.last_number));
         if delivery.body.spawn().is_some() {
             self.add_spawn(delivery, dependency, channel_dependency);
         }
@@ -188,6 +227,7 @@ impl SpawnOrder {
         let source = self.sources.entry(delivery.source).or_insert_with(|| UnconfirmedSpawns {
             runs: VecDeque::with_capacity(1),
             last_spawn: last_spawn.clone(),
+            references: VecDeque::new(),
             numbers: HashMap::default(),
             stage_starts: VecDeque::new(),
         });

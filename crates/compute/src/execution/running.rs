@@ -15,7 +15,7 @@ use super::{
     worker::{MAX_WORKER_ENTRIES, WorkerSlice, run_worker_slice},
 };
 use crate::{
-    delivery::{Outbox, PendingDelivery},
+    delivery::{Outbox, PendingDelivery, SlotInput},
     reads::is_fork_due,
     replay_gate::MAX_SMALL_REPLAY_BYTES,
     workload::SlotRun,
@@ -95,12 +95,14 @@ impl SliceEffects {
         self.entry_bytes += entry.message.estimate_size();
         self.usage.add_slot(&entry, &applied);
         self.fuel += applied.result.outcomes().map(|outcome| outcome.fuel_used).sum::<u64>();
+        let input = SlotInput::new(&entry.message);
         for (message_id, delivery) in applied.deliveries {
             self.delivery_bytes += outbox.add_delivery(
                 self.now,
                 self.key,
                 self.owner,
                 PendingDelivery { message_id, delivery, origin: self.origin, height: self.height },
+                &input,
                 is_sent,
             );
         }

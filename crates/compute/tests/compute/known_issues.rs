@@ -8,19 +8,7 @@ use veract_compute::ComputeOptions;
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 
-use crate::{harness::Harness, spawns};
-
-#[test]
-fn spawn_waits_for_a_sibling_that_it_names_in_another_encoding() {
-    let mut harness = Harness::new();
-    let parent = harness.spawn_process("owner", 0);
-    let build_payload = |sibling: ProcessId| format!("echo {:?}", sibling.0);
-    let children = spawns::spawn_linked_children(&mut harness, parent, 3, build_payload);
-    spawns::drop_spawn_of(&mut harness, children[1]);
-    harness.run_for(SECOND);
-    assert!(harness.backend.logs.contains_key(&children[0]));
-    expect_failure!(assert!(!harness.backend.logs.contains_key(&children[2])));
-}
+use crate::harness::Harness;
 
 #[test]
 fn loop_with_one_request_in_flight_does_not_get_its_service_throttled() {

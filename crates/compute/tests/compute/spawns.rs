@@ -1,5 +1,7 @@
 //! The order of a spawn and of the other messages to its child.
 
+mod encodings;
+
 use std::collections::BTreeSet;
 
 use veract_examples::STRESS;
