@@ -116,11 +116,16 @@ impl Service<'_> {
             std::mem::replace(&mut status.missing_delivery_count, outcome.missing.len())
         };
         if let (0, Some(first)) = (previous_count, outcome.missing.first()) {
+            let registry = client.registry();
+            let members = registry.get_committee(first.source.shard()).iter();
+            let members = members.filter_map(|unit| Some(&*registry.get_node(*unit).ok()?.name));
             self.warn(format_args!(
-                "{} messages or timers are missing, the first of process {} slot {}",
+                "{} messages or timers are missing, the first of process {} slot {}; if the network is \
+                 healthy, {} may withhold it, and `veract network drain-node` replaces them",
                 outcome.missing.len(),
                 first.source,
-                first.source_slot
+                first.source_slot,
+ Vec::from_iter(members).join(", "),
             ));
         }
         outcome

@@ -38,3 +38,9 @@ fn failover_of_a_large_shard_ends_on_links_of_100_kb_per_second() {
     assert!(simulation.world.get_count("storage_schedulers_replaced_by_escalation") > 0);
     expect_failure!(assert!(is_assigned));
 }
+
+#[test]
+fn message_that_two_members_withhold_under_true_results_arrives_within_10_s() {
+    let (simulation, _) = crate::repair::withhold_message(2);
+    expect_failure!(assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 0));
+}

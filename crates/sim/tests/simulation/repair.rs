@@ -3,7 +3,9 @@
 
 use veract_examples::STRESS;
 use veract_protocol::policy::PolicyAction;
-use veract_protocol::{MILLISECOND, Message, NodeId, NodeRole, ProcessId, SECOND};
+use veract_protocol::{
+    MILLISECOND, MembershipChange, Message, NodeId, NodeRole, ProcessId, SECOND,
+};
 use veract_sim::{Fault, Layout, Lie, run_repair_scenario};
 
 use crate::support::Simulation;
@@ -378,6 +380,30 @@ fn hidden_timer_is_repaired_although_replicas_claim_a_later_slot() {
     set_lies(&mut simulation, &storage_nodes, Lie::InflateHeads);
     count_unrepaired_reports(&mut simulation, 2);
     assert_eq!(simulation.world.oracle.get_last_slot(process), 3);
+}
+
+/// Returns a simulation with an auditor, 10 s after `count` members have withheld a message, and those.
+pub fn withhold_message(count: usize) -> (Simulation, Vec<NodeId>) {
+    let (mut simulation, mut committee, target) = start_simulation(22);
+    committee.truncate(count);
+    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    simulation.world.client.is_auditing = true;
+    simulation.assign_command(&format!("send {target} echo"), 5 * SECOND);
+    simulation.world.run_for(REPAIR_TIMEOUT);
+    (simulation, committee)
+}
+
+#[test]
+fn message_that_is_withheld_under_true_results_arrives_once_its_colluders_are_drained() {
+    for colluder_count in [2, 3] {
+        let (mut simulation, colluders) = withhold_message(colluder_count);
+        for unit in colluders {
+            simulation.world.change_membership(MembershipChange::Drain(unit));
+            simulation.world.run_for(SECOND);
+        }
+        wait_for_repair(&mut simulation);
+        assert!(simulation.world.oracle.registry().convictions().is_empty());
+    }
 }
 
 #[test]
