@@ -5,9 +5,13 @@
 """
 
 import argparse
+import contextlib
+import itertools
 import json
 import os
 import re
+import socket
+import threading
 import time
 import urllib.request
 from collections import Counter
@@ -15,6 +19,7 @@ from pathlib import Path
 from typing import Any
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+CLOSED_PORT = 9
 TICK_MS = 1000 // os.sysconf("SC_CLK_TCK")
 
 
@@ -58,14 +63,29 @@ def read_node(port: int) -> dict[str, Any] | None:
     return {"name": status["name"], "role": status["role"], "pid": status["pid"], "counters": +counters}
 
 
+def measure_round_trips(peers: list[str], round_trips_us: list[int]) -> None:
+    """A refused connection takes one round trip, and involves no program on the peer."""
+    for address in itertools.cycle([socket.gethostbyname(peer) for peer in peers]):
+        time.sleep(0.1)
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.settimeout(1)
+            start_ns = time.monotonic_ns()
+            probe.connect_ex((address, CLOSED_PORT))
+            round_trips_us.append((time.monotonic_ns() - start_ns) // 1000)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("ports", nargs="*", type=int, help="the HTTP ports of this machine's nodes")
     parser.add_argument("--interval", type=int, default=5, help="seconds")
+    parser.add_argument("--peers", nargs="+", default=[], metavar="HOST", help="machines to which round trips are timed")
     arguments = parser.parse_args()
+    round_trips_us: list[int] = []
+    threading.Thread(target=measure_round_trips, args=(arguments.peers, round_trips_us), daemon=True).start()
     while True:
         time.sleep(arguments.interval - time.time() % arguments.interval)
-        sample = {"time": time.time(), "core_count": os.cpu_count(), "machine": read_machine()}
+        sample: dict[str, Any] = {"time": time.time(), "machine": read_machine()}
+        sample["round_trips_us"] = [round_trips_us.pop() for _ in range(len(round_trips_us))]
         sample["nodes"] = [node for node in map(read_node, arguments.ports) if node]
         print(json.dumps(sample, separators=(",", ":")), flush=True)
 
