@@ -8,3 +8,74 @@ One machine of 32 cores has no network, 14 nodes, and batches of hundreds of mes
    This needs the full size, because the batch sizes follow the number of nodes. The scripts are rehearsed on 19 machines first.
 2. How many bytes each of 100 storage nodes retains per message, at the batch sizes of that network. The same run answers it.
 3. Whether fewer active schedulers and committees carry more than 800 shards do. Packet counts say so, but each active node then needs a larger share of one machine.
+
+## Method
+
+The 1,000 nodes of [Scale](../docs/scale.md) on 200 machines of 4 cores, 16 generators and one auditor. `scripts/record-machine.py` runs on every machine, and
+`scripts/report-phases.py` prints the tables of one period. A bid's percentiles are exact. A phase's mean is exact, and its percentiles are interpolated in
+buckets that grow by a factor of 2 to 2.5, so one below 1 ms only means "below 1". Each figure is one run. The hosts are shared, and took 9 to 18% of the
+machines' time on average, and over 60% of some. That is far more than in earlier runs, so the latencies do not compare with theirs.
+
+## The limit
+
+A bid crosses the network 38 times: once to its scheduler, three times for each of nine hops, once to the last lane leader, three times for a
+second signature and the cut leader, twice for the cut and its votes, and four times for the certificate and the result. An idle round trip takes 2 ms here.
+With one fsync of 1 ms, and 0.3 ms per hop for signatures and execution, **the least time is 42 ms**. At the median round trip under load, 2.9 ms, it is 59 ms.
+
+## The first table: `0d1772e1` at 60,000 messages/s
+
+150,000 bids of 30 s. The auditor replayed all 8.3 million slots of the run, and found no false statement.
+
+| Phase | Times per bid | Mean, ms | Typical | Slowest 1% | Machines' means: half / 90% / last | Share of the mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| **The bid, at the client** | | | **274**, 6.5 times the limit | **1,396** | | |
+| The bid, at its scheduler | | 266 | 228 | 1,476 | 236 / 274 / 518 | 100% |
+| An entry waits for its proposal | 10 | 8.9 | 7.9 | 25 | 8.3 / 9.2 / 86 | 33% |
+| A proposal waits for its block | 10 | 1.4 | 1.4 | 4.9 | 1.5 / 1.5 / 1.6 | 5% |
+| A unit executes, and sends the outbox | 9 | Below 0.1 | | | 0.0 / 0.0 / 1.7 | 0% |
+| The first attestation waits for the second | 9 | 2.4 | 0.8 | 23 | 1.7 / 2.8 / 93 | 8% |
+| The last block waits for its certificate | 1 | 65 | 67 | 234 | 64 / 65 / 88 | 24% |
+| Of that: its push; the second signature; the cut's votes | | 9.8; 5.1; 22 | | | | |
+| The network and its queues, as the remainder | 30 trips | 2.5 | | | | 29% |
+| A round trip, measured apart | | 6.5 | 2.9 | 55 | 5.1 / 10.8 / 39 | |
+
+| Time of the least busy 90% of the machines | Computing | Nodes' system calls | Sending and receiving in the tunnel, and other kernel work | Disk | Taken by the host | Idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 20 lane leaders | 13% | 6% | 17% | 1% | 9% | 54% |
+| 79 other validators | 9% | 5% | 12% | 2% | 16% | 57% |
+| 100 machines of schedulers and units | 15% | 5% | 14% | 0% | 18% | 48% |
+
+- **The machines mostly wait,** for pacers, for the commit and for packets. A bid's own computing is about 1% of its time.
+- **The last ones were slower machines.** The eight whose threads waited longest for a core had lost 1.7 to 2.5 of their 4 cores to their hosts. All eight
+  used fewer cores than the median machine. Their round trips took 12 to 39 ms. A cascade visits up to ten schedulers, so
+  one machine in a hundred reaches a tenth of the bids.
+- **The largest phase was a fault in a controller.** Every lane's credit stayed at one proposal per 20 ms for the whole run. See [below](#a-load-spike-that-never-ended).
+
+## More load
+
+[runs-0d1772e1](runs-0d1772e1/) has every table. The hot process gets a twentieth of the messages. Every bid settled. With 40 shards, 40 schedulers and at most 120
+units are active, on random machines, and the auditor was 8 s behind when that run ended.
+
+| Messages/s | 800 shards: p50 / p99, ms | Cores | Packets/s | 40 shards: p50 / p99, ms | Cores | Packets/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 60,000 | 274 / 1,396 | 257 | 841,000 | 272 / 555 | 159 | 524,000 |
+| 120,000 | 316 / 1,073 | 333 | 1,202,000 | 351 / 2,255, with one stall | 184 | 615,000 |
+| 180,000 | 341 / 1,416 | 388 | 1,527,000 | 339 / 890 | 219 | 745,000 |
+| 300,000 | | | | 447 / 2,067 | 260 | 863,000 |
+
+At 300,000/s the last machine had more work: the hot process's scheduler assigned 20,500 messages/s, and handled 13,000 events/s. Its lane's thread was in a round 96% of the time,
+but on a core for only 40%, and its inbox wait was 59 ms. The median storage machine rose from 0.9 to 1.5 cores, which extrapolates to a limit near a million messages/s.
+
+Two runs failed through mistakes in their scripts. In one, generators computed different start times, and so different process ids. In the other, a control with
+`aefc3b0d` on the same machines, copying the binary took so long that the start time had passed. So no run compares the builds on equal hosts.
+
+## A load spike that never ended
+
+A lane whose load rises to 2.5 times its usual one while its commits are late holds a longer proposal interval, of up to 20 ms. Two things made that permanent.
+
+| Fault | Fix |
+| --- | --- |
+| The usual load was not updated during a spike. After an idle period it is 0, so any later load remained a spike, and each late commit renewed the interval. | It follows the load whenever the lag is within its target. A spike from idle ends within 7 s. |
+| The nominal latency was twice that of the luckiest block, which is built just before a push and a cut. The lag is the age of the oldest block, which on 100 nodes is always 20 ms more. So ordinary commits were late. | The nominal latency follows the oldest block of each commit. |
+
+No smaller network showed it, because pushes are 3 ms apart there, and the least nominal latency of 50 ms hides the difference.
