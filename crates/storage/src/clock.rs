@@ -23,7 +23,7 @@ pub struct CommitLag {
     pub age: u64,
     /// Of the last certified block.
     pub last_latency: u64,
-    /// Of a recent commit that met no queue; 0 before the first.
+    /// Of the oldest block of a recent commit that met no queue; 0 before the first.
     pub base_latency: u64,
     /// The latency up to which a commit counts as unhindered.
     pub nominal_latency: u64,
@@ -66,7 +66,10 @@ impl Clock {
         let (mut block_count, mut total_latency) = (0, 0);
         while let Some((_, built_at)) = self.blocks.pop_front_if(|(built, _)| *built <= height) {
             self.last_latency = now - built_at;
-            self.base_latency.add_sample(now, self.last_latency);
+            // The lag is the oldest block's age, which includes the waits for a push and a cut.
+            if block_count == 0 {
+                self.base_latency.add_sample(now, self.last_latency);
+            }
             (block_count, total_latency) = (block_count + 1, total_latency + now - built_at);
         }
         (block_count, total_latency)
@@ -94,5 +97,25 @@ impl Clock {
             / age.max(nominal_latency);
         (self.uptime, self.last_tick) = (self.uptime + elapsed, now);
         elapsed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A large tier certifies every 20 ms, so the oldest block is always that much older than the newest.
+    #[test]
+    fn paced_commits_are_not_late() {
+        let mut clock = Clock::new(0);
+        for millisecond in 0..1_000 {
+            let now = millisecond * MILLISECOND;
+            clock.add_block(now, millisecond);
+            if millisecond >= 60 && millisecond % 20 == 0 {
+                clock.record_certified(now, millisecond - 25);
+            }
+            let CommitLag { age, nominal_latency, .. } = clock.get_lag(now);
+            assert!(millisecond < 200 || 3 * age < 2 * nominal_latency, "{age} at {now}");
+        }
     }
 }

@@ -131,7 +131,7 @@ pub fn compute_max_budget(lane_count: u16, entry_rate: u64) -> u64 {
 /// The proposals per second of each grant.
 pub struct ProposalRate {
     limit: u64,
-    /// The moving average of the lane's entries per second, while `burst_interval` is 0. It starts
+    /// The moving average of the lane's entries per second, while the lag is within its target. It starts
     /// high, so that the backlog which a new leader meets is no burst.
     usual_entry_rate: u64,
     /// The same over the last few periods, and in the last one, at any time.
@@ -190,8 +190,10 @@ impl ProposalRate {
         let decayed = self.burst_interval - self.burst_interval / BURST_PERIOD_COUNT;
         self.burst_interval =
             if is_burst && decayed > Credit::FULL.proposal_interval { decayed } else { 0 };
-        if lag.actual <= lag.target && self.burst_interval == 0 {
-            let weight = if is_burst { BURST_PERIOD_COUNT } else { BURST_PERIOD_COUNT / 2 };
+        // A load that the lane carries becomes its usual one, or ordinary delays would prolong a spike for ever.
+        if lag.actual <= lag.target {
+            let weight =
+                (BURST_PERIOD_COUNT / 2) << (u8::from(is_burst) + u8::from(self.is_load_spike()));
             self.usual_entry_rate =
                 ((weight - 1) * self.usual_entry_rate + entry_rate + weight / 2) / weight;
         }
@@ -234,6 +236,22 @@ mod tests {
         };
         assert!(run_until(0..4) >= USUAL_BYTES);
         assert!(run_until(4..5) < 2 * USUAL_BYTES);
+    }
+
+    /// A load that starts from idle, on hosts whose commits often take 20 ms longer than nominal.
+    #[test]
+    fn lasting_load_ends_a_load_spike() {
+        let mut rate = ProposalRate::default();
+        let mut run_load = |entry_rate, period_count| {
+            for _ in 0..period_count {
+                rate.record_queue_delay(MAX_BURST_INTERVAL, entry_rate);
+                rate.update_rate((entry_rate, 3_000), NO_LAG, vec![50; 2]);
+            }
+            rate.get_interval(NO_LAG)
+        };
+        run_load(0, 100);
+        assert!(run_load(3_000, 40) > MAX_BURST_INTERVAL / 2);
+        assert_eq!(run_load(3_000, 40), Credit::FULL.proposal_interval);
     }
 
     /// Twenty grants, as in a lane of 1,000 nodes at the ordinary load and at twice that.
