@@ -79,3 +79,9 @@ A lane whose load rises to 2.5 times its usual one while its commits are late ho
 | The nominal latency was twice that of the luckiest block, which is built just before a push and a cut. The lag is the age of the oldest block, which on 100 nodes is always 20 ms more. So ordinary commits were late. | The nominal latency follows the oldest block of each commit. |
 
 No smaller network showed it, because pushes are 3 ms apart there, and the least nominal latency of 50 ms hides the difference.
+
+## Questions for the second series
+
+1. With the load spike fixed and few active workers, what limits 300,000 and 600,000 messages/s? Every storage node receives every message, so only the full rate on 100 nodes shows it.
+2. Do shorter intervals for pushes and cuts, or longer ones for proposals, pay? Do forwarders beat few active workers? The simulator has no tunnels and no stolen time.
+3. What does `aefc3b0d` achieve on the same hosts?
