@@ -85,3 +85,23 @@ No smaller network showed it, because pushes are 3 ms apart there, and the least
 1. With the load spike fixed and few active workers, what limits 300,000 and 600,000 messages/s? Every storage node receives every message, so only the full rate on 100 nodes shows it.
 2. Do shorter intervals for pushes and cuts, or longer ones for proposals, pay? Do forwarders beat few active workers? The simulator has no tunnels and no stolen time.
 3. What does `aefc3b0d` achieve on the same hosts?
+
+## The second series
+
+One prototype with the fix above, [few active workers and forwarders](forwarders.md), and switches, on another 225 machines. Each row is one run of 35 s on a new
+network, without an audit, and each cell has the p50 / p99 of 5 or 10 s in ms. [runs-prototypes](runs-prototypes/) has the tables.
+
+| Design | Hot process | 60,000/s | 180,000/s | 300,000/s | 450,000/s | 600,000/s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 800 shards with forwarders | A twentieth | 296 / 882 | 500 / 3,157 | 593 / 7,463 | | |
+| 40 shards, blocks paced by load | A twentieth | **149 / 462** | | 250 / 769 | | |
+| The same | 3,000/s | | | 284 / 468 | 366 / 2,908 | 1,002 / 7,737, and 238 timeouts |
+| 40 shards, proposals 15 ms apart, pushes up to 30 ms | 3,000/s | | | 296 / 632 | 325 / 762 | **371 / 1,348** |
+
+- **The fix's own gain** is the wait for a proposal, which fell from 9.2 to 0.3 ms per hop with 40 shards. The p50 fell from 272 to 149 ms, on other hosts and with the active
+  workers spread. It costs cores, 200 against 159, because proposals are small again.
+- **Pacing proposals beats pacing blocks.** Both batch the units' packets, but the first also saves seven eighths of the proposals, each of which has a signature that five validators check.
+- **The tail at 60,000/s was one machine.** A lane leader had lost 2.5 of its 4 cores, and its second signature took 28 ms instead of 2.8. It kept its lane. A cut must be closed, so all lanes waited for it.
+- At 600,000/s storage machines use 2.4 of 4 cores, over a third of that in the tunnel, and the workers' machines 1.4. One auditor of 4 cores replays about 330,000 slots/s.
+- The first six runs of this series measured nothing: their script passed `--timeout 8`, which the benchmark refuses, and nobody read the first run's output before the others
+  started. That cost 7 minutes of 900 cores, and with them the runs with shorter pushes and with `aefc3b0d`. Rehearse every change of a script, however small.
