@@ -27,12 +27,38 @@ pub struct ReplicaSelector {
     avoided_until: BTreeMap<(LaneId, NodeId), Instant>,
     /// The nodes that are catching up. They are avoided in every lane.
     lagging_until: BTreeMap<NodeId, Instant>,
+    /// The storage nodes of the other sites that lanes have left.
+    lost_nodes: Vec<NodeId>,
 }
 
 impl ReplicaSelector {
     pub fn new(unit: NodeId) -> Self {
-        let (lane_leaders, avoided_until, lagging_until) = Default::default();
-        Self { unit, leader: None, lane_leaders, leader_height: 0, avoided_until, lagging_until }
+        let (lane_leaders, avoided_until, lagging_until, lost_nodes) = Default::default();
+        Self {
+            unit,
+            leader: None,
+            lane_leaders,
+            leader_height: 0,
+            avoided_until,
+            lagging_until,
+            lost_nodes,
+        }
+    }
+
+    /// Avoids the storage nodes of the sites that `registry` newly shows as lost, and returns them. The
+    /// other nodes' heights stood still because of that loss, so they are no longer avoided.
+    pub fn avoid_lost_sites(&mut self, registry: &Registry, now: Instant) -> Vec<NodeId> {
+        let site = registry.get_site(self.unit);
+        let mut lost = registry.get_replicas(LaneId::CONTROL).to_vec();
+        lost.retain(|node| registry.is_in_lost_site(*node) && registry.get_site(*node) != site);
+        let previous = std::mem::replace(&mut self.lost_nodes, lost.clone());
+        lost.retain(|node| !previous.contains(node));
+        if !lost.is_empty() {
+            self.avoided_until.clear();
+            lost.iter().for_each(|node| self.set_lagging(*node, true, now));
+            self.leader.take_if(|leader| lost.contains(leader));
+        }
+        lost
     }
 
     /// Returns the remaining time for which `node` is avoided in `lane`.
@@ -215,6 +241,26 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn unit_avoids_the_validators_of_a_lost_site_although_the_others_have_stalled() {
+        let registry = build_registry();
+        let site = registry.get_lane_site(LANE);
+        let (suspended, others): (Vec<_>, Vec<_>) = (list_nodes(&registry, NodeRole::Compute))
+            .into_iter()
+            .partition(|unit| registry.get_site(*unit) == site);
+        let mut selector = ReplicaSelector::new(others[0]);
+        let (lost, working): (Vec<_>, Vec<_>) = (registry.get_validators(LANE).iter())
+            .partition(|validator| registry.get_site(**validator) == site);
+        working.iter().for_each(|validator| selector.avoid_node(LANE, *validator, 0));
+        assert_eq!(selector.avoid_lost_sites(&registry, 0), []);
+        assert!(lost.contains(&selector.list_preferred(&registry, LANE, 0)[0]));
+        let registry =
+            apply_change(&registry, RegistryChange::Liveness { suspended, resumed: Vec::new() });
+        assert_eq!(selector.avoid_lost_sites(&registry, 1).len(), 32);
+        assert!(working.contains(&selector.list_preferred(&registry, LANE, 1)[0]));
+        assert_eq!(selector.avoid_lost_sites(&registry, 2), []);
     }
 
     #[test]

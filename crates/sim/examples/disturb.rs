@@ -2,13 +2,13 @@
 
 use clap::Parser;
 use tracing::level_filters::LevelFilter;
+use veract_log_store::StoreOptions;
 use veract_protocol::{LaneId, NodeId, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, Conditions, Fault, Layout, LoadShape, World};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const WARM_UP_SECONDS: u64 = 3;
 const DRAIN_SECONDS: u64 = 3;
 
 #[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
@@ -57,15 +57,24 @@ struct Arguments {
     /// Multiplies the storage nodes' costs
     #[arg(long, default_value_t = 1.0)]
     cost_factor: f64,
-    /// Seconds of the disturbance, and of the load after it
+    /// Seconds of the load before the disturbance. Connections between regions take 5.
+    #[arg(long, default_value_t = 3)]
+    before: u64,
+    /// Seconds of the disturbance
     #[arg(long, default_value_t = 8)]
     duration: u64,
+    /// Seconds of the load after it
+    #[arg(long, default_value_t = 8)]
+    after: u64,
     /// Round trips of 60, 80 and 140 ms; `isolate-region` implies it
     #[arg(long)]
     three_regions: bool,
     /// The region that `isolate-region` cuts off; the client is in region 0
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..=2))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u8).range(0..=2))]
     region: u8,
+    /// Run the archive, with files of a few blocks
+    #[arg(long)]
+    archive: bool,
     /// Print every counter that changes in a phase
     #[arg(long)]
     counters: bool,
@@ -83,6 +92,8 @@ impl Arguments {
             Layout::create_busy_network(self.storage_count, self.lane_count, self.rate)
                 .with_local_states();
         layout.costs.iter_mut().for_each(|costs| costs.storage_scale *= self.cost_factor);
+        layout.store_options.archived_hash_count = StoreOptions::default().archived_hash_count;
+        let layout = if self.archive { layout.with_archive() } else { layout };
         let has_regions = self.three_regions || self.disturbance == Disturbance::IsolateRegion;
         if has_regions { layout.with_three_regions() } else { layout }
     }
@@ -157,27 +168,28 @@ fn main() {
     let logger =
         tracing_subscriber::fmt().with_max_level(arguments.log).with_writer(std::io::stderr);
     logger.without_time().with_target(false).with_ansi(false).init();
-    let Arguments { rate, duration, process_count, hot_fraction, .. } = arguments;
+    let Arguments { rate, before, duration, after, process_count, hot_fraction, .. } = arguments;
     let world = &mut World::new(arguments.seed, arguments.build_layout());
     world.run_for(4 * SECOND);
     let load =
         &mut CascadeLoad::spawn_traced_processes(world, LoadShape { process_count, hot_fraction });
+    load.follow_holders();
 
     let start = world.now();
     println!("second 0 is at time {start}");
-    arguments.run_phase(world, load, "before", rate, WARM_UP_SECONDS);
+    arguments.run_phase(world, load, "before", rate, before);
     let disturbed_rate = arguments.start_disturbance(world);
     arguments.run_phase(world, load, "during", disturbed_rate, duration);
     world.end_all_faults();
     load.send_unmeasured_burst(world, rate.saturating_sub(disturbed_rate) * duration);
-    arguments.run_phase(world, load, "after", rate, duration);
+    arguments.run_phase(world, load, "after", rate, after);
     let end = world.now();
     load.run_load(world, 0, DRAIN_SECONDS * SECOND);
 
     if let Some(tracer) = load.tracer.as_ref().filter(|_| arguments.waits) {
         print!("{}", tracer.describe_waits(world, start..end));
     }
-    let (fault_start, fault_end) = (start + WARM_UP_SECONDS * SECOND, end - duration * SECOND);
+    let (fault_start, fault_end) = (start + before * SECOND, end - after * SECOND);
     println!("p50 before: {} ms", load.get_percentile(world, start..fault_start, 50));
     for (name, period) in [
         ("before", start..fault_start),

@@ -61,6 +61,11 @@ impl CascadeLoad {
         Self { hot_fraction: shape.hot_fraction, tracer: Some(Tracer::default()), ..load }
     }
 
+    /// Makes the client of a traced load react to new holders, like the client library.
+    pub fn follow_holders(&mut self) {
+        self.tracer.as_mut().expect("the load is traced").holders = Some(BTreeMap::new());
+    }
+
     fn spawn(world: &mut World, process_count: u64) -> Self {
         let key = derive_key("cascade-load");
         let shard_count = u64::from(world.layout.parameters.shard_count);

@@ -8,10 +8,10 @@ use std::{
     ops::Range,
 };
 
-use veract_packets::{Packet, Request, Response};
+use veract_packets::{Holder, Packet, Request, Response};
 use veract_protocol::{
     Attested, CascadeId, ExecutionResult, HashedEntry, MILLISECOND, MessageId, NodeId, ProcessId,
-    SECOND, Slot,
+    SECOND, ShardId, Slot,
 };
 use veract_state_machine::{Address, Instant, Peer};
 
@@ -21,6 +21,7 @@ const THRESHOLD: usize = 2;
 /// One cascade in this many counts as one of the slowest.
 const SLOWEST_PERIOD: usize = 20;
 const PULL_SCAN_INTERVAL: u64 = 20 * MILLISECOND;
+const STATUS_POLL_INTERVAL: u64 = 60 * MILLISECOND;
 
 /// The steps of one hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +98,9 @@ pub struct Tracer {
     traces: BTreeMap<CascadeId, Trace>,
     unsettled: BTreeSet<CascadeId>,
     next_scan: Instant,
+    next_status_poll: Instant,
+    /// The known holders, if the client follows them. Otherwise it only retries after its timeouts.
+    pub(crate) holders: Option<BTreeMap<ShardId, Holder>>,
 }
 
 impl Tracer {
@@ -135,6 +139,12 @@ impl Tracer {
         if world.now() >= self.next_scan {
             self.next_scan = world.now() + PULL_SCAN_INTERVAL;
             self.pull_results(world);
+            if let Some(holders) =
+                self.holders.as_mut().filter(|_| world.now() >= self.next_status_poll)
+            {
+                self.next_status_poll = world.now() + STATUS_POLL_INTERVAL;
+                world.follow_holders(holders, &self.unsettled);
+            }
         }
         settled
     }

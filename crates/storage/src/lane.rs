@@ -52,6 +52,10 @@ impl Lane {
         self.leader.as_ref()
     }
 
+    pub fn leader_mut(&mut self) -> Option<&mut Leader> {
+        self.leader.as_mut()
+    }
+
     /// Returns 0 unless this node leads.
     pub fn count_unserved_shards(
         &self,
@@ -128,7 +132,8 @@ impl Lane {
         let term = term.filter(|_| self.shared.get_reader(state_machine).is_ok());
         if self.leader.as_ref().map(Leader::term) != term {
             self.end_leader(context);
-            self.leader = term.map(|term| Leader::new(self.shared.id, term, context.now));
+            self.leader = term
+                .map(|term| Leader::new(self.shared.node_id, self.shared.id, term, context.now));
             self.publish_backlog();
         }
     }
@@ -143,8 +148,9 @@ impl Lane {
     ) {
         let Ok(reader) = self.shared.get_reader(state_machine) else { return };
         let id = self.shared.id;
-        let leader =
-            self.leader.get_or_insert_with(|| Leader::new(id, generation.to_term(), context.now));
+        let leader = self.leader.get_or_insert_with(|| {
+            Leader::new(self.shared.node_id, id, generation.to_term(), context.now)
+        });
         leader.begin_generation(context, generation, state_machine.last_height());
         self.publish_backlog();
         // The receipts of the blocks that the generation keeps precede the successors of their grants.

@@ -163,6 +163,17 @@ impl Outbox {
         self.poll_interval = compute_poll_interval(registry);
     }
 
+    /// Expects new holders in the lanes that `registry` has moved to another site.
+    pub fn follow_lane_sites(&mut self, now: Instant, registry: &Registry) {
+        for TargetLane { route, .. } in &mut self.targets {
+            let site = registry.get_lane_site(route.lane);
+            if std::mem::replace(&mut route.site, site) != site && route.is_known() {
+                select_poller(&mut self.pollers, route.lane)
+                    .expect_failover(now, self.poll_interval);
+            }
+        }
+    }
+
     pub(super) fn find_channel(&self, id @ (_, shard): ChannelId) -> Option<&Channel> {
         self.targets.get(usize::from(self.parameters.get_lane(shard).0))?.channels.get(&id)
     }

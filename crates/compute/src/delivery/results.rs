@@ -27,6 +27,8 @@ const MAX_ROUTE_WAIT: u64 = 1_000 * MILLISECOND;
 /// Results are sent again if their holder is replaced within this time. It covers the timeout of a
 /// silent scheduler and the next poll. One unit's results of that time usually fit in a datagram.
 const RETENTION: u64 = 750 * MILLISECOND;
+/// The same for a holder whose site is lost. Its shards wait for elections and a registry change.
+const SITE_RETENTION: u64 = 2_500 * MILLISECOND;
 const MAX_RETAINED_BYTES: usize = 2 << 20;
 const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
 const MAX_RESERVED_ROUTES: usize = 112;
@@ -158,7 +160,7 @@ impl ResultSender {
         self.send_results(context, &results, byte_count);
         self.sent_bytes += byte_count;
         self.sent.push_back(SentResults { sent_at: now, byte_count, results });
-        self.remove_expired(now);
+        self.remove_expired(context);
     }
 
     /// `byte_count` is the size of `results`.
@@ -185,9 +187,11 @@ impl ResultSender {
         });
     }
 
-    fn remove_expired(&mut self, now: Instant) {
+    fn remove_expired(&mut self, context: &Context) {
+        let has_site = context.registry.get_lane_site(self.io.lane).is_some();
+        let retention = if has_site { SITE_RETENTION } else { RETENTION };
         while let Some(sent) = self.sent.pop_front_if(|sent| {
-            now >= sent.sent_at + RETENTION || self.sent_bytes > MAX_RETAINED_BYTES
+            context.now >= sent.sent_at + retention || self.sent_bytes > MAX_RETAINED_BYTES
         }) {
             self.sent_bytes -= sent.byte_count;
         }
@@ -198,16 +202,19 @@ impl ResultSender {
 
     /// Makes the retained results pending again whose holder or forwarder has been replaced.
     fn requeue_misrouted(&mut self, context: &mut Context, outbox: &mut Outbox) {
-        self.remove_expired(context.now);
+        self.remove_expired(context);
         let outdated = self.used_routes.extract_if(|route| route.is_outdated(context.now, outbox));
         let outdated = HashSet::from_iter(outdated);
         if outdated.is_empty() {
             return;
         }
         let initial_count = self.pending.len();
+        let mut lost = outdated.clone();
+        lost.retain(|route| route.is_in_lost_site(&context.registry));
         for sent in &mut self.sent {
+            let routes = if context.now < sent.sent_at + RETENTION { &outdated } else { &lost };
             let results = Arc::make_mut(&mut sent.results);
-            let misrouted = results.extract_if(.., |(route, _)| outdated.contains(route));
+            let misrouted = results.extract_if(.., |(route, _)| routes.contains(route));
             self.pending.extend(misrouted.map(|(_, pending)| pending));
         }
         context.count("compute_resent_results", (self.pending.len() - initial_count) as u64);

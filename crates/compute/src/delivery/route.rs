@@ -1,7 +1,7 @@
 //! What a unit knows about the schedulers and the leader of a target lane.
 
 use veract_packets::{Holder, LaneStatus, compute_holder_digest};
-use veract_protocol::{Height, LaneId, NodeId};
+use veract_protocol::{Height, LaneId, NodeId, SiteId};
 use veract_state_machine::Address;
 
 pub struct Route {
@@ -12,12 +12,14 @@ pub struct Route {
     leader: Option<NodeId>,
     /// The highest certified height reported.
     pub height: Height,
+    /// The site in which the lane worked under the last registry.
+    pub site: Option<SiteId>,
 }
 
 impl Route {
     pub fn new(lane: LaneId) -> Self {
         let holder_digest = compute_holder_digest(&[]);
-        Self { lane, holders: Vec::new(), holder_digest, leader: None, height: 0 }
+        Self { lane, holders: Vec::new(), holder_digest, leader: None, height: 0, site: None }
     }
 
     pub fn is_known(&self) -> bool {

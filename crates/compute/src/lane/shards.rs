@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use veract_packets::{Packet, Response, UnitReport};
 use veract_protocol::{NodeStatus, Registry, Result, ShardId, limits::check_limit};
-use veract_state_machine::{Address, Instant};
+use veract_state_machine::{Address, Instant, Peer};
 
 use super::{LaneUnit, build_sink};
 use crate::{
@@ -71,6 +71,9 @@ impl LaneUnit {
                 self.io.start_task(|io| rebuild_checkpoints(io, process));
             }
         }
+        let lost_nodes = self.io.replicas.lock().avoid_lost_sites(registry, now);
+        lost_nodes.into_iter().for_each(|node| self.tasks.handle_disconnect(Peer::Node(node)));
+        self.executor.outbox.follow_lane_sites(now, registry);
         self.executor.resend_forks(now, &new_committee_memberships);
         self.join_shards(served);
         self.update_budget(registry);

@@ -45,6 +45,12 @@ impl Registry {
             .map_while(|site| site)
     }
 
+    /// Whether lanes have left the site of `node`, because too few of its compute units work.
+    pub fn is_in_lost_site(&self, node: NodeId) -> bool {
+        let (site, mut lanes) = (self.get_site(node), self.placement.lane_sites.iter());
+        site.is_some() && lanes.any(|sites| sites.home == site && sites.current != site)
+    }
+
     pub fn get_site_name(&self, site: SiteId) -> Option<&str> {
         self.site_names.get(usize::from(site.0)).map(String::as_str)
     }

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_packets::Packet;
-use veract_protocol::{MILLISECOND, NodeId};
+use veract_protocol::{MILLISECOND, NodeId, SiteId};
 use veract_state_machine::{Context, Instant};
 
 use super::Replica;
@@ -97,6 +97,32 @@ impl Replica {
     pub fn is_known_alive(&self, now: Instant, node: NodeId) -> bool {
         let window = SAMPLE_COUNT as u64 * HEARTBEAT_INTERVAL;
         self.prober.round_trips.get(&node).is_some_and(|(_, ended_at)| now < ended_at + window)
+    }
+
+    /// On the leader, returns the silence in microseconds of each site of which no replica has answered
+    /// this term, although one could have. It begins before the election, at the last message or probe.
+    pub fn list_silent_sites<C>(&self, context: &Context<C>) -> BTreeMap<SiteId, u64> {
+        let Some(leadership) = &self.leadership else { return BTreeMap::new() };
+        let term_age = self.clock.get_elapsed(leadership.started_at);
+        let mut sites = BTreeMap::<_, Vec<NodeId>>::new();
+        for node in self.replicas() {
+            if let Some(site) = context.registry.get_site(node) {
+                sites.entry(site).or_default().push(node);
+            }
+        }
+        let list_silences = |node: &NodeId| {
+            let message = self.peers.get(node).map(|peer| self.clock.get_elapsed(peer.received_at));
+            let answer = self.prober.round_trips.get(node).map(|(_, time)| context.now - time);
+            message.into_iter().chain(answer).chain((*node == self.identity.node_id).then_some(0))
+        };
+        let measure_silence = |(site, nodes): (SiteId, Vec<NodeId>)| {
+            let silence = nodes.iter().flat_map(list_silences).min()?;
+            let round_trip = nodes.iter().filter_map(|node| self.get_round_trip(*node)).min()?;
+            // The silence of one replica says nothing about its site.
+            (nodes.len() > 1 && (round_trip + HEARTBEAT_INTERVAL..silence).contains(&term_age))
+                .then_some((site, silence))
+        };
+        sites.into_iter().filter_map(measure_silence).collect()
     }
 
     /// Probes the next peer in each heartbeat interval. A node has many logs of single lanes, whose

@@ -7,11 +7,11 @@ mod responses;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rand::{RngExt, seq::IndexedRandom};
-use veract_packets::{LanePosition, LaneStatus, Packet, PageQuery, Request};
+use veract_packets::{Holder, LanePosition, LaneStatus, Packet, PageQuery, Request};
 use veract_protocol::{
-    AdministratorCommand, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId, NodeRole,
-    ProcessId, RecoveryEpoch, Registry, Slot, hash_object, limits::MAX_BATCH_ITEMS,
-    policy::PolicyCommand, testing::derive_key,
+    AdministratorCommand, CascadeId, ClientMessage, LaneId, MILLISECOND, MessageId, NodeId,
+    NodeRole, ProcessId, RecoveryEpoch, Registry, ShardId, Slot, hash_object,
+    limits::MAX_BATCH_ITEMS, policy::PolicyCommand, testing::derive_key,
 };
 use veract_state_machine::{Address, Instant, Peer};
 
@@ -255,6 +255,37 @@ impl World {
         for (unit, process, slot) in self.client.required_reads.clone() {
             self.send_state_read(unit, process, slot);
         }
+    }
+
+    /// Asks a validator of each lane for its holders. Sends the unassigned messages of the shards whose
+    /// holder differs from `holders` again, and watches their `cascades` there, as the client library does.
+    pub(crate) fn follow_holders(
+        &mut self,
+        holders: &mut BTreeMap<ShardId, Holder>,
+        cascades: &BTreeSet<CascadeId>,
+    ) {
+        let registry = self.oracle.registry().clone();
+        for lane in registry.parameters().lanes() {
+            let validator = choose_value(&mut self.random, registry.get_validators(lane));
+            self.send_request(validator, lane, Request::GetStatus);
+            let reported = self.client.statuses.get(&lane).map(|status| status.holders.clone());
+            for (shard, holder) in
+                registry.parameters().get_shards(lane).zip(reported.unwrap_or_default())
+            {
+                let Some(holder) = holder else { continue };
+                if holders.insert(shard, holder) == Some(holder) {
+                    continue;
+                }
+                for submission in self.client.submissions.values_mut() {
+                    if submission.message.target.shard() == shard {
+                        (submission.retry_at, submission.attempt_count) = (0, 0);
+                    }
+                }
+                let watched = cascades.iter().copied().filter(|id| id.shard() == shard).collect();
+                self.send_from_client(holder.scheduler, lane, Packet::Watch(watched));
+            }
+        }
+        self.send_due_submissions();
     }
 
     /// Returns how long a watching client waits for an assignment or a result before it asks again.

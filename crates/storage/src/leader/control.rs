@@ -7,6 +7,7 @@ use veract_protocol::{
     MILLISECOND, Node, NodeId, NodeRole, NodeStatus, Registry, RegistryChange, RegistryVersion,
     SECOND, ShardId,
 };
+use veract_replication::Replica;
 use veract_state_machine::{CONTROL_HEARTBEAT_INTERVAL, ISOLATION_ROUND_COUNT};
 
 use crate::{Context, clock::Uptime, reader::Reader, state_machine::LaneStateMachine};
@@ -33,6 +34,8 @@ const SUSPENSION_TIMEOUT: u64 = 5 * SECOND;
 /// Time of uninterrupted heartbeats after which a suspended unit's return is prepared.
 const RESUMPTION_DELAY: u64 = 2 * SECOND;
 const MAX_HEARTBEAT_GAP: u64 = 4 * CONTROL_HEARTBEAT_INTERVAL;
+/// A site whose storage nodes have been silent for longer did not fail with the former leader.
+const MAX_INHERITED_SILENCE: u64 = 3 * SECOND;
 const REPORT_VALIDITY: u64 = 10 * SECOND;
 const REPORTED_SUSPENSION: u64 = 60 * SECOND;
 const CHECK_INTERVAL: u64 = 50 * MILLISECOND;
@@ -43,6 +46,9 @@ const CHANGE_TIMEOUT: u64 = SECOND;
 struct NodeState {
     registry_version: RegistryVersion,
     last_heartbeat: Uptime,
+    has_heartbeat: bool,
+    /// Until its first heartbeat, the time for which its site had been silent at this leader's election.
+    inherited_silence: u64,
     /// The start of the current run of heartbeats.
     live_since: Uptime,
     reported_until: Uptime,
@@ -57,7 +63,7 @@ struct NodeState {
 
 impl NodeState {
     fn has_failed_for(&self, now: Uptime, duration: u64) -> bool {
-        now >= self.working_at + duration || now < self.reported_until
+        now + self.inherited_silence >= self.working_at + duration || now < self.reported_until
     }
 }
 
@@ -68,6 +74,7 @@ pub struct ControlLeader {
     /// The time of each report, by shard, reported unit and reporter.
     reports: BTreeMap<(ShardId, NodeId, NodeId), Uptime>,
     next_check: Uptime,
+    next_silence_check: Uptime,
     /// The version on which the last change was based, and when it times out.
     last_change: Option<(RegistryVersion, Uptime)>,
     /// The last inputs for which no urgent change existed.
@@ -91,7 +98,23 @@ impl ControlLeader {
             state.working_at = now;
         }
         (state.last_heartbeat, state.registry_version) = (now, registry_version);
+        (state.has_heartbeat, state.inherited_silence) = (true, 0);
         state.next_ping = now + PING_DELAY;
+    }
+
+    /// Counts the silence of a site's units from that of its storage nodes, which `replica` has measured
+    /// before this term. Otherwise the election and [`STALL_TIMEOUT`] would add up (journal/region-loss.md).
+    pub fn inherit_silences(&mut self, context: &Context, now: Uptime, replica: &Replica) {
+        if now >= STALL_TIMEOUT || now < self.next_silence_check {
+            return;
+        }
+        self.next_silence_check = now + 1;
+        let sites = replica.list_silent_sites(context);
+        for (id, state) in self.nodes.iter_mut().filter(|(_, state)| !state.has_heartbeat) {
+            let silence = context.registry.get_site(*id).and_then(|site| sites.get(&site));
+            let silence = silence.filter(|silence| **silence < MAX_INHERITED_SILENCE);
+            state.inherited_silence = silence.map_or(0, |silence| silence.saturating_sub(now));
+        }
     }
 
     pub fn handle_unit_report(
@@ -263,7 +286,9 @@ impl ControlLeader {
         let nodes = registry.nodes().iter().filter(|node| is_heartbeat_expected(node));
         let is_heard = |node: &&Node| {
             let state = self.nodes.get(&node.id);
-            state.is_some_and(|state| now < state.last_heartbeat + JOINT_FAILURE_TIMEOUT)
+            state.is_some_and(|state| {
+                state.has_heartbeat && now < state.last_heartbeat + JOINT_FAILURE_TIMEOUT
+            })
         };
         2 * nodes.clone().filter(is_heard).count() > nodes.count()
     }
@@ -278,7 +303,11 @@ impl ControlLeader {
         {
             return None;
         }
-        let failed = self.list_failed_units(registry, now, JOINT_FAILURE_TIMEOUT);
+        // Until then, a unit of another site may still be connecting to this leader.
+        let failed = match now < STALL_TIMEOUT {
+            true => failed,
+            false => self.list_failed_units(registry, now, JOINT_FAILURE_TIMEOUT),
+        };
         let returned = &self.list_returned_units(registry, now) - &failed;
         let inputs = (registry.version(), [failed, returned]);
         if self.hopeless_failure.as_ref() == Some(&inputs) {

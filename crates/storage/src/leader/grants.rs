@@ -224,6 +224,7 @@ impl GrantManager {
     pub fn send_offers(
         &mut self,
         context: &mut Context,
+        leader: NodeId,
         (now, inbound_delay): (Uptime, u64),
         state: &LaneState,
         penalties: &mut Penalties,
@@ -259,12 +260,20 @@ impl GrantManager {
             if holder.is_some() && self.loading_shards.contains(&shard) {
                 continue;
             }
-            let delay = if holder.is_some() { FAILBACK_DELAY } else { 0 };
+            let delay = if holder.as_ref().is_some_and(is_in_site) { FAILBACK_DELAY } else { 0 };
             let available_home =
                 home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);
-            // A lane that works in its fallback site returns as a whole, when its committees do.
+            // A lane that works in its fallback site returns as a whole, when its committees do. Its
+            // leader goes first, so that the state of a grant crosses no link between sites.
+            let is_closer = |home: &NodeId, holder: NodeId| {
+                is_in_site(home)
+                    && (is_in_site(&leader)
+                        || registry.get_site(holder) != registry.get_site(leader))
+            };
             let target = available_home
-                .filter(|home| holder.is_none() || holder == Some(*home) || is_in_site(home))
+                .filter(|home| {
+                    holder.is_none_or(|holder| holder == *home || is_closer(home, holder))
+                })
                 .or(holder.filter(|holder| !self.service.is_on_trial(*holder)))
                 .or_else(|| {
                     let substitute = self.select_substitute(&registry, now, shard, get_exclusion);

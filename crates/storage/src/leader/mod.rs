@@ -38,6 +38,7 @@ use veract_protocol::{
     NodeRole, Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Term, Timestamp,
     admission::check_premises, ensure, get_encoded_size,
 };
+use veract_replication::Replica;
 use veract_state_machine::{Address, Instant, Peer, Violation, ViolationCount};
 
 use crate::{
@@ -52,6 +53,7 @@ use crate::{
 };
 
 pub struct Leader {
+    node_id: NodeId,
     lane: LaneId,
     term: Term,
     builder: BlockBuilder,
@@ -80,8 +82,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(lane: LaneId, term: Term, now: Instant) -> Self {
+    pub fn new(node_id: NodeId, lane: LaneId, term: Term, now: Instant) -> Self {
         Self {
+            node_id,
             lane,
             term,
             builder: BlockBuilder::default(),
@@ -330,6 +333,11 @@ impl Leader {
         }
     }
 
+    /// Tells the control lane's leader what its `replica` knows about the other sites.
+    pub fn inherit_silences(&mut self, context: &Context, replica: &Replica) {
+        self.control.inherit_silences(context, self.clock.uptime(), replica);
+    }
+
     pub fn handle_disconnect(&mut self, state_machine: &LaneStateMachine, node: NodeId) {
         self.grants.handle_disconnect(self.clock.uptime(), &state_machine.state, node);
         self.subscriptions.remove_subscription(node);
@@ -559,7 +567,7 @@ impl Leader {
         }
         penalties.announce_penalties(context, self.lane);
         let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
-        self.grants.send_offers(context, times, &state_machine.state, penalties);
+        self.grants.send_offers(context, self.node_id, times, &state_machine.state, penalties);
     }
 
     /// Returns the nodes to which a changed status is due. A new leader's is due to every committee.

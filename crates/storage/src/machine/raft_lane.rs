@@ -238,6 +238,9 @@ impl StorageJob for RaftLaneMachine {
             self.node.roles.exchange_for_control(&mut self.replica);
             self.node.roles.exchange_control_epochs(context, &mut self.replica);
             self.require_recent_control_block(context);
+            if let Some(leader) = self.lane.leader_mut() {
+                leader.inherit_silences(context, &self.replica);
+            }
         } else {
             self.node.roles.exchange_data_epochs(&mut self.replica);
             self.node.roles.apply_control_time(&mut self.replica);

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 use veract_protocol::{ExecutionResult, NodeId, NodeRole, NodeStatus, Registry, SECOND, ShardId};
-use veract_state_machine::{Address, Instant};
+use veract_state_machine::{Address, Instant, Peer};
 
 use crate::delivery::outbox::Outbox;
 
@@ -36,6 +36,10 @@ impl ResultRoute {
 
     pub fn shares_packet(&self, other: &Self) -> bool {
         (self.forwarder, self.holder.0) == (other.forwarder, other.holder.0)
+    }
+
+    pub fn is_in_lost_site(&self, registry: &Registry) -> bool {
+        matches!(self.holder.0.peer, Peer::Node(holder) if registry.is_in_lost_site(holder))
     }
 
     /// Whether one of its schedulers has been replaced.

@@ -76,6 +76,32 @@ fn successor_relays_the_results_that_went_to_a_failed_holder() {
     simulation.heal_and_verify();
 }
 
+/// The failover takes longer than results are otherwise kept for, because its leaders are lost too.
+#[test]
+fn successor_relays_the_results_that_went_to_a_holder_in_a_lost_region() {
+    let mut layout =
+        Layout { scheduler_count: 6, compute_count: 9, storage_count: 9, ..Layout::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (3, 6);
+    let layout = layout.with_three_regions();
+    let (mut simulation, shard) = start_simulation(layout.clone());
+    let holder = simulation.get_holder();
+    let cascade = start_cascade(&mut simulation);
+    while count_attested_hops(&simulation) < HOP_COUNT {
+        simulation.world.run_for(10 * MILLISECOND);
+    }
+    simulation.world.recorded_packets = Some(Vec::new());
+    let nodes = layout.list_site_nodes(layout.get_site_index(holder));
+    simulation.world.start_fault(simulation.world.build_isolation(&nodes));
+    simulation.world.wait_until("failover", 3 * SECOND, |world| {
+        world.oracle.get_grant(shard).unwrap().scheduler != holder
+    });
+    simulation.world.run_for(SECOND / 2);
+    send_to_holder(&mut simulation, Packet::Watch(vec![cascade]));
+    simulation.world.run_for(SECOND / 2);
+    assert!(count_attested_hops(&simulation) >= HOP_COUNT / 2);
+    simulation.heal_and_verify();
+}
+
 /// Starts 100 cascades per second for `duration`, and returns their number.
 fn run_cascades(simulation: &mut Simulation, duration: u64) -> usize {
     let count = (duration / (10 * MILLISECOND)) as usize;

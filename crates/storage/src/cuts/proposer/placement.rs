@@ -79,6 +79,8 @@ pub struct Placement {
     candidate_times: BTreeMap<NodeId, Uptime>,
     /// The lanes that have better leaders, and since when that list is unchanged.
     misplaced_lanes: (Vec<usize>, Uptime),
+    /// The site of each lane, and until when a leader follows a change of those without a wait.
+    lane_sites: (Vec<Option<SiteId>>, Uptime),
     /// Since when a next generation would have other validators.
     validators_outdated_since: Option<Uptime>,
     /// Active after an optional move that the leaders did not complete.
@@ -324,8 +326,21 @@ impl Placement {
         if misplaced != self.misplaced_lanes.0 {
             self.misplaced_lanes = (misplaced, now);
         }
+        // The registry has already waited for the site, and each hop crosses sites until the leader follows.
+        let lanes = registry.parameters().lanes();
+        let sites = Vec::from_iter(lanes.map(|lane| registry.get_lane_site(lane)));
+        if sites != self.lane_sites.0 {
+            let has_moved = sites.iter().zip(&self.lane_sites.0).any(|(new, old)| new != old);
+            self.lane_sites = (sites, if has_moved { now + STABILITY_PERIOD } else { 0 });
+        }
+        // Each move pauses all lanes, so one that would leave some lanes for a second move still waits.
+        let follows_registry = now < self.lane_sites.1
+            && leaders
+                .iter()
+                .zip(&self.lane_sites.0)
+                .all(|(leader, site)| registry.get_site(leader.node) == *site);
         let (lanes, since) = &self.misplaced_lanes;
-        let is_due = !lanes.is_empty() && now >= since + STABILITY_PERIOD
+        let is_due = !lanes.is_empty() && (now >= since + STABILITY_PERIOD || follows_registry)
             || is_outdated && now >= outdated_since + STABILITY_PERIOD
             || fills_vacancy;
         (is_due && !self.abandoned_moves.is_active(now)).then_some(MoveReason::Optional)

@@ -25,6 +25,8 @@ use crate::{
 
 /// The leaders have this long, and two commits, to answer a new term.
 const TERM_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
+/// The silence after which the leaders of a site that has not answered this term have failed.
+const SITE_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
 
 /// A generation that is due.
 pub struct NextGeneration {
@@ -176,7 +178,7 @@ impl Supervisor {
             // No leader starts before its selection is certified.
             return self.await_first_reports(now, LEADER_TIMEOUT);
         }
-        self.detect_failures(now, replica);
+        self.detect_failures(context, replica);
         if self.is_rollback_due || self.monitors.is_empty() {
             return;
         }
@@ -247,7 +249,8 @@ impl Supervisor {
         monitors.for_each(|monitor| monitor.await_first_report(now, self.uptime, timeout));
     }
 
-    fn detect_failures(&mut self, now: Instant, replica: &Replica) {
+    fn detect_failures(&mut self, context: &Context, replica: &Replica) {
+        let (now, silent_sites) = (context.now, replica.list_silent_sites(context));
         let round_trips = 2 * replica.get_commit_latency();
         let own_delay =
             if replica.can_write_blocks(true) { 2 * replica.get_local_delay() } else { u64::MAX };
@@ -267,8 +270,12 @@ impl Supervisor {
                 tracing::info!(%lane, leader = %leader.node, "a lane has lost its other validators");
             }
             let node_silence = replica.get_candidate_silence(monitor.leader);
-            if let Some(reason) =
-                monitor.find_failure(self.uptime, round_trips, own_delay, node_silence)
+            // Otherwise the election of this node and the leader's timeout would add up.
+            let site = context.registry.get_site(leader.node).filter(|_| !leader.is_vacant());
+            let is_site_lost = site.and_then(|site| silent_sites.get(&site)) >= Some(&SITE_TIMEOUT);
+            if let Some(reason) = monitor
+                .find_failure(self.uptime, round_trips, own_delay, node_silence)
+                .or(is_site_lost.then_some("its site is silent"))
             {
                 if !std::mem::replace(&mut self.is_rollback_due, true) {
                     tracing::info!(lane = index, leader = %monitor.leader.node, reason, "a lane leader has failed");
