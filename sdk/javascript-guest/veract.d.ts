@@ -95,7 +95,7 @@ declare module "veract" {
     /** Gives it the reply of `sendRequest`. */
     requestReply(attachment: Data, timeoutUs: number | bigint): void;
 
-    /** Spawns a child of an uploaded module, with this process's shard, limits and owner. */
+    /** Spawns a child of an uploaded module, with this process's limits and owner: in its shard, or in any once the network has grown. */
     spawnProcess(module: ModuleHash, payload?: Data): ProcessId;
     spawnProcessInShard(module: ModuleHash, shard: number, payload?: Data): ProcessId;
     /** Spawns a child that this process controls. */

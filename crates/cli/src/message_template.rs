@@ -48,6 +48,7 @@ pub enum MessageTemplate {
         payload: Bytes,
         scheduler: Option<String>,
         shard: Option<ShardId>,
+        committee_size: Option<u8>,
     },
 }
 
@@ -65,8 +66,9 @@ impl MessageTemplate {
             Self::Json { process, value, module } => {
                 encode(&(1_u8, process, value.as_str(), module))
             }
-            Self::Spawn { spawn, payload, scheduler, shard } => {
-                encode(&(2_u8, Body::from_spawn(spawn.clone(), payload.clone()), scheduler, shard))
+            Self::Spawn { spawn, payload, scheduler, shard, committee_size } => {
+                let body = Body::from_spawn(spawn.clone(), payload.clone());
+                encode(&(2_u8, body, scheduler, shard)).into_iter().chain(*committee_size).collect()
             }
         }
     }
@@ -80,6 +82,9 @@ impl MessageTemplate {
                 client.find_module(*process, None).await?.map_or(Binding::None, Binding::Module)
             }
             Self::Spawn { shard: Some(shard), .. } => Binding::Shard(*shard),
+            Self::Spawn { committee_size: Some(size), .. } => {
+                Binding::Shard(client.resolve_committee_shard(*size, seed).await?)
+            }
             Self::Spawn { scheduler, .. } => {
                 Binding::Shard(client.resolve_shard(scheduler.as_deref(), seed).await?)
             }
@@ -89,7 +94,7 @@ impl MessageTemplate {
     /// Returns the binding for a `nonce` of the caller's choice. It refuses one that the network can
     /// change, because an earlier copy with other bytes may still be in flight.
     pub async fn find_fixed_binding(&self, client: &Client, nonce: u64) -> CommandResult<Binding> {
-        if let Self::Spawn { scheduler: None, shard: None, .. } = self {
+        if let Self::Spawn { scheduler: None, shard: None, committee_size: None, .. } = self {
             let shard_count = client.registry().genesis().parameters.shard_count;
             return Ok(Binding::Shard(ShardId((nonce % u64::from(shard_count)) as u16)));
         }
@@ -99,9 +104,10 @@ impl MessageTemplate {
             {
                 (format!("--interface {module}"), "an upgrade would encode the payload differently")
             }
-            (Self::Spawn { shard: None, .. }, Binding::Shard(shard)) => {
-                (format!("--shard {shard}"), "a change of schedulers would choose another shard")
-            }
+            (Self::Spawn { shard: None, .. }, Binding::Shard(shard)) => (
+                format!("--shard {shard}"),
+                "a change of schedulers or lanes would choose another shard",
+            ),
             (_, binding) => return Ok(binding),
         };
         Err(anyhow!(

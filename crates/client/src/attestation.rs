@@ -165,8 +165,9 @@ pub(crate) fn find_quorum(
     has_signed: impl Fn(NodeId) -> bool,
 ) -> Option<SmallVec<[NodeId; 8]>> {
     let committees = registry.get_committees(shard);
+    // A shard may have been added since.
     let first_index =
-        committees.iter().rposition(|committee| committee.version <= since_version)?;
+        committees.iter().rposition(|committee| committee.version <= since_version).unwrap_or(0);
     let is_counted = |member: &NodeId| {
         has_signed(*member)
             && registry.get_node(*member).is_ok_and(|node| node.status != NodeStatus::Convicted)

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use veract_protocol::limits::DEFAULT_TTL;
+use veract_protocol::limits::{DEFAULT_TTL, MAX_LANE_COUNT};
 use veract_protocol::{
     Body, ClientMessage, Creator, Error, Genesis, Hash, MessageId, NodeRole, ProcessId, PublicKey,
     Registry, SecretKey, ShardId, Signature, Spawn, Timestamp,
@@ -77,9 +77,8 @@ impl Client {
 
     /// Like [`Self::new`], with other than the default `limits`.
     pub fn with_limits(registry: impl Into<Arc<Registry>>, limits: ClientLimits) -> Self {
-        let registry = registry.into();
-        let dispatchers = registry.parameters().lanes().map(|_| OnceLock::new()).collect();
-        Self { requester: Requester::new(registry, limits), dispatchers }
+        let dispatchers = (0..MAX_LANE_COUNT).map(|_| OnceLock::new()).collect();
+        Self { requester: Requester::new(registry.into(), limits), dispatchers }
     }
 
     /// Returns a clone whose calls fail after `timeout` instead of [`crate::DEFAULT_TIMEOUT`].
@@ -162,24 +161,45 @@ impl Client {
     /// Like [`Self::choose_shard`], but the same `seed` gives the same shard under the same homes.
     pub fn derive_shard(&self, scheduler: Option<&str>, seed: u64) -> Result<ShardId> {
         let registry = self.registry();
+        let shard_count = registry.parameters().open_shard_count();
         let Some(name) = scheduler else {
-            return Ok(ShardId((seed % u64::from(registry.parameters().shard_count)) as u16));
+            return Ok(ShardId((seed % u64::from(shard_count)) as u16));
         };
         let reject = |reason: String| ClientError::Rejected(Error::Malformed(reason));
         let node = registry.find_node_by_name(name).filter(|node| node.role == NodeRole::Scheduler);
         let node = node.ok_or_else(|| reject(format!("no scheduler is named {name:?}")))?;
-        let shards = registry.get_home_shards(node.id);
+        let mut shards = registry.get_home_shards(node.id);
+        shards.retain(|shard| shard.0 < shard_count);
         let shard = seed.checked_rem(shards.len() as u64).map(|index| shards[index as usize]);
         shard.ok_or_else(|| reject(format!("scheduler {name:?} is not the home of any shard")))
     }
 
     /// Like [`Self::derive_shard`], but refuses `scheduler` only if the current registry lacks it.
     pub async fn resolve_shard(&self, scheduler: Option<&str>, seed: u64) -> Result<ShardId> {
+        // An idle client has not learned of added lanes.
+        self.get_recent_registry().await;
         if let Ok(shard) = self.derive_shard(scheduler, seed) {
             return Ok(shard);
         }
         self.get_current_registry().await?;
         self.derive_shard(scheduler, seed)
+    }
+
+    /// Returns a shard whose committee has at least `min_size` compute units. `seed` selects among them.
+    pub async fn resolve_committee_shard(&self, min_size: u8, seed: u64) -> Result<ShardId> {
+        let registry = self.get_current_registry().await?;
+        let parameters = registry.parameters();
+        let is_large =
+            |shard: &ShardId| parameters.get_shard_range(*shard).committee_size >= min_size;
+        let shards =
+            Vec::from_iter((0..parameters.open_shard_count()).map(ShardId).filter(is_large));
+        let shard = seed.checked_rem(shards.len() as u64).map(|index| shards[index as usize]);
+        shard.ok_or_else(|| {
+            ClientError::Rejected(Error::Malformed(format!(
+                "no lane has committees of {min_size} compute units; the administrator adds one with \
+                 `veract network add-lanes --count 1 --committee-size {min_size}`"
+            )))
+        })
     }
 
     /// Spawns a process of the uploaded `module`, and returns its id once the spawn has a slot.
@@ -218,9 +238,17 @@ impl Client {
         Ok((assigned, cascade.ok_or_else(|| build_shutdown_error(message_id))?))
     }
 
-    pub(crate) fn dispatch_message(&self, message: ClientMessage, subscriber: Subscriber) {
-        if let Err(error) = message.validate(self.registry().parameters().shard_count) {
-            return subscriber.send_last_event(EventKind::Failed(ClientError::Rejected(error)));
+    pub(crate) fn dispatch_message(
+        &self,
+        registry: Result<Arc<Registry>>,
+        message: ClientMessage,
+        subscriber: Subscriber,
+    ) {
+        let check_message = |registry: Arc<Registry>| {
+            message.validate(registry.parameters().shard_count).map_err(ClientError::Rejected)
+        };
+        if let Err(error) = registry.and_then(check_message) {
+            return subscriber.send_last_event(EventKind::Failed(error));
         }
         self.get_dispatcher(message.target.shard()).submit(message, subscriber);
     }

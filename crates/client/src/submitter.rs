@@ -35,6 +35,7 @@ impl Submitter {
             // The registry at submission decides which committees count.
             self.client.prepare_submission(message.target.shard()).await;
         }
+        let registry = self.client.load_shard(message.target.shard()).await;
         let subscriber = Subscriber {
             completion,
             submitted_at: Instant::now(),
@@ -44,7 +45,7 @@ impl Submitter {
             events: self.events.clone(),
             permit: permit.expect("the semaphore is never closed"),
         };
-        self.client.dispatch_message(message, subscriber);
+        self.client.dispatch_message(registry, message, subscriber);
         message_id
     }
 }

@@ -88,7 +88,7 @@ pub(crate) fn start_object_repair(
     let run = move || {
         let (_runtime_guard, store) = (runtime.enter(), RepairedStore(store, status.clone()));
         let mut copier = CheckpointCopier::new(&client, &store);
-        let (mut checks, mut candidates) = (BTreeMap::new(), Vec::new());
+        let (mut checks, mut candidates) = (BTreeMap::new(), (0, Vec::new()));
         let mut lacks_markers = status.lock().is_refilling;
         let mut is_refilling = lacks_markers;
         // Until then, its registry may not show the shards of which it is a holder.
@@ -97,8 +97,9 @@ pub(crate) fn start_object_repair(
         }
         loop {
             let (registry, now) = (client.registry(), Instant::now());
-            if candidates != list_holder_candidates(&registry) {
-                candidates = list_holder_candidates(&registry);
+            let current = (registry.parameters().shard_count, list_holder_candidates(&registry));
+            if candidates != current {
+                candidates = current;
                 update_checks(&mut checks, &registry, node, now);
             }
             if !checks.values().any(ShardCheck::is_awaited) {

@@ -378,6 +378,14 @@ async fn invalid_frame_closes_only_its_connection() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn packet_of_a_node_for_a_lane_that_is_not_added_yet_keeps_its_connection() {
+    let fixture = Fixture::start();
+    let mut node = fixture.connect(Some(1)).await;
+    node.send_command(Parameters::default().lane_count, "count");
+    assert_eq!(node.run_command(0, "count").await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn short_rounds_and_timers_run_on_the_event_loop_and_long_rounds_on_their_own_thread() {
     let fixture = Fixture::start();
     let mut node = fixture.connect(Some(1)).await;

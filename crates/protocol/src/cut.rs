@@ -57,7 +57,8 @@ pub struct Cut {
 
 impl Cut {
     /// Returns `None` for a block without records, which starts a term or changes the replica set.
-    pub fn from_block(block: &Block, lane_count: usize) -> Result<Option<Self>> {
+    /// A cut from before an addition of lanes lacks their heads.
+    pub fn from_block(block: &Block) -> Result<Option<Self>> {
         let archive_records = block.records.iter().skip(1).rev();
         let archive_count =
             archive_records.take_while(|record| matches!(record, Record::Archive(_))).count();
@@ -83,14 +84,15 @@ impl Cut {
             _ => None,
         };
         let has_every_lane = |cut: &Self| {
-            cut.heads.len() == lane_count
+            let lane_count = cut.heads.len();
+            lane_count > 0
                 && cut.generation.leaders.len() == lane_count
                 && [0, lane_count].contains(&cut.validators.lane_count())
         };
         ensure!(
             cut.as_ref().is_some_and(has_every_lane),
             Malformed,
-            "block {} is not a cut of {lane_count} lanes",
+            "block {} is not a cut",
             block.metadata.height
         );
         Ok(cut)
@@ -101,6 +103,11 @@ impl Cut {
         let validators =
             self.validators.is_named().then(|| Record::Validators(self.validators.clone()));
         heads.chain([Record::Generation(self.generation.clone())]).chain(validators).collect()
+    }
+
+    /// Returns the height of `lane`, which is 0 if it was added after this cut.
+    pub fn get_height(&self, lane: LaneId) -> Height {
+        self.heads.get(usize::from(lane.0)).map_or(0, |head| head.height)
     }
 
     pub fn list_heights(&self) -> Vec<Height> {

@@ -17,7 +17,7 @@ pub fn compute_initial_log_hash(network_id: NetworkId, process: ProcessId) -> Ha
 /// What an entry's result depends on besides its message and time. A replay reads it from the log.
 ///
 /// The low byte holds the flags. With [`EntryFlags::VERSION_6`], a byte of marks and the shard count
-/// follow. The only mark is [`EntryFlags::CORRECTION`], and decoding refuses any other.
+/// follow. Decoding refuses an unknown mark.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct EntryFlags(u32);
 
@@ -39,28 +39,34 @@ impl EntryFlags {
     pub const VERSION_6: Self = Self(64);
     /// The entry holds a delivery whose sequence number another message has taken. Execution ignores it.
     pub const CORRECTION: Self = Self(1 << 8);
+    /// A guest's spawn that names no shard goes to any of the entry's shards, instead of the guest's own.
+    pub const SPREAD_SPAWNS: Self = Self(1 << 9);
 
     /// The four flags from `SCALED_LIMITS` to `VERSION_5`. `VERSION_6` implies them, and excludes their bits.
     const LEGACY_BITS: u32 = 0b11_1100;
     /// The bits of the flags and marks that may accompany a shard count.
-    const CURRENT_BITS: u32 =
-        Self::MODULE_MISSING.0 | Self::PAUSED.0 | Self::VERSION_6.0 | Self::CORRECTION.0;
+    const CURRENT_BITS: u32 = Self::MODULE_MISSING.0
+        | Self::PAUSED.0
+        | Self::VERSION_6.0
+        | Self::CORRECTION.0
+        | Self::SPREAD_SPAWNS.0;
 
     /// Returns the flags of a new entry in a network with `shard_count` shards.
     pub fn new(shard_count: u16, is_module_missing: bool, is_paused: bool) -> Self {
-        let select = |flag: Self, is_set| flag.0 * u32::from(is_set);
-        Self(
-            Self::VERSION_6.0
-                | select(Self::MODULE_MISSING, is_module_missing)
-                | select(Self::PAUSED, is_paused)
-                | u32::from(shard_count) << u16::BITS,
-        )
+        Self(Self::VERSION_6.0 | u32::from(shard_count) << u16::BITS)
+            .with_flag(Self::MODULE_MISSING, is_module_missing)
+            .with_flag(Self::PAUSED, is_paused)
+    }
+
+    /// Returns these flags of version 6, with `flag` if `is_set`.
+    pub fn with_flag(self, flag: Self, is_set: bool) -> Self {
+        assert!(self.contains(Self::VERSION_6), "an entry before version 6 gets no further flags");
+        Self(self.0 | (flag.0 * u32::from(is_set)))
     }
 
     /// Returns these flags of version 6, with the mark of a correction if `is_correction`.
     pub fn with_correction(self, is_correction: bool) -> Self {
-        assert!(self.contains(Self::VERSION_6), "an entry before version 6 has no marks");
-        Self(self.0 | (Self::CORRECTION.0 * u32::from(is_correction)))
+        self.with_flag(Self::CORRECTION, is_correction)
     }
 
     pub fn is_correction(self) -> bool {
@@ -81,6 +87,11 @@ impl EntryFlags {
     pub fn version(self) -> u8 {
         let flags = [Self::ARRIVAL_ORDER, Self::VERSION_5, Self::VERSION_6];
         3 + flags.into_iter().take_while(|flag| self.contains(*flag)).count() as u8
+    }
+
+    /// The number of shards over which the slot spreads its spawns, if it does.
+    pub fn spread_shard_count(self) -> Option<u16> {
+        self.shard_count().filter(|count| *count > 0 && self.contains(Self::SPREAD_SPAWNS))
     }
 
     /// The network's shard count when the entry was signed; `None` before version 6.

@@ -9,6 +9,8 @@ use crate::{LaneId, Parameters, RegistryVersion, ShardId};
 pub struct LaneRange {
     /// The first registry version that has these lanes.
     pub version: RegistryVersion,
+    /// The first version at which new processes are placed in them.
+    pub opened_version: Option<RegistryVersion>,
     pub first_lane: u16,
     pub lane_count: u16,
     pub first_shard: u16,
@@ -19,6 +21,14 @@ pub struct LaneRange {
 }
 
 impl LaneRange {
+    pub fn lanes(&self) -> impl Iterator<Item = LaneId> + use<> {
+        (self.first_lane..self.end_lane()).map(LaneId)
+    }
+
+    pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
+        (self.first_shard..self.end_shard()).map(ShardId)
+    }
+
     /// The network's lane count with this range.
     pub fn end_lane(&self) -> u16 {
         self.first_lane + self.lane_count
@@ -45,6 +55,7 @@ impl From<Parameters> for CurrentParameters {
             genesis;
         let range = LaneRange {
             version: 0,
+            opened_version: Some(0),
             first_lane: 0,
             lane_count,
             first_shard: 0,
@@ -67,6 +78,44 @@ impl Deref for CurrentParameters {
 impl CurrentParameters {
     pub fn ranges(&self) -> &[LaneRange] {
         &self.ranges
+    }
+
+    /// Whether lanes have been added since the genesis.
+    pub fn has_grown(&self) -> bool {
+        self.ranges.len() > 1
+    }
+
+    /// Returns the last range that registry `version` had.
+    pub fn get_last_range_at(&self, version: RegistryVersion) -> &LaneRange {
+        let range = self.ranges.iter().rfind(|range| range.version <= version);
+        range.expect("the first range has version 0")
+    }
+
+    /// Returns the last range unless it is open.
+    pub fn get_closed_range(&self) -> Option<&LaneRange> {
+        self.ranges.last().filter(|range| range.opened_version.is_none())
+    }
+
+    /// The number of shards among which new processes are placed.
+    pub fn open_shard_count(&self) -> u16 {
+        self.get_closed_range().map_or(self.shard_count, |range| range.first_shard)
+    }
+
+    /// Whether every lane of `other` is among these, with the same shards.
+    pub fn has_lanes_of(&self, other: &Self) -> bool {
+        let get_layout = |range: &LaneRange| LaneRange { opened_version: None, ..*range };
+        let prefix = self.ranges.iter().take(other.ranges.len());
+        prefix.map(get_layout).eq(other.ranges.iter().map(get_layout))
+    }
+
+    pub(crate) fn append_range(&mut self, range: LaneRange) {
+        (self.totals.lane_count, self.totals.shard_count) = (range.end_lane(), range.end_shard());
+        self.ranges = self.ranges.iter().copied().chain([range]).collect();
+    }
+
+    pub(crate) fn open_last_range(&mut self, version: RegistryVersion) {
+        let last = Arc::make_mut(&mut self.ranges).last_mut();
+        last.expect("the genesis has a range").opened_version = Some(version);
     }
 
     /// Returns the range of `shard`; the last one for an unknown shard.

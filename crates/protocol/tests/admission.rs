@@ -277,13 +277,57 @@ fn entry_with_another_shard_count_is_refused() {
 }
 
 #[test]
+fn entries_follow_the_added_lanes_of_their_registry_version() {
+    let (mut network, process) = start_process();
+    let addition = LaneAddition {
+        lane_count: 1,
+        shards_per_lane: 4,
+        committee_size: 3,
+        committee_threshold: 2,
+    };
+    for (change, is_open) in
+        [(MembershipChange::AddLanes(addition), false), (MembershipChange::OpenLanes, true)]
+    {
+        let (key, registry) = (derive_key("administrator"), &network.registry);
+        let command = AdministratorCommand::sign(
+            registry.history_id(),
+            &key,
+            registry.command_count(),
+            change,
+        );
+        network.change_registry(RegistryChange::Membership(command), None);
+        for (shard_count, is_marked) in [(20, false), (24, false), (24, true)] {
+            let mut network = network.clone();
+            let flags = EntryFlags::new(shard_count, false, false)
+                .with_flag(EntryFlags::SPREAD_SPAWNS, is_marked);
+            let message = sign_message(&mut network, process);
+            let entry =
+                HashedEntry::new(Entry { flags, ..network.build_entry(message).into_entry() });
+            let proposal = network.build_proposal(vec![entry]);
+            let is_admitted = admission::verify_proposal(&network.registry, &proposal).is_ok();
+            assert_eq!(is_admitted, (shard_count, is_marked) == (24, is_open), "{flags:?}");
+        }
+        let spawn =
+            network.sign_spawn(&derive_key("user"), ShardId(20), hash_object(b"module"), b"");
+        let (_, verdict) =
+            admission::verify_client_messages(&network.registry, vec![spawn]).unwrap().remove(0);
+        assert_eq!(
+            verdict.map(drop).map_err(|error| error.is_retryable()),
+            if is_open { Ok(()) } else { Err(true) }
+        );
+    }
+}
+
+#[test]
 fn only_known_flags_and_marks_are_decoded() {
     assert_eq!(encode(&EntryFlags::new(800, false, true)), [66, 0, 0x20, 0x03]);
     for (bits, marks) in
         (64..=u8::MAX).flat_map(|bits| (0..=u8::MAX).map(move |marks| (bits, marks)))
     {
-        let expected = (bits < 68 && marks < 2).then(|| {
-            EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0).with_correction(marks == 1)
+        let expected = (bits < 68 && marks < 4).then(|| {
+            EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0)
+                .with_correction(marks & 1 != 0)
+                .with_flag(EntryFlags::SPREAD_SPAWNS, marks & 2 != 0)
         });
         assert_eq!(
             decode(&[bits, marks, 0x20, 0x03]).ok(),

@@ -264,4 +264,6 @@ fn entry_of_version_6_adds_at_most_one_byte() {
     let legacy_size = measure_block(decode(&[16 | 32]).unwrap());
     let sizes = [127, 16_383].map(|count| measure_block(EntryFlags::new(count, false, false)));
     assert_eq!(sizes, [legacy_size, legacy_size + 1]);
+    let marked = EntryFlags::new(127, false, false).with_flag(EntryFlags::SPREAD_SPAWNS, true);
+    assert_eq!(measure_block(marked), legacy_size);
 }

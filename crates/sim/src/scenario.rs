@@ -65,6 +65,7 @@ pub fn run_scenario(seed: u64, layout: Layout) -> Report {
     let burst_size = MIN_CLIENT_MESSAGE_COUNT.div_ceil(fault_count * BURSTS_PER_FAULT);
     let max_gap = choose_value(&mut world.random, &[200, 1_000, 1_000, 3_000]) * MILLISECOND;
     for burst_index in 0..fault_count * BURSTS_PER_FAULT {
+        workload.follow_growth(world);
         let messages: Vec<_> = (0..burst_size).map(|_| workload.draw_message(world)).collect();
         world.probe_message(&messages[0]);
         world.submit_messages(messages);

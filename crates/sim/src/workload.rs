@@ -20,6 +20,10 @@ pub struct Workload {
     pub market: Market,
     pub chain: Vec<PlannedSpawn>,
     pub stress: Vec<ProcessId>,
+    /// The stress processes of added shards whose spawns have no slot yet.
+    pending_stress: Vec<ProcessId>,
+    /// Each shard below it has had processes.
+    used_shard_count: u16,
     operator: SecretKey,
     bidders: Vec<SecretKey>,
     next_nonce: u64,
@@ -57,7 +61,36 @@ impl Workload {
         world.submit_messages(spawns.map(|spawn| spawn.sign(network_id, &operator, expires_at)));
         world.wait_until("spawning", 30 * SECOND, |world| world.client.is_idle());
         let stress = stress.iter().map(|spawn| spawn.process).collect();
-        Self { market, chain, stress, operator, bidders, next_nonce: PROCESSES_PER_KIND }
+        let (pending_stress, used_shard_count) = (Vec::new(), shard_count as u16);
+        let next_nonce = PROCESSES_PER_KIND;
+        Self {
+            market,
+            chain,
+            stress,
+            pending_stress,
+            used_shard_count,
+            operator,
+            bidders,
+            next_nonce,
+        }
+    }
+
+    /// Spawns a stress process in each shard that was opened since the last call. Each makes an older
+    /// process spawn a child, wherever the network puts that, and joins `stress` once it has a slot.
+    pub fn follow_growth(&mut self, world: &mut World) {
+        let is_spawned = |process: &mut ProcessId| world.oracle.get_last_slot(*process) > 0;
+        self.stress.extend(self.pending_stress.extract_if(.., is_spawned));
+        let registry = world.oracle.registry().clone();
+        let shard_count = registry.parameters().open_shard_count();
+        for shard in std::mem::replace(&mut self.used_shard_count, shard_count)..shard_count {
+            let other = self.stress[usize::from(shard) % self.stress.len()];
+            let command = format!("send {other} spawn {} inherit echo", STRESS.hash());
+            let creator = self.operator.public_key();
+            let spawn = PlannedSpawn::new(&STRESS, creator, ShardId(shard), 0, command.into());
+            let expires_at = world.get_time() + MESSAGE_TTL;
+            world.submit_messages([spawn.sign(registry.network_id(), &self.operator, expires_at)]);
+            self.pending_stress.push(spawn.process);
+        }
     }
 
     pub fn sign_message(

@@ -54,7 +54,7 @@ impl<'a> Prefix<'a> {
     pub fn select(copies: &[LaneCopy<'a>], registry: &Registry) -> Result<Self> {
         let parameters = registry.parameters();
         for (image, ..) in copies.iter().filter(|(_, lane, _)| *lane == LaneId::CUTS) {
-            CutLog::open(image.store(), parameters.lane_count.into());
+            CutLog::open(image.store());
         }
         let (mut lanes, mut last_cut) = (BTreeMap::new(), None::<(&StoreImage, Cut)>);
         // The log of cuts has a higher id than the data lanes, whose selection follows from it.
@@ -62,13 +62,16 @@ impl<'a> Prefix<'a> {
             let lane_copies = Vec::from_iter(copies.iter().filter(|copy| copy.1 == lane).copied());
             let selected = match &last_cut {
                 Some((image, cut)) => {
-                    select_cut_copy(&cut.heads[usize::from(lane.0)], image, &lane_copies)?
+                    // A lane that was added after the cut has no block that counts.
+                    let root = veract_protocol::Hash::ZERO;
+                    let head = cut.heads.get(usize::from(lane.0)).copied();
+                    let head = head.unwrap_or(LaneHead { lane, height: 0, root });
+                    select_cut_copy(&head, image, &lane_copies)?
                 }
                 None => select_raft_copy(lane, &lane_copies, registry.get_replicas(lane).len())?,
             };
             if lane == LaneId::CUTS {
-                let lane_count = parameters.lane_count.into();
-                let cut = read_last_cut(&selected.log, selected.height, lane_count)?;
+                let cut = read_last_cut(&selected.log, selected.height)?;
                 last_cut = cut.map(|(_, cut)| (selected.image, cut));
             }
             lanes.insert(lane, selected);
@@ -115,7 +118,7 @@ impl<'a> Prefix<'a> {
         if self.registry.parameters().get_committing_lane(lane) == lane || !self.has_generation() {
             return Ok(height);
         }
-        Ok(self.find_last_cut()?.1.map_or(0, |cut| cut.heads[usize::from(lane.0)].height))
+        Ok(self.find_last_cut()?.1.map_or(0, |cut| cut.get_height(lane)))
     }
 
     /// Whether a cut has committed the lanes. Before that, the first cut finds their closed prefix.
@@ -133,8 +136,7 @@ impl<'a> Prefix<'a> {
         let mut limit = cuts.height;
         for height in (1..=cuts.height).rev() {
             let block = cuts.log.read_block(height).map_err(convert_store_error)?;
-            let lane_count = self.registry.parameters().lane_count.into();
-            let Some(cut) = Cut::from_block(&block, lane_count)? else { continue };
+            let Some(cut) = Cut::from_block(&block)? else { continue };
             let is_within = cut.heads.iter().all(|head| {
                 let lane = self.lanes.get(&head.lane);
                 lane.is_some_and(|lane| head.height <= lane.height && has_head(&lane.log, head))
@@ -158,7 +160,7 @@ impl<'a> Prefix<'a> {
         for lane in self.registry.parameters().lanes() {
             let Some(selected) = self.lanes.get_mut(&lane) else { continue };
             selected.height = match &cut {
-                Some(cut) => cut.heads[usize::from(lane.0)].height,
+                Some(cut) => cut.get_height(lane),
                 None => selected
                     .height
                     .min(selected.log.find_height_before_term(GenerationNumber::MIN.to_term())),

@@ -44,6 +44,8 @@ pub enum Sender {
 pub struct SlotContext {
     pub process: ProcessId,
     pub shard_count: u16,
+    /// The shards among which a spawn that names none is placed; `None` for the process's own.
+    pub spread_shard_count: Option<u16>,
     pub slot: Slot,
     pub timestamp: Timestamp,
     /// The microseconds by which the entry's timestamp exceeds `timestamp`.

@@ -117,7 +117,7 @@ pub(crate) fn run_query(
 pub(crate) fn run_dry_run(
     vm: &Vm,
     process: &Process,
-    min_timestamp: Timestamp,
+    (flags, min_timestamp): (EntryFlags, Timestamp),
     sender: PublicKey,
     payload: Payload,
     max_growth_bytes: usize,
@@ -129,7 +129,7 @@ pub(crate) fn run_dry_run(
     let input = (Controller::Key(sender), &Body::from_payload(payload));
     // The message would wait, and the deferred ones decide which timers fire before it.
     let has_queue = process.guest.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
-    executor.set_flags(EntryFlags::new(vm.parameters.shard_count, false, has_queue));
+    executor.set_flags(flags.with_flag(EntryFlags::PAUSED, has_queue));
     let outcome = executor.run_slot(&mut process.fork(), Some(input))?;
     Ok(DryRun {
         timestamp,
@@ -239,6 +239,7 @@ impl<'a> Executor<'a> {
         let context = SlotContext {
             process: record.process,
             shard_count: record.shard_count,
+            spread_shard_count: None,
             slot,
             timestamp,
             delay: 0,
@@ -266,6 +267,7 @@ impl<'a> Executor<'a> {
     fn set_flags(&mut self, flags: EntryFlags) {
         (self.flags, self.context.version) = (flags, flags.version());
         self.context.shard_count = self.context.shard_count.max(flags.shard_count().unwrap_or(0));
+        self.context.spread_shard_count = flags.spread_shard_count();
     }
 
     /// Fires the due timers, then handles `input`. An error leaves `process` unchanged.

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::RwLock;
 use veract_protocol::{
-    Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, Timestamp, hash_object,
+    EntryFlags, Hash, HashedEntry, Outcome, Parameters, Payload, PublicKey, Timestamp, hash_object,
 };
 
 use crate::engine::{CompiledModule, Compiler, Instance, InstanceCache, MAX_SMALL_CHUNK_COUNT};
@@ -184,20 +184,21 @@ impl Vm {
         sender: PublicKey,
         payload: &[u8],
     ) -> Result<DryRun, HostError> {
-        self.dry_run_with_limit(process, 0, sender, payload, usize::MAX)
+        let flags = EntryFlags::new(self.parameters.shard_count, false, false);
+        self.dry_run_with_limit(process, (flags, 0), sender, payload, usize::MAX)
     }
 
-    /// Like [`Vm::dry_run`], at `min_timestamp` if that is later, and with the `max_growth_bytes` of [`Vm::apply_with_limits`].
+    /// Like [`Vm::dry_run`], for an entry with `flags`, at `min_timestamp` if that is later, and with the `max_growth_bytes` of [`Vm::apply_with_limits`].
     pub fn dry_run_with_limit(
         &self,
         process: &Process,
-        min_timestamp: Timestamp,
+        (flags, min_timestamp): (EntryFlags, Timestamp),
         sender: PublicKey,
         payload: &[u8],
         max_growth_bytes: usize,
     ) -> Result<DryRun, HostError> {
         let payload = Payload::copy_from_slice(payload);
-        slot::run_dry_run(self, process, min_timestamp, sender, payload, max_growth_bytes)
+        slot::run_dry_run(self, process, (flags, min_timestamp), sender, payload, max_growth_bytes)
     }
 
     pub(crate) fn get_module(&self, hash: Hash) -> Result<Arc<CompiledModule>, HostError> {

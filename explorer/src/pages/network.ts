@@ -127,7 +127,10 @@ async function loadOverview(
   const { registry, nodes, notice } = await loadRegistry(report);
   // In an outage those take seconds, which would make an earlier assessment out of date.
   const health = await client.readHealth();
-  const { networkId, version, parameters } = registry;
+  const { networkId, version, laneRanges } = registry;
+  const committees = new Set(
+    laneRanges.map((range) => `${range.committeeThreshold} of ${range.committeeSize}`),
+  );
   const summary = [
     renderHeading(
       "Network",
@@ -143,7 +146,7 @@ async function loadOverview(
         report.registry_version > version
           ? `${formatCount(report.registry_version)}, not verified`
           : formatCount(version),
-      Committees: `${parameters.committeeThreshold} of ${parameters.committeeSize} compute units sign each result`,
+      Committees: `${[...committees].join(" or ")} compute units sign each result`,
       Audited: describeAudit(health),
     }),
     renderNote(

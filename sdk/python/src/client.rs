@@ -42,6 +42,7 @@ pub struct Client {
 struct SpawnOptions {
     controller: Option<Parsed<Controller>>,
     scheduler: Option<String>,
+    committee_size: Option<u8>,
     memory_pages: Option<u32>,
     fuel_per_message: Option<u64>,
     allow_final: bool,
@@ -222,7 +223,10 @@ impl Client {
                 fuel_per_message: options.fuel_per_message.unwrap_or(defaults.fuel_per_message),
             };
             let spawn = Spawn { limits, controller, ..Spawn::new(hash, key.public_key()) };
-            let shard = client.resolve_shard(options.scheduler.as_deref(), rand::random()).await?;
+            let shard = match options.committee_size {
+                Some(size) => client.resolve_committee_shard(size, rand::random()).await?,
+                None => client.resolve_shard(options.scheduler.as_deref(), rand::random()).await?,
+            };
             wrap_message(client.sign_spawn_with(&*key, shard, spawn, payload).await?)
         })
     }

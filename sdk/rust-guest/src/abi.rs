@@ -11,7 +11,7 @@ pub const KIND_REPLY: u32 = 6;
 pub const SENDER_KEY: u8 = 1;
 pub const SENDER_PROCESS: u8 = 2;
 
-/// The `shard` argument of `spawn` that selects the parent's shard.
+/// The `shard` argument of `spawn` that leaves the choice to the network.
 pub const INHERIT_SHARD: i32 = -1;
 
 /// The limit of an attachment, and of a timer's payload.

@@ -46,7 +46,7 @@ impl Context {
         unsafe { abi::send_message(&target.into().0, payload.as_ptr(), payload.len()) }
     }
 
-    /// Spawns a child in this process's shard, with this process's limits and owner.
+    /// Spawns a child with this process's limits and owner: in its shard, or in any once the network has grown.
     ///
     /// The id is usable at once. If `module` has not been uploaded, the child's spawn fails.
     pub fn spawn_process(&self, module: ModuleHash, payload: impl AsRef<[u8]>) -> ProcessId {

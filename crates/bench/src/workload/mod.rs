@@ -23,7 +23,7 @@ pub use trace::Trace;
 use veract_client::get_wall_time;
 use veract_examples::{ExampleModule, PlannedSpawn};
 use veract_protocol::{
-    Bytes, Parameters, ProcessId, SecretKey, ShardId, Timestamp, encode, hash_object,
+    Bytes, CurrentParameters, ProcessId, SecretKey, ShardId, Timestamp, encode, hash_object,
 };
 
 use crate::driver::{Nonces, Recording, Request};
@@ -80,12 +80,16 @@ pub struct RunIdentity {
 }
 
 impl RunIdentity {
-    pub fn new(seed: Option<u64>, start_time: Option<Timestamp>, parameters: &Parameters) -> Self {
+    pub fn new(
+        seed: Option<u64>,
+        start_time: Option<Timestamp>,
+        parameters: &CurrentParameters,
+    ) -> Self {
         Self {
             // 32 bits survive JSON parsers that read numbers as doubles.
             seed: seed.unwrap_or_else(|| rand::random::<u32>().into()),
             time: start_time.unwrap_or_else(get_wall_time),
-            shard_count: parameters.shard_count,
+            shard_count: parameters.open_shard_count(),
         }
     }
 

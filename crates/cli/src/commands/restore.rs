@@ -84,9 +84,13 @@ impl Backup {
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let config = NodeConfig::read(&arguments.config)?;
     let known = read_registry(&config.network_file)?;
-    let (network_id, all_lanes) = (known.network_id(), list_all_lanes(&known));
+    let network_id = known.network_id();
     let key = read_key_file(&config.key_file)?.public_key();
     let backups = open_backups(&arguments.backups, &known, &key)?;
+    // The host's files may precede an addition of lanes, or the backups may.
+    let stored = read_stored_registry(&backups, &known)?;
+    let all_lanes = list_all_lanes(&stored);
+    let known = if known.parameters().has_lanes_of(stored.parameters()) { known } else { stored };
     // The data of release 0.1 has no log of cuts.
     let is_missing = |lane: &&LaneId| {
         **lane != LaneId::CUTS && !backups.iter().any(|backup| backup.has_lane(**lane, &known))
@@ -118,7 +122,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         if arguments.orphans.is_none() && !orphans.is_empty() {
             return Err(describe_orphans(&orphans, &prefix));
         }
-        heights.extend(missing_lanes.iter().map(|lane| (*lane, 0)));
+        let added_lanes = latest.registry.parameters().lanes().filter(|id| !all_lanes.contains(id));
+        heights.extend(missing_lanes.iter().copied().chain(added_lanes).map(|lane| (lane, 0)));
     } else {
         check_missing_lanes(&missing_lanes, &own_lanes, &latest.registry)?;
     }
@@ -185,6 +190,16 @@ fn open_backups(
         Reverse((*node_key == Some(*key)).then(|| record.heights.values().sum::<u64>()))
     });
     Ok(backups)
+}
+
+/// Returns the registry at the end of the latest control lane in `backups`.
+fn read_stored_registry(backups: &[Backup], known: &Registry) -> CommandResult<Registry> {
+    let holders = backups.iter().filter(|backup| backup.has_lane(LaneId::CONTROL, known));
+    let copies = holders.map(|backup| (&backup.image, LaneId::CONTROL, backup.node_key));
+    match &Vec::from_iter(copies)[..] {
+        [] => Ok(known.clone()),
+        copies => Ok(Prefix::select(copies, known).or_check_failed()?.registry),
+    }
 }
 
 fn describe_orphans(orphans: &[AmbiguousOrphan], prefix: &Prefix) -> Failure {

@@ -37,6 +37,9 @@ pub struct Arguments {
     /// Shard of the process. --scheduler with a --nonce of your own needs it [default: any]
     #[arg(long, value_name = "N")]
     shard: Option<u16>,
+    /// Fewest compute units that execute the process; `network add-lanes` adds larger committees
+    #[arg(long, value_name = "N", conflicts_with_all = ["scheduler", "shard"])]
+    committee_size: Option<u8>,
     #[command(flatten)]
     payload: PayloadArguments,
     /// Who may upgrade or retire the process: `self` (the signing key), a public key or a process id
@@ -65,7 +68,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
-    let Arguments { memory_pages, fuel_per_message, submission, .. } = arguments;
+    let Arguments { memory_pages, fuel_per_message, submission, committee_size, .. } = arguments;
     let module = read_module(Path::new(""), &arguments.module)?;
     let payload = arguments.payload.read_input()?.encode_for_module(&module)?;
     let key = arguments.key.read_key()?;
@@ -90,8 +93,13 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         };
         let spawn =
             Spawn { limits, controller, ..Spawn::new(hash_object(&module), key.public_key()) };
-        let template =
-            MessageTemplate::Spawn { spawn, payload, scheduler: scheduler.clone(), shard };
+        let template = MessageTemplate::Spawn {
+            spawn,
+            payload,
+            scheduler: scheduler.clone(),
+            shard,
+            committee_size,
+        };
         let receipt = submission.submit_message(client, &key, &template, prepare).await?;
         receipt.print(options.output, receipt.assigned.entry().process().to_string());
         if let Some(cascade) = &receipt.cascade {
@@ -112,7 +120,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 /// Refuses a `shard` that does not exist, or whose home is not `scheduler`.
 async fn check_shard(client: &Client, shard: ShardId, scheduler: Option<&str>) -> CommandResult {
     let registry = client.get_current_registry().await?;
-    let shard_count = registry.parameters().shard_count;
+    let shard_count = registry.parameters().open_shard_count();
     if shard.0 >= shard_count {
         return Err(anyhow!("--shard is {shard}, expected less than {shard_count}"))
             .or_invalid_input();

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_protocol::limits::MAX_BATCH_ITEMS;
-use veract_protocol::{CascadeId, CurrentParameters, LaneId, MessageId, NodeId, ProcessId, Slot};
+use veract_protocol::{CascadeId, LaneId, MessageId, NodeId, ProcessId, Slot};
 
 use super::Input;
 use super::submission::Submission;
@@ -32,7 +32,6 @@ type SlotQuery = (CascadeId, ProcessId, MessageId);
 
 pub(super) struct Puller {
     requester: Requester,
-    parameters: CurrentParameters,
     inputs: mpsc::Sender<Input>,
     slot_queues: HashMap<LaneId, PullQueue<SlotQuery>>,
     result_queues: HashMap<(NodeId, LaneId), PullQueue<(ProcessId, Slot)>>,
@@ -40,10 +39,8 @@ pub(super) struct Puller {
 
 impl Puller {
     pub fn new(requester: Requester, inputs: mpsc::Sender<Input>) -> Self {
-        let parameters = requester.registry().parameters().clone();
         Self {
             requester,
-            parameters,
             inputs,
             slot_queues: HashMap::default(),
             result_queues: HashMap::default(),
@@ -69,7 +66,7 @@ impl Puller {
     ) {
         let queue = self
             .slot_queues
-            .entry(self.parameters.get_lane(process.shard()))
+            .entry(self.requester.registry().get_lane(process.shard()))
             .or_insert_with(|| {
                 let (requester, inputs) = (self.requester.clone(), self.inputs.clone());
                 start_queue(move |queries| {

@@ -17,7 +17,7 @@ impl Requester {
     /// Returns the reports of a majority of the replicas of the lane that `query` selects.
     pub async fn read_reports(&self, query: ReportQuery) -> Result<ReportQuorum> {
         let lane = match query.process {
-            Some(process) => self.get_process_lane(process)?,
+            Some(process) => self.resolve_process_lane(process).await?,
             None => LaneId::CONTROL,
         };
         let majority = self.registry().get_replicas(lane).len() / 2 + 1;

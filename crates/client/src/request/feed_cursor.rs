@@ -37,12 +37,19 @@ impl FeedCursor {
                 "the cursor is of a feed with another {name}: its id starts with {actual:08x}, expected {expected:08x}"
             );
         }
-        let (actual, expected) = (self.positions.len(), start.positions.len());
+        Ok(())
+    }
+
+    /// Adds the start of each lane that `registry` has added since this cursor.
+    pub(super) fn add_lanes(&mut self, registry: &Registry) -> Result<()> {
+        let (actual, parameters) = (self.positions.len(), registry.parameters());
+        let expected = parameters.lane_count;
         ensure!(
-            actual == expected,
+            parameters.ranges().iter().any(|range| usize::from(range.end_lane()) == actual),
             Malformed,
             "the cursor has {actual} lanes, expected {expected}"
         );
+        self.positions.resize(expected.into(), LanePosition::START);
         Ok(())
     }
 }

@@ -23,10 +23,12 @@ use crate::{AssignedMessage, ClientError, Result};
 impl Requester {
     /// Returns the head of each of `processes`, at slot 0 for an empty log.
     pub async fn get_heads(&self, processes: &[ProcessId]) -> Result<Vec<Head>> {
-        let get_lane = |process: &ProcessId| self.get_process_lane(*process);
-        self.request_items(processes, get_lane, Request::GetHeads, |response| {
-            expect_response!(response, Heads)
-        })
+        self.request_items(
+            processes,
+            |process| *process,
+            Request::GetHeads,
+            |response| expect_response!(response, Heads),
+        )
         .await
     }
 
@@ -46,14 +48,14 @@ impl Requester {
             let head = expect_response!(response, Heads)?.pop().filter(|head| head.slot >= slot);
             head.ok_or_else(|| Error::Unavailable(format!("replica lacks slot {slot}")))
         };
-        let lane = self.get_process_lane(process)?;
+        let lane = self.resolve_process_lane(process).await?;
         self.request_leader_first(lane, Request::GetHeads(vec![process]), verify).await
     }
 
     /// Returns the `count` processes with the latest entries, latest first.
     pub async fn list_processes(&self, count: u16) -> Result<Vec<(ProcessId, Head)>> {
         let verify = |_: &Registry, response| expect_response!(response, Processes);
-        let lanes = self.registry().parameters().lanes();
+        let lanes = self.load_lanes().await.parameters().lanes();
         let requests = lanes
             .map(|lane| self.request_leader_first(lane, Request::ListProcesses { count }, verify));
         let mut processes = try_join_all(requests).await?.concat();
@@ -67,10 +69,12 @@ impl Requester {
         &self,
         messages: &[(ProcessId, MessageId)],
     ) -> Result<Vec<Option<Slot>>> {
-        let get_lane = |(process, _): &(ProcessId, MessageId)| self.get_process_lane(*process);
-        self.request_items(messages, get_lane, Request::FindSlots, |response| {
-            expect_response!(response, Slots)
-        })
+        self.request_items(
+            messages,
+            |(process, _)| *process,
+            Request::FindSlots,
+            |response| expect_response!(response, Slots),
+        )
         .await
     }
 
@@ -81,8 +85,8 @@ impl Requester {
         process: Option<ProcessId>,
     ) -> Result<AssignedMessage> {
         let lanes = match process {
-            Some(process) => vec![self.get_process_lane(process)?],
-            None => self.registry().parameters().lanes().collect(),
+            Some(process) => vec![self.resolve_process_lane(process).await?],
+            None => self.load_lanes().await.parameters().lanes().collect(),
         };
         let verify = |registry: &Registry, response| {
             if let Response::Assignment(assignment) = &response {
@@ -218,20 +222,21 @@ impl Requester {
             }
             Ok(checkpoints)
         };
-        self.request_leader_first(self.get_process_lane(process)?, request, verify).await
+        self.request_leader_first(self.resolve_process_lane(process).await?, request, verify).await
     }
 
     /// Returns one answer per item, from concurrent requests of at most `MAX_BATCH_ITEMS` items.
     async fn request_items<I: Copy, T>(
         &self,
         items: &[I],
-        get_lane: impl Fn(&I) -> Result<LaneId>,
+        get_process: fn(&I) -> ProcessId,
         build_request: fn(Vec<I>) -> Request,
         get_answers: fn(Response) -> Result<Vec<T>, Error>,
     ) -> Result<Vec<T>> {
         let mut indexes_by_lane = BTreeMap::<LaneId, Vec<usize>>::new();
         for (index, item) in items.iter().enumerate() {
-            indexes_by_lane.entry(get_lane(item)?).or_default().push(index);
+            let lane = self.resolve_process_lane(get_process(item)).await?;
+            indexes_by_lane.entry(lane).or_default().push(index);
         }
         let mut requests = Vec::new();
         for (lane, indexes) in &indexes_by_lane {

@@ -70,7 +70,7 @@ impl Requester {
             Ok(LogEntries { entries, last_slot, anchor, provenance })
         };
         let request = Request::ReadLog { process, first_slot, last_slot, with_provenance };
-        let lane = self.get_process_lane(process)?;
+        let lane = self.resolve_process_lane(process).await?;
         if prefers_leader {
             return self.request_leader_first(lane, request, verify).await;
         }

@@ -10,6 +10,7 @@ mod failover;
 mod feed_cursor;
 mod feed_page;
 mod file_history;
+mod growth;
 mod history;
 pub(crate) mod interface;
 mod lane;
@@ -49,7 +50,7 @@ pub use results::{ResultLink, ResultPage, ResultReader};
 pub use search::ProcessPage;
 pub use source::NetworkSource;
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, Slot};
+use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, ShardId, Slot};
 use veract_transport::resolve_address;
 
 use self::conflict::ConflictReports;
@@ -106,8 +107,7 @@ struct Shared {
     conflict_reports: ConflictReports,
     /// By process, slot and payload hash.
     queries: SharedCalls<(ProcessId, Option<Slot>, Hash), Answer<Outcome>>,
-    /// Indexed by shard.
-    query_queues: Vec<QueryQueue>,
+    query_queues: Mutex<HashMap<ShardId, Arc<QueryQueue>>>,
     query_answers: OnceLock<AnswerCache>,
 }
 
@@ -117,9 +117,7 @@ impl Requester {
             [limits.max_pushed_bytes, limits.max_pulled_bytes].map(MemoryBudget::new);
         let peers = Peers::default();
         let shared = Shared {
-            query_queues: (0..registry.parameters().shard_count)
-                .map(|_| Default::default())
-                .collect(),
+            query_queues: Mutex::default(),
             registry: RegistryCache::new(registry),
             connections: ConnectionPool::new(peers.clone()),
             leaders: Mutex::default(),

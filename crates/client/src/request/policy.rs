@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use veract_packets::{ProcessFilter, Request, Response};
 use veract_protocol::policy::{Policy, PolicyAction, PolicyCommand, PolicyConfirmation, Scope};
 use veract_protocol::{
-    Assignment, ClientMessage, Error, ProcessId, PublicKey, Registry, RegistryChange,
+    Assignment, ClientMessage, Error, LaneId, ProcessId, PublicKey, Registry, RegistryChange,
     RegistryVersion, Slot,
 };
 
@@ -114,9 +114,27 @@ impl Requester {
         version: RegistryVersion,
     ) -> Result<()> {
         let lanes = match scope {
-            Scope::Process(process) => vec![self.get_process_lane(process)?],
+            Scope::Process(process) => vec![self.resolve_process_lane(process).await?],
             _ => self.registry().parameters().lanes().collect(),
         };
+        match self.enforce_registry_version(lanes, version).await {
+            Err(ClientError::Timeout { timeout, cause }) => Err(ClientError::Timeout {
+                timeout,
+                cause: format!(
+                    "registry version {version} has the command, but a lane of its processes has not \
+                     confirmed it, and may still store messages without applying it: {cause}"
+                ),
+            }),
+            outcome => outcome,
+        }
+    }
+
+    /// Returns once the log of each of `lanes` requires `version`.
+    pub(super) async fn enforce_registry_version(
+        &self,
+        lanes: impl IntoIterator<Item = LaneId>,
+        version: RegistryVersion,
+    ) -> Result<()> {
         let requests = lanes.into_iter().map(|lane| {
             let request = Request::EnforceRegistryVersion(version);
             let verify = |_: &Registry, response| match response {
@@ -125,16 +143,7 @@ impl Requester {
             };
             self.request_storage(lane, request, move || self.list_leader_first(lane), verify)
         });
-        match try_join_all(Vec::from_iter(requests)).await {
-            Err(ClientError::Timeout { timeout, cause }) => Err(ClientError::Timeout {
-                timeout,
-                cause: format!(
-                    "registry version {version} has the command, but a lane of its processes has not \
-                     confirmed it, and may still store messages without applying it: {cause}"
-                ),
-            }),
-            outcome => outcome.map(drop),
-        }
+        try_join_all(Vec::from_iter(requests)).await.map(drop)
     }
 
     async fn wait_for_resumption(&self, scope: Scope) -> Result<()> {

@@ -60,7 +60,7 @@ impl Requester {
         };
         let request =
             Request::ReadLog { process, first_slot: slot, last_slot: slot, with_provenance: false };
-        self.request_leader_first(self.get_process_lane(process)?, request, verify).await
+        self.request_leader_first(self.resolve_process_lane(process).await?, request, verify).await
     }
 }
 
@@ -115,7 +115,8 @@ impl LogPosition {
     /// Returns once a storage node reports `next_slot`, and fails if the history changes meanwhile.
     pub async fn wait_for_slot(&mut self) -> Result<()> {
         let (process, slot) = (self.process, self.next_slot);
-        let (lane, started_at) = (self.requester.get_process_lane(process)?, Instant::now());
+        let (lane, started_at) =
+            (self.requester.resolve_process_lane(process).await?, Instant::now());
         let requester = self.requester.with_lookup_timeout(1);
         loop {
             if let Some(leader) = self.requester.discover_leader(lane).await {

@@ -14,7 +14,10 @@ use veract_packets::{
     ResultFilter, SINGLE_SLOT_PAGE_BYTES,
 };
 use veract_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES, check_limit};
-use veract_protocol::{Height, LaneId, Registry, ShardId, Timestamp, get_encoded_size};
+use veract_protocol::{
+    CurrentParameters, Height, LaneId, Registry, RegistryVersion, ShardId, Timestamp,
+    get_encoded_size,
+};
 
 use super::feed_cursor::FeedCursor;
 use super::feed_page::VerifiedPage;
@@ -63,6 +66,8 @@ struct LaneRound {
     last_time: Option<Timestamp>,
     /// The height of the lane when the round began.
     certified_height: Height,
+    /// That of the lane's leader.
+    registry_version: RegistryVersion,
     shards: Vec<ShardProgress>,
     /// The rows that were requested singly. The lanes take turns.
     large_row_count: usize,
@@ -199,8 +204,31 @@ impl ProcessFeed {
     }
 
     async fn start_round(&mut self) -> Result<()> {
-        let (requester, parameters) =
-            (&self.requester, self.requester.registry().parameters().clone());
+        let mut registry = self.requester.registry();
+        if self.cursor.positions.len() > registry.parameters().lane_count.into() {
+            registry = self.requester.get_current_registry().await?;
+        }
+        loop {
+            self.cursor.add_lanes(&registry).map_err(ClientError::Rejected)?;
+            let rounds = self.plan_rounds(registry.parameters()).await?;
+            // Every lane has the version of an addition before the added lanes have processes.
+            let version = rounds.iter().map(|round| round.registry_version).max().unwrap_or(0);
+            _ = self.requester.with_lookup_timeout(1).wait_for_registry(version).await;
+            registry = self.requester.registry();
+            if rounds.len() >= registry.parameters().lane_count.into() {
+                self.rounds = rounds;
+                break;
+            }
+        }
+        if self.end_heights.is_empty() {
+            self.end_heights = self.rounds.iter().map(|round| round.certified_height).collect();
+        }
+        self.is_current = false;
+        Ok(())
+    }
+
+    async fn plan_rounds(&self, parameters: &CurrentParameters) -> Result<Vec<LaneRound>> {
+        let requester = &self.requester;
         // The first round fixes the end of a backfill.
         let is_first = self.end_heights.is_empty();
         let max_age = if is_first { Duration::ZERO } else { LEADER_CHECK_INTERVAL };
@@ -238,17 +266,13 @@ impl ProcessFeed {
                 last_height,
                 last_time: None,
                 certified_height,
+                registry_version: status.registry_version,
                 shards,
                 large_row_count: 0,
             })
         };
         let starts = parameters.lanes().zip(self.cursor.positions.iter().copied());
-        self.rounds = try_join_all(Vec::from_iter(starts.map(plan_round))).await?;
-        if self.end_heights.is_empty() {
-            self.end_heights = self.rounds.iter().map(|round| round.certified_height).collect();
-        }
-        self.is_current = false;
-        Ok(())
+        try_join_all(Vec::from_iter(starts.map(plan_round))).await
     }
 
     /// Adds a page to each shard that has no rows, and is not at the end of its round.
@@ -354,11 +378,20 @@ impl Requester {
         &self,
         processes: ProcessFilter,
         results: ResultFilter,
-        after: Option<FeedCursor>,
+        mut after: Option<FeedCursor>,
     ) -> Result<ProcessFeed> {
-        let start = FeedCursor::new(&self.registry(), processes);
+        let registry = self.registry();
+        let start = FeedCursor::new(&registry, processes);
+        let check_cursor = |cursor: &mut FeedCursor| {
+            cursor.check_feed(&start)?;
+            // The first round checks one with more lanes against the current registry.
+            match cursor.positions.len() > start.positions.len() {
+                true => Ok(()),
+                false => cursor.add_lanes(&registry),
+            }
+        };
         check_limit("size of the tags in bytes", get_encoded_size(&results), MAX_FILTER_BYTES)
-            .and_then(|()| after.iter().try_for_each(|cursor| cursor.check_feed(&start)))
+            .and_then(|()| after.iter_mut().try_for_each(check_cursor))
             .map_err(ClientError::Rejected)?;
         Ok(ProcessFeed {
             requester: self.clone(),

@@ -76,11 +76,11 @@ impl Default for AnswerCache {
 }
 
 /// Counts a query as in progress until it ends or is cancelled.
-pub(super) struct QueryGuard<'a>(&'a AtomicUsize);
+pub(super) struct QueryGuard(Arc<QueryQueue>);
 
-impl Drop for QueryGuard<'_> {
+impl Drop for QueryGuard {
     fn drop(&mut self) {
-        self.0.fetch_sub(1, Relaxed);
+        self.0.in_progress_count.fetch_sub(1, Relaxed);
     }
 }
 
@@ -90,11 +90,11 @@ impl Requester {
         &self,
         process: ProcessId,
         payload: &Bytes,
-    ) -> Result<Result<Answer<Outcome>, QueryGuard<'_>>> {
-        self.get_process_lane(process)?;
-        let queue = &self.shared.query_queues[usize::from(process.shard().0)];
+    ) -> Result<Result<Answer<Outcome>, QueryGuard>> {
+        self.resolve_process_lane(process).await?;
+        let queue = self.get_query_queue(process.shard());
         let other_count = queue.in_progress_count.fetch_add(1, Relaxed);
-        let guard = QueryGuard(&queue.in_progress_count);
+        let guard = QueryGuard(queue.clone());
         if other_count < MIN_CONCURRENT_QUERIES || payload.len() > MAX_BATCHED_QUERY_BYTES {
             return Ok(Err(guard));
         }
@@ -113,9 +113,13 @@ impl Requester {
         Ok(answer.ok().flatten().ok_or(guard))
     }
 
+    fn get_query_queue(&self, shard: ShardId) -> Arc<QueryQueue> {
+        self.shared.query_queues.lock().entry(shard).or_default().clone()
+    }
+
     /// Sends the waiting queries of `shard` until none are left.
     async fn send_batches(self, shard: ShardId) {
-        let queue = &self.shared.query_queues[usize::from(shard.0)];
+        let queue = self.get_query_queue(shard);
         loop {
             tokio::time::sleep(BATCH_DELAY).await;
             let mut calls = {

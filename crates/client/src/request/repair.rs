@@ -65,8 +65,10 @@ impl Requester {
     /// after a process's last slot. No message can get a second slot by that. Returns the slots that no
     /// threshold of a committee has reported as complete, which include those that this call has repaired.
     pub async fn request_repair(&self, slots: &[SourceSlot]) -> Result<Vec<SourceSlot>> {
+        for (process, _) in slots {
+            self.resolve_process_lane(*process).await?;
+        }
         let registry = self.refresh_registry().await?;
-        slots.iter().try_for_each(|(process, _)| self.get_process_lane(*process).map(drop))?;
         // Such a committee is often one that a conviction has just replaced, which the next call finds.
         let silent_committees = &Mutex::new(BTreeSet::new());
         let ask_committee = |mut slots: Vec<SourceSlot>| {

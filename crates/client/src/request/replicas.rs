@@ -1,8 +1,11 @@
 //! Leader discovery, and requests to the storage nodes of a lane.
 
 use rand::seq::SliceRandom;
+use std::sync::Arc;
 use veract_packets::{LaneStatus, Packet, Request, Response};
-use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry};
+
+use futures::future::BoxFuture;
+use veract_protocol::{ClientMessage, Error, LaneId, NodeId, ProcessId, Registry, ShardId};
 
 use super::connection::TrafficClass;
 use super::failover::Failover;
@@ -98,12 +101,32 @@ impl Requester {
     }
 
     /// Returns the lane of `process`, and refuses an id outside the shard space.
-    pub(super) fn get_process_lane(&self, process: ProcessId) -> Result<LaneId> {
-        let parameters = self.registry().parameters().clone();
-        if process.shard().0 >= parameters.shard_count {
+    pub(super) async fn resolve_process_lane(&self, process: ProcessId) -> Result<LaneId> {
+        let registry = self.load_shard(process.shard()).await?;
+        if process.shard().0 >= registry.parameters().shard_count {
             return Err(ClientError::Rejected(Error::UnknownProcess(process)));
         }
-        Ok(parameters.get_lane(process.shard()))
+        Ok(registry.get_lane(process.shard()))
+    }
+
+    /// Returns a registry that has `shard`, or else the current one. The network may have added it.
+    pub(crate) async fn load_shard(&self, shard: ShardId) -> Result<Arc<Registry>> {
+        match self.registry() {
+            registry if shard.0 < registry.parameters().shard_count => Ok(registry),
+            _ => self.load_current_registry().await,
+        }
+    }
+
+    /// The future is boxed because it reads reports, which can resolve a shard.
+    fn load_current_registry(&self) -> BoxFuture<'_, Result<Arc<Registry>>> {
+        Box::pin(self.get_current_registry())
+    }
+
+    /// Returns the registry for a search of all lanes. It has the added ones unless the control lane
+    /// does not answer.
+    pub(super) async fn load_lanes(&self) -> Arc<Registry> {
+        _ = self.with_lookup_timeout(1).refresh_registry().await;
+        self.registry()
     }
 
     /// Asks the leader of `lane`, whose answers are the freshest, and other replicas if it fails.

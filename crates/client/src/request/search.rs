@@ -71,7 +71,7 @@ impl Requester {
         first: ProcessId,
         owner: Option<PublicKey>,
     ) -> Result<ProcessPage> {
-        let (lane, shard) = (self.get_process_lane(first)?, first.shard());
+        let (lane, shard) = (self.resolve_process_lane(first).await?, first.shard());
         let verify = |_: &Registry, response| {
             let processes = expect_response!(response, Processes)?;
             let is_in_range = |(id, _): &(ProcessId, Head)| *id >= first && id.shard() == shard;
@@ -89,9 +89,12 @@ impl Requester {
             .await?;
         let next = match processes.len() {
             PROCESS_PAGE_SIZE => processes.pop().map(|(id, _)| id),
-            _ => Some(ShardId(shard.0 + 1))
-                .filter(|next| next.0 < self.registry().parameters().shard_count)
-                .map(|next| ProcessId::new(next, Hash::ZERO)),
+            _ => {
+                let next = ShardId(shard.0 + 1);
+                let has_next = |registry: &Registry| next.0 < registry.parameters().shard_count;
+                (has_next(&self.registry()) || has_next(&*self.load_lanes().await))
+                    .then(|| ProcessId::new(next, Hash::ZERO))
+            }
         };
         Ok(ProcessPage { processes, next })
     }

@@ -112,7 +112,7 @@ impl NetworkSource {
     }
 
     fn request_unit(&self, unit: NodeId, process: ProcessId, request: Request) -> Result<Response> {
-        let lane = self.requester.registry().get_lane(process.shard());
+        let lane = self.wait_for(self.requester.resolve_process_lane(process))?;
         let started_at = std::time::Instant::now();
         let retry_overload = async {
             loop {
@@ -227,7 +227,7 @@ impl DataSource for NetworkSource {
         let with_provenance = detail == LogDetail::Provenance;
         let request = Request::ReadLog { process, first_slot, last_slot, with_provenance };
         self.read_from_replicas(
-            self.requester.registry().get_lane(process.shard()),
+            self.wait_for(self.requester.resolve_process_lane(process))?,
             request,
             |registry, response| {
                 let page = *expect_response!(response, Log)?;
@@ -265,14 +265,14 @@ impl DataSource for NetworkSource {
         first_slot: Slot,
         last_slot: Slot,
     ) -> Result<Vec<CountedCheckpoint>> {
-        let lane = self.requester.registry().get_lane(process.shard());
+        let lane = self.wait_for(self.requester.resolve_process_lane(process))?;
         let request = Request::ListCheckpoints { process, first_slot, last_slot };
         let extract = |_: &Registry, response| expect_response!(response, Checkpoints);
         self.wait_for(self.requester.request_leader_first(lane, request, extract))
     }
 
     fn prove_checkpoint(&self, process: ProcessId, slot: Slot) -> Result<CertifiedCheckpoint> {
-        let lane = self.requester.registry().get_lane(process.shard());
+        let lane = self.wait_for(self.requester.resolve_process_lane(process))?;
         let request = Request::ProveCheckpoint { process, slot };
         let extract = |registry: &Registry, response| {
             let certified = expect_response!(response, CertifiedCheckpoint)?;

@@ -17,7 +17,9 @@ use super::{
     channel::{Backoff, Channel, ChannelId, PendingDelivery},
     estimate_delivery_size,
     novelty::SlotInput,
-    poller::{Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers},
+    poller::{
+        Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers, extend_pollers,
+    },
     route::Route,
     spawn_lookup::{PolledSpawn, correct_spawns, may_be_displaced_spawn},
     spawn_order::SpawnOrder,
@@ -50,6 +52,17 @@ pub(super) struct TargetLane {
 }
 
 impl TargetLane {
+    fn new(lane: LaneId) -> Self {
+        let (channels, recent_owners) = Default::default();
+        Self {
+            route: Route::new(lane),
+            channels,
+            poll_offset: 0,
+            next_escalation: 0,
+            recent_owners,
+        }
+    }
+
     /// Returns a query for the next `limit` channels.
     fn build_query(&mut self, limit: usize) -> ChannelQuery {
         let (front, back) =
@@ -137,18 +150,11 @@ impl Outbox {
     pub fn new(io: Io) -> Self {
         let registry = io.registry();
         let parameters = registry.parameters();
-        let create_target = |lane| TargetLane {
-            route: Route::new(lane),
-            channels: IndexMap::default(),
-            poll_offset: 0,
-            next_escalation: 0,
-            recent_owners: Default::default(),
-        };
         Self {
             pollers: create_pollers(&registry, io.lane),
             io,
             parameters: parameters.clone(),
-            targets: parameters.lanes().map(create_target).collect(),
+            targets: parameters.lanes().map(TargetLane::new).collect(),
             timers: Timers::default(),
             batches: Batches::default(),
             spawn_order: SpawnOrder::default(),
@@ -159,8 +165,27 @@ impl Outbox {
         }
     }
 
-    pub fn update_poll_interval(&mut self, registry: &Registry) {
+    /// Adapts the poll interval, and routes to the lanes that `registry` has added.
+    ///
+    /// A log may be ahead of the registry. A channel to an unknown shard then waits in a lane that has
+    /// no holder for it, and whose replicas confirm nothing of it.
+    pub fn apply_registry(&mut self, now: Instant, registry: &Registry) {
         self.poll_interval = compute_poll_interval(registry);
+        if registry.parameters().lane_count <= self.parameters.lane_count {
+            return;
+        }
+        let previous = std::mem::replace(&mut self.parameters, registry.parameters().clone());
+        let is_added = |(_, shard): &ChannelId, _: &mut Channel| shard.0 >= previous.shard_count;
+        let targets = self.targets.iter_mut();
+        let waiting =
+            Vec::from_iter(targets.flat_map(|lane| lane.channels.extract_if(.., is_added)));
+        self.targets.extend(self.parameters.lanes().skip(self.targets.len()).map(TargetLane::new));
+        extend_pollers(&mut self.pollers, registry, self.io.lane);
+        for (id, channel) in waiting {
+            let lane = self.parameters.get_lane(id.1);
+            self.targets[usize::from(lane.0)].channels.insert(id, channel);
+            select_poller(&mut self.pollers, lane).schedule_poll(now, self.poll_interval, true);
+        }
     }
 
     /// Expects new holders in the lanes that `registry` has moved to another site.

@@ -94,6 +94,19 @@ pub fn create_pollers(registry: &Registry, own_lane: LaneId) -> Vec<Poller> {
     (0..lane_count).step_by(group_size).map(create_poller).collect()
 }
 
+/// Makes `pollers` cover the lanes that `registry` has added. A running poll stays with its poller.
+pub fn extend_pollers(pollers: &mut Vec<Poller>, registry: &Registry, own_lane: LaneId) {
+    let lane_count = usize::from(registry.parameters().lane_count);
+    match &mut pollers[..] {
+        [shared] if shared.lanes.len() > 1 || registry.has_shared_validators() => {
+            shared.lanes.end = lane_count
+        }
+        _ => pollers.extend(
+            (pollers.len()..lane_count).map(|index| Poller::new(index..index + 1, own_lane)),
+        ),
+    }
+}
+
 impl Poller {
     fn new(lanes: Range<usize>, own_lane: LaneId) -> Self {
         let has_own_lane = lanes.contains(&own_lane.0.into());

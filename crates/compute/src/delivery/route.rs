@@ -6,7 +6,7 @@ use veract_state_machine::Address;
 
 pub struct Route {
     pub lane: LaneId,
-    /// Indexed by `Parameters::get_shard_index`; empty before the first status.
+    /// Indexed by `CurrentParameters::get_shard_index`; empty before the first status.
     holders: Vec<Option<Holder>>,
     pub holder_digest: u64,
     leader: Option<NodeId>,

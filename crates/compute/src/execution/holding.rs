@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use veract_protocol::{
-    HashedEntry, Message, ProcessId, PublicKey, ShardId, Timestamp,
+    HashedEntry, Message, ProcessId, PublicKey, Registry, ShardId, Timestamp,
     policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_state_machine::Instant;
@@ -99,13 +99,14 @@ impl HoldRules {
 
 impl Executor {
     /// Adopts `policy`: stops the processes that it pauses, and releases those that it no longer holds.
-    pub fn apply_policy(&mut self, policy: &Policy) {
-        if policy.version() == self.policy.version() {
+    pub fn apply_policy(&mut self, registry: &Registry) {
+        let (policy, shard_count) = (registry.policy(), registry.parameters().shard_count);
+        let previous_shard_count = std::mem::replace(&mut self.shard_count, shard_count);
+        if (policy.version(), shard_count) == (self.policy.version(), previous_shard_count) {
             return;
         }
         let previous = std::mem::replace(&mut self.policy, policy.clone());
         self.meters.apply_policy(policy);
-        let shard_count = self.shard_count;
         self.quotas.0.retain(|(owner, _, quota), queue| {
             let rate = get_rate(policy, *owner, *quota, shard_count);
             rate.map(|rate| queue.bucket.set_rate(rate)).is_some()

@@ -33,6 +33,7 @@ impl LaneUnit {
         if previous_version == Some(version) {
             return;
         }
+        self.executor.outbox.apply_registry(now, registry);
         let (followed, served) =
             (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
         let is_new_committee_membership =
@@ -77,8 +78,7 @@ impl LaneUnit {
         self.executor.resend_forks(now, &new_committee_memberships);
         self.join_shards(served);
         self.update_budget(registry);
-        self.executor.outbox.update_poll_interval(registry);
-        self.executor.apply_policy(registry.policy());
+        self.executor.apply_policy(registry);
     }
 
     /// Follows `shards`, and tells the control lane's `leader` which of them this unit can serve.

@@ -151,9 +151,11 @@ fn sign_answer(
             StateValue::Query { query: hash_object(&query), outcome }
         }
         Question::DryRun { min_timestamp, sender, payload } => {
-            let DryRun { timestamp, outcome, outbox, timers, events } = io
-                .vm()
-                .dry_run_with_limit(&state, min_timestamp, sender, &payload, max_growth_bytes)?;
+            let registry = io.registry();
+            let start =
+                (registry.get_entry_flags(process.shard(), registry.version()), min_timestamp);
+            let DryRun { timestamp, outcome, outbox, timers, events } =
+                io.vm().dry_run_with_limit(&state, start, sender, &payload, max_growth_bytes)?;
             let answer = DryRunAnswer {
                 process,
                 slot,

@@ -112,9 +112,15 @@ impl<R: Role> Dispatcher<R> {
             if self.0.accept_certificate_query_packet(peer, &envelope.packet) {
                 continue;
             }
-            let lane = self.0.find_receiver(peer, &envelope).ok_or_else(|| {
-                TransportError::MalformedFrame(format!("lane {target_lane} does not exist"))
-            })?;
+            let Some(lane) = self.0.find_receiver(peer, &envelope) else {
+                // The registry may be about to add it, and a node's closed connection causes a failover.
+                if matches!(peer, Peer::Node(_)) {
+                    self.0.rejected_packet_count.fetch_add(1, Ordering::Relaxed);
+                    continue;
+                }
+                let reason = format!("lane {target_lane} does not exist");
+                return Err(TransportError::MalformedFrame(reason));
+            };
             let mut permit = lane.capacity.try_reserve(peer, frame.len());
             if permit.is_none() {
                 pending.request_rounds();

@@ -232,7 +232,9 @@ impl<R: Role> Host<R> {
             // Only storage keeps its state: that of the other roles may follow from lost blocks.
             let get_storage_key =
                 |registry: &Registry| registry.get_key(self.node_id, NodeRole::Storage).ok();
-            if get_storage_key(&current).is_none_or(|key| Some(key) != get_storage_key(&registry)) {
+            if get_storage_key(&current).is_none_or(|key| Some(key) != get_storage_key(&registry))
+                || !registry.parameters().has_lanes_of(current.parameters())
+            {
                 let _ = self.recovered_registry.set(registry);
                 return self.halt("the network has recovered from a loss of data".to_owned());
             }

@@ -63,14 +63,21 @@ pub fn check_authorization(
             attestation.signature,
         );
     }
+    let shard_count = registry.parameters().get_last_range_at(version).end_shard();
     for (entry, member_mask) in entries.iter().zip(member_masks) {
-        let (message_id, shard_count) = (entry.message_id(), registry.parameters().shard_count);
+        let message_id = entry.message_id();
         entry.message.validate(shard_count)?;
         let entry_count = entry.flags.shard_count().unwrap_or(shard_count);
         ensure!(
             entry_count == shard_count,
             Inadmissible,
             "the entry of message {message_id} has the shard count {entry_count}, expected {shard_count}"
+        );
+        let expected_flags = registry.get_entry_flags(entry.process().shard(), version);
+        ensure!(
+            entry.flags.spread_shard_count() == expected_flags.spread_shard_count(),
+            Inadmissible,
+            "the mark spread_spawns of message {message_id} contradicts registry version {version}"
         );
         ensure!(
             entry.flags.is_module_missing() == check_module(registry, version, &entry.message)?,

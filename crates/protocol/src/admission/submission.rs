@@ -28,6 +28,12 @@ pub fn verify_client_messages(
         }
         let message = Message::from(message);
         message.validate(registry.parameters().shard_count)?;
+        let shard = message.target().shard();
+        ensure!(
+            shard.0 < registry.parameters().open_shard_count(),
+            StaleRegistry,
+            "shard {shard} is not open yet"
+        );
         Ok(message)
     };
     Ok(messages

@@ -34,6 +34,11 @@ impl BorshDeserialize for CompactEntry {
     }
 }
 
+/// Returns the flags for which [`SHARD_COUNT_FLAG`] stands, by itself or with [`MARK_FLAG`].
+fn build_usual_flags(shard_count: u16, spreads_spawns: bool) -> EntryFlags {
+    EntryFlags::new(shard_count, false, false).with_flag(EntryFlags::SPREAD_SPAWNS, spreads_spawns)
+}
+
 pub fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
     let Entry { previous, slot, timestamp, flags: entry_flags, message } = entry;
     let mut flags = match message {
@@ -45,10 +50,11 @@ pub fn write_entry(output: &mut Vec<u8>, entry: &Entry) {
     if message.body().is_some_and(|body| !body.is_plain()) {
         flags |= FULL_BODY_FLAG;
     }
+    let spreads_spawns = entry_flags.contains(EntryFlags::SPREAD_SPAWNS);
     match entry_flags.shard_count() {
         None if *entry_flags == EntryFlags::default() => output.push(flags),
-        Some(shard_count) if *entry_flags == EntryFlags::new(shard_count, false, false) => {
-            output.push(flags | SHARD_COUNT_FLAG);
+        Some(shard_count) if *entry_flags == build_usual_flags(shard_count, spreads_spawns) => {
+            output.push(flags | SHARD_COUNT_FLAG | (MARK_FLAG * u8::from(spreads_spawns)));
             write_number(output, shard_count.into());
         }
         _ => write_value(output, &(flags | MARK_FLAG, entry_flags)),
@@ -96,8 +102,7 @@ pub fn read_entry<R: Read>(
     let entry_flags = match flags & (MARK_FLAG | SHARD_COUNT_FLAG) {
         0 => EntryFlags::default(),
         MARK_FLAG => read_value(input)?,
-        SHARD_COUNT_FLAG => EntryFlags::new(read_number(input)?, false, false),
-        _ => return Err(create_error()),
+        _ => build_usual_flags(read_number(input)?, flags & MARK_FLAG != 0),
     };
     let (previous, slot) = (read_value(input)?, read_number(input)?);
     let (timestamp, target) = (read_value(input)?, read_value(input)?);

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Recovery, SiteAssignment};
+use super::{LaneAddition, Recovery, SiteAssignment};
 use crate::{
     Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, PublicKey, RecordProof, SecretKey,
     Signature, Slot, hash_value,
@@ -37,6 +37,10 @@ pub enum MembershipChange {
     Convict(Conviction),
     /// Sets the number of validators of each data lane.
     SetValidatorCount(u16),
+    /// Appends lanes with new shards, which stay closed until `OpenLanes`.
+    AddLanes(LaneAddition),
+    /// Lets clients and processes place new processes in the lanes that were added last.
+    OpenLanes,
 }
 
 /// A membership change signed by the administrator key.

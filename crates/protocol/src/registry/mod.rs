@@ -3,6 +3,8 @@
 mod change;
 mod disputes;
 mod groups;
+mod growth;
+mod lane_members;
 mod latest_certificates;
 mod placement;
 mod recovery;
@@ -14,6 +16,7 @@ mod validators;
 use std::sync::Arc;
 
 pub use change::*;
+pub use growth::LaneAddition;
 pub use placement::Committee;
 use placement::Placement;
 use recovery::History;

@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use super::{
     Node, NodeStatus, Registry,
     groups::{Groups, compute_score, fill_group, rebalance},
+    lane_members::LaneMembers,
     sites::{
         LaneSites, Site, assign_lane_sites, count_lanes_by_site, count_replicas_by_site,
         group_members,
@@ -98,25 +99,21 @@ impl Placement {
         ranking
     }
 
-    /// Adapts the placement to `nodes`, moving as little work as possible.
+    /// Adapts the placement to `nodes`, moving as little work as possible. A network that has grown
+    /// balances it in steps, and takes one only if this version `may_move_work`.
     pub fn update(
         &mut self,
         parameters: &CurrentParameters,
         nodes: &[Node],
         version: RegistryVersion,
+        may_move_work: bool,
     ) {
         self.update_replica_sets(parameters, nodes);
-        let schedulers = Self::list_members(nodes, NodeRole::Scheduler);
-        let units = Self::list_members(nodes, NodeRole::Compute);
         let lane_counts = count_lanes_by_site(parameters, nodes);
         if lane_counts.is_empty() {
             if !std::mem::take(&mut self.lane_sites).is_empty() {
                 self.node_lanes.clear();
             }
-            let lanes_per_unit = (MIN_UNITS_PER_LANE * usize::from(parameters.lane_count))
-                .div_ceil(units.len().max(1));
-            self.assign_lanes(parameters, &schedulers, 1);
-            self.assign_lanes(parameters, &units, lanes_per_unit);
         } else {
             let has_replica = |lane: LaneId, site: Site| {
                 let replicas = &self.target_replicas[&lane.0];
@@ -124,6 +121,30 @@ impl Placement {
             };
             self.lane_sites =
                 assign_lane_sites(parameters, nodes, &lane_counts, &self.lane_sites, has_replica);
+        }
+        if !parameters.has_grown() {
+            self.place_genesis_groups(parameters, nodes);
+        } else if may_move_work {
+            self.place_grown_groups(parameters, nodes, NodeRole::Scheduler);
+            self.place_grown_groups(parameters, nodes, NodeRole::Compute);
+        }
+        if !self.lane_sites.is_empty() {
+            self.add_remote_members(parameters, &Self::list_members(nodes, NodeRole::Compute));
+        }
+        self.update_committees(parameters, nodes, version);
+        self.validators.update(parameters, nodes, &self.lane_sites);
+    }
+
+    /// Places the homes and base committees of a network that has only the lanes of its genesis.
+    fn place_genesis_groups(&mut self, parameters: &CurrentParameters, nodes: &[Node]) {
+        let schedulers = Self::list_members(nodes, NodeRole::Scheduler);
+        let units = Self::list_members(nodes, NodeRole::Compute);
+        if self.lane_sites.is_empty() {
+            let lanes_per_unit = (MIN_UNITS_PER_LANE * usize::from(parameters.lane_count))
+                .div_ceil(units.len().max(1));
+            self.assign_lanes(parameters, &schedulers, 1);
+            self.assign_lanes(parameters, &units, lanes_per_unit);
+        } else {
             self.assign_site_lanes(parameters, nodes, NodeRole::Scheduler, 1);
             self.assign_site_lanes(parameters, nodes, NodeRole::Compute, MIN_UNITS_PER_LANE);
         }
@@ -136,11 +157,35 @@ impl Placement {
             rebalance(&mut self.homes, &shards, |_| 1, &lane_schedulers);
             rebalance(&mut self.base_committees, &shards, |_| committee_size, &lane_units);
         }
-        if !self.lane_sites.is_empty() {
-            self.add_remote_members(committee_size, &units);
+    }
+
+    /// Places the homes or the base committees, by `role`, of a network with added lanes.
+    fn place_grown_groups(
+        &mut self,
+        parameters: &CurrentParameters,
+        nodes: &[Node],
+        role: NodeRole,
+    ) {
+        let pools = match self.lane_sites.is_empty() {
+            true => BTreeMap::from([(None, Self::list_members(nodes, role))]),
+            false => group_members(nodes, role),
+        };
+        let (groups, min_count) = match role {
+            NodeRole::Scheduler => (&mut self.homes, 1),
+            _ => (&mut self.base_committees, MIN_UNITS_PER_LANE),
+        };
+        let get_size = |lane| match role {
+            NodeRole::Scheduler => 1,
+            _ => parameters.get_lane_range(lane).committee_size.into(),
+        };
+        for (site, members) in pools {
+            let is_local = |lane: &LaneId| {
+                self.lane_sites.get(usize::from(lane.0)).is_none_or(|sites| sites.home == site)
+            };
+            let lanes = Vec::from_iter(parameters.lanes().filter(is_local));
+            let pool = LaneMembers::new(parameters, groups, &self.node_lanes, &members, &lanes);
+            self.node_lanes.extend(pool.place_groups(min_count, get_size));
         }
-        self.update_committees(parameters, nodes, version);
-        self.validators.update(parameters, nodes, &self.lane_sites);
     }
 
     /// Spreads the lanes of each site over its members of `role`, at least `min_node_count` of them
@@ -161,11 +206,12 @@ impl Placement {
     }
 
     /// Completes the committees of sites that have too few units with the least loaded `units`.
-    fn add_remote_members(&mut self, committee_size: usize, units: &[NodeId]) {
+    fn add_remote_members(&mut self, parameters: &CurrentParameters, units: &[NodeId]) {
         let mut loads: BTreeMap<NodeId, usize> = units.iter().map(|id| (*id, 0)).collect();
         self.base_committees.values().flatten().for_each(|id| *loads.entry(*id).or_default() += 1);
         for (shard, group) in &mut self.base_committees {
-            fill_group(*shard, group, committee_size, &mut loads);
+            let size = parameters.get_shard_range(ShardId(*shard)).committee_size;
+            fill_group(*shard, group, size.into(), &mut loads);
             group.sort_unstable();
         }
     }
@@ -202,9 +248,9 @@ impl Placement {
         nodes: &[Node],
         version: RegistryVersion,
     ) {
-        let size = usize::from(parameters.committee_size);
         self.committees.resize(parameters.shard_count.into(), Arc::default());
         for shard in (0..parameters.shard_count).map(ShardId) {
+            let size = usize::from(parameters.get_shard_range(shard).committee_size);
             let (mut members, suspended): (Vec<NodeId>, Vec<NodeId>) = self.base_committees
                 [&shard.0]
                 .iter()

@@ -44,7 +44,7 @@ impl Registry {
         for role in [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage] {
             registry.check_member_count(role)?;
         }
-        registry.update_placement();
+        registry.update_placement(true);
         Ok(registry)
     }
 
@@ -91,7 +91,14 @@ impl Registry {
             }
             RegistryChange::Conviction(conviction) => next.apply_conviction(conviction)?,
         }
-        next.update_placement();
+        next.update_placement(!matches!(
+            record.change,
+            RegistryChange::Liveness { .. }
+                | RegistryChange::Membership(AdministratorCommand {
+                    change: MembershipChange::OpenLanes,
+                    ..
+                })
+        ));
         // `apply_update` checks a certificate under the replica sets that the records produce.
         ensure!(
             matches!(record.change, RegistryChange::Membership(_))
@@ -189,6 +196,8 @@ impl Registry {
             }
             MembershipChange::SetAdministrator(key) => return self.set_administrator(*key),
             MembershipChange::SetValidatorCount(count) => return self.set_validator_count(*count),
+            MembershipChange::AddLanes(addition) => return self.add_lanes(*addition),
+            MembershipChange::OpenLanes => return self.open_lanes(),
             MembershipChange::SetAddress { node, address, http_url } => {
                 return self.set_address(*node, address, http_url);
             }
@@ -249,10 +258,11 @@ impl Registry {
         Ok(())
     }
 
-    fn check_member_count(&self, role: NodeRole) -> Result<()> {
+    pub(super) fn check_member_count(&self, role: NodeRole) -> Result<()> {
+        let committee_sizes = self.parameters.ranges().iter().map(|range| range.committee_size);
         let minimum = match role {
             NodeRole::Scheduler => 1,
-            NodeRole::Compute => self.parameters().committee_size.into(),
+            NodeRole::Compute => committee_sizes.max().unwrap_or(0).into(),
             NodeRole::Storage => self.parameters().replication_factor.unwrap_or(1).into(),
         };
         let count = Placement::list_members(&self.nodes, role).len();
@@ -264,7 +274,12 @@ impl Registry {
         Ok(())
     }
 
-    fn update_placement(&mut self) {
-        Arc::make_mut(&mut self.placement).update(&self.parameters, &self.nodes, self.version);
+    fn update_placement(&mut self, may_move_work: bool) {
+        Arc::make_mut(&mut self.placement).update(
+            &self.parameters,
+            &self.nodes,
+            self.version,
+            may_move_work,
+        );
     }
 }

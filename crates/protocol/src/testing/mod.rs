@@ -206,7 +206,8 @@ impl TestNetwork {
         let flags = match self.is_version_5 {
             true => build_version_5_flags(&message, is_module_missing, false),
             false => {
-                EntryFlags::new(self.registry.parameters().shard_count, is_module_missing, false)
+                (self.registry.get_entry_flags(message.target().shard(), self.registry.version()))
+                    .with_flag(EntryFlags::MODULE_MISSING, is_module_missing)
                     .with_correction(is_correction)
             }
         };

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use veract_protocol::{
-    ChannelPosition, Entry, Error, HashedEntry, Identity, Message, MessageId, Proposal,
+    ChannelPosition, Entry, EntryFlags, Error, HashedEntry, Identity, Message, MessageId, Proposal,
     ProposalHeader, Registry, Result,
     admission::{EXPIRY_MARGIN, Head, check_module},
     limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES},
@@ -251,8 +251,9 @@ impl Sequencer {
                 "the lane's leader may not have the pause or its end yet".into(),
             ));
         }
-        let shard_count = registry.parameters().shard_count;
-        let flags = veract_protocol::EntryFlags::new(shard_count, is_module_missing, is_paused)
+        let flags = (registry.get_entry_flags(message.target().shard(), view.registry_version))
+            .with_flag(EntryFlags::MODULE_MISSING, is_module_missing)
+            .with_flag(EntryFlags::PAUSED, is_paused)
             .with_correction(is_correction);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());

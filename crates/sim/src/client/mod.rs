@@ -242,6 +242,7 @@ impl World {
         self.repeat_probes();
         self.send_gate_overrides();
         self.advance_collusion();
+        self.advance_growth();
         if self.client.is_auditing {
             self.run_auditor();
         }

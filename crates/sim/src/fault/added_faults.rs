@@ -7,10 +7,11 @@ use rand::{RngExt, SeedableRng};
 use veract_protocol::{MILLISECOND, NodeRole};
 
 use super::generator::{choose_group, choose_target_node, draw_duration};
+use super::growth::add_random_lanes;
 use crate::{Fault, Random, StateDamage, World, layout::choose_value};
 
 /// The index of a kind selects its stream, so new kinds go last.
-const KINDS: &[fn(&mut World)] = &[damage_local_states, send_false_blocks];
+const KINDS: &[fn(&mut World)] = &[damage_local_states, send_false_blocks, add_random_lanes];
 /// A run uses one of these for each kind, as its probability beside each of the generator's faults.
 const PROBABILITIES: [f64; 3] = [0.05, 0.1, 0.35];
 

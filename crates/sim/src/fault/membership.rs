@@ -75,7 +75,10 @@ impl World {
         // One scheduler and one compute unit may still be convicted.
         let minimum_count = match role {
             NodeRole::Scheduler => 2,
-            NodeRole::Compute => 4,
+            NodeRole::Compute => {
+                let ranges = self.oracle.registry().parameters().ranges().iter();
+                ranges.map(|range| usize::from(range.committee_size) + 1).fold(4, usize::max)
+            }
             NodeRole::Storage => self.layout.parameters.replication_factor.unwrap_or(3).into(),
         };
         let node = choose_value(&mut self.random, &members);

@@ -4,6 +4,7 @@ mod added_faults;
 mod collusion;
 mod false_blocks;
 mod generator;
+mod growth;
 mod local_states;
 mod membership;
 mod overload;
@@ -62,6 +63,8 @@ pub enum Fault {
     ReplicationLoss(NodeId, LaneId),
     /// The storage node's requests for missing sealed blocks are lost.
     RepairLoss(NodeId),
+    /// The updates of the registry that are sent to the nodes are lost.
+    RegistryLoss(Vec<NodeId>),
     /// One bit is wrong in each part of a snapshot that the storage node sends to a new validator.
     FalseSnapshots(NodeId),
     /// An operator keeps accepting data loss on those of the storage nodes whose disks are intact.
@@ -106,6 +109,7 @@ impl Fault {
             Self::FalseBlocks(_) => "fault_false_blocks",
             Self::ReplicationLoss(..) => "fault_replication_loss",
             Self::RepairLoss(_) => "fault_repair_loss",
+            Self::RegistryLoss(_) => "fault_registry_loss",
             Self::FalseSnapshots(_) => "fault_false_snapshots",
             Self::GateOverride(_) => "fault_gate_override",
             Self::HostFailures(_) => "fault_host_failures",
@@ -196,6 +200,7 @@ impl World {
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
             | Fault::RepairLoss(_)
+            | Fault::RegistryLoss(_)
             | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_) => {}
@@ -245,6 +250,7 @@ impl World {
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
             | Fault::RepairLoss(_)
+            | Fault::RegistryLoss(_)
             | Fault::FalseSnapshots(_)
             | Fault::GateOverride(_)
             | Fault::HostFailures(_)

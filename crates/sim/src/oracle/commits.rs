@@ -90,9 +90,8 @@ impl Oracle {
         blocks: &[Arc<HashedBlock>],
         certificate: &Arc<Certificate>,
     ) -> Vec<Arc<HashedBlock>> {
-        let lane_count = self.registry.parameters().lane_count.into();
         let Some((block, cut)) = blocks.iter().rev().find_map(|block| {
-            Some((block, Cut::from_block(block, lane_count).expect("a certified cut is valid")?))
+            Some((block, Cut::from_block(block).expect("a certified cut is valid")?))
         }) else {
             return Vec::new();
         };

@@ -54,8 +54,8 @@ impl World {
 
     /// Removes the archive's files from the disk of `node`, as a restore does.
     pub fn erase_archive(&mut self, node: NodeId) {
-        let parameters = self.layout.parameters;
-        let lanes = parameters.lanes().map(|lane| format!("archive/lane-{lane}"));
+        let lanes = self.oracle.registry().parameters().lanes();
+        let lanes = lanes.map(|lane| format!("archive/lane-{lane}"));
         for directory in lanes.chain(["archive".to_owned()]) {
             for name in self.nodes[&node].disk.list_files(&directory).expect("a list never fails") {
                 self.remove_file(node, &format!("{directory}/{name}"));

@@ -99,7 +99,7 @@ impl World {
     /// Requires that `node` has lost its disk, and that some node has deleted what it has just discarded.
     pub(super) fn check_discard(&mut self, node: NodeId) {
         self.check_empty_disk(node);
-        for lane in self.layout.parameters.lanes() {
+        for lane in self.oracle.registry().parameters().lanes() {
             let height = self.get_deleted_height(node, lane);
             self.archive.deleted_heights.insert((node, lane), height);
             assert!(
@@ -116,7 +116,7 @@ impl World {
 
     /// Requires that each of `nodes` reads every block that it has deleted, through the archive.
     pub fn read_deleted_blocks(&mut self, nodes: &[NodeId]) {
-        let lanes = self.layout.parameters.lanes();
+        let lanes = self.oracle.registry().parameters().lanes();
         let mut cursors =
             Vec::from_iter(lanes.flat_map(|lane| nodes.iter().map(move |node| (*node, lane, 1))));
         let deadline = self.now + READ_TIMEOUT;

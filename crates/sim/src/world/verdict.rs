@@ -51,6 +51,7 @@ impl World {
 
     fn find_unsettled_work(&self) -> Option<String> {
         (self.client.describe_pending_work())
+            .or_else(|| self.describe_closed_lanes())
             .or_else(|| self.oracle.describe_unscheduled_message())
             .or_else(|| Some(format!("{} has no proof", self.oracle.find_unpunished_forgery()?)))
             .or_else(|| Some(format!("{:?} is not revoked", self.oracle.find_unrevoked_forgery()?)))

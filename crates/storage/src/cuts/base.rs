@@ -56,7 +56,7 @@ fn read_base(
     catalog: &Catalog,
     certificate: Arc<Certificate>,
 ) -> Result<Base> {
-    let (block, cut) = read_last_cut(cuts, certificate.vote.height, logs.len())?
+    let (block, cut) = read_last_cut(cuts, certificate.vote.height)?
         .filter(|(block, _)| block.height() > 1)
         .ok_or_else(|| Error::Unavailable("no cut follows a file of the archive".to_owned()))?;
     let read_lane = |(head, log): (&LaneHead, &LaneLog)| {

@@ -29,8 +29,12 @@ pub struct BatchSigner {
 }
 
 impl BatchSigner {
-    pub fn new(identity: Identity, lane_count: usize) -> Self {
-        Self { identity, queues: (0..lane_count).map(|_| RequestQueue::default()).collect() }
+    pub fn new(identity: Identity) -> Self {
+        Self { identity, queues: Vec::new() }
+    }
+
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.queues.resize_with(lane_count, RequestQueue::default);
     }
 
     pub fn add_request(&mut self, request: ValidationRequest) {
@@ -71,7 +75,8 @@ fn is_admitted(request: &ValidationRequest, cut: &Cut, lane: &FollowedLane) -> b
     let header = &request.header.statement;
     let mut blocks = (header.first_height..).zip(&header.roots).zip(&request.content.summaries);
     header.generation == cut.generation.number
-        && request.header.signer == cut.generation.leaders[usize::from(header.lane.0)].node
+        && (cut.generation.leaders.get(usize::from(header.lane.0)))
+            .is_some_and(|leader| leader.node == request.header.signer)
         && lane.has_checked_blocks(header.last_height())
         && blocks.all(|((height, root), summary)| {
             lane.log.get_root(height) == Ok(*root) && lane.has_block(height, summary.hash)

@@ -33,6 +33,7 @@ pub const MAX_INLINE_BYTES: usize = 4 << 10;
 /// From the round that receives a push or a fetched batch until the one that learns of its append.
 const CHECK_TIME: LatencyHistogram = define_histogram!("stage_push_to_applied");
 
+#[derive(Default)]
 pub struct BlockChecker {
     /// Indexed by lane.
     appenders: Arc<[Arc<BlockAppender>]>,
@@ -100,9 +101,8 @@ fn append_packets(
 }
 
 impl BlockChecker {
-    pub fn new(lanes: &[FollowedLane]) -> Self {
-        let appenders = lanes.iter().map(|lane| lane.appender.clone()).collect();
-        Self { appenders, queue: Vec::new(), queued_bytes: 0, tasks: Vec::new() }
+    pub fn set_lanes(&mut self, lanes: &[FollowedLane]) {
+        self.appenders = lanes.iter().map(|lane| lane.appender.clone()).collect();
     }
 
     pub fn add_packet(&mut self, now: Instant, packet: CutPacket) {

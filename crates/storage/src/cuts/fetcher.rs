@@ -77,6 +77,7 @@ struct Fetch {
     request_at: Instant,
 }
 
+#[derive(Default)]
 pub struct Fetcher {
     /// Indexed by lane.
     fetches: Vec<Option<Fetch>>,
@@ -90,10 +91,9 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    pub fn new(lane_count: usize) -> Self {
-        let fetches = (0..lane_count).map(|_| None).collect();
-        let last_pushes = vec![(0, 0); lane_count];
-        Self { fetches, last_pushes, epoch: (0, 0), lane_leaders: Vec::new(), fetched_bytes: 0 }
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.fetches.resize_with(lane_count, || None);
+        self.last_pushes.resize(lane_count, (0, 0));
     }
 
     pub fn set_epoch(&mut self, epoch: (u64, u64)) {
@@ -122,7 +122,8 @@ impl Fetcher {
     /// blocks, and otherwise those of the deferred cuts.
     pub fn list_follower_targets(&mut self, replica: &Replica, log: &CutLog) -> Vec<Target> {
         let parse_cut = |block: &Arc<HashedBlock>| {
-            Some((block.height(), Cut::from_block(block, self.fetches.len()).ok()??))
+            let cut = Cut::from_block(block).ok()??;
+            (cut.heads.len() <= self.fetches.len()).then_some((block.height(), cut))
         };
         let commit_all = |cut: &Cut| Vec::from_iter(cut.heads.iter().map(Target::for_committed));
         if !log.is_complete() {
@@ -149,9 +150,9 @@ impl Fetcher {
         // All lanes wait for a node that has yet to learn of its selection.
         let is_selected_leader = generation.leaders.contains(&replica.get_leader_instance())
             && log.last().is_some_and(|cut| cut.generation != *generation);
-        let build_target = |(index, head): (usize, &_)| Target {
+        let build_target = |(index, head): (usize, &LaneHead)| Target {
             head: *head,
-            required_height: first.heads[index].height,
+            required_height: first.get_height(head.lane),
             committed_height: 0,
             lacks_signatures: log.lacks_signatures(head.lane),
             source: match is_same_generation && !is_selected_leader {

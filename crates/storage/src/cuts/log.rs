@@ -66,14 +66,10 @@ pub fn has_head(log: &LaneLog, head: &LaneHead) -> bool {
 }
 
 /// Returns the last cut at or below `height`, with its block. It blocks only after a restart.
-pub fn read_last_cut(
-    log: &LaneLog,
-    height: Height,
-    lane_count: usize,
-) -> Result<Option<(Arc<HashedBlock>, Cut)>> {
+pub fn read_last_cut(log: &LaneLog, height: Height) -> Result<Option<(Arc<HashedBlock>, Cut)>> {
     for height in (1..=height).rev() {
         let block = log.read_block(height).map_err(convert_store_error)?;
-        if let Some(cut) = Cut::from_block(&block, lane_count)? {
+        if let Some(cut) = Cut::from_block(&block)? {
             return Ok(Some((block, cut)));
         }
     }
@@ -83,19 +79,19 @@ pub fn read_last_cut(
 impl CutLog {
     /// Removes the uncommitted cuts whose blocks a damaged disk has lost, and marks the blocks of
     /// the committed cuts. It precedes the opening of the replica and the state machines. Blocking.
-    pub fn open(store: &Store, lane_count: usize) -> Self {
+    pub fn open(store: &Store) -> Self {
         let log = store.open_lane(LaneId::CUTS);
         let is_stored = |head: &LaneHead| {
             let lane_log = store.open_lane(head.lane);
             head.height <= lane_log.get_committed_height() || has_head(&lane_log, head)
         };
-        while let Ok(Some((block, cut))) = read_last_cut(&log, log.get_last_height(), lane_count)
+        while let Ok(Some((block, cut))) = read_last_cut(&log, log.get_last_height())
             && block.height() > log.get_committed_height()
             && !cut.heads.iter().all(is_stored)
         {
             log.truncate_after(block.height() - 1);
         }
-        if let Ok(Some((_, cut))) = read_last_cut(&log, log.get_committed_height(), lane_count) {
+        if let Ok(Some((_, cut))) = read_last_cut(&log, log.get_committed_height()) {
             for head in cut.heads.iter().filter(|head| is_stored(head)) {
                 store.open_lane(head.lane).set_committed_height(head.height);
             }
@@ -147,7 +143,7 @@ impl CutLog {
     /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
     pub fn get_min_height(&self, lane: &FollowedLane) -> Height {
         let cut = self.last.as_ref().filter(|_| self.is_complete);
-        let cut_height = cut.map_or(0, |cut| cut.heads[usize::from(lane.id().0)].height);
+        let cut_height = cut.map_or(0, |cut| cut.get_height(lane.id()));
         cut_height.max(lane.log.get_committed_height())
     }
 
@@ -209,7 +205,9 @@ impl CutLog {
         if !self.is_complete {
             return Ok(Admission::Deferred);
         }
-        let Some(cut) = Cut::from_block(block, lanes.len())? else { return Ok(Admission::Applied) };
+        let Some(cut) = Cut::from_block(block)? else { return Ok(Admission::Applied) };
+        // It has lanes that this node's registry is about to add.
+        let Some(lanes) = lanes.get_mut(..cut.heads.len()) else { return Ok(Admission::Deferred) };
         let is_start = self.check_succession(&cut)?;
         let generation = cut.generation.number;
         let mut has_every_head = true;
@@ -250,6 +248,7 @@ impl CutLog {
         // The first cut adopts blocks whose premises their own lanes' voters checked.
         if let Some(previous) = &self.last {
             let (mut heights, limits) = (previous.list_heights(), cut.list_heights());
+            heights.resize(limits.len(), 0);
             extend_closed_heights(&LaneGraph(lanes), &mut heights, &limits);
             ensure!(heights == limits, Inadmissible, "cut {} is not closed", block.height());
         }
@@ -334,11 +333,14 @@ impl CutLog {
         self.log.install_outline(outline).map_err(convert_store_error)
     }
 
-    /// Reads the last cut again, after the log was opened, truncated or repaired.
+    /// Reads the last cut again, after the log was opened, truncated or repaired, or lanes were added.
     pub fn reload(&mut self, lanes: &[FollowedLane]) {
-        let last = read_last_cut(&self.log, self.log.get_last_height(), lanes.len());
-        let is_readable = last.is_ok();
-        self.last = last.ok().flatten().map(|(_, cut)| cut);
+        // A node may start with an older registry than its log.
+        let last = read_last_cut(&self.log, self.log.get_last_height())
+            .ok()
+            .filter(|last| last.as_ref().is_none_or(|(_, cut)| cut.heads.len() <= lanes.len()));
+        let is_readable = last.is_some();
+        self.last = last.flatten().map(|(_, cut)| cut);
         let mut heads = self.last.iter().flat_map(|cut| &cut.heads).zip(lanes);
         self.is_complete = is_readable
             && lanes.iter().all(FollowedLane::can_append)
@@ -366,7 +368,7 @@ impl CutLog {
         }
         let height = replica.get_committed_height();
         if self.committed_height < height
-            && let Ok(cut) = read_last_cut(&self.log, height, lanes.len())
+            && let Ok(cut) = read_last_cut(&self.log, height)
         {
             self.committed_height = height;
             for (lane, head) in lanes.iter_mut().zip(cut.iter().flat_map(|(_, cut)| &cut.heads)) {
@@ -390,7 +392,7 @@ impl CutLog {
         lanes: &mut [FollowedLane],
     ) -> Result<()> {
         let height = certificate.vote.height;
-        if let Some((block, cut)) = read_last_cut(&self.log, height, lanes.len())? {
+        if let Some((block, cut)) = read_last_cut(&self.log, height)? {
             let path = self.log.prove_blocks(block.height()..=block.height(), height);
             let path = path.map_err(convert_store_error)?;
             let (is_announcing, generation) =
@@ -427,10 +429,11 @@ impl CutLog {
         );
         let Some(previous) = &self.last else { return Ok(true) };
         let is_start = number > previous.generation.number;
-        let mut heights =
-            previous.heads.iter().zip(&cut.heads).map(|(old, new)| (old.height, new.height));
+        let mut heights = cut.heads.iter().map(|new| (previous.get_height(new.lane), new.height));
         let is_valid = match is_start {
-            true => heights.all(|(old, new)| old + 1 == new),
+            true => {
+                cut.heads.len() >= previous.heads.len() && heights.all(|(old, new)| old + 1 == new)
+            }
             false => {
                 cut.generation == previous.generation
                     && cut.validators == previous.validators

@@ -60,18 +60,29 @@ pub struct Cuts {
 }
 
 impl Cuts {
-    pub fn new(identity: Identity, log: CutLog, lanes: &[FollowedLane]) -> Self {
+    pub fn new(identity: Identity, log: CutLog) -> Self {
         Self {
             log,
-            fetcher: Fetcher::new(lanes.len()),
+            fetcher: Fetcher::default(),
             block_server: BlockServer::default(),
-            block_checker: BlockChecker::new(lanes),
-            batch_signer: BatchSigner::new(identity, lanes.len()),
+            block_checker: BlockChecker::default(),
+            batch_signer: BatchSigner::new(identity),
             is_committing: false,
             proposer: None,
             started_generation: GenerationNumber(0),
             leaderless_since: None,
             disconnected: BTreeSet::new(),
+        }
+    }
+
+    /// Follows `lanes`, which extend those of the previous call. The next generation adds their heads.
+    pub fn set_lanes(&mut self, lanes: &[FollowedLane]) {
+        self.log.reload(lanes);
+        self.fetcher.set_lane_count(lanes.len());
+        self.block_checker.set_lanes(lanes);
+        self.batch_signer.set_lane_count(lanes.len());
+        if let Some(proposer) = &mut self.proposer {
+            proposer.set_lane_count(lanes.len());
         }
     }
 
@@ -209,7 +220,8 @@ impl Cuts {
             replica.set_priority_peers(generation.leaders.iter().map(|leader| leader.node));
         }
         for (index, lane) in lanes.iter_mut().enumerate() {
-            let leader_instance = generation.map(|generation| generation.leaders[index]);
+            let leader_instance =
+                generation.and_then(|generation| generation.leaders.get(index).copied());
             if let Some(cut) = self.log.last() {
                 lane.set_validators(&cut.validators);
             }

@@ -29,6 +29,26 @@ struct Lanes {
     archive: Option<Arc<Archive>>,
 }
 
+impl Lanes {
+    /// Replays the lanes of `registry` that are not open yet. Blocking.
+    fn open_lanes(
+        &mut self,
+        node: &SharedNode,
+        registry: &Registry,
+        replica_state: &Arc<Mutex<ReplicaState>>,
+    ) -> Result<()> {
+        let lane_count = usize::from(registry.parameters().lane_count);
+        let open_lane = |index: usize| {
+            let shared = node.open_lane(registry, LaneId(index as u16), replica_state.clone())?;
+            Ok(FollowedLane::new(shared, lane_count))
+        };
+        let indexes = (self.lanes.len()..lane_count).into_par_iter();
+        self.lanes.extend(indexes.map(open_lane).collect::<Result<Vec<_>>>()?);
+        self.cuts.set_lanes(&self.lanes);
+        Ok(())
+    }
+}
+
 impl Application for Lanes {
     fn offer_base(&self, registry: &Registry, certificate: Arc<Certificate>) -> BaseOffer {
         let offer_base =
@@ -86,33 +106,34 @@ impl CutMachine {
     pub fn open(node: &Arc<SharedNode>, registry: &Registry, seed: u64) -> Result<Self> {
         let (store, replica_state) = (node.store.clone(), Arc::default());
         seed_cut_log(&store);
-        let ids = Vec::from_iter(registry.parameters().lanes());
-        let mut log = CutLog::open(&store, ids.len());
-        let open_lane = |id: &LaneId| {
-            let shared = node.open_lane(registry, *id, Arc::clone(&replica_state))?;
-            Ok(FollowedLane::new(shared, ids.len()))
-        };
-        let lanes = ids.par_iter().map(open_lane).collect::<Result<Vec<_>>>()?;
-        log.reload(&lanes);
         let archive = node.archive.clone();
         let accepts_base =
             archive.as_ref().is_some_and(|archive| archive.is_refilling_empty_disk());
+        let cuts = Cuts::new(node.identity.clone(), CutLog::open(&store));
+        let mut committed = Lanes { lanes: Vec::new(), cuts, archive };
+        committed.open_lanes(node, registry, &replica_state)?;
         Ok(Self {
             replica: node
                 .open_replica(registry, LaneId::CUTS, seed)
                 .with_base_request(accepts_base),
             node: node.clone(),
             replica_state,
-            committed: Lanes {
-                cuts: Cuts::new(node.identity.clone(), log, &lanes),
-                lanes,
-                archive,
-            },
+            committed,
             maintenance: Maintenance::new(store, false),
             duties: ValidatorDuties::new(node.clone()),
             step_deadline: 0,
             registry_version: registry.version(),
         })
+    }
+
+    /// Opens the lanes that the registry has added. Returns false if that has halted the node.
+    fn follow_registry(&mut self, context: &mut Context) -> bool {
+        let registry = &context.registry;
+        if self.committed.lanes.len() >= registry.parameters().lane_count.into() {
+            return true;
+        }
+        let result = self.committed.open_lanes(&self.node, registry, &self.replica_state);
+        result.map_err(|error| context.halt(format!("cannot open an added lane: {error}"))).is_ok()
     }
 
     /// Retries the replay of repaired logs, and lets every lane advance its snapshot.
@@ -186,6 +207,9 @@ impl CutMachine {
 
 impl StorageJob for CutMachine {
     fn handle_input(&mut self, context: &mut Context, _: Address, input: Input) {
+        if !self.follow_registry(context) {
+            return;
+        }
         if !matches!(
             input,
             Input::Cuts(
@@ -277,6 +301,9 @@ impl StorageJob for CutMachine {
     }
 
     fn flush(&mut self, context: &mut Context) {
+        if !self.follow_registry(context) {
+            return;
+        }
         let Lanes { lanes, cuts, .. } = &mut self.committed;
         if cuts.check_blocks(context, &mut self.replica, lanes)
             || self.replica.has_certificate_query_input()

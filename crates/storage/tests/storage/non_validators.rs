@@ -308,7 +308,7 @@ fn former_validators_stay_until_their_successors_are_ready() {
     tier.change_registry(RegistryChange::Liveness { suspended, resumed: Vec::new() });
     tier.run_for(5 * SECOND, |_| true);
     let log = tier.stores[0].open_lane(LaneId::CUTS);
-    let read_cut = |height| Cut::from_block(&log.read_block(height).unwrap(), 1).unwrap();
+    let read_cut = |height| Cut::from_block(&log.read_block(height).unwrap()).unwrap();
     let cut = (1..=log.get_last_height()).rev().find_map(read_cut).unwrap();
     assert_eq!(cut.validators.get_lane(LANE), Some(tier.network.registry.get_replicas(LANE)));
     assert!(!cut.generation.leaders[0].is_vacant());

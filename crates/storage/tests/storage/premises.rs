@@ -163,7 +163,7 @@ fn proposal_is_certified_with_its_uncertified_premise_in_one_cut() {
     }
     assert_eq!(cut_log.get_committed_height(), cut_height);
     let last_cut = cut_log.read_block(cut_log.get_last_height()).unwrap();
-    let heights = Cut::from_block(&last_cut, 2).unwrap().unwrap().list_heights();
+    let heights = Cut::from_block(&last_cut).unwrap().unwrap().list_heights();
     assert_eq!(heights, [fixture.lanes.network.get_height(LANE) + 1, block.height()]);
     assert_eq!(fixture.collect_answers(5 * MILLISECOND), (2, false));
 }

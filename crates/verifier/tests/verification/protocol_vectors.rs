@@ -229,6 +229,48 @@ fn build_site_vector(replication_factor: Option<u16>, counts: [u16; 3], site_cou
     describe_steps(registry.clone(), changes)
 }
 
+/// Lanes are added before and after nodes, also with larger committees, and nodes leave.
+fn build_growth_vector(replication_factor: Option<u16>, site_count: usize) -> Value {
+    let parameters =
+        Parameters { lane_count: 2, shard_count: 4, replication_factor, ..Parameters::default() };
+    let registry = Registry::new(build_genesis(parameters, 4, 6, 5)).unwrap();
+    let get_site = |index: usize| Some(["a", "b"][index.checked_rem(site_count)?].to_owned());
+    let add_node = |role, index| match (build_descriptor(role, index), get_site(index)) {
+        (descriptor, Some(site)) => MembershipChange::AddToSite { descriptor, site },
+        (descriptor, None) => MembershipChange::Add(descriptor),
+    };
+    let add_lanes = |lane_count, shards_per_lane, committee_size| {
+        let committee_threshold = committee_size / 2 + 1;
+        let addition =
+            LaneAddition { lane_count, shards_per_lane, committee_size, committee_threshold };
+        [MembershipChange::AddLanes(addition), MembershipChange::OpenLanes]
+    };
+    let assign_site =
+        |id: u16| SiteAssignment { site: get_site(id.into()), nodes: vec![NodeId(id)] };
+    let mut commands = vec![
+        MembershipChange::SetSitesV2((0..15).map(assign_site).collect()),
+        add_node(NodeRole::Storage, 99),
+    ];
+    commands.extend(add_lanes(2, 3, 3));
+    commands.extend((100..116).map(|index| add_node(NodeRole::Compute, index)));
+    commands.extend(add_lanes(3, 2, 7));
+    commands.extend([4, 5, 20].map(|id| MembershipChange::Remove(NodeId(id))));
+    commands.extend([add_node(NodeRole::Scheduler, 99), add_node(NodeRole::Storage, 98)]);
+    commands.push(MembershipChange::SetSites(vec![SiteAssignment {
+        site: None,
+        nodes: (0..34).map(NodeId).collect(),
+    }]));
+    let mut changes = Vec::from_iter((0..).zip(commands).map(|(sequence, change)| {
+        let (network_id, key) = (registry.network_id(), derive_key("administrator"));
+        RegistryChange::Membership(AdministratorCommand::sign(network_id, &key, sequence, change))
+    }));
+    changes.insert(
+        22,
+        RegistryChange::Liveness { suspended: vec![NodeId(6), NodeId(18)], resumed: vec![] },
+    );
+    describe_steps(registry, changes)
+}
+
 /// Sites with three and two storage nodes change to version 2 of the replica placement, and grow.
 fn build_minority_site_vector() -> Value {
     let parameters = Parameters {
@@ -306,7 +348,8 @@ fn build_vectors() -> Value {
             build_placement_vector(None, 4), build_placement_vector(Some(3), 14),
             build_site_vector(None, [4, 5, 5], 3), build_site_vector(None, [3, 3, 3], 3),
             build_site_vector(Some(3), [8, 44, 9], 4), build_rotation_vector(),
-            build_minority_site_vector()],
+            build_minority_site_vector(), build_growth_vector(None, 0),
+            build_growth_vector(None, 2), build_growth_vector(Some(3), 2)],
     })
 }
 

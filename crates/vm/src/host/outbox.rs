@@ -110,10 +110,18 @@ impl Transaction {
         let spawn = Spawn { module, controller, ..self.spawn };
         let payload = Payload::copy_from_slice(read_bytes(memory, pointer, length as usize)?);
         let SlotContext { process, slot, .. } = self.context;
-        let shard = if shard == INHERIT_SHARD { process.shard() } else { self.check_shard(shard)? };
+        let (shard, spread_shard_count) = match shard {
+            INHERIT_SHARD => (process.shard(), self.context.spread_shard_count),
+            _ => (self.check_shard(shard)?, None),
+        };
         let outbox_index = (self.first_outbox_index + self.outbox.len()) as u16;
         let creator = Creator::Process { process, slot, outbox_index };
-        let child = spawn.derive_process_id(shard, creator, &payload);
+        let mut child = spawn.derive_process_id(shard, creator, &payload);
+        if let Some(shard_count) = spread_shard_count {
+            let [.., a, b, c, d] = child.0;
+            let shard = (u32::from_le_bytes([a, b, c, d]) % u32::from(shard_count)) as u16;
+            child.0[..2].copy_from_slice(&shard.to_be_bytes());
+        }
         let written = write_bytes(memory, id_pointer, &child.0)?;
         self.push_message(child, Body::from_spawn(spawn, payload), length);
         Ok(written)

@@ -76,15 +76,19 @@ class AsyncClient(BaseClient):
         json: Any = ...,
         controller: str | None = None,
         scheduler: str | None = None,
+        committee_size: int | None = None,
         memory_pages: int | None = None,
         fuel_per_message: int | None = None,
         allow_final: bool = False,
         allow_missing: bool = False,
     ) -> SignedMessage:
         """Like `spawn`, and returns the message instead of submitting it. It has further options."""
+        if scheduler is not None and committee_size is not None:
+            raise InvalidInputError("pass either scheduler or committee_size, not both")
         options = {
             "controller": controller,
             "scheduler": scheduler,
+            "committee_size": committee_size,
             "memory_pages": memory_pages,
             "fuel_per_message": fuel_per_message,
             "allow_final": allow_final,

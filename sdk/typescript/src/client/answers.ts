@@ -69,9 +69,11 @@ export function findShardQuorum(
   const committees = registry.listCommittees(shard);
   const isCounted = (unit: number) =>
     signers.has(unit) && registry.getNode(unit).status !== "convicted";
-  const { committeeThreshold } = registry.parameters;
+  const committeeThreshold = registry.getThreshold(shard);
+  // The shard may have been added since.
+  const firstIndex = committees.findLastIndex(({ version }) => version <= sinceVersion);
   const quorum = committees
-    .slice(committees.findLastIndex(({ version }) => version <= sinceVersion))
+    .slice(Math.max(0, firstIndex))
     .map(({ members }) => members.filter(isCounted))
     .findLast((counted) => counted.length >= committeeThreshold);
   const hasSigned = (unit: number) => signers.has(unit);

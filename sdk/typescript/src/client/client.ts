@@ -6,7 +6,12 @@ import { assignmentCodec, checkAssignment } from "../protocol/assignment.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
 import { hashObject } from "../protocol/hash.js";
 import { signDigest, type Signer } from "../protocol/keys.js";
-import { type ClientMessage, hashClientMessage, type HashedEntry } from "../protocol/message.js";
+import {
+  type ClientMessage,
+  getShard,
+  hashClientMessage,
+  type HashedEntry,
+} from "../protocol/message.js";
 import { hashModuleUpload, type PolicyAction, type PolicyScope } from "../protocol/policy.js";
 import type { Registry } from "../protocol/registry.js";
 import type { CheckContext } from "../protocol/signatures.js";
@@ -56,7 +61,7 @@ import {
 } from "./log.js";
 import { restoreProof } from "./published-proof.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
-import { defineMessageRule, defineReadRule, fetchCurrentRegistry } from "./refusals.js";
+import { defineMessageRule, defineReadRule, fetchCurrentRegistry, loadShard } from "./refusals.js";
 import { changePolicy } from "./policy.js";
 import { type FeedItem, type FeedOptions, readProcessFeed } from "./process-feed.js";
 import {
@@ -219,13 +224,13 @@ export class Client {
     [module, options] = copyArguments(module, options);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     await checkSpawn(this, module, options);
+    if (options.committeeSize !== undefined) await this.refreshRegistry();
+    const signing = await this.#prepareSigning(
+      selectOptions(options, SPAWN_OPTIONS),
+      options.shard,
+    );
     const { entry, outcome } = await this.settleSigned(
-      await signSpawn(
-        this.registry,
-        key,
-        hash,
-        await this.#addSigningTime(selectOptions(options, SPAWN_OPTIONS)),
-      ),
+      await signSpawn(this.registry, key, hash, signing),
     );
     return { process: entry.process, outcome };
   }
@@ -249,15 +254,10 @@ export class Client {
     if (!options.allowIncompatible) await checkUpgrade(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     if (!options.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
+    const signing = await this.#prepareSigning(selectOptions(options, CONTROL_OPTIONS), process);
     return settleControl(
       this,
-      await signControl(
-        this.registry,
-        key,
-        process,
-        { kind: "upgrade", module: hash },
-        await this.#addSigningTime(selectOptions(options, CONTROL_OPTIONS)),
-      ),
+      await signControl(this.registry, key, process, { kind: "upgrade", module: hash }, signing),
     );
   }
 
@@ -276,6 +276,7 @@ export class Client {
       allowMissing: "a boolean",
     });
     if (!allowMissing) await checkController(this, controller);
+    const signing = await this.#prepareSigning(messageOptions, process);
     return settleControl(
       this,
       await signControl(
@@ -283,7 +284,7 @@ export class Client {
         key,
         process,
         { kind: "setController", controller },
-        await this.#addSigningTime(messageOptions),
+        signing,
       ),
     );
   }
@@ -295,15 +296,10 @@ export class Client {
     options?: MessageOptions,
   ): Promise<Cascade & { outcome: Outcome }> {
     options = parseOptions(options, MESSAGE_OPTIONS);
+    const signing = await this.#prepareSigning(options, process);
     return settleControl(
       this,
-      await signControl(
-        this.registry,
-        key,
-        process,
-        { kind: "retire" },
-        await this.#addSigningTime(options),
-      ),
+      await signControl(this.registry, key, process, { kind: "retire" }, signing),
     );
   }
 
@@ -316,9 +312,8 @@ export class Client {
   ): Promise<HashedEntry> {
     options = parseOptions(options, MESSAGE_OPTIONS);
     const bytes = encodePayload(payload);
-    return this.submitSigned(
-      await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
-    );
+    const signing = await this.#prepareSigning(options, process);
+    return this.submitSigned(await signMessage(this.registry, key, process, bytes, signing));
   }
 
   /** Sends `payload`, and waits until it and all its descendants have attested results. */
@@ -330,9 +325,8 @@ export class Client {
   ): Promise<Cascade & { outcome: Outcome }> {
     options = parseOptions(options, MESSAGE_OPTIONS);
     const bytes = encodePayload(payload);
-    return this.settleSigned(
-      await signMessage(this.registry, key, process, bytes, await this.#addSigningTime(options)),
-    );
+    const signing = await this.#prepareSigning(options, process);
+    return this.settleSigned(await signMessage(this.registry, key, process, bytes, signing));
   }
 
   /** Submits `message`. Repeating the call, at any gateway, returns the original entry. */
@@ -608,7 +602,16 @@ export class Client {
     });
   }
 
-  async #addSigningTime<Options extends MessageOptions>(options: Options): Promise<Options> {
+  /** Loads the registry if it lacks the shard or process `target`, and adds the time to `options`. */
+  async #prepareSigning<Options extends MessageOptions>(
+    options: Options,
+    target: Hex | number = 0,
+  ): Promise<Options> {
+    const shard = typeof target === "number" ? target : getShard(validateId("process", target, 24));
+    if (shard >= this.registry.parameters.shardCount)
+      await this.#connection.pool.runOperation((gateway) =>
+        loadShard(this.#connection, gateway, shard),
+      );
     return { ...options, signedAtMs: options.signedAtMs ?? (await this.getNetworkTime()) };
   }
 

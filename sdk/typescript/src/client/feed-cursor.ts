@@ -7,6 +7,7 @@ import type { Registry } from "../protocol/registry.js";
 const POSITION_PATTERN =
   /^(?:0-0|([1-9a-f][0-9a-f]{0,15})-([0-9a-f]{1,16})(?:-([0-9a-f]{1,4})-([0-9a-f]{1,8}))?)$/;
 const PREFIX_LENGTH = 8;
+export const LANE_START: LanePosition = { height: 0n, time: 0n, ...BLOCK_END };
 
 /** Returns the last part of a cursor: the start of the network id, the owner and the module. */
 export function formatScope({ networkId }: Registry, { owner, module }: FeedFilter): string {
@@ -30,13 +31,9 @@ function parsePosition(text: string): LanePosition | undefined {
   return { height: BigInt(`0x${height}`), time: BigInt(`0x${time}`), ...end };
 }
 
-/** Returns the position in each lane. Without a `cursor`, it is the lane's start. */
-export function parseFeedCursor(
-  cursor: string | undefined,
-  scope: string,
-  laneCount: number,
-): LanePosition[] {
-  const parts = (cursor ?? "0-0.".repeat(laneCount) + scope).trim().split(".");
+/** Returns the position in each lane that the network had when it issued `cursor`. */
+export function parseFeedCursor(cursor: string, scope: string): LanePosition[] {
+  const parts = cursor.trim().split(".");
   const actualScope = parts.pop() ?? "";
   const positions = parts.flatMap((part) => parsePosition(part) ?? []);
   if (!/^[0-9a-f]{24}$/.test(actualScope) || positions.length < Math.max(1, parts.length)) {
@@ -57,7 +54,11 @@ export function parseFeedCursor(
       );
     }
   }
-  if (positions.length !== laneCount)
-    throw new InvalidInputError(`the cursor has ${positions.length} lanes, expected ${laneCount}`);
   return positions;
+}
+
+/** Refuses a cursor with a `count` of lanes that the network of `registry` has never had. */
+export function checkLaneCount({ laneRanges, parameters }: Registry, count: number): void {
+  if (!laneRanges.some(({ firstLane, laneCount }) => firstLane + laneCount === count))
+    throw new InvalidInputError(`the cursor has ${count} lanes, expected ${parameters.laneCount}`);
 }

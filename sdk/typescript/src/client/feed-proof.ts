@@ -43,7 +43,6 @@ function checkSigners(context: CheckContext, { statements }: FeedPage, request: 
     context.requireNodeSignature("compute", signed, digest);
   }
   const { registry } = context;
-  ensure(query.shard < registry.parameters.shardCount, `unknown shard ${query.shard}`);
   const signed = new Set(listSigners(statements));
   const signers = findShardQuorum(registry, query.shard, request.sinceVersion, signed);
   ensure(signers, `the signers of a page of shard ${query.shard} are below the threshold`);
@@ -68,12 +67,13 @@ export function checkLanePages(
   lane: number,
   start: LanePosition,
 ): LaneProgress | undefined {
-  const { laneCount, shardCount } = context.registry.parameters;
+  const { registry } = context;
   const ends = new Map<number, LanePosition>();
   const progress: LaneProgress = { rows: [], end: start };
   let lastBlock: string | undefined;
   for (const page of pages) {
-    if ((page.statements[0]?.statement.query.shard ?? lane) % laneCount !== lane) continue;
+    const shard = page.statements[0]?.statement.query.shard;
+    if (shard !== undefined && registry.getLane(shard) !== lane) continue;
     const { query, outcome, signers, certifiedHeight } = checkSigners(context, page, request);
     ensure(
       comparePositions(query.after, ends.get(query.shard) ?? start) === 0,
@@ -88,7 +88,7 @@ export function checkLanePages(
     if (certifiedHeight >= (progress.certifiedHeight ?? 0n))
       progress.certifiedHeight = certifiedHeight;
   }
-  if (ends.size === shardCount / laneCount)
+  if (ends.size === registry.listShards(lane).length)
     progress.end = [...ends.values()].toSorted(comparePositions)[0] ?? start;
   progress.rows = progress.rows
     .filter(({ row }) => comparePositions(row.position, progress.end) <= 0)

@@ -39,12 +39,15 @@ async function checkEnforcement(
   scope: PolicyScope,
   version: bigint,
 ): Promise<void> {
-  const { laneCount } = connection.registry.parameters;
+  const { registry } = connection;
   const lanes =
-    scope.kind === "process" ? [getShard(scope.process) % laneCount] : [...Array(laneCount).keys()];
+    scope.kind === "process"
+      ? [registry.getLane(getShard(scope.process))]
+      : [...Array(registry.parameters.laneCount).keys()];
   const checkLane = async (lane: number) => {
     // A query names its lane by any process id in one of its shards.
-    const process = lane.toString(16).padStart(4, "0").padEnd(48, "0");
+    const [shard = 0] = registry.listShards(lane);
+    const process = shard.toString(16).padStart(4, "0").padEnd(48, "0");
     const reports = await connection.fetchReports(gateway, process);
     const requiredVersion = reports.getMaximum(({ registryVersion }) => registryVersion);
     if (requiredVersion < version)

@@ -1,6 +1,6 @@
 /** The attested results of every process of an owner or a module. */
 
-import { ensure, InvalidInputError, StaleAnswerError } from "../errors.js";
+import { ensure, ensureAtMost, InvalidInputError, StaleAnswerError } from "../errors.js";
 import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { encode } from "../protocol/codec.js";
@@ -15,12 +15,18 @@ import {
 import type { AttestedResult } from "./cascade.js";
 import type { Connection } from "./connection.js";
 import { HistoryChangedError } from "./cursor.js";
-import { formatPosition, formatScope, parseFeedCursor } from "./feed-cursor.js";
+import {
+  checkLaneCount,
+  formatPosition,
+  formatScope,
+  LANE_START,
+  parseFeedCursor,
+} from "./feed-cursor.js";
 import { checkLanePages, type LaneProgress } from "./feed-proof.js";
 import { raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, getField } from "./gateway.js";
 import { validateId } from "./paths.js";
-import { defineReadRule } from "./refusals.js";
+import { defineReadRule, fetchCurrentRegistry } from "./refusals.js";
 import { RESULT_FILTER_OPTIONS, type ResultFilter } from "./results.js";
 import { PROCESS_FILTER_OPTIONS, type ProcessFilter } from "./search.js";
 import { generateNonce } from "./signing.js";
@@ -80,11 +86,34 @@ function validateFilter({ owner, module, tags = [], failed = false }: FeedOption
   return filter;
 }
 
+/** Extends `lanes` to `laneCount`, with the start of each lane that the network has added. */
+function addLanes(lanes: LaneState[], laneCount: number): LaneState[] {
+  const createLane = (_: unknown, lane: number) =>
+    lanes[lane] ?? { position: LANE_START, knownHeight: 0n };
+  return Array.from({ length: Math.max(lanes.length, laneCount) }, createLane);
+}
+
+async function loadLanes(
+  connection: Connection,
+  after: string | undefined,
+  scope: string,
+): Promise<LaneState[]> {
+  if (after === undefined) return [];
+  const positions = parseFeedCursor(after, scope);
+  let { registry } = connection;
+  if (positions.length > registry.parameters.laneCount)
+    registry = await connection.pool.runOperation((gateway) =>
+      fetchCurrentRegistry(connection, gateway),
+    );
+  checkLaneCount(registry, positions.length);
+  return positions.map((position) => ({ position, knownHeight: 0n }));
+}
+
 /** Returns the progress of each lane, with the heights that the gateway claims. */
 async function fetchProgress(
   connection: Connection,
   filter: FeedFilter,
-  lanes: LaneState[],
+  requestedLanes: LaneState[],
   after: string,
   signal: AbortSignal | undefined,
 ): Promise<{ progress: LaneProgress[]; claimedHeights: bigint[] }> {
@@ -103,6 +132,15 @@ async function fetchProgress(
     rule,
     (context, json, sinceVersion) => {
       const pages = decodeField(feedPagesCodec, json);
+      const heights = getField(json, "heights");
+      ensure(Array.isArray(heights) && heights.every(Number.isSafeInteger), "invalid heights");
+      // The gateway may know added lanes, which a failed check makes this client load.
+      ensureAtMost(
+        "lane count of a response",
+        heights.length,
+        context.registry.parameters.laneCount,
+      );
+      const lanes = addLanes(requestedLanes, heights.length);
       const progress = [];
       for (const [lane, { position }] of lanes.entries()) {
         const request = { filter, nonce, sinceVersion };
@@ -110,8 +148,6 @@ async function fetchProgress(
         if (!next) return { changedLane: lane, height: position.height };
         progress.push(next);
       }
-      const heights = getField(json, "heights");
-      ensure(Array.isArray(heights) && heights.every(Number.isSafeInteger), "invalid heights");
       const claimedHeights = heights.map((height) => BigInt(height as number));
       for (const [lane, { position, knownHeight }] of lanes.entries()) {
         const { end = position, certifiedHeight } = progress[lane] ?? {};
@@ -145,13 +181,21 @@ export async function* readProcessFeed(
   const { after, follow = false, signal } = options;
   const filter = validateFilter(options);
   const scope = formatScope(connection.registry, filter);
-  const positions = parseFeedCursor(after, scope, connection.registry.parameters.laneCount);
-  const lanes = positions.map((position) => ({ position, knownHeight: 0n }));
-  const cursorParts = [...positions.map(formatPosition), scope];
+  let lanes = await loadLanes(connection, after, scope);
+  const listCursorParts = () => [...lanes.map(({ position }) => formatPosition(position)), scope];
   let signedHeights: bigint[] | undefined;
   let claimedHeights: bigint[] = [];
   while (!signal?.aborted) {
-    const response = await fetchProgress(connection, filter, lanes, cursorParts.join("."), signal);
+    lanes = addLanes(lanes, connection.registry.parameters.laneCount);
+    const response = await fetchProgress(
+      connection,
+      filter,
+      lanes,
+      listCursorParts().join("."),
+      signal,
+    );
+    lanes = addLanes(lanes, response.progress.length);
+    const cursorParts = listCursorParts();
     for (const [lane, { rows, end, certifiedHeight = 0n }] of response.progress.entries()) {
       for (const { row, signers } of rows) {
         if (signal?.aborted) return;

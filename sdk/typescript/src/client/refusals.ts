@@ -29,6 +29,18 @@ export async function fetchCurrentRegistry(
   return connection.registry;
 }
 
+/** Returns a registry that has `shard`, or else the current one. The network may have added it. */
+export async function loadShard(
+  connection: Connection,
+  gateway: Gateway,
+  shard: number,
+): Promise<Registry> {
+  const { registry } = connection;
+  return shard < registry.parameters.shardCount
+    ? registry
+    : fetchCurrentRegistry(connection, gateway);
+}
+
 export interface ReadSubject {
   process?: Hex;
   /** The slot that must exist. */
@@ -43,7 +55,8 @@ export function defineReadRule(
   const findCause = async (gateway: Gateway) => {
     if (process === undefined) return undefined;
     const unknownProcess = `unknown process ${process}`;
-    if (getShard(process) >= connection.registry.parameters.shardCount) return unknownProcess;
+    const { parameters } = await loadShard(connection, gateway, getShard(process));
+    if (getShard(process) >= parameters.shardCount) return unknownProcess;
     if (payload && payload.length > MAX_PAYLOAD_BYTES)
       return `payload size in bytes is ${payload.length}, above the limit of ${MAX_PAYLOAD_BYTES}`;
     if (slot === undefined) return undefined;
@@ -86,7 +99,7 @@ async function findMessageRefusal(
   gateway: Gateway,
   message: ClientMessage,
 ): Promise<Refusal | undefined> {
-  const { registry } = connection;
+  const registry = await loadShard(connection, gateway, getShard(message.target));
   const messageId = hashClientMessage(message);
   const cause = validateMessage(registry, message);
   if (cause) return { cause, isPermanent: true };

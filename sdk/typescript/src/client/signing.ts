@@ -4,6 +4,7 @@ import { InvalidInputError, UnavailableError, VerificationError } from "../error
 import { type OptionSchema, parseOptions } from "../options.js";
 import { type ControlAction, withController } from "../protocol/body.js";
 import { encodePayload, type Hex, type Payload } from "../protocol/bytes.js";
+import { createRange } from "../protocol/groups.js";
 import { signDigest, type Signer } from "../protocol/keys.js";
 import {
   type Body,
@@ -42,6 +43,8 @@ export interface SpawnOptions extends MessageOptions {
   payload?: Payload;
   /** Default: one that `nonce` and `signedAtMs` determine, or else a random one. */
   shard?: number;
+  /** Without a `shard`, selects one whose committee has at least this many compute units. */
+  committeeSize?: number;
   /** The memory limit in pages of 64 KiB. Default: 16,384. */
   memoryPages?: number;
   /** Default: 2 × 10^9. */
@@ -54,6 +57,7 @@ export const SPAWN_OPTIONS: OptionSchema<SpawnOptions> = {
   ...MESSAGE_OPTIONS,
   payload: "a string or a Uint8Array",
   shard: "a finite number",
+  committeeSize: "a finite number",
   memoryPages: "a finite number",
   fuelPerMessage: "a bigint",
   controller: "a string",
@@ -184,12 +188,21 @@ export async function signControl(
   return signContent(registry, key, options, () => ({ target, body }));
 }
 
-/** A repeated call must choose the same shard, so it uses only the shards of the genesis. */
-function chooseShard(registry: Registry, { nonce, signedAtMs }: MessageOptions): number {
-  if (nonce === undefined || signedAtMs === undefined)
-    return Math.floor(Math.random() * registry.parameters.shardCount);
-  const seed = nonce + BigInt(Math.round(signedAtMs));
-  return Number(seed % BigInt(registry.genesis.parameters.shardCount));
+/** A repeated call must choose the same shard, so it uses only the first lanes that qualify. */
+function chooseShard(registry: Registry, options: SpawnOptions): number {
+  const { nonce, signedAtMs, committeeSize = 0 } = options;
+  const isRepeatable = nonce !== undefined && signedAtMs !== undefined;
+  const shards = registry.laneRanges
+    .filter((range) => range.openedVersion !== null && range.committeeSize >= committeeSize)
+    .slice(0, isRepeatable ? 1 : undefined)
+    .flatMap(({ firstShard, shardCount }) =>
+      createRange(shardCount).map((index) => firstShard + index),
+    );
+  const seed = isRepeatable ? nonce + BigInt(Math.round(signedAtMs)) : generateNonce();
+  const shard = shards.at(Number(seed % BigInt(shards.length || 1)));
+  if (shard === undefined)
+    throw new InvalidInputError(`no lane has committees of ${committeeSize} compute units`);
+  return shard;
 }
 
 /** Signs the spawn of an uploaded `module`. The message's `target` is the new process id. */

@@ -63,9 +63,10 @@ export type Genesis = Decoded<typeof commonFieldsCodec> & { admittedKeys?: Hex[]
 
 export const computeNetworkId = defineHash(HashTag.genesis, genesisCodec);
 
-export function checkParameters({ version, parameters, admittedKeys }: Genesis): void {
-  const { laneCount, shardCount, committeeSize, committeeThreshold } = parameters;
-  ensureEqual("genesis version", version, admittedKeys ? CLOSED_GENESIS_VERSION : 1);
+export function checkLanes(
+  lanes: Omit<NetworkParameters, "replicationFactor" | "checkpointSlots" | "checkpointFuel">,
+): void {
+  const { laneCount, shardCount, committeeSize, committeeThreshold } = lanes;
   ensure(laneCount >= 1 && laneCount <= 1024, `lane count ${laneCount} is outside 1 to 1024`);
   ensure(
     shardCount > 0 && shardCount % laneCount === 0,
@@ -77,6 +78,11 @@ export function checkParameters({ version, parameters, admittedKeys }: Genesis):
       committeeThreshold * 2 > committeeSize,
     `threshold ${committeeThreshold} of ${committeeSize} is not a majority of at most 7 compute units`,
   );
+}
+
+export function checkParameters({ version, parameters, admittedKeys }: Genesis): void {
+  ensureEqual("genesis version", version, admittedKeys ? CLOSED_GENESIS_VERSION : 1);
+  checkLanes(parameters);
   ensure(
     parameters.replicationFactor !== 0 &&
       parameters.checkpointSlots > 0 &&

@@ -150,13 +150,14 @@ function checkAuthorization(
   run: HashedEntry[],
 ): void {
   const { registry } = context;
-  const { shardCount, committeeThreshold } = registry.parameters;
   const version = provenance.header.registryVersion;
   registry.checkVersion(version);
   const signersByEntry = checkEvidence(context, provenance, run);
   for (const entry of run) {
     const { message, slot } = entry;
+    const { shardCount, spreadsSpawns } = registry.getEntryRules(getShard(entry.process), version);
     checkWellFormed(message, shardCount);
+    ensureEqual("spread-spawns mark", (entry.flags & EntryFlag.spreadSpawns) !== 0, spreadsSpawns);
     ensureEqual(
       "shard count of an entry",
       getEntryShardCount(entry.flags) ?? shardCount,
@@ -178,6 +179,8 @@ function checkAuthorization(
       context.requireSignature(message.sender, entry.messageId, message.signature);
     } else {
       const count = signersByEntry.get(entry)?.length ?? 0;
+      const source = message.kind === "timer" ? message.target : message.source;
+      const committeeThreshold = registry.getThreshold(getShard(source));
       ensure(
         count >= committeeThreshold,
         () =>

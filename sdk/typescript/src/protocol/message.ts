@@ -64,7 +64,7 @@ const creatorCodec = defineUnion({
   delivery: defineStruct(originFields),
 });
 /**
- * The bits of an entry's `flags`. With `version6`, bits 8 to 15 are marks, of which only `correction` is defined,
+ * The bits of an entry's `flags`. With `version6`, bits 8 to 15 are marks, from `correction` on,
  * and the bits from 16 on are the shard count.
  */
 export const EntryFlag = {
@@ -76,6 +76,7 @@ export const EntryFlag = {
   version5: 32,
   version6: 64,
   correction: 256,
+  spreadSpawns: 512,
 } as const;
 /** The flags from `scaledLimits` to `version5`. `version6` implies them, and excludes their bits. */
 const LEGACY_BITS = 0b11_1100;
@@ -103,13 +104,18 @@ export function getEntryShardCount(flags: number): number | undefined {
   return flags & EntryFlag.version6 ? flags >>> 16 : undefined;
 }
 
+/** Returns the number of shards over which the slot spreads the spawns that name none; 0 if it does not. */
+export function getSpreadShardCount(flags: number): number {
+  return flags & EntryFlag.spreadSpawns ? (getEntryShardCount(flags) ?? 0) : 0;
+}
+
 export const entryFlagsCodec: Codec<number> = {
   read(reader) {
     const flags = u8.read(reader);
     if (flags < EntryFlag.version6) return flags;
     const marks = u8.read(reader);
     ensure(
-      (flags & ~CURRENT_BITS) === 0 && marks <= 1,
+      (flags & ~CURRENT_BITS) === 0 && marks <= 3,
       () => `an entry has the unknown flags ${flags} or marks ${marks}`,
     );
     return flags + marks * 2 ** 8 + u16.read(reader) * 2 ** 16;

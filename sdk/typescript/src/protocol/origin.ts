@@ -107,10 +107,7 @@ function checkDenialQuorum(
   digest: Hex,
 ): void {
   const { registry } = context;
-  const replicas = registry.getReplicaSet(
-    getShard(process) % registry.parameters.laneCount,
-    membership,
-  );
+  const replicas = registry.getReplicaSet(registry.getLane(getShard(process)), membership);
   context.requireQuorum(
     "storage",
     signatures,

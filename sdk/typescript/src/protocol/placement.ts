@@ -2,6 +2,18 @@
 
 import type { NetworkParameters, NodeDescriptor, Role } from "./genesis.js";
 import {
+  Counter,
+  createRange,
+  fillGroup,
+  type Groups,
+  rebalanceGroups,
+  sortCandidates,
+  sortIds,
+  subtractIds,
+} from "./groups.js";
+import { placeLaneMembers } from "./lane-members.js";
+import { getLane, getShardRange, type LaneRange, listShards } from "./lane-ranges.js";
+import {
   assignLaneSites,
   countLanesBySite,
   countReplicasBySite,
@@ -23,9 +35,6 @@ export interface RegisteredNode extends NodeDescriptor {
   /** The node's region or data centre. */
   site?: string;
 }
-
-/** Ascending node ids for each shard or lane. */
-type Groups = Map<number, number[]>;
 
 /** The state that placement keeps between versions. It is plain data, for `structuredClone`. */
 export interface Placement {
@@ -82,49 +91,6 @@ function groupMembers(
   return new Map([...groups].sort(([first], [second]) => first - second));
 }
 
-function createRange(length: number): number[] {
-  return Array.from({ length }, (_, index) => index);
-}
-
-function computeScore(key: number, node: number): bigint {
-  let score = BigInt.asUintN(64, ((BigInt(key) << 16n) | BigInt(node)) + 0x9e3779b97f4a7c15n);
-  score = BigInt.asUintN(64, (score ^ (score >> 30n)) * 0xbf58476d1ce4e5b9n);
-  score = BigInt.asUintN(64, (score ^ (score >> 27n)) * 0x94d049bb133111ebn);
-  return score ^ (score >> 31n);
-}
-
-function sortIds(ids: number[]): number[] {
-  return ids.toSorted((first, second) => first - second);
-}
-
-function subtractIds(ids: number[], excluded: number[]): number[] {
-  const excludedSet = new Set(excluded);
-  return ids.filter((id) => !excludedSet.has(id));
-}
-
-/** Sorts `nodes` by `(getRank(node), score(key, node))`. */
-function sortCandidates(nodes: number[], key: number, getRank: (node: number) => number): number[] {
-  return nodes
-    .map((node) => ({ node, rank: getRank(node), score: computeScore(key, node) }))
-    .sort((first, second) => first.rank - second.rank || Number(first.score - second.score))
-    .map(({ node }) => node);
-}
-
-/** Counts occurrences of integers. */
-class Counter {
-  readonly #counts: number[] = [];
-
-  getCount = (key: number): number => this.#counts[key] ?? 0;
-
-  addCounts(keys: readonly number[], amount = 1): void {
-    for (const key of keys) this.#counts[key] = this.getCount(key) + amount;
-  }
-
-  sortByCount(keys: readonly number[]): number[] {
-    return keys.toSorted((first, second) => this.getCount(first) - this.getCount(second));
-  }
-}
-
 function assignLanes(unitLanes: Placement["unitLanes"], units: number[], laneCount: number): void {
   const lanesPerUnit = Math.ceil((MIN_UNITS_PER_LANE * laneCount) / Math.max(1, units.length));
   const usage = new Counter();
@@ -136,102 +102,78 @@ function assignLanes(unitLanes: Placement["unitLanes"], units: number[], laneCou
   }
 }
 
-/** Extends `group` to `size` with the `members` that have the lowest `load`. */
-function fillGroup(
-  key: number,
-  group: number[],
-  size: number,
-  members: number[],
-  load: Counter,
-): void {
-  if (group.length >= size) return;
-  const candidates = subtractIds(members, group);
-  const added = sortCandidates(candidates, key, load.getCount).slice(0, size - group.length);
-  group.push(...added);
-  load.addCounts(added);
-}
-
-function rebalanceGroups(
-  groups: Groups,
-  keys: number[],
-  getSize: (key: number) => number,
-  members: number[],
-): void {
-  const load = new Counter();
-  const memberSet = new Set(members);
-  const selection = keys.map((key) => ({
-    key,
-    group: sortIds(groups.get(key) ?? [])
-      .filter((node) => memberSet.has(node))
-      .slice(0, getSize(key)),
-  }));
-  for (const { group } of selection) load.addCounts(group);
-  for (const { key, group } of selection) fillGroup(key, group, getSize(key), members, load);
-  for (;;) {
-    const sorted = load.sortByCount(members);
-    const [receiver, donor] = [sorted.at(0), sorted.at(-1)];
-    if (receiver === undefined || donor === undefined) break;
-    const group = selection.find(
-      ({ group }) => group.includes(donor) && !group.includes(receiver),
-    )?.group;
-    if (!group || load.getCount(donor) <= load.getCount(receiver) + 1) break;
-    group[group.indexOf(donor)] = receiver;
-    load.addCounts([donor], -1);
-    load.addCounts([receiver]);
-  }
-  for (const { key, group } of selection) groups.set(key, sortIds(group));
-}
-
-/** Gives the lanes their sites, if the nodes' sites allow it, and the compute units their lanes. */
+/** Gives the lanes their sites, if the nodes' sites allow it. */
 function placeLanes(
   placement: Placement,
   nodes: readonly RegisteredNode[],
   parameters: NetworkParameters,
 ): void {
   const lanes = createRange(parameters.laneCount);
-  const units = groupMembers(placement, nodes, "compute");
   const counts = countLanesBySite(
     parameters,
     groupMembers(placement, nodes, "scheduler"),
-    units,
+    groupMembers(placement, nodes, "compute"),
     groupMembers(placement, nodes, "storage"),
   );
   if (counts.size === 0) {
     if (placement.laneSites.splice(0).length > 0) placement.unitLanes.clear();
-    assignLanes(placement.unitLanes, listMembers(nodes, "compute"), lanes.length);
     return;
   }
   const hasReplica = (lane: number, site: number) =>
     (placement.replicaTargets.get(lane) ?? []).some((id) => getSite(placement, nodes[id]) === site);
   placement.laneSites = assignLaneSites(lanes, counts, placement.laneSites, hasReplica);
-  for (const [site, members] of units) {
-    const siteLanes = lanes.filter((lane) => placement.laneSites[lane]?.home === site);
-    const lanesPerUnit = Math.ceil((MIN_UNITS_PER_LANE * siteLanes.length) / members.length);
-    rebalanceGroups(placement.unitLanes, members, () => lanesPerUnit, siteLanes);
+}
+
+/** Gives the compute units their lanes, and the shards their base committees. */
+function placeUnits(
+  placement: Placement,
+  nodes: readonly RegisteredNode[],
+  { laneCount, committeeSize }: NetworkParameters,
+  ranges: readonly LaneRange[],
+): void {
+  const { laneSites, unitLanes, baseCommittees } = placement;
+  const [lanes, units] = [createRange(laneCount), listMembers(nodes, "compute")];
+  const hasSites = laneSites.length > 0;
+  const pools = hasSites ? groupMembers(placement, nodes, "compute") : new Map([[NO_SITE, units]]);
+  for (const [site, members] of pools) {
+    const siteLanes = lanes.filter((lane) => !hasSites || laneSites[lane]?.home === site);
+    if (ranges.length > 1) {
+      placeLaneMembers(ranges, baseCommittees, unitLanes, members, siteLanes, MIN_UNITS_PER_LANE);
+    } else if (hasSites) {
+      const lanesPerUnit = Math.ceil((MIN_UNITS_PER_LANE * siteLanes.length) / members.length);
+      rebalanceGroups(unitLanes, members, () => lanesPerUnit, siteLanes);
+    } else {
+      assignLanes(unitLanes, members, laneCount);
+    }
+  }
+  if (ranges.length > 1) return;
+  for (const lane of lanes) {
+    const laneUnits = units.filter((unit) => unitLanes.get(unit)?.includes(lane));
+    rebalanceGroups(baseCommittees, listShards(ranges, lane), () => committeeSize, laneUnits);
   }
 }
 
-/** Records the committee of each shard from `version` on. It follows {@link placeReplicas}. */
+/**
+ * Records the committee of each shard from `version` on. It follows {@link placeReplicas}.
+ * A network that has grown balances its committees in steps, and takes one only if this version `mayMoveWork`.
+ */
 export function placeCommittees(
   placement: Placement,
   nodes: readonly RegisteredNode[],
   parameters: NetworkParameters,
+  ranges: readonly LaneRange[],
   version: bigint,
+  mayMoveWork: boolean,
 ): void {
-  const { laneCount, shardCount, committeeSize } = parameters;
   const units = listMembers(nodes, "compute");
   const isActive = (unit: number) => nodes[unit]?.status === "active";
   const hasLane = (unit: number, lane: number) => placement.unitLanes.get(unit)?.includes(lane);
   placeLanes(placement, nodes, parameters);
-  for (const lane of createRange(laneCount)) {
-    const shards = createRange(shardCount / laneCount).map((index) => index * laneCount + lane);
-    const laneUnits = units.filter((unit) => hasLane(unit, lane));
-    rebalanceGroups(placement.baseCommittees, shards, () => committeeSize, laneUnits);
-  }
+  if (mayMoveWork || ranges.length === 1) placeUnits(placement, nodes, parameters, ranges);
   const load = new Counter();
   for (const base of placement.baseCommittees.values()) load.addCounts(base);
-  for (const shard of createRange(shardCount)) {
-    const lane = shard % laneCount;
+  for (const shard of createRange(parameters.shardCount)) {
+    const [lane, { committeeSize }] = [getLane(ranges, shard), getShardRange(ranges, shard)];
     const sites = placement.laneSites[lane];
     const base = placement.baseCommittees.get(shard) ?? [];
     if (sites) fillGroup(shard, base, committeeSize, units, load);

@@ -40,6 +40,15 @@ import {
 } from "./hash.js";
 import { isPublicKeyValid } from "./keys.js";
 import {
+  createAddedRange,
+  createGenesisRange,
+  getLane,
+  getShardRange,
+  laneAdditionCodec,
+  type LaneRange,
+  listShards,
+} from "./lane-ranges.js";
+import {
   CONTROL_LANE,
   createPlacement,
   CUT_LANE,
@@ -106,6 +115,8 @@ const commandFields = {
     setSitesV2: siteAssignmentsCodec,
     convict: convictionCodec,
     setValidatorCount: defineStruct({ count: u16 }),
+    addLanes: laneAdditionCodec,
+    openLanes: defineStruct({}),
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -146,7 +157,6 @@ function checkNodeStrings(id: number, strings: readonly string[]): void {
 /** One version of the registry. {@link Registry.applyUpdate} returns a later one. */
 export class Registry {
   readonly networkId: Hex;
-  readonly parameters: NetworkParameters;
   #state = {
     version: 0n,
     lastRecordHash: "",
@@ -159,6 +169,7 @@ export class Registry {
     enforcedVersions: new Map<Hex, bigint>(),
     recoveries: [] as { epoch: bigint; version: bigint; historyId: Hex }[],
     convictions: [] as Conviction[],
+    laneRanges: [] as LaneRange[],
     placement: createPlacement(),
     policy: createPolicy("", undefined),
   };
@@ -167,7 +178,7 @@ export class Registry {
   constructor(readonly genesis: Genesis) {
     checkParameters(genesis);
     ensure(isPublicKeyValid(genesis.administrator), "the administrator key is invalid");
-    this.parameters = genesis.parameters;
+    this.#state.laneRanges.push(createGenesisRange(genesis.parameters));
     this.#state.policy = createPolicy(genesis.administrator, genesis.admittedKeys);
     this.networkId = this.#state.lastRecordHash = computeNetworkId(genesis);
     for (const descriptor of genesis.nodes) this.#addNode(descriptor);
@@ -177,6 +188,48 @@ export class Registry {
 
   get version(): bigint {
     return this.#state.version;
+  }
+
+  /** Those of the genesis, with the current numbers of lanes and shards. */
+  get parameters(): NetworkParameters {
+    const { firstLane, laneCount, firstShard, shardCount } = this.#getLastRange();
+    const totals = { laneCount: firstLane + laneCount, shardCount: firstShard + shardCount };
+    return { ...this.genesis.parameters, ...totals };
+  }
+
+  /** The lanes of the genesis, and then those of each addition. */
+  get laneRanges(): readonly LaneRange[] {
+    return this.#state.laneRanges;
+  }
+
+  #getLastRange(version = this.version): LaneRange {
+    const range = this.laneRanges.findLast((range) => range.version <= version);
+    ensure(range, "the first lane range has version 0");
+    return range;
+  }
+
+  getLane(shard: number): number {
+    return getLane(this.laneRanges, shard);
+  }
+
+  listShards(lane: number): number[] {
+    return listShards(this.laneRanges, lane);
+  }
+
+  /** Returns the number of matching attestations that a statement about `shard` needs. */
+  getThreshold(shard: number): number {
+    return getShardRange(this.laneRanges, shard).committeeThreshold;
+  }
+
+  /** Returns the shard count of the entries of `shard` at `version`, and whether they spread spawns. */
+  getEntryRules(shard: number, version: bigint): { shardCount: number; spreadsSpawns: boolean } {
+    const { firstLane, firstShard, shardCount, openedVersion } = this.#getLastRange(version);
+    const spreadsSpawns =
+      firstLane > 0 &&
+      openedVersion !== null &&
+      openedVersion <= version &&
+      this.getThreshold(shard) === this.genesis.parameters.committeeThreshold;
+    return { shardCount: firstShard + shardCount, spreadsSpawns };
   }
 
   get nodes(): readonly RegisteredNode[] {
@@ -336,7 +389,23 @@ export class Registry {
       case "conviction":
         this.#applyConviction(change);
     }
-    this.#updatePlacement();
+    const isOpening = change.kind === "command" && change.change.kind === "openLanes";
+    this.#updatePlacement(change.kind !== "liveness" && !isOpening);
+  }
+
+  #addLanes(addition: Decoded<typeof laneAdditionCodec>): void {
+    ensure(
+      this.#getLastRange().openedVersion !== null,
+      "the lanes that were added last are not open yet",
+    );
+    const range = createAddedRange(this.parameters, addition, this.version);
+    this.#state.laneRanges.push(range);
+    this.#checkMemberCount("compute");
+    if (this.parameters.replicationFactor !== null) return;
+    // The blocks and reports of every lane name the replica sets of the cuts.
+    const { replicaSets } = this.#state.placement;
+    for (let lane = range.firstLane; lane < range.firstLane + range.laneCount; lane++)
+      replicaSets.set(lane, [...(replicaSets.get(0) ?? [])]);
   }
 
   #applyConviction(change: Decoded<typeof convictionCodec>): void {
@@ -383,6 +452,11 @@ export class Registry {
         this.parameters.replicationFactor === null && change.count >= MIN_VALIDATOR_COUNT,
         `validator count ${change.count} must be at least ${MIN_VALIDATOR_COUNT}, in a network without a replication factor`,
       );
+    } else if (change.kind === "addLanes") {
+      this.#addLanes(change);
+    } else if (change.kind === "openLanes") {
+      ensure(this.#getLastRange().openedVersion === null, "all lanes are open");
+      this.#getLastRange().openedVersion = this.version;
     } else if (change.kind === "setAddress") {
       const { node, address, httpUrl } = change;
       checkNodeStrings(node, [address, httpUrl]);
@@ -437,14 +511,16 @@ export class Registry {
   }
 
   #checkMemberCount(role: Role): void {
-    const { committeeSize, replicationFactor } = this.parameters;
+    const { replicationFactor } = this.parameters;
+    const committeeSize = Math.max(...this.laneRanges.map((range) => range.committeeSize));
     const minimum = { scheduler: 1, compute: committeeSize, storage: replicationFactor ?? 1 }[role];
     const count = listMembers(this.nodes, role).length;
     ensure(count >= minimum, `${count} ${role} members are below the minimum of ${minimum}`);
   }
 
-  #updatePlacement(): void {
-    placeReplicas(this.#state.placement, this.nodes, this.parameters);
-    placeCommittees(this.#state.placement, this.nodes, this.parameters, this.version);
+  #updatePlacement(mayMoveWork = true): void {
+    const { placement, nodes, laneRanges, version } = this.#state;
+    placeReplicas(placement, nodes, this.parameters);
+    placeCommittees(placement, nodes, this.parameters, laneRanges, version, mayMoveWork);
   }
 }

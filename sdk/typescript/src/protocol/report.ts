@@ -69,9 +69,7 @@ export class ReportQuorum {
       }
       context.requireNodeSignature("storage", report, hashReport(report.statement));
     }
-    const lane = query.process
-      ? getShard(query.process) % registry.parameters.laneCount
-      : CONTROL_LANE;
+    const lane = query.process ? registry.getLane(getShard(query.process)) : CONTROL_LANE;
     const membership = this.getMaximum(({ membership }) => BigInt(membership));
     this.#replicas = registry.getReplicaSet(lane, Number(membership));
     ensure(

@@ -205,7 +205,7 @@ export function checkCounted(
     signatures,
     hashCheckpoint(checkpoint),
     committee,
-    registry.parameters.committeeThreshold,
+    registry.getThreshold(getShard(checkpoint.process)),
     registryVersion,
   );
 }

@@ -9,7 +9,13 @@ import {
   listAttesters,
   logPageCodec,
 } from "../protocol/log-page.js";
-import { getCascadeId, type HashedEntry, hashTimer, type Message } from "../protocol/message.js";
+import {
+  getCascadeId,
+  getShard,
+  type HashedEntry,
+  hashTimer,
+  type Message,
+} from "../protocol/message.js";
 import type { Registry } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
 import { bundleCodec, replayBundle } from "./bundle.js";
@@ -59,16 +65,15 @@ export function collectRefuted(
   return { refutedSlots, refutedMessages, disputedSlots, trustedSourceStates };
 }
 
-function hasConvictedThreshold(registry: Registry, units: readonly number[]): boolean {
-  const convicted = units.filter((unit) => registry.nodes[unit]?.status === "convicted");
-  return convicted.length >= registry.parameters.committeeThreshold;
+function countConvicted(registry: Registry, units: readonly number[]): number {
+  return units.filter((unit) => registry.nodes[unit]?.status === "convicted").length;
 }
 
 /** Whether any message may be disputed. */
 export function hasDisputes(registry: Registry): boolean {
   return (
     registry.convictions.some(({ revokedCheckpoint }) => revokedCheckpoint) ||
-    hasConvictedThreshold(registry, [...registry.nodes.keys()])
+    countConvicted(registry, [...registry.nodes.keys()]) >= registry.parameters.committeeThreshold
   );
 }
 
@@ -85,7 +90,8 @@ export function isDisputed(
       ? revoked?.process === message.target
       : revoked?.process === message.source && revoked.slot < message.sourceSlot,
   );
-  return followsRevocation || hasConvictedThreshold(registry, attesters);
+  const shard = getShard(message.kind === "timer" ? message.target : message.source);
+  return followsRevocation || countConvicted(registry, attesters) >= registry.getThreshold(shard);
 }
 
 /** Describes those of `entries` that are disputed, given the `attesters` of each. */

@@ -69,7 +69,7 @@ export function createEnvironment(
     }
     return module;
   };
-  return { networkId: registry.networkId, parameters: registry.parameters, loadModule };
+  return { networkId: registry.networkId, parameters: registry.genesis.parameters, loadModule };
 }
 
 /** Applies `entries` to `process`, and returns the result of the last one. */

@@ -58,7 +58,7 @@ async function findCheckpointRecord(
     certifiedCheckpointCodec,
     object.subarray(RECORD_PREFIX.length),
   );
-  const lane = getShard(process) % registry.parameters.laneCount;
+  const lane = registry.getLane(getShard(process));
   await runChecks(registry, (context) =>
     checkRecordProof(context, proof, hashCheckpointRecord(counted), lane),
   );
@@ -111,7 +111,7 @@ function hasUnaffectedQuorum(
     const isLater = first !== undefined && first.version >= version;
     return (hasUnrevokedParent || isLater) && !culprits.includes(signer);
   });
-  return unaffected.length >= registry.parameters.committeeThreshold;
+  return unaffected.length >= registry.getThreshold(getShard(process));
 }
 
 /** Checks that a checkpoint of `process` is not revoked, with the records among `objects`. */

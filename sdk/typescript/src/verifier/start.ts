@@ -46,7 +46,8 @@ export function checkQuorum(
 ): StateAnswer & { signers: number[] } {
   const { registry } = context;
   const first = answers[0]?.statement;
-  const [signers, threshold] = [listSigners(answers), registry.parameters.committeeThreshold];
+  const signers = listSigners(answers);
+  const threshold = registry.getThreshold(first ? getShard(first.process) : 0);
   ensure(
     first && signers.length >= threshold && isStrictlyAscending(signers),
     `the ${subject} needs ${threshold} signers in ascending order`,

@@ -2,6 +2,7 @@
 
 import { VerificationError } from "../errors.js";
 import {
+  decodeHex,
   decodeHexInto,
   EMPTY_BYTES,
   encodeHex,
@@ -15,7 +16,7 @@ import {
   type Spawn,
   withController,
 } from "../protocol/body.js";
-import { decode, encode } from "../protocol/codec.js";
+import { decode, encode, u32 } from "../protocol/codec.js";
 import { deriveProcessId, getShard, MAX_PAYLOAD_BYTES } from "../protocol/message.js";
 import { MAX_EVENTS_PER_CALL, type Outcome, type ProcessEvent } from "../protocol/statements.js";
 import {
@@ -69,6 +70,8 @@ export interface Transaction {
   process: Hex;
   spawn: Spawn;
   shardCount: number;
+  /** The shards among which a spawn that names none is placed; 0 for the process's own. */
+  spreadShardCount: number;
   slot: bigint;
   timestamp: bigint;
   /** The number of messages that the slot's earlier transactions sent. */
@@ -184,7 +187,7 @@ export class HostCall {
     length: number,
     idPointer: number,
   ): void {
-    const { process, slot, firstOutboxIndex } = this.transaction;
+    const { process, slot, firstOutboxIndex, spreadShardCount } = this.transaction;
     this.#checkCapacity(length);
     const module = encodeHex(this.#getRange(modulePointer, 32));
     const spawn = withController(
@@ -195,12 +198,16 @@ export class HostCall {
     const shard = shardArgument === INHERITED_SHARD ? getShard(process) : shardArgument >>> 0;
     if (shardArgument !== INHERITED_SHARD) this.#checkShard(shard);
     const outboxIndex = firstOutboxIndex + this.outbox.length;
-    const child = deriveProcessId(
+    let child = deriveProcessId(
       shard,
       { kind: "delivery", source: process, sourceSlot: slot, outboxIndex },
       spawn,
       payload,
     );
+    if (shardArgument === INHERITED_SHARD && spreadShardCount > 0) {
+      const spreadShard = decode(u32, decodeHex(child.slice(-8))) % spreadShardCount;
+      child = spreadShard.toString(16).padStart(4, "0") + child.slice(4);
+    }
     decodeHexInto(child, this.#getRange(idPointer, 24), 0);
     this.#appendMessage(child, { spawn, payload }, length);
   }

@@ -7,6 +7,7 @@ import {
   getCascadeId,
   getEntryShardCount,
   getEntryVersion,
+  getSpreadShardCount,
   getShard,
   hashDelivery,
   type HashedEntry,
@@ -193,7 +194,7 @@ export class Process {
     const version = getEntryVersion(entry.flags);
     this.#isVersion6 = version === 6;
     this.#shardCount = Math.max(this.#shardCount, getEntryShardCount(entry.flags) ?? 0);
-    const executor = this.#createExecutor(version);
+    const executor = this.#createExecutor(version, getSpreadShardCount(entry.flags));
     const outcome = await runSlot(executor, entry, this.#earlyMessages);
     this.#commitSlot(executor);
     const cascade = getCascadeId(entry);
@@ -243,11 +244,19 @@ export class Process {
     return this.#createExecutor(this.#isVersion6 ? 6 : 3).runQuery(payload);
   }
 
-  #createExecutor(version: number): Executor {
+  #createExecutor(version: number, spreadShardCount = 0): Executor {
     const { loadModule } = this.environment;
     const { slot, timestamp } = this.position;
     return new Executor(
-      { process: this.id, shardCount: this.#shardCount, slot, timestamp, version, loadModule },
+      {
+        process: this.id,
+        shardCount: this.#shardCount,
+        spreadShardCount,
+        slot,
+        timestamp,
+        version,
+        loadModule,
+      },
       this.#spawned,
     );
   }

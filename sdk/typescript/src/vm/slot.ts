@@ -72,7 +72,7 @@ export function isRunning(state: SpawnedState): state is RunningState {
 
 export interface SlotContext extends Pick<
   Transaction,
-  "process" | "shardCount" | "slot" | "timestamp"
+  "process" | "shardCount" | "spreadShardCount" | "slot" | "timestamp"
 > {
   version: number;
   loadModule: (hash: Hex) => Promise<CompiledModule>;
@@ -340,7 +340,7 @@ export class Executor {
     { senderKind, sender, payload, wakeTime, limits, needsAcceptance }: Input,
     exportedState = EMPTY_BYTES,
   ): Promise<TransactionResult> {
-    const { process, shardCount, slot, timestamp } = this.context;
+    const { process, shardCount, spreadShardCount, slot, timestamp } = this.context;
     const result = await guest.runTransaction({
       kind,
       senderKind,
@@ -349,6 +349,7 @@ export class Executor {
       spawn,
       process,
       shardCount,
+      spreadShardCount,
       slot,
       timestamp,
       firstOutboxIndex: this.outbox.length,

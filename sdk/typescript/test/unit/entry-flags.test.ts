@@ -6,15 +6,15 @@ import { entryFlagsCodec, getEntryShardCount, isCorrection } from "../../src/pro
 
 test("an entry of version 6 has a shard count, and no unknown flag or mark", () => {
   for (let bits = 64; bits < 256; bits++) {
-    for (const marks of [0, 1, 2, 128]) {
+    for (const marks of [0, 1, 2, 3, 4, 128]) {
       const encoded = Uint8Array.of(bits, marks, 0x20, 0xf3);
-      if (bits >= 68 || marks > 1) {
+      if (bits >= 68 || marks > 3) {
         assert.throws(() => decode(entryFlagsCodec, encoded), VerificationError);
         continue;
       }
       const flags = decode(entryFlagsCodec, encoded);
       assert.equal(getEntryShardCount(flags), 0xf320);
-      assert.equal(isCorrection({ flags }), marks === 1);
+      assert.equal(isCorrection({ flags }), marks % 2 === 1);
       assert.deepEqual(encode(entryFlagsCodec, flags), encoded);
     }
   }

@@ -219,11 +219,11 @@ test("a Merkle proof gives the root, and must be consumed exactly", () => {
 for (const [index, { genesis, steps }] of vectors.placement.entries()) {
   test(`placement ${index} has the expected committees and replica sets`, async () => {
     const registry = new Registry(decodeGenesis(decodeHex(genesis)));
-    const { shardCount, laneCount } = registry.parameters;
     for (const { record, placement } of steps) {
       await runChecks(registry, (context) =>
         registry.applyRecord(context, decode(registryRecordCodec, decodeHex(record))),
       );
+      const { shardCount, laneCount } = registry.parameters;
       const committees = Array.from({ length: shardCount }, (_, shard) =>
         registry.getCommittee(shard).join(" "),
       );

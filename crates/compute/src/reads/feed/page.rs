@@ -102,7 +102,9 @@ impl PageTask {
         else {
             return Ok(sign_page(io, query, PageOutcome::HistoryChanged, 0, Bytes::new()));
         };
-        let mut writer = RowWriter::new(query, io.registry().parameters().shard_count);
+        // Members with different registries must end the page at the same row.
+        let shard_count = io.registry().parameters().get_shard_range(query.shard).end_shard();
+        let mut writer = RowWriter::new(query, shard_count);
         writer.failed_spawns = spawns;
         let (mut writer, outcome) = self.write_rows(io, writer, entries).await;
         if outcome.is_err()

@@ -22,7 +22,7 @@ pub fn find_false_signers(
 ) -> BTreeSet<NodeId> {
     let is_false = |id: &BlockId| {
         let index = usize::from(id.lane.0);
-        let Some(lane) = lanes.get(index) else { return true };
+        let Some(lane) = lanes.get(index).filter(|_| index < monitors.len()) else { return true };
         // A block without two signatures may be a lying leader's second one for its height.
         match id.height <= monitors[index].received_height {
             true => lane.log.read_block_hash(id.height) != Ok(id.hash),

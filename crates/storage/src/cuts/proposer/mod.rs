@@ -94,6 +94,12 @@ impl Proposer {
         self.term
     }
 
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.supervisor.set_lane_count(lane_count);
+        // Its answers lack the added lanes.
+        self.adoption = Adoption::default();
+    }
+
     pub fn get_deadline(&self) -> Instant {
         self.supervisor.get_next_tick()
     }
@@ -238,10 +244,12 @@ impl Proposer {
         NextGeneration { leaders, validators, is_rollback }: NextGeneration,
     ) -> Result<Cut> {
         let number = self.supervisor.generation.compute_next(self.term);
+        let mut base_heights = base_heights.to_vec();
+        base_heights.resize(lanes.len(), 0);
         let nodes = Vec::from_iter(leaders.iter().map(|leader| leader.node.0));
         let has_uncut_blocks =
             |(lane, height): (&FollowedLane, &Height)| lane.last_height() > *height;
-        if is_rollback || lanes.iter().zip(base_heights).any(has_uncut_blocks) {
+        if is_rollback || lanes.iter().zip(&base_heights).any(has_uncut_blocks) {
             tracing::info!(generation = number.0, leaders = ?nodes, "starting a generation");
             context.count("storage_generations", 1);
         } else {
@@ -250,7 +258,7 @@ impl Proposer {
         }
         let times = lanes.iter().map(|lane| lane.committed().time);
         block.metadata.time = times.fold(block.metadata.time, u64::max);
-        for (lane, height) in lanes.iter_mut().zip(base_heights) {
+        for (lane, height) in lanes.iter_mut().zip(&base_heights) {
             log.start_generation(lane, *height, number, &validators, block.metadata.time)?;
         }
         self.closed_heights = base_heights.iter().map(|height| height + 1).collect();

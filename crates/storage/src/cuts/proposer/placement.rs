@@ -45,7 +45,7 @@ const MIN_POOR_SERVICE_EXCLUSION: u64 = 60 * SECOND;
 pub enum MoveReason {
     /// A leader serves its lane poorly, or is drained. The lane moves even if that voids blocks.
     Required,
-    /// A lane can have a leader again, or one in its site, or other validators, or one node has too many lanes.
+    /// A lane was added or can have a leader again, or one in its site, or other validators, or one node has too many lanes.
     Optional,
 }
 
@@ -157,6 +157,10 @@ fn weigh_poor_service(
 impl Placement {
     pub fn new(lane_count: usize) -> Self {
         Self { histories: vec![LaneHistory::default(); lane_count], ..Self::default() }
+    }
+
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.histories.resize_with(lane_count, LaneHistory::default);
     }
 
     pub fn get_leader_timeout(&self, index: usize) -> u64 {
@@ -297,6 +301,9 @@ impl Placement {
     ) -> Option<MoveReason> {
         let mut pairs = current.iter().zip(leaders);
         let fills_vacancy = pairs.clone().any(|(old, new)| old.is_vacant() && !new.is_vacant());
+        // The validators of an added lane report within a moment, so one generation suffices.
+        let adds_lanes =
+            leaders.len() > current.len() && !leaders.iter().any(LeaderInstance::is_vacant);
         let is_moved = |(old, new): (&LeaderInstance, &LeaderInstance)| {
             old.node != new.node && !old.is_vacant() && !new.is_vacant()
         };
@@ -342,7 +349,8 @@ impl Placement {
         let (lanes, since) = &self.misplaced_lanes;
         let is_due = !lanes.is_empty() && (now >= since + STABILITY_PERIOD || follows_registry)
             || is_outdated && now >= outdated_since + STABILITY_PERIOD
-            || fills_vacancy;
+            || fills_vacancy
+            || adds_lanes;
         (is_due && !self.abandoned_moves.is_active(now)).then_some(MoveReason::Optional)
     }
 

@@ -85,6 +85,10 @@ impl Supervisor {
         supervisor
     }
 
+    pub fn set_lane_count(&mut self, lane_count: usize) {
+        self.placement.set_lane_count(lane_count);
+    }
+
     pub fn get_next_tick(&self) -> Instant {
         self.last_tick + TICK_INTERVAL
     }

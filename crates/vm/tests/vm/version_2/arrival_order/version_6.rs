@@ -261,3 +261,29 @@ fn process_keeps_the_largest_shard_count_of_its_entries() {
     assert_eq!(statuses, [Status::LimitExceeded, Status::Success, Status::Success]);
     process.check_golden_log_v2("v6-shard-count", 3);
 }
+
+#[test]
+fn mark_spreads_the_spawns_that_name_no_shard_over_the_shards_of_the_entry() {
+    let mut process = spawn_owned().process;
+    let (own_shard, shard_count) = (process.process.id().shard(), 3 * PARAMETERS.shard_count);
+    let mut spawn_children = |shard: u32, is_marked| {
+        let arguments = [Script::DATA, shard, 0, 0, Script::DATA + 32];
+        let script = Script::with_data([0; 56]).add_call(Spawn, &arguments).repeat_call(16, 0);
+        let entry = process.build_entry(process.build_message(Body::from_payload(script.encode())));
+        let flags = EntryFlags::new(shard_count, false, false)
+            .with_flag(EntryFlags::SPREAD_SPAWNS, is_marked);
+        let applied = process.apply_entry(HashedEntry::new(Entry { flags, ..entry.into_entry() }));
+        std::collections::BTreeSet::from_iter(
+            applied.result.outbox.iter().map(|(child, _)| child.shard()),
+        )
+    };
+    assert_eq!(spawn_children(u32::MAX, false), [own_shard].into());
+    assert_eq!(spawn_children(1, true), [ShardId(1)].into());
+    let shards = spawn_children(u32::MAX, true);
+    let highest = shards.last().unwrap().0;
+    assert!(
+        shards.len() > 5 && (PARAMETERS.shard_count..shard_count).contains(&highest),
+        "{shards:?}"
+    );
+    process.check_golden_log_v2("v6-spread-spawns", 3);
+}
