@@ -54,6 +54,9 @@ struct LocalArguments {
     /// Fail only lane leaders, so that blocks are lost after compute units have executed them
     #[arg(long)]
     leader_faults: bool,
+    /// Also add lanes among the faults, and use them
+    #[arg(long = "growth")]
+    has_growth: bool,
     /// Also run an auditor, which must accuse no honest unit. Its repairs can hide lost messages
     #[arg(long = "auditor")]
     has_auditor: bool,
@@ -234,6 +237,7 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
         fault_count,
         fault_interval,
         leader_faults,
+        has_growth,
         has_auditor,
         executable,
         log_directory,
@@ -256,6 +260,7 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
     } else {
         FaultPlan::generate(load.seed, fault_count, interval)
     };
+    let plan = if has_growth { plan.with_growth(load.seed) } else { plan };
     let client = connect_client(&injector.cluster.network_file()).await?;
     let history = record_local_run(&client, load, &mut injector, &plan).await;
     eprintln!("{} discarded speculations", injector.sum_counter(DISCARDED_SPECULATION_COUNTER));

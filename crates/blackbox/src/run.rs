@@ -58,7 +58,7 @@ pub async fn record_local_run(
     injector: &mut FaultInjector,
     plan: &FaultPlan,
 ) -> Result<History> {
-    let load = Load::start(client, options).await?;
+    let load = Load::start_with_growth(client, options, plan.count_added_shards()).await?;
     tokio::task::block_in_place(|| injector.inject_faults(plan))?;
     let mut history = load.finish().await;
     if injector.has_auditor {

@@ -1,6 +1,7 @@
 //! The processes of a run, and the seeded messages that clients send to them.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rand::RngExt;
 use veract_examples::{COUNTER, PlannedSpawn, STRESS, chain};
@@ -20,6 +21,7 @@ const TIMER_PROCESSES: Range<ProcessIndex> = 22..222;
 /// The fewest processes that leave some for both kinds of cascade.
 pub const MIN_PROCESS_COUNT: usize = 300;
 
+const PROCESSES_PER_ADDED_SHARD: usize = 10;
 const ZIPF_EXPONENT: f64 = 0.9;
 /// A handler with this many loop iterations runs on a worker thread.
 const SLOW_SPIN_COUNT: u64 = 300_000;
@@ -31,11 +33,16 @@ pub struct Workload {
     pub processes: Vec<(Guest, PlannedSpawn)>,
     abandoned_chains: Range<ProcessIndex>,
     watched_chains: Range<ProcessIndex>,
+    /// The processes of the shards that are added during the run. They come last.
+    pub(crate) added_chains: Range<ProcessIndex>,
+    /// Whether `added_chains` are spawned, so that watched cascades pass through them.
+    pub(crate) has_grown: AtomicBool,
 }
 
 impl Workload {
-    /// Plans `process_count` processes, at least [`MIN_PROCESS_COUNT`], spread over all shards.
-    pub fn new(process_count: usize, shard_count: u16) -> Self {
+    /// Plans `process_count` processes, at least [`MIN_PROCESS_COUNT`], spread over all shards, and
+    /// further ones for the `added_shard_count` shards that follow.
+    pub fn new(process_count: usize, shard_count: u16, added_shard_count: u16) -> Self {
         let key = SecretKey::generate();
         let creator = key.public_key();
         let plan_process = |index: ProcessIndex| {
@@ -54,13 +61,24 @@ impl Workload {
                 _ => (Guest::Chain, chain::plan_process(creator, shard, nonce)),
             }
         };
-        let processes = (0..process_count).map(plan_process).collect();
+        let added_chains = process_count
+            ..process_count + PROCESSES_PER_ADDED_SHARD * usize::from(added_shard_count);
+        let plan_added = |index: ProcessIndex| {
+            let shard = ShardId(shard_count + (index % usize::from(added_shard_count)) as u16);
+            (Guest::Chain, chain::plan_process(creator, shard, index as u64))
+        };
+        let processes = (0..process_count)
+            .map(plan_process)
+            .chain(added_chains.clone().map(plan_added))
+            .collect();
         let first_watched = TIMER_PROCESSES.end + process_count / 10;
         Self {
             key,
             processes,
             abandoned_chains: TIMER_PROCESSES.end..first_watched,
             watched_chains: first_watched..process_count,
+            added_chains,
+            has_grown: AtomicBool::new(false),
         }
     }
 
@@ -102,8 +120,16 @@ impl Workload {
         match random.random_range(0..4) {
             0 => HOT_PROCESS,
             1 => random.random_range(STRESS_PROCESSES),
-            _ => draw_zipf_index(&self.watched_chains, random),
+            _ => self.draw_chain(&self.watched_chains, random),
         }
+    }
+
+    /// Returns one of `chains`. After the growth, half of the watched ones are in the added shards.
+    fn draw_chain(&self, chains: &Range<ProcessIndex>, random: &mut Random) -> ProcessIndex {
+        let is_added = *chains == self.watched_chains
+            && self.has_grown.load(Ordering::Relaxed)
+            && random.random();
+        draw_zipf_index(if is_added { &self.added_chains } else { chains }, random)
     }
 
     fn generate_cascade(
@@ -111,8 +137,8 @@ impl Workload {
         chains: &Range<ProcessIndex>,
         random: &mut Random,
     ) -> (ProcessIndex, Vec<u8>) {
-        let target = draw_zipf_index(chains, random);
-        let route = (1..CASCADE_LENGTH).map(|_| self.get_spawn(draw_zipf_index(chains, random)));
+        let target = self.draw_chain(chains, random);
+        let route = (1..CASCADE_LENGTH).map(|_| self.get_spawn(self.draw_chain(chains, random)));
         (target, chain::encode_route(route))
     }
 }

@@ -7,6 +7,7 @@ mod backup_record;
 mod directory;
 mod error;
 mod file;
+mod growth;
 mod initial_commands;
 mod inventory;
 mod key_file;
@@ -26,6 +27,7 @@ pub use error::{ConfigError, Result};
 pub use file::{
     create_directory_durably, read_optional_file, remove_file_durably, write_file_durably,
 };
+pub use growth::{plan_lane_addition, size_current_members};
 pub use initial_commands::{normalize_site_name, read_initial_commands};
 pub use inventory::{Admission, Inventory, NodeGroup, PlannedNode};
 pub use key_file::{create_key_file, read_client_key, read_key_file, read_or_create_key_file};

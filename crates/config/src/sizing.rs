@@ -12,6 +12,8 @@ const MIN_LANE_COUNT: usize = 4;
 /// Under full replication each lane adds packets to every storage node, so lanes stay few.
 const STORAGE_NODES_PER_FULL_LANE: usize = 5;
 const MIN_SHARDS_PER_LANE: usize = 5;
+/// Room for this many schedulers, however few a network starts with.
+const MIN_SHARD_COUNT: usize = 20;
 /// A failed scheduler's load spreads over this many others, and the role can grow by this factor.
 const SHARDS_PER_SCHEDULER: usize = 2;
 /// Any unit with a shard sends to any scheduler with one, so their packets grow with the product of
@@ -37,9 +39,16 @@ pub struct ParameterOverrides {
 
 impl ParameterOverrides {
     pub(crate) fn size_parameters(&self, nodes: &[PlannedNode]) -> Parameters {
+        self.size_for_hosts(&Vec::from_iter(
+            nodes.iter().map(|node| (node.descriptor.role, &*node.host)),
+        ))
+    }
+
+    /// Returns the parameters for `nodes`, each of which is a role and a host.
+    pub(crate) fn size_for_hosts(&self, nodes: &[(NodeRole, &str)]) -> Parameters {
         let [scheduler_count, compute_count, storage_count] =
             [NodeRole::Scheduler, NodeRole::Compute, NodeRole::Storage]
-                .map(|role| nodes.iter().filter(|node| node.descriptor.role == role).count());
+                .map(|role| nodes.iter().filter(|node| node.0 == role).count());
         let is_partial =
             self.replication_factor.is_some_and(|factor| storage_count > factor.into());
         let leader_count =
@@ -50,9 +59,9 @@ impl ParameterOverrides {
         let saturate = |count: usize| u16::try_from(count).unwrap_or(u16::MAX);
         let defaults = Parameters::default();
         let committee_size = self.committee_size.unwrap_or(defaults.committee_size);
-        let workers = nodes.iter().filter(|node| node.descriptor.role != NodeRole::Storage);
+        let workers = nodes.iter().filter(|(role, _)| *role != NodeRole::Storage);
         let active_count =
-            ACTIVE_WORKERS_PER_HOST * BTreeSet::from_iter(workers.map(|node| &node.host)).len();
+            ACTIVE_WORKERS_PER_HOST * BTreeSet::from_iter(workers.map(|(_, host)| host)).len();
         let worker_count = scheduler_count + compute_count;
         let shards_per_lane =
             if worker_count >= MIN_CROWDED_WORKER_COUNT && worker_count > 2 * active_count {
@@ -60,6 +69,7 @@ impl ParameterOverrides {
                 MIN_CROWDED_SHARDS_PER_LANE.max(active_count / workers_per_shard / lane_count)
             } else {
                 MIN_SHARDS_PER_LANE
+                    .max(MIN_SHARD_COUNT.div_ceil(lane_count))
                     .max(SHARDS_PER_SCHEDULER * scheduler_count.div_ceil(lane_count))
                     .max(compute_count.div_ceil(lane_count))
             };

@@ -64,6 +64,8 @@ pub enum ProblemKind {
     ArchiveLagging,
     ArchiveRepairing,
     PlacementOutdated,
+    LanesClosed,
+    IdleNodes,
     Throttled,
     Paused,
 }

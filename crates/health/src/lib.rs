@@ -10,6 +10,7 @@ mod assessor;
 mod audit_summary;
 mod conduct_rules;
 mod counters;
+mod growth_rules;
 mod latency_rules;
 mod node_rules;
 mod observation;
@@ -25,6 +26,7 @@ pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
 pub use audit_summary::AuditSummary;
 pub use counters::DISTURBANCE_COUNTERS;
+pub use growth_rules::describe_idle_nodes;
 pub use node_rules::list_local_problems;
 pub use observation::{
     Disks, LaneLatencies, Latency, MAX_STALLS_PER_SHARD, Misconduct, ObjectRepair, Observation,

@@ -25,6 +25,7 @@ impl StatusScan {
         problems.extend(validator_rules::list_problems(self));
         problems.extend(archive_rules::list_problems(self));
         problems.extend(site_rules::describe_outdated_placement(&self.registry));
+        problems.extend(crate::growth_rules::describe_closed_lanes(&self.registry));
         let answer_count = self.list_answers().count();
         let assessment = Assessment::new(problems, shard_count, blocked_shard_count, answer_count);
         Assessment { audit: audit_summary::summarize_audit(self), ..assessment }

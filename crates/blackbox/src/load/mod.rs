@@ -108,6 +108,15 @@ pub struct Load {
 impl Load {
     /// Spawns the processes, and returns once the writers and readers are running.
     pub async fn start(client: &Client, options: LoadOptions) -> Result<Self> {
+        Self::start_with_growth(client, options, 0).await
+    }
+
+    /// Like [`Self::start`], and also uses the next `added_shard_count` shards once the network has them.
+    pub async fn start_with_growth(
+        client: &Client,
+        options: LoadOptions,
+        added_shard_count: u16,
+    ) -> Result<Self> {
         let LoadOptions { rate, hot_rate, resubmission_rate, process_count, seed } = options;
         ensure!(hot_rate <= rate, "--hot-rate {hot_rate} exceeds --rate {rate}");
         ensure!(
@@ -117,8 +126,9 @@ impl Load {
         for module in [&CHAIN, &COUNTER, &STRESS] {
             client.upload_module(module.bytes).await?;
         }
-        let recorder = Arc::new(create_recorder(client.registry(), process_count));
-        writers::spawn_processes(&recorder, client).await?;
+        let recorder =
+            Arc::new(create_recorder(client.registry(), process_count, added_shard_count));
+        writers::spawn_processes(&recorder, client, 0..process_count).await?;
         let upgrader = Upgrader::spawn_processes(client).await?;
         recorder.history.lock().load_interval.start = get_wall_time();
 
@@ -151,6 +161,9 @@ impl Load {
             [Feed::Process(HOT_PROCESS), Feed::Process(STRESS_PROCESSES.start), Feed::Counters]
         {
             tasks.spawn(feeds::follow_feed(recorder.clone(), client.clone(), feed));
+        }
+        if added_shard_count > 0 {
+            tasks.spawn(writers::follow_growth(recorder.clone(), client.clone()));
         }
         tasks.spawn(upgrader.run_upgrades(recorder.clone()));
         tasks.spawn(print_progress(recorder.clone()));
@@ -188,8 +201,13 @@ fn list_writers(options: LoadOptions) -> Vec<(Traffic, f64)> {
     writers
 }
 
-fn create_recorder(registry: Arc<Registry>, process_count: usize) -> Recorder {
-    let workload = Workload::new(process_count, registry.parameters().shard_count);
+fn create_recorder(
+    registry: Arc<Registry>,
+    process_count: usize,
+    added_shard_count: u16,
+) -> Recorder {
+    let workload =
+        Workload::new(process_count, registry.parameters().shard_count, added_shard_count);
     let logs = workload.processes.iter().map(|(guest, spawn)| ProcessLog {
         id: spawn.process,
         guest: *guest,

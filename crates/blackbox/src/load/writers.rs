@@ -1,6 +1,8 @@
 //! Clients that submit messages at a fixed rate, whatever the network's latency.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
@@ -27,13 +29,41 @@ const SEND_INTERVAL: Duration = Duration::from_millis(2);
 const SAMPLE_INTERVAL: u64 = 16;
 const MAX_RECENT_MESSAGES: usize = 2_048;
 
-/// Spawns every process of the workload.
-pub(super) async fn spawn_processes(recorder: &Arc<Recorder>, client: &Client) -> Result<()> {
+/// Spawns the workload's processes of the added shards once those are open.
+pub(super) async fn follow_growth(recorder: Arc<Recorder>, client: Client) {
+    let (workload, initial_count) =
+        (&recorder.workload, recorder.registry.parameters().shard_count);
+    while client.get_recent_registry().await.parameters().open_shard_count() == initial_count {
+        if !recorder.is_running()
+            && !client
+                .refresh_registry()
+                .await
+                .is_ok_and(|registry| registry.parameters().open_shard_count() > initial_count)
+        {
+            return recorder
+                .history
+                .lock()
+                .unexpected_errors
+                .push("no lanes were added".to_owned());
+        }
+        tokio::time::sleep(super::READ_INTERVAL).await;
+    }
+    match spawn_processes(&recorder, &client, workload.added_chains.clone()).await {
+        Ok(()) => workload.has_grown.store(true, Ordering::Relaxed),
+        Err(error) => recorder.history.lock().unexpected_errors.push(error.to_string()),
+    }
+}
+
+pub(super) async fn spawn_processes(
+    recorder: &Arc<Recorder>,
+    client: &Client,
+    processes: Range<ProcessIndex>,
+) -> Result<()> {
     let (submitter, events) = client.open_stream(build_options(Traffic::Spawn, SPAWN_CAPACITY));
     let receiver = tokio::spawn(record_events(recorder.clone(), events));
     let (network_id, workload) = (recorder.registry.network_id(), &recorder.workload);
-    for (process, (_, spawn)) in workload.processes.iter().enumerate() {
-        let message = spawn.sign(network_id, &workload.key, compute_expiry());
+    for process in processes {
+        let message = workload.get_spawn(process).sign(network_id, &workload.key, compute_expiry());
         submit_message(recorder, &submitter, Traffic::Spawn, process, message).await;
     }
     drop(submitter);

@@ -3,6 +3,7 @@
 pub mod alerts;
 pub mod collusion;
 pub mod disks;
+mod growth;
 mod plan;
 
 use std::fs::OpenOptions;
@@ -41,6 +42,7 @@ pub struct FaultInjector {
     /// The `veract-blackbox` binary.
     dishonest_executable: PathBuf,
     random: Random,
+    growth: Option<tokio::task::JoinHandle<Result<()>>>,
     outages: Vec<Range<Timestamp>>,
     /// Time for which stopped nodes stay down, beyond what their fault needs.
     start_delay: Duration,
@@ -74,6 +76,7 @@ impl FaultInjector {
             dishonest_nodes: Vec::new(),
             cluster: Cluster::start_temporary(executable, parent_directory, layout)?,
             has_auditor: false,
+            growth: None,
             dishonest_executable: dishonest_executable.to_owned(),
             random: Random::seed_from_u64(seed),
             outages: Vec::new(),
@@ -101,6 +104,9 @@ impl FaultInjector {
             self.descriptions.push(description);
             self.inject_fault(fault, &nodes, plan.interval / 2)?;
             self.cluster.wait_until_ready(READY_TIMEOUT)?;
+        }
+        if let Some(growth) = self.growth.take() {
+            tokio::runtime::Handle::current().block_on(growth)??;
         }
         sleep(plan.interval / 2);
         self.dishonest_nodes.iter().try_for_each(|node| self.wait_until_deviating(node))
@@ -134,6 +140,7 @@ impl FaultInjector {
                 return Ok(self.choose_leader_and_scheduler()?[..1].to_vec());
             }
             Fault::LoseUncertifiedProposals => return self.choose_leader_and_scheduler(),
+            Fault::AddLanes => return Ok(Vec::new()),
             Fault::KillAll => (NodeRole::Storage, 0),
             Fault::EmptyDisk | Fault::OldDisk => (NodeRole::Storage, 1),
             Fault::KillAllAndLoseDisks => (NodeRole::Storage, 2),
@@ -240,6 +247,14 @@ impl FaultInjector {
                 self.kill_nodes(nodes)?;
                 self.start_dishonest_node(&nodes[0].name, behavior, None)?;
                 sleep(duration);
+                Ok(())
+            }
+            Fault::AddLanes => {
+                let key = veract_config::read_key_file(
+                    &self.cluster.directory().administrator_key_file(),
+                )?;
+                let client = veract_client::Client::new(self.cluster.registry().clone());
+                self.growth = Some(tokio::spawn(growth::add_lanes(client, key)));
                 Ok(())
             }
             Fault::MajorityDown => {

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use clap::ValueEnum;
-use rand::SeedableRng;
 use rand::seq::{IteratorRandom, SliceRandom};
+use rand::{RngExt, SeedableRng};
 use veract_protocol::NodeRole::{self, Compute, Scheduler, Storage};
 
+use super::growth::ADDITION;
 use crate::Random;
 use crate::dishonest::Behavior;
 
@@ -37,6 +38,8 @@ pub enum Fault {
     LoseUncertifiedProposals,
     /// Makes a node of the behavior's role dishonest for the rest of the run.
     Dishonest(Behavior),
+    /// Starts to add lanes, which the following faults disturb.
+    AddLanes,
     /// Beyond the assumptions: three of five storage nodes are down.
     MajorityDown,
     /// Beyond the assumptions: the storage tier restarts without one member.
@@ -95,6 +98,20 @@ impl FaultPlan {
         }
         faults.truncate(fault_count);
         Self { faults, interval }
+    }
+
+    /// Returns this plan with an addition of lanes, at an index in its first half that `seed` selects.
+    pub fn with_growth(mut self, seed: u64) -> Self {
+        let index = Random::seed_from_u64(!seed).random_range(0..=self.faults.len() / 2);
+        self.faults.insert(index, Fault::AddLanes);
+        self
+    }
+
+    /// The number of shards that the plan adds.
+    pub fn count_added_shards(&self) -> u16 {
+        u16::from(self.faults.contains(&Fault::AddLanes))
+            * ADDITION.lane_count
+            * ADDITION.shards_per_lane
     }
 
     /// Returns `fault_count` faults that make speculation fail: a compute unit omits its premises,

@@ -5,7 +5,7 @@ use std::time::Duration;
 use veract_blackbox::check::{Promise, check_history};
 use veract_blackbox::collect::collect_final_state;
 use veract_blackbox::load::{Load, LoadOptions};
-use veract_blackbox::local::{FaultInjector, FaultPlan, disks};
+use veract_blackbox::local::{Fault, FaultInjector, FaultPlan, disks};
 use veract_blackbox::run::{connect_client, evaluate_run, record_local_run};
 use veract_blackbox::workload::MIN_PROCESS_COUNT;
 use veract_client::ErrorKind;
@@ -72,6 +72,27 @@ async fn check_lost_blocks(mut injector: FaultInjector) {
     let history = record_local_run(&client, load, &mut injector, &plan).await.unwrap();
     let report = evaluate_run(&history, Some(&client)).await.unwrap();
     assert!(report.passed, "{report:#?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn promises_hold_while_lanes_are_added() {
+    let mut injector = start_audited_cluster();
+    let client = connect_client(&injector.cluster.network_file()).await.unwrap();
+    let faults = vec![
+        Fault::AddLanes,
+        Fault::KillAllAndLoseDisks,
+        Fault::KillLeader,
+        Fault::OldDisk,
+        Fault::Kill(NodeRole::Compute),
+        Fault::LoseUncertifiedProposals,
+        Fault::KillAll,
+    ];
+    let plan = FaultPlan { faults, interval: Duration::from_secs(2) };
+    let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
+    let report = evaluate_run(&history, Some(&client)).await.unwrap();
+    assert!(report.passed, "{report:#?}");
+    let added_logs = &history.processes[LOAD.process_count..];
+    assert!(added_logs.iter().map(|log| log.entries.len()).sum::<usize>() > 2 * added_logs.len());
 }
 
 /// Extends a fault to the file beside a node's key that would reveal it, if the node has written one.

@@ -23,6 +23,7 @@ mod convictions;
 mod datagrams;
 mod durability;
 mod grown_tiers;
+mod growth;
 mod guest_project;
 mod health;
 mod histories;

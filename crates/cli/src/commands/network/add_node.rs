@@ -81,6 +81,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
              local cluster with `veract cluster up`."
         )
     });
+    super::add_lanes::print_idle_nodes(&registry, options);
     // After the output, whose failure the caller answers with a repetition. Best effort: a leftover
     // marker makes one later command report this node again.
     let _ = remove_file_durably(&get_pending_marker(directory, name));

@@ -87,10 +87,12 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             )
         };
         format!(
-            "Created network {network_id}: {} nodes, {} lanes, {} shards.\n\
+            "Created network {network_id}: {} nodes, {} lanes, {} shards. That is work for up to {} schedulers; \
+             beyond that, `veract network add-lanes` adds shards.\n\
              Publish {network_file}, and give each host its own directories from {}.{}",
             registry.nodes().len(),
             parameters.lane_count,
+            parameters.shard_count,
             parameters.shard_count,
             directory.nodes_directory().display(),
             String::from_iter(auditors.iter().map(describe_auditor)),

@@ -1,6 +1,7 @@
 //! `veract network`.
 
 mod accept_data_loss;
+mod add_lanes;
 mod add_node;
 pub(super) mod administrator;
 mod init;
@@ -31,6 +32,8 @@ enum Command {
     Status,
     /// Register a node and write its configuration
     AddNode(add_node::Arguments),
+    /// Append lanes and shards, so that added nodes get new processes
+    AddLanes(add_lanes::Arguments),
     /// Record the region or data centre of nodes, so that work is placed close together
     SetSite(set_site::Arguments),
     /// Set how many storage nodes decode, check and serve each lane
@@ -55,6 +58,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         Command::Init(arguments) => init::run(arguments, options),
         Command::Status => status::run(options),
         Command::AddNode(arguments) => block_on(add_node::run(arguments, options)),
+        Command::AddLanes(arguments) => block_on(add_lanes::run(arguments, options)),
         Command::SetSite(arguments) => block_on(set_site::run(arguments, options)),
         Command::SetValidatorCount(arguments) => {
             block_on(set_validator_count::run(arguments, options))

@@ -88,9 +88,10 @@ struct NodeSummary {
 
 pub fn run(options: &GlobalOptions) -> CommandResult {
     let registry = read_registry(&options.find_network_file()?)?;
-    let (status_scan, assessment) =
+    let (status_scan, mut assessment) =
         block_on(async { Ok(scan_network(&Client::new(registry)).await) })?;
     let registry = &status_scan.registry;
+    assessment.problems.extend(veract_health::describe_idle_nodes(registry));
     let answers =
         status_scan.list_answers().map(|(node, answer)| (node, &answer.observation.report));
     let answers = Vec::from_iter(answers);
