@@ -57,7 +57,7 @@ pub fn run(
     }
     if let Some(pid_file) = arguments.pid_file {
         veract_node::lock_pid_file(&pid_file)?;
-        exit_on_file_removal(pid_file);
+        exit_on_file_removal(pid_file, network_file.to_owned());
     }
     let state_directory = arguments.state_directory.unwrap_or_else(|| {
         let network_id = registry.network_id().to_string();

@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Exit when standard input closes, so that a temporary cluster ends with its parent
     #[arg(long, hide = true)]
     exit_on_stdin_close: bool,
-    /// Exit when the pid file is deleted, because `cluster down` can then no longer find the node
+    /// Exit when the pid file or the configuration is deleted, because `cluster down` can then no longer find the node
     #[arg(long, hide = true)]
     exit_on_pid_file_removal: bool,
 }
@@ -36,7 +36,7 @@ pub fn run(arguments: Arguments, _options: &GlobalOptions) -> CommandResult {
     if arguments.exit_on_pid_file_removal
         && let Some(pid_file) = NodeConfig::read(&arguments.config)?.pid_file
     {
-        exit_on_file_removal(pid_file);
+        exit_on_file_removal(pid_file, arguments.config.clone());
     }
     Ok(veract_node::run_node(&arguments.config, signal_thread)?)
 }
@@ -48,25 +48,33 @@ pub fn exit_on_stdin_close() {
     });
 }
 
-pub fn exit_on_file_removal(path: PathBuf) {
+pub fn exit_on_file_removal(pid_file: PathBuf, config_file: PathBuf) {
     std::thread::spawn(move || {
-        wait_for_removal(&path);
+        wait_for_removal(&pid_file, &config_file);
         std::process::exit(0);
     });
 }
 
-/// Returns when the file that is, or first appears, at `path` is no longer there.
-fn wait_for_removal(path: &Path) {
+/// Returns when the file that is, or first appears, at `pid_file` is no longer there, or when
+/// `config_file` is gone. Only that shows a deletion of the directory before the first poll, or
+/// before this process has created the pid file.
+fn wait_for_removal(pid_file: &Path, config_file: &Path) {
+    let is_config_missing = || config_file.try_exists().is_ok_and(|exists| !exists);
     let mut first_inode = None;
     loop {
-        match path.metadata() {
+        match pid_file.metadata() {
             Ok(metadata) if *first_inode.get_or_insert(metadata.ino()) != metadata.ino() => return,
             Err(error) if error.kind() == io::ErrorKind::NotFound && first_inode.is_some() => {
                 return;
             }
-            _ => std::thread::sleep(
-                PID_FILE_POLL_INTERVAL / if first_inode.is_some() { 1 } else { 50 },
-            ),
+            _ => {}
+        }
+        // An editor may remove the file for a moment while it saves.
+        let was_config_missing = is_config_missing();
+        let is_starting = first_inode.is_none() && !was_config_missing;
+        std::thread::sleep(PID_FILE_POLL_INTERVAL / if is_starting { 50 } else { 1 });
+        if was_config_missing && is_config_missing() {
+            return;
         }
     }
 }

@@ -1,6 +1,7 @@
 //! `cluster`, `node`, `key` and `network init`.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -110,6 +111,30 @@ fn temporary_cluster_and_its_files_end_with_a_killed_parent() {
     demo.wait().unwrap();
     wait_until("the nodes exit", || !nodes.iter().any(is_listening));
     wait_until("the directory is deleted", || !nodes[0].config.exists());
+}
+
+/// The node would otherwise create its pid file and data directory again, where no command finds it.
+#[test]
+fn node_exits_if_its_cluster_is_deleted_before_it_has_a_pid_file() {
+    let directory = ClusterDirectory::new();
+    let path = directory.path().join("cluster");
+    veract_cluster::Cluster::open_or_create(Path::new(EXECUTABLE), &path, &SMALL_LAYOUT).unwrap();
+    // The node waits at this pipe, after it has read its configuration and its key.
+    let network_file = path.join("network.toml");
+    let genesis = fs::read(&network_file).unwrap();
+    fs::remove_file(&network_file).unwrap();
+    assert!(Command::new("mkfifo").arg(&network_file).status().unwrap().success());
+    let mut command =
+        build_command(directory.path(), "node --exit-on-pid-file-removal --exit-on-stdin-close");
+    command.arg("--config").arg(path.join("nodes/storage-0/node.toml"));
+    let mut node = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let mut pipe = fs::File::options().write(true).open(&network_file).unwrap();
+    fs::remove_dir_all(&path).unwrap();
+    // The node may have exited already.
+    _ = pipe.write_all(&genesis);
+    drop(pipe);
+    wait_until("the node exits", || node.try_wait().unwrap().is_some());
+    assert!(node.wait().unwrap().success());
 }
 
 #[test]
