@@ -2,11 +2,14 @@
 
 use std::cmp::Reverse;
 use std::fs;
+use std::net::SocketAddr;
+use std::time::Duration;
 
 use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
 use veract_protocol::NodeRole;
 
+use crate::proxy::start_proxy;
 use crate::rollbacks::{list_names, list_unready_reasons};
 use crate::support::*;
 use crate::user::{User, wait_for_checkpoint};
@@ -47,6 +50,30 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
         assert!(packs.exists(), "{name} is ready without its checkpoints");
     }
     assert_checkpoint_is_used(&user, &process);
+}
+
+/// The answers of a busy node are as late as these. One round trip per shard would take 51 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
+    const ROUND_TRIP: Duration = Duration::from_millis(200);
+    let directory = ClusterDirectory::new();
+    let path = directory.path();
+    let roles = ["storage", "scheduler", "compute", "compute", "compute"];
+    let ports = veract_cluster::reserve_port_pairs(path, roles.len() + 1).unwrap();
+    let groups = roles.iter().zip(&ports).map(|(role, port)| {
+        format!("[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\n")
+    });
+    let inventory = "[parameters]\nshard_count = 256\n".to_owned() + &String::from_iter(groups);
+    fs::write(path.join("inventory.toml"), inventory).unwrap();
+    run_json(path, "network init inventory.toml --out .");
+    let [registered, hidden] =
+        [0, roles.len()].map(|index| SocketAddr::from(([127, 0, 0, 1], ports[index].get())));
+    let config_file = path.join("nodes/storage-0/node.toml");
+    let config = fs::read_to_string(&config_file).unwrap();
+    assert!(config.contains(&registered.to_string()), "{config}");
+    fs::write(config_file, config.replace(&registered.to_string(), &hidden.to_string())).unwrap();
+    start_proxy(registered.port(), hidden, ROUND_TRIP, Default::default(), Default::default());
+    run_json(path, "cluster up --dir . --timeout 30");
 }
 
 #[test]

@@ -39,6 +39,8 @@ mod monitoring;
 mod opaque_backup;
 mod partial_replication;
 mod policy;
+#[path = "../../../client/tests/mock_network/proxy.rs"]
+mod proxy;
 mod read_errors;
 mod recovery;
 mod restore_inputs;

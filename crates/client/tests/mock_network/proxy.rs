@@ -23,13 +23,15 @@ pub struct Uplink {
 }
 
 /// Returns an address that leads to `target`, with `round_trip` for the handshake and each exchange.
+/// A `port` of 0 selects a free one.
 pub fn start_proxy(
+    port: u16,
     target: SocketAddr,
     round_trip: Duration,
     uplink: Uplink,
     downlink: Link,
 ) -> SocketAddr {
-    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = std::net::TcpListener::bind(("127.0.0.1", port)).unwrap();
     listener.set_nonblocking(true).unwrap();
     let listener = TcpListener::from_std(listener).unwrap();
     let address = listener.local_addr().unwrap();
@@ -38,7 +40,7 @@ pub fn start_proxy(
             let (Uplink { link, byte_count }, downlink) = (uplink.clone(), downlink.clone());
             tokio::spawn(async move {
                 sleep(round_trip).await;
-                let server = TcpStream::connect(target).await.unwrap();
+                let Ok(server) = TcpStream::connect(target).await else { return };
                 let [client, server] = [client, server].map(|stream| {
                     stream.set_nodelay(true).unwrap();
                     stream.into_split()

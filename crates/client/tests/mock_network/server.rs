@@ -54,7 +54,7 @@ impl MockNetwork {
             node.address = if round_trip.is_zero() {
                 address
             } else {
-                start_proxy(address, round_trip, uplink.clone(), downlink.clone())
+                start_proxy(0, address, round_trip, uplink.clone(), downlink.clone())
             }
             .to_string();
         }
