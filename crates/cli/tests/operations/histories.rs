@@ -251,6 +251,40 @@ async fn nothing_that_was_signed_or_seen_before_a_restore_counts_after_it() {
     assert_failure(path, "verify --file lost.assignment", 1, "a restore has lost its records");
 }
 
+/// On a busy machine, suspensions add records to either history.
+#[tokio::test(flavor = "multi_thread")]
+async fn client_of_a_lost_history_is_refused_whichever_registry_is_longer() {
+    let (directory, cluster) = start_network("");
+    let path = directory.path();
+    create_backup(path, "saved");
+    let administrator = veract_config::read_key_file(&path.join("administrator.key")).unwrap();
+    let add_record = async |client: &Client| {
+        let action = PolicyAction::SetAdmitted(SecretKey::generate().public_key(), true);
+        client.change_policy(&administrator, action).await.unwrap();
+    };
+    let old_client = Client::new(cluster.registry().clone());
+    old_client.upload_module(veract_examples::COUNTER.bytes).await.unwrap();
+    let mut lost_registries = Vec::new();
+    for _ in 0..6 {
+        lost_registries.push(old_client.refresh_registry().await.unwrap());
+        add_record(&old_client).await;
+    }
+    restore_network(path, "saved", &ALL_STORAGE, false);
+    run_json(path, "cluster up --dir .");
+
+    let client = Client::new(cluster.registry().clone());
+    for _ in 0..3 {
+        let version = client.refresh_registry().await.unwrap().version();
+        for registry in &lost_registries {
+            let upload =
+                Client::new(registry.clone()).upload_module(veract_examples::COUNTER.bytes).await;
+            let is_refused = matches!(upload, Err(ClientError::InvalidAnswer(_)));
+            assert!(is_refused, "version {} against {version}: {upload:?}", registry.version());
+        }
+        add_record(&client).await;
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn command_that_a_recovery_has_kept_is_recognized_when_it_is_repeated() {
     let (directory, cluster) = start_network("");
