@@ -81,7 +81,7 @@ pub struct LeaderReport {
     /// The shards without a working scheduler, or without a threshold of subscribed units.
     pub unserved_shard_count: u32,
     /// Those of all instructions so far, so that a new cut leader learns them.
-    pub distrusted_units: Vec<NodeId>,
+    pub distrusted_units: Vec<crate::Distrust>,
 }
 
 /// Orders the instructions of all cut leaders.
@@ -103,7 +103,7 @@ pub struct LeaderInstruction {
     /// The replicas that get its pushes. The first of each group passes them on to the others.
     pub relay_groups: Vec<Vec<NodeId>>,
     /// The compute units that have attested a premise which does not exist.
-    pub distrusted_units: Vec<NodeId>,
+    pub distrusted_units: Vec<crate::Distrust>,
 }
 
 /// The end of the log that a replica stored for a lane before the first cut.

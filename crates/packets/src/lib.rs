@@ -3,6 +3,7 @@
 mod audit;
 mod credit;
 mod cuts;
+mod distrust;
 mod result_feed;
 mod units;
 mod validators;
@@ -14,6 +15,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use credit::Credit;
 pub use cuts::*;
+pub use distrust::{Distrust, DistrustList};
 pub use result_feed::*;
 pub use units::*;
 pub use validators::*;
@@ -199,7 +201,7 @@ pub enum Packet {
     Credit(Credit),
     /// Lane leader to scheduler, with each status while there are any: the compute units whose
     /// attestations count only without a premise.
-    DistrustedUnits(Vec<NodeId>),
+    DistrustedUnits(Vec<Distrust>),
     /// Scheduler to the holder of their cascades' shard: results that compute units have sent to it instead.
     ForwardedResults(
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")]

@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_packets::{
-    Credit, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL, SNAPSHOT_TIMEOUT,
+    Credit, DistrustList, LaneBase, LaneStatus, Packet, Response, SCHEDULER_HEARTBEAT_INTERVAL,
+    SNAPSHOT_TIMEOUT,
 };
 use veract_protocol::{
     Attested, CascadeId, CertifiedGrant, Error, ExecutionResult, Hash, Identity, LaneId, Message,
@@ -60,7 +61,7 @@ pub struct LaneScheduler {
     /// Whether the lane works in another site, whose schedulers keep its shards.
     is_lane_elsewhere: bool,
     /// The compute units whose premises the lane's leader refuses.
-    distrusted_units: BTreeSet<NodeId>,
+    distrusted_units: DistrustList,
     registry_probe: Option<RegistryProbe>,
     /// The start of the last complete probe.
     registry_current_at: Option<Instant>,
@@ -86,7 +87,7 @@ impl LaneScheduler {
             rejections: Rejections::new(),
             home_shards: Vec::new(),
             is_lane_elsewhere: false,
-            distrusted_units: BTreeSet::new(),
+            distrusted_units: DistrustList::default(),
             registry_probe: None,
             registry_current_at: None,
             next_heartbeat: 0,
@@ -354,7 +355,7 @@ impl LaneScheduler {
 
     fn route_deliveries(&mut self, context: &mut Context, deliveries: Deliveries) {
         let Attested { signer, premise, .. } = &deliveries.attested;
-        if premise.is_some() && self.distrusted_units.contains(signer) {
+        if premise.is_some() && self.distrusted_units.is_distrusted(context.now, *signer) {
             return;
         }
         let mut receivers: Vec<_> = (self.sequencers.iter_mut())
@@ -389,7 +390,9 @@ impl LaneScheduler {
                 }
                 _ => {}
             },
-            Packet::DistrustedUnits(units) => self.distrusted_units.extend(units),
+            Packet::DistrustedUnits(units) => {
+                self.distrusted_units.merge_entries(context.now, &units)
+            }
             Packet::Credit(credit)
                 if self.tracker.get_leader() == Some(Address::for_node(replica, self.lane)) =>
             {

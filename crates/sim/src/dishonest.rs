@@ -52,6 +52,8 @@ pub enum Lie {
     AlterMessages,
     /// A unit delivers nothing and logs cursors without exceptions, but its results are true.
     WithholdMessages,
+    /// Like `SkipSlot`, in every proposal.
+    SkipEverySlot,
     /// A unit logs no cursor.
     OmitCursors,
     /// A unit is honest except in the attestations that a test makes it sign.
@@ -97,7 +99,7 @@ impl Lie {
             Self::Equivocate => "lie_equivocate",
             Self::RepeatMessage => "lie_repeat_message",
             Self::ForgeMessage => "lie_forge_message",
-            Self::SkipSlot => "lie_skip_slot",
+            Self::SkipSlot | Self::SkipEverySlot => "lie_skip_slot",
             Self::ShiftTimestamp => "lie_shift_timestamp",
             Self::HideLeaf => "lie_hide_leaf",
             Self::FalseExecution => "lie_false_execution",
@@ -138,7 +140,7 @@ impl World {
     }
 
     /// Makes every dishonest node honest, without a restart.
-    pub(crate) fn end_all_lies(&mut self) {
+    pub fn end_all_lies(&mut self) {
         self.nodes.values_mut().for_each(|node| node.has_lied |= node.lie.take().is_some());
     }
 
@@ -201,7 +203,10 @@ impl<'a> ByzantineNode<'a> {
                 *proposal = self.add_false_correction(Proposal::clone(proposal))?.into();
             }
             (Lie::Equivocate, Packet::Assigned(assignment)) => self.falsify_assignment(assignment),
-            (_, Packet::Propose(proposal)) if self.random.random_bool(PROPOSAL_LIE_PROBABILITY) => {
+            (_, Packet::Propose(proposal))
+                if self.lie == Lie::SkipEverySlot
+                    || self.random.random_bool(PROPOSAL_LIE_PROBABILITY) =>
+            {
                 *proposal = self.falsify_proposal(Proposal::clone(proposal))?.into();
             }
             (_, Packet::Results(results)) if results.signer == self.node => {
@@ -248,7 +253,7 @@ impl<'a> ByzantineNode<'a> {
                 entries.push(last);
             }
             Lie::ForgeMessage => entry.message = forge_message(entry.message),
-            Lie::SkipSlot => entry.slot += 1,
+            Lie::SkipSlot | Lie::SkipEverySlot => entry.slot += 1,
             Lie::ShiftTimestamp if self.random.random() => {
                 entry.timestamp += 2 * MAX_TIMESTAMP_SKEW
             }

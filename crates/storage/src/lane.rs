@@ -118,8 +118,8 @@ impl Lane {
         }
     }
 
-    pub fn distrust_units(&mut self, units: &[NodeId]) {
-        self.leader.iter_mut().for_each(|leader| leader.distrust_units(units));
+    pub fn distrust_units(&mut self, now: u64, units: &[veract_packets::Distrust]) {
+        self.leader.iter_mut().for_each(|leader| leader.distrusted_units.merge_entries(now, units));
     }
 
     /// Follows the lane's own Raft log, which this node leads in `term`.

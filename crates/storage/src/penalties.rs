@@ -1,4 +1,4 @@
-//! The schedulers that have ignored messages in one lane.
+//! The schedulers that have ignored messages or falsified proposals in one lane.
 //!
 //! The leader repeats the list to the other replicas, so that a change of leader does not return the
 //! shards to such a scheduler. The list is not stored: it is lost only if all replicas restart together.

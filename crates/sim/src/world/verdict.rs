@@ -34,6 +34,8 @@ impl World {
             registry.get_replicas(LaneId::CUTS).iter().copied().take(7),
         ));
         self.run_audit();
+        let distrust_count = self.get_count("sim_distrusted_honest_units");
+        assert!(distrust_count == 0, "progress: honest units are distrusted");
     }
 
     fn poll_until_clear(&mut self, find_obstacle: impl Fn(&Self) -> Option<String>) {

@@ -26,6 +26,25 @@ fn storage_refuses_repeated_forged_skipped_shifted_and_hidden_entries() {
     }
 }
 
+/// An escalation would replace it only after about 4 s, and again after each exclusion.
+#[test]
+fn scheduler_that_falsifies_every_proposal_loses_its_shards() {
+    let mut simulation = Simulation::new(1);
+    simulation.world.set_lie(simulation.home, Lie::SkipEverySlot);
+    let start_time = simulation.world.now();
+    while simulation.world.now() < start_time + 40 * SECOND {
+        simulation.assign_command("relay 2", 2 * SECOND);
+        simulation.world.run_for(100 * MILLISECOND);
+    }
+    // The exclusions take 10, 20 and 40 s, and a single false proposal begins each but the first.
+    assert_eq!(simulation.world.get_count("storage_proposals_refused"), 7);
+    simulation.world.end_all_lies();
+    simulation.world.run_for(40 * SECOND);
+    simulation.assign_command("", SECOND);
+    assert_eq!(simulation.get_holder(), simulation.home);
+    simulation.heal_and_verify();
+}
+
 #[test]
 fn byzantine_node_is_convicted_and_replaced() {
     for lie in [Lie::Equivocate, Lie::FalseLogHash, Lie::FalseExecution, Lie::HideOutbox] {

@@ -295,7 +295,10 @@ impl Pusher {
             echo: self.instruction.map(|(id, received_at)| (id, context.now - received_at)),
             push_bytes: push_bytes.try_into().unwrap_or(u32::MAX),
             unserved_shard_count: lane.count_unserved_shards(context, state_machine),
-            distrusted_units: lane.leader().map(Leader::list_distrusted_units).unwrap_or_default(),
+            distrusted_units: lane
+                .leader()
+                .map(|leader| leader.distrusted_units.list_entries(context.now))
+                .unwrap_or_default(),
         };
         send_packet(context, cut_leader, CutPacket::Report(report));
     }

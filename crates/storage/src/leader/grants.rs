@@ -34,6 +34,9 @@ const FAILBACK_DELAY: u64 = SECOND;
 /// A working holder hands shards over only while fewer grants than this are offered or not yet adopted.
 /// Each interrupts its shards for a commit, and this leader sends their state.
 const MAX_CONCURRENT_HANDOVERS: usize = 2;
+/// A scheduler is penalized at this many false proposals without an admitted one between them. An
+/// honest one can have a few, for example if the leader's index cannot check its correction.
+const MAX_FALSE_PROPOSAL_COUNT: u32 = 5;
 
 #[derive(Default)]
 struct SchedulerHealth {
@@ -49,6 +52,8 @@ struct SchedulerHealth {
     suspected_until: Uptime,
     /// When it last accepted an offer.
     requested_at: Option<Uptime>,
+    /// Those since its last admitted proposal.
+    false_proposal_count: u32,
 }
 
 struct Offer {
@@ -79,6 +84,8 @@ pub struct GrantManager {
     pub last_refusals: Option<(NodeId, u64)>,
     /// The last scheduler with a proposal that no delay explains, and the number of such proposals.
     pub false_proposals: Option<(NodeId, u64)>,
+    /// The schedulers whose penalty for false proposals is due.
+    pub false_schedulers: BTreeSet<NodeId>,
     /// The shards whose holder is still receiving their state. A move would discard that work.
     pub loading_shards: BTreeSet<ShardId>,
     pub service: ServiceMonitor,
@@ -207,7 +214,14 @@ impl GrantManager {
         if self.is_grant_working(&grant) {
             self.false_proposals =
                 Some((scheduler, self.false_proposals.map_or(1, |(_, count)| count + 1)));
+            let count = &mut self.schedulers.entry(scheduler).or_default().false_proposal_count;
+            *count = count.saturating_add(1);
+            self.false_schedulers.extend((*count >= MAX_FALSE_PROPOSAL_COUNT).then_some(scheduler));
         }
+    }
+
+    pub fn record_admitted_proposal(&mut self, scheduler: NodeId) {
+        self.schedulers.entry(scheduler).and_modify(|health| health.false_proposal_count = 0);
     }
 
     /// Ends the grants and offers of `scheduler`.

@@ -32,7 +32,7 @@ use recovery::is_recovery_due;
 use renewals::Renewals;
 use subscriptions::Subscriptions;
 use usage::UsageCollector;
-use veract_packets::{LaneBase, Packet, Response};
+use veract_packets::{DistrustList, LaneBase, Packet, Response};
 use veract_protocol::{
     Block, BlockId, Error, Evidence, GenerationNumber, Grant, HashedBlock, Height, LaneId, NodeId,
     NodeRole, Proposal, ProposalHeader, Record, Registry, RegistryVersion, Result, Term, Timestamp,
@@ -78,7 +78,8 @@ pub struct Leader {
     is_announced: bool,
     announced_version: RegistryVersion,
     /// The compute units that have attested a premise which does not exist.
-    distrusted_units: BTreeSet<NodeId>,
+    /// Their premises are admitted only if this node holds the blocks.
+    pub distrusted_units: DistrustList,
 }
 
 impl Leader {
@@ -103,7 +104,7 @@ impl Leader {
             has_new_status: false,
             is_announced: false,
             announced_version: 0,
-            distrusted_units: BTreeSet::new(),
+            distrusted_units: DistrustList::default(),
         }
     }
 
@@ -159,19 +160,12 @@ impl Leader {
         Ok(())
     }
 
-    /// Admits the premises of `units` from now on only if this node holds their blocks.
-    pub fn distrust_units(&mut self, units: &[NodeId]) {
-        self.distrusted_units.extend(units);
-    }
-
     fn send_distrusted_units(&self, context: &mut Context, scheduler: Address) {
-        if !self.distrusted_units.is_empty() {
-            context.send(scheduler, Packet::DistrustedUnits(self.list_distrusted_units()));
+        let mut units = self.distrusted_units.list_entries(context.now);
+        units.retain(|entry| entry.remaining_time > 0);
+        if !units.is_empty() {
+            context.send(scheduler, Packet::DistrustedUnits(units));
         }
-    }
-
-    pub fn list_distrusted_units(&self) -> Vec<NodeId> {
-        self.distrusted_units.iter().copied().collect()
     }
 
     /// Counts the shards without a reachable scheduler, or without a threshold of subscribed units.
@@ -458,6 +452,8 @@ impl Leader {
             if let Record::Grant(grant) = record {
                 self.grants.begin_grant(self.clock.uptime(), grant);
                 self.has_new_status = true;
+            } else if let Record::Proposal(proposal) = record {
+                self.grants.record_admitted_proposal(proposal.header.scheduler);
             }
         }
         Some((block, responses))
@@ -565,6 +561,11 @@ impl Leader {
             penalties.add_fault(context.now, scheduler);
             self.grants.revoke_grants(self.clock.uptime(), &state_machine.state, scheduler);
         }
+        for scheduler in std::mem::take(&mut self.grants.false_schedulers) {
+            tracing::warn!(lane = %self.lane, %scheduler, "excluding a scheduler for false proposals");
+            penalties.add_fault(context.now, scheduler);
+            self.grants.revoke_grants(self.clock.uptime(), &state_machine.state, scheduler);
+        }
         penalties.announce_penalties(context, self.lane);
         let times = (self.clock.uptime(), self.builder.credits.inbound_delay());
         self.grants.send_offers(context, self.node_id, times, &state_machine.state, penalties);
@@ -637,7 +638,7 @@ impl Leader {
         let check_distrusted = |attestation: &Evidence| {
             let signer = attestation.signer;
             ensure!(
-                !self.distrusted_units.contains(&signer)
+                !self.distrusted_units.is_distrusted(context.now, signer)
                     || attestation.premise.is_none_or(|premise| has_block(&premise.block)),
                 Inadmissible,
                 "unit {signer} has attested a false premise, and the block of this one is unknown"

@@ -107,7 +107,7 @@ impl SelectedLeaderLane {
             }
             CutPacket::Validated(answer) => pusher.handle_validation(context, from, answer),
             CutPacket::Instruction(instruction) => {
-                self.lane.distrust_units(&instruction.distrusted_units);
+                self.lane.distrust_units(context.now, &instruction.distrusted_units);
                 pusher.follow_instruction(context.now, instruction);
             }
             _ => {}

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use veract_packets::{
-    CutPacket, InstructionId, LaneReadiness, LeaderInstruction, LeaderReport, Packet,
+    CutPacket, DistrustList, InstructionId, LaneReadiness, LeaderInstruction, LeaderReport, Packet,
 };
 use veract_protocol::{
     Cut, GenerationNumber, Height, LaneHead, LaneId, LaneValidators, LeaderInstance, NodeId, Term,
@@ -59,7 +59,7 @@ pub struct Supervisor {
     planned_move: Option<PlannedMove>,
     /// Set from a failure or a false premise until the next generation.
     is_rollback_due: bool,
-    distrusted_units: BTreeSet<NodeId>,
+    distrusted_units: DistrustList,
 }
 
 impl Supervisor {
@@ -75,7 +75,7 @@ impl Supervisor {
             placement: Placement::new(lane_count),
             planned_move: None,
             is_rollback_due: false,
-            distrusted_units: BTreeSet::new(),
+            distrusted_units: DistrustList::default(),
         };
         if let Some(cut) = last {
             supervisor.begin_generation(now, cut, 0);
@@ -138,7 +138,7 @@ impl Supervisor {
                     monitor.extend_deadline(context.now, self.uptime, allowance);
                 }
             }
-            self.distrusted_units.extend(&report.distrusted_units);
+            self.distrusted_units.merge_entries(context.now, &report.distrusted_units);
             self.send_instruction(context, replica, index);
         }
     }
@@ -154,7 +154,7 @@ impl Supervisor {
         }
     }
 
-    /// Voids the blocks that depend on the false premises of `units`, whose premises no longer count.
+    /// Voids the blocks that depend on the false premises of `units`, whose premises do not count for a time.
     pub fn distrust_units(
         &mut self,
         context: &mut Context,
@@ -164,7 +164,7 @@ impl Supervisor {
         if !units.is_empty() && !std::mem::replace(&mut self.is_rollback_due, true) {
             tracing::warn!(?units, "compute units have attested a premise that does not exist");
             context.count("storage_distrusted_units", units.len() as u64);
-            self.distrusted_units.extend(units);
+            units.into_iter().for_each(|unit| self.distrusted_units.add_fault(context.now, unit));
             (0..self.monitors.len())
                 .for_each(|index| self.send_instruction(context, replica, index));
         }
@@ -342,7 +342,7 @@ impl Supervisor {
             generation: self.generation,
             is_stop_requested: monitor.is_stop_requested(),
             relay_groups: replica.list_relay_groups(lane),
-            distrusted_units: self.distrusted_units.iter().copied().collect(),
+            distrusted_units: self.distrusted_units.list_entries(context.now),
         };
         let leader = Address::for_node(monitor.leader.node, lane);
         context.send(leader, Packet::Cuts(CutPacket::Instruction(instruction)));
