@@ -6,7 +6,6 @@ use std::time::Instant;
 
 use futures::future::join_all;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 use veract_client::{Client, ClientError};
 use veract_log_store::{ObjectRepository, StoreError};
 use veract_packets::{Request, Response};
@@ -21,7 +20,7 @@ use crate::retention::{
 /// About 1 MiB of memory leaves.
 const OBJECTS_PER_REQUEST: usize = 64;
 /// Processes whose checkpoints are listed concurrently.
-const MAX_CONCURRENT_LISTINGS: usize = 64;
+const MAX_CONCURRENT_LISTINGS: usize = 8;
 /// A node that has failed is not asked for this many times the duration of its failure.
 const AVOIDANCE_FACTOR: u32 = 4;
 
@@ -48,17 +47,10 @@ pub struct CopyOutcome {
     pub is_uncertain: bool,
 }
 
-/// One page of the processes of a shard.
-pub(crate) struct ListedPage {
-    /// The counted checkpoints of each process; `None` if its listing has failed.
-    processes: Vec<(ProcessId, Option<Roots>)>,
-    next: Option<ProcessId>,
-}
-
 /// Its calls block, and need the context of a runtime that other threads drive.
 pub struct CheckpointCopier<'a> {
     client: &'a Client,
-    destination: &'a dyn ObjectRepository,
+    destination: &'a (dyn ObjectRepository + Sync),
     avoided_until: RefCell<BTreeMap<NodeId, Instant>>,
     /// Those of the current shard.
     sources: Vec<NodeId>,
@@ -70,7 +62,7 @@ pub struct CheckpointCopier<'a> {
 }
 
 impl<'a> CheckpointCopier<'a> {
-    pub fn new(client: &'a Client, destination: &'a dyn ObjectRepository) -> Self {
+    pub fn new(client: &'a Client, destination: &'a (dyn ObjectRepository + Sync)) -> Self {
         let (avoided_until, sources, outcome, unavailable_sources, required_sources) =
             Default::default();
         Self {
@@ -105,37 +97,6 @@ impl<'a> CheckpointCopier<'a> {
         sources: CopySources,
         has_slot: impl Fn(ProcessId, Slot) -> Result<bool, StoreError>,
     ) -> Result<CopyOutcome, CopyError> {
-        let page = self.list_pages(&[ProcessId::new(shard, Hash::ZERO)]).remove(0)?;
-        self.copy_listed_shard(shard, page, sources, has_slot)
-    }
-
-    /// Lists the pages that begin at `first_processes` concurrently, because a round trip to a busy
-    /// node can take a second. A later checkpoint is missing from them, but units upload it to its holders.
-    pub(crate) fn list_pages(
-        &self,
-        first_processes: &[ProcessId],
-    ) -> Vec<Result<ListedPage, ClientError>> {
-        let (client, permits) = (self.client, Semaphore::new(MAX_CONCURRENT_LISTINGS));
-        let list_roots = async |process| {
-            let _permit = permits.acquire().await;
-            (process, list_counted_roots(client, process, (1, Slot::MAX)).await.ok())
-        };
-        let list_page = async |first: &ProcessId| {
-            let page = client.request_process_page(*first, None).await?;
-            let listings = page.processes.iter().map(|(process, _)| list_roots(*process));
-            Ok(ListedPage { processes: join_all(listings).await, next: page.next })
-        };
-        Handle::current().block_on(join_all(first_processes.iter().map(list_page)))
-    }
-
-    /// Like [`Self::copy_shard`], with the first `page` of `shard`.
-    pub(crate) fn copy_listed_shard(
-        &mut self,
-        shard: ShardId,
-        mut page: ListedPage,
-        sources: CopySources,
-        has_slot: impl Fn(ProcessId, Slot) -> Result<bool, StoreError>,
-    ) -> Result<CopyOutcome, CopyError> {
         let (registry, first) = (self.client.registry(), ProcessId::new(shard, Hash::ZERO));
         self.sources = registry.get_object_holders(first);
         for node in registry.nodes().iter().filter(|_| sources == CopySources::AllNodes) {
@@ -148,31 +109,36 @@ impl<'a> CheckpointCopier<'a> {
         }
         self.outcome.take();
         self.unavailable_sources.take();
-        loop {
-            for (process, counted) in page.processes {
-                // The records of one process may be in a lost segment.
-                let Some(mut counted) = counted else {
-                    self.record_uncertainty();
-                    continue;
-                };
-                while let Some((slot, _)) = counted.last()
-                    && !has_slot(process, *slot)?
-                {
-                    counted.pop_last();
-                }
-                let has_latest = self.copy_checkpoints(counted)?;
-                let unavailable_sources = self.list_unavailable_sources();
-                if has_latest || unavailable_sources.is_empty() {
-                    self.required_sources.remove(&process);
-                } else {
-                    self.required_sources.insert(process, unavailable_sources);
+        let (client, runtime, mut next) = (self.client, Handle::current(), Some(first));
+        while let Some(first) = next.filter(|process| process.shard() == shard) {
+            let page = runtime.block_on(client.request_process_page(first, None))?;
+            for processes in page.processes.chunks(MAX_CONCURRENT_LISTINGS) {
+                let listings = (processes.iter())
+                    .map(|(process, _)| list_counted_roots(client, *process, (1, Slot::MAX)));
+                let listings = runtime.block_on(join_all(listings));
+                for ((process, _), counted) in processes.iter().zip(listings) {
+                    // The records of one process may be in a lost segment.
+                    let Ok(mut counted) = counted else {
+                        self.record_uncertainty();
+                        continue;
+                    };
+                    while let Some((slot, _)) = counted.last()
+                        && !has_slot(*process, *slot)?
+                    {
+                        counted.pop_last();
+                    }
+                    let has_latest = self.copy_checkpoints(counted)?;
+                    let unavailable_sources = self.list_unavailable_sources();
+                    if has_latest || unavailable_sources.is_empty() {
+                        self.required_sources.remove(process);
+                    } else {
+                        self.required_sources.insert(*process, unavailable_sources);
+                    }
                 }
             }
-            match page.next.filter(|process| process.shard() == shard) {
-                Some(first) => page = self.list_pages(&[first]).remove(0)?,
-                None => return Ok(self.outcome.get()),
-            }
+            next = page.next;
         }
+        Ok(self.outcome.get())
     }
 
     /// Returns whether the destination now has the last [`LATEST_CHECKPOINT_COUNT`] of `counted`.

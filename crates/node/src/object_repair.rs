@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use veract_client::{Client, ClientError};
+use veract_client::Client;
 use veract_config::NodeConfig;
 use veract_health::ObjectRepair;
 use veract_log_store::{ObjectRepository, Store};
@@ -16,15 +16,16 @@ use veract_protocol::{
 };
 
 use crate::NodeError;
-use crate::checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources, ListedPage};
+use crate::checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
 use crate::object_collector::get_collection_period;
 use crate::refill_markers::write_refill_markers;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
-/// Awaited checks list the first pages of this many shards together. Others run one at a time.
-const MAX_LISTED_SHARDS: usize = 16;
+/// The awaited checks that run together. Each makes several round trips per process, and one to a busy
+/// node can take a second. Other checks run one at a time.
+const MAX_CONCURRENT_CHECKS: usize = 8;
 /// Ten minutes by default.
 const COLLECTION_PERIODS_PER_CHECK: u32 = 40;
 /// Periodic checks take at most about one in this many seconds.
@@ -89,7 +90,8 @@ pub(crate) fn start_object_repair(
     let (client, runtime) = (client.with_timeout(REQUEST_TIMEOUT), Handle::current());
     let run = move || {
         let (_runtime_guard, store) = (runtime.enter(), RepairedStore(store, status.clone()));
-        let mut copier = CheckpointCopier::new(&client, &store);
+        // Each remembers which sources of its shard have failed.
+        let mut copiers = BTreeMap::new();
         let (mut checks, mut candidates) = (BTreeMap::new(), (0, Vec::new()));
         let mut lacks_markers = status.lock().is_refilling;
         let mut is_refilling = lacks_markers;
@@ -127,18 +129,26 @@ pub(crate) fn start_object_repair(
                 Vec::from_iter(checks.iter_mut().filter(|(_, check)| check.due_at <= now));
             due.sort_by_key(|(_, check)| (!check.is_awaited(), check.due_at));
             let awaited_count = due.iter().filter(|(_, check)| check.is_awaited()).count();
-            due.truncate(awaited_count.clamp(1, MAX_LISTED_SHARDS));
+            due.truncate(awaited_count.clamp(1, MAX_CONCURRENT_CHECKS));
             if due.is_empty() {
                 std::thread::sleep(POLL_INTERVAL);
-                continue;
             }
-            let first_processes = due.iter().map(|(shard, _)| ProcessId::new(**shard, Hash::ZERO));
-            let pages = copier.list_pages(&Vec::from_iter(first_processes));
-            let listing_time = now.elapsed() / due.len() as u32;
-            for ((shard, check), page) in due.into_iter().zip(pages) {
-                let listing = (page, listing_time);
-                run_check(&mut copier, *shard, listing, check, period, shard_count, is_refilling)
-            }
+            let runtime = &runtime;
+            std::thread::scope(|scope| {
+                let start_check = |(&shard, check)| {
+                    let mut copier = (copiers.remove(&shard))
+                        .unwrap_or_else(|| CheckpointCopier::new(&client, &store));
+                    scope.spawn(move || {
+                        let _runtime_guard = runtime.enter();
+                        run_check(&mut copier, shard, check, period, shard_count, is_refilling);
+                        (shard, copier)
+                    })
+                };
+                let threads = Vec::from_iter(due.into_iter().map(start_check));
+                copiers.extend(
+                    threads.into_iter().map(|thread| thread.join().expect("a check has panicked")),
+                );
+            });
         }
     };
     let thread = std::thread::Builder::new().name("object-repair".to_owned()).spawn(run);
@@ -176,17 +186,14 @@ fn update_checks(
 fn run_check(
     copier: &mut CheckpointCopier,
     shard: ShardId,
-    (page, listing_time): (Result<ListedPage, ClientError>, Duration),
     check: &mut ShardCheck,
     period: Duration,
     shard_count: u32,
     is_refilling: bool,
 ) {
     let started_at = Instant::now();
-    let outcome = page
-        .map_err(CopyError::from)
-        .and_then(|page| copier.copy_listed_shard(shard, page, check.sources, |_, _| Ok(true)));
-    let (now, duration) = (Instant::now(), listing_time + started_at.elapsed());
+    let outcome = copier.copy_shard(shard, check.sources, |_, _| Ok(true));
+    let (now, duration) = (Instant::now(), started_at.elapsed());
     let period = period.max(duration * shard_count * CHECK_TIME_DIVISOR);
     match outcome {
         Ok(CopyOutcome { copied_bytes: 0, is_uncertain: false }) => {
