@@ -44,7 +44,7 @@ They follow the [model](denial-model.md), with two changes.
 ## Random runs
 
 With three or five validators, 439 of 440 seeds passed, with and without deletion and three regions. Seed 1076 with deletion stayed slow after its faults, and broke no promise. It ends with two compute
-units that are distrusted for a false premise and never convicted. A seed without validators has failed in that state too, and the cause was not isolated.
+units that are distrusted for a false premise and never convicted. A seed without validators has failed in that state too, because [the distrust never ended](weakened-tests.md#unexplained-results).
 
 ## What went wrong
 

@@ -94,3 +94,48 @@ It ran nothing, and found all other changes as strict or stricter.
 | `units_become_ready_after_an_accepted_loss_of_segments` | The sends of its set-up have a longer timeout, which is harmless. | None |
 
 A fifth checker found the [host's tests](host-test-races.md) as strict, and a retry in `dispute_check_without_any_answer_gives_no_verdict` weaker. That test now waits in its set-up, and asserts once.
+
+## Tests that were weakened between `fb4ac2ba` and `0d1772e1`
+
+A model that wrote none of these changes restored them. No restored test found a broken promise.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The black box skipped corrections in its check of a channel's order. | Weaker: any reordered delivery passed with the mark. | Another message must hold its number. |
+| Its fault runs had an auditor. | Weaker: a repair could hide a lost delivery or timer. | Both tests run without one, and again with one. |
+| `Fault::Dishonest` waited for the conviction. | Weaker: no liar met a later fault. | It does not wait. |
+| Damaged local states and false blocks displaced draws of the simulator's generator. | Weaker: two side events returned without an ordinary fault, and `InvalidVotes` was halved. | The generator makes the draws of `fb4ac2ba` again. Each new kind has its own stream, in a second run of the seed. |
+| Validators replaced a tenth of the layouts. | Weaker | They are in that second run. |
+| Simulated units always had local states. | Weaker: fewer loads replayed from a checkpoint. | They have none by default. The random scenarios and six directed tests of restarts run both ways. |
+| The simulator's client ignored a status without holders. | Weaker: any node could send one unnoticed. | That fails the run unless the network has had validators and the sender is no leader. The client then asks the leader. |
+| The model of corrections had three messages and 7 mutations. | Weaker, although the removed ones were for a replaced design. | Four messages and [17 mutations](correction-model.md) |
+| The cold auctions' test set three options. | Weaker | It runs with and without them. |
+| Cluster tests run no auditor. | As strict, but the default had one test. | `cluster_commands` and `administration` have the default. |
+
+**A seed's schedule still moves with the product.** The generator and the packet delays share one stream, so any change to the packets shifts the later faults.
+A stream for the generator alone would end that, but would replace every seed's schedule once more.
+
+**One expected failure passes without local states**: `idle_processes_of_other_owners_…`. It keeps them, as real units do.
+
+### Unexplained results
+
+| Result | Cause | Fix, and its test |
+| --- | --- | --- |
+| Seeds 1235 and 1076 stayed slow. | Both pass at `0d1772e1`, so the state that was reported for them was rebuilt in a directed test. Signers of a false premise were distrusted for ever, and no proof convicts them unless their forged checkpoint counts. Each hop of their shards then waits for a certificate and a resend. | [The distrust ends](../docs/replication.md#generations) after 30 s, doubling with each repeat. `latency_is_normal_again_after_the_last_false_premise`. Every run now also fails if an honest unit was distrusted. |
+| A scheduler that falsifies every proposal regained its grant. | A home got a new grant after each refusal, since a late proposal is refused too. Only an escalation excluded it. | Five timely false proposals in a row exclude it, and one after each exclusion. `scheduler_that_falsifies_every_proposal_loses_its_shards` |
+| Two storage nodes outlived a test. | A node whose directory is deleted before its pid file exists creates both again, and runs for ever. That was reproduced with a pipe as the genesis file. Which test leaked is unknown. | It also exits without its configuration. `node_exits_if_its_cluster_is_deleted_before_it_has_a_pid_file` |
+| `promises_hold_when_executed_blocks_are_lost` failed under load. | Reproduced on two or four cores of a machine with a load average of 78 to 200. Each time an emptied disk was not ready within 60 s. | In part, see below. `new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards` |
+| `nothing_that_was_signed_…` failed once. | **Unknown.** 15 runs on one core, nine of them beside 8 or 40 busy loops, passed. Its `verify --file` gives no verdict if storage is silent for three look-up timeouts, which would fit. | None. The guess that the length of the lost registry matters was wrong, and has a test now. |
+
+The distrust's doubling is never reset. With the schedulers' probation of 60 s, two units could have forced a rollback every 90 s. Nodes exchange remaining times, and adopt only a
+higher fault count, because the later of two expiries would grow by each round trip.
+
+A new disk checked its shards' checkpoints one after another, each with several round trips per process. These are single runs at different loads, so they show causes and no gains:
+
+| Design | Where the 60 s went |
+| --- | --- |
+| One shard at a time, two cores | 3 s for the log. Then listing 12 shards did not end, although they had no checkpoints. |
+| Listing 16 shards together, four cores. It is the commit "List the checkpoints of several shards together during a refill". | 36 to 41 s for the log, then 5 to 7 s of listing and over 17 s of copies in series |
+| **Eight whole checks together**, four cores | 60 s for the log alone |
+
+So the test still fails when 14 nodes have too little CPU time for its 9,000 messages/s: each slow refill lengthens the log that the next must copy. Its timeout is unchanged.
