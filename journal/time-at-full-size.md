@@ -102,6 +102,14 @@ network, without an audit, and each cell has the p50 / p99 of 5 or 10 s in ms. [
   workers spread. It costs cores, 200 against 159, because proposals are small again.
 - **Pacing proposals beats pacing blocks.** Both batch the units' packets, but the first also saves seven eighths of the proposals, each of which has a signature that five validators check.
 - **The tail at 60,000/s was one machine.** A lane leader had lost 2.5 of its 4 cores, and its second signature took 28 ms instead of 2.8. It kept its lane. A cut must be closed, so all lanes waited for it.
-- At 600,000/s storage machines use 2.4 of 4 cores, over a third of that in the tunnel, and the workers' machines 1.4. One auditor of 4 cores replays about 330,000 slots/s.
+- At 600,000/s storage machines use 2.4 of 4 cores, over a third of that in the tunnel, and the workers' machines 1.4. One auditor of 4 cores replays about 300,000 slots/s.
 - The first six runs of this series measured nothing: their script passed `--timeout 8`, which the benchmark refuses, and nobody read the first run's output before the others
   started. That cost 7 minutes of 900 cores, and with them the runs with shorter pushes and with `aefc3b0d`. Rehearse every change of a script, however small.
+
+## Questions for the third series
+
+1. Does the default build meet the three targets of 1,000 nodes, with audits? Two runs at full size.
+2. Do machines add capacity? One run each at a quarter and at half of that size.
+3. Do the simulator's figures for [a region's loss](region-loss.md) hold with real connections that time out? The quarter size has three regions with two lanes each, which suffices.
+
+The scripts have changed, so they are rehearsed on 19 small machines again.
