@@ -21,9 +21,13 @@ None of the rejected options was built; the reasons are from reading.
 
 The search for each slot's interface, the start checks of a feed and the classification of a verifier's errors were in the command line. They moved into the client.
 
-## A wrong guess
+## Mistakes
 
 The packaging check looked like a manual script, so the wheel was first added to it. CI runs it, and a release build takes minutes. The wheel has its own script.
+
+That script then found that the package imported `typing_extensions`, which a linter's fix had added and the test host happened to have. The tests now run without site-packages.
+
+Ctrl-C during the conversion of a page lost that page, so a caller that caught it and read on would have skipped results. An interrupted iterator now stays failed.
 
 ## Measurements
 
@@ -36,3 +40,21 @@ Dev profile, on a 32-core host at a load average of 60 to 70, in messages per se
 | 32 B | 31,503; 42,986; 44,934 | 21,254; 39,058; 11,565 |
 | 16 KiB | 3,806; 1,401; 4,377 | 3,030; 5,495; 6,159 |
 | 1 MB | 39; 50; 60 | 54; 56; 43 |
+| 32 B, at a load average of 120 | 20,620; 16,745; 18,190; 15,358; 10,584 | 11,427; 10,995; 12,225; 11,381; 11,440 |
+| 32 B, at 90 to 160 | 12,107; 14,355; 13,212; 11,376; 14,156 | 8,241; 8,930; 11,584; 8,777; 9,707 |
+
+For 32 B, the medians' ratios are 0.49, 0.68 and 0.68, and 12 of the 13 pairs are above a half. The host limited both clients, and no idle one was measured.
+The Python thread used 14 to 17 µs per settled message there, and 8 µs per assigned one, which bounds one interpreter at about 60,000 and 120,000 a second. Signing runs on another thread.
+
+Other operations from Python at a load average of about 130, one run each:
+
+| Operation | Time |
+| --- | --- |
+| `send`; `settle`; `query`; `query` with `json` (medians of 200) | 8.0; 8.3; 0.4; 1.7 ms |
+| 100,000 entries; results; results with `decode`; an owner's results | 0.54; 0.95; 1.3; 1.4 s. The command line's `results` took 1.1 s. |
+| 10,000 concurrent `settle` calls in asyncio | 1.8 s |
+| `trace` of 20,000 hops with their times | 0.58 s |
+| `transfer_owner` with 1,000 controlled processes | 2.8 s |
+| `compute_usage` over 132,000 slots | 0.73 s. `veract audit` took 1.4 s. |
+
+`scripts/check-python.sh` took 31 s after a partial build of the tests, with PyO3 already compiled. It recompiled no dependency.

@@ -5,5 +5,6 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 VERACT_BINARY=$(realpath "${VERACT_BINARY:-${CARGO_TARGET_DIR:-target}/debug/veract}")
 export VERACT_BINARY PYTHONPATH="$PWD/target/python"
-python3 -m unittest discover --start-directory sdk/python/tests
+# Without site-packages, an import that the package does not declare fails.
+python3 -S -m unittest discover --start-directory sdk/python/tests
 scripts/test-tutorial.sh docs/python.md

@@ -1,9 +1,7 @@
 """Every operation that returns one value."""
 
 import os
-from typing import Any, Literal, TypeVar, cast
-
-from typing_extensions import Self
+from typing import TYPE_CHECKING, Any, Literal, cast
 
 from . import _native
 from ._base_client import BaseClient
@@ -13,11 +11,13 @@ from ._native import SignedMessage
 from .errors import InvalidInputError, OutcomeUnknownError, UnavailableError, VeractError, VerificationError
 from .records import Answer, Cascade, DryRun, Entry, OwnerTransfer, Result, State, Usage
 
+if TYPE_CHECKING:
+    from typing_extensions import Self
+
 Path = str | os.PathLike[str]
 Module = bytes | Path
 """A module's bytes, the path of a `.wasm`, `.js` or `.ts` file, `example:NAME`, or the hash of an uploaded module."""
 Level = Literal["full", "segment"]
-A = TypeVar("A", bound="AsyncClient")
 
 DEFAULT_NETWORK_FILE = ".veract/cluster/network.toml"
 
@@ -55,7 +55,7 @@ class AsyncClient(BaseClient):
         return result
 
     @classmethod
-    async def connect(cls, network_file: Path | None = None, *, timeout: float = 30) -> Self:
+    async def connect(cls, network_file: Path | None = None, *, timeout: float = 30) -> "Self":
         """Trusts the genesis file `network_file`: by default VERACT_NETWORK, or else that of the local cluster."""
         if network_file is None:
             network_file = os.environ.get("VERACT_NETWORK", DEFAULT_NETWORK_FILE)

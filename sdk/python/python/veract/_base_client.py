@@ -1,9 +1,7 @@
 """The methods that both clients have in the same form, because they only open an iterator."""
 
 from collections.abc import Iterable
-from typing import TypeVar
-
-from typing_extensions import Self
+from typing import TYPE_CHECKING
 
 from . import _native
 from ._calls import Signer
@@ -11,7 +9,8 @@ from ._feeds import Feed, Stream, StreamItem
 from .errors import InvalidInputError
 from .records import Entry, ProcessSummary, Result, Submission
 
-C = TypeVar("C", bound="BaseClient")
+if TYPE_CHECKING:
+    from typing_extensions import Self
 
 
 def _pack_range(
@@ -32,7 +31,7 @@ class BaseClient:
             raise TypeError(f"use {type(self).__name__}.connect(network_file)")
         self._native = native
 
-    def with_timeout(self, timeout: float) -> Self:
+    def with_timeout(self, timeout: float) -> "Self":
         """Returns a client with the same connections, which waits `timeout` seconds for each answer."""
         return type(self)(self._native.with_timeout(timeout))
 
