@@ -2,6 +2,7 @@
 """Measures the figures of docs/archive.md on a local cluster, and prints one line for each."""
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -188,8 +189,29 @@ def erase_node(cluster: Cluster, load: str) -> str:
     return f"votes after {vote_s:.1f} s, ready after {ready_s:.0f} s, p99 per second {p99} ms: {series}"
 
 
+def lose_validators(cluster: Cluster, load: str, lost_count: int) -> str:
+    """Kills validators of lane 0 at 10 s into a load, and returns the slowest bid."""
+    is_validator = [read_status(node)["lanes"][0]["gauges"]["storage_validator_readiness"] > 0 for node in cluster.nodes]
+    with ThreadPoolExecutor() as pool:
+        start_time = int(time.time()) + 15
+        report = pool.submit(cluster.run_command, f"{load} --duration 15 --start-at {start_time}")
+        time.sleep(start_time + 10 - time.time())
+        for node in list(itertools.compress(cluster.nodes, is_validator))[:lost_count]:
+            os.kill(node["pid"], signal.SIGKILL)
+        return "slowest bid {settlement_ms[max]:.0f} ms, {unsettled_count} unsettled".format_map(report.result()[0])
+
+
+def measure_starts(cluster: Cluster, arguments: argparse.Namespace) -> None:
+    """Restarts nodes at one and ten times a history of large messages, which add little admission state."""
+    cluster.create_tier()
+    for duration in (arguments.seconds, 9 * arguments.seconds):
+        cluster.run_command(f"bench single --payload-bytes 40000 --rate 1000 --duration {duration} --skip-audit")
+        cluster.wait_for_deletion()
+        print(f"after {duration} s more: {time_restarts(cluster)}", flush=True)
+
+
 def measure_age(cluster: Cluster, arguments: argparse.Namespace) -> None:
-    """Runs the market, and restarts and erases nodes at a history of one and of ten times --seconds."""
+    """Runs the market, restarts nodes at one and ten times --seconds, erases nodes, and kills validators."""
     cluster.create_tier()
     load = f"bench market --rate {arguments.rate} --processes 20000 --skip-audit"
     for duration in (arguments.seconds, 9 * arguments.seconds):
@@ -198,10 +220,11 @@ def measure_age(cluster: Cluster, arguments: argparse.Namespace) -> None:
         print(f"after {duration} s more: {time_restarts(cluster)}", flush=True)
     for _ in range(arguments.erasures):
         print(f"erased node: {erase_node(cluster, load)}", flush=True)
+    print(f"{arguments.lost_validators} lost validators: {lose_validators(cluster, load, arguments.lost_validators)}")
 
 
 def main() -> None:
-    steps = {step.__name__.replace("_", "-"): step for step in (write_log, read_log, lose_half, measure_size, measure_age)}
+    steps = {step.__name__.replace("_", "-"): step for step in (write_log, read_log, lose_half, measure_size, measure_starts, measure_age)}
     descriptions = "\n".join(f"{name}: {step.__doc__}" for name, step in steps.items())
     parser = argparse.ArgumentParser(description=__doc__, epilog=descriptions, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("binary", help="a release build of veract")
@@ -210,7 +233,8 @@ def main() -> None:
     parser.add_argument("--storage", type=int, default=TIER_SIZE, help="the storage nodes of write-log")
     parser.add_argument("--slots", type=int, default=20_000_000, help="the length of that log")
     parser.add_argument("--rate", type=int, default=60_000, help="messages per second")
-    parser.add_argument("--seconds", type=int, default=20, help="the first history of measure-age")
+    parser.add_argument("--seconds", type=int, default=20, help="the first history of measure-starts and measure-age")
+    parser.add_argument("--lost-validators", type=int, default=5, help="those that measure-age kills at its end")
     parser.add_argument("--erasures", type=int, default=3, help="the nodes that measure-age erases in turn")
     arguments = parser.parse_args()
     cluster = Cluster(arguments.binary, arguments.directory)

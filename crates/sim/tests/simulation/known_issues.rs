@@ -7,9 +7,11 @@ mod expect_failure;
 mod latency;
 
 use veract_protocol::{NodeRole, SECOND};
-use veract_sim::Fault;
+use veract_sim::{DiskDamage, Fault};
 
-use crate::support::Simulation;
+use crate::{
+    archive::archive_files, archive_deletion::create_simulation_after_deletion, support::Simulation,
+};
 
 #[test]
 fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
@@ -19,6 +21,21 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
     assert!(simulation.is_assigned_within(10 * SECOND));
     simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
+}
+
+#[test]
+fn deletion_continues_after_an_accepted_loss() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(1, 5);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    for node in &nodes[2..] {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
+    }
+    world.inject_fault(Fault::Kill(nodes[..2].to_vec()), SECOND);
+    world.start_fault(Fault::GateOverride(nodes.clone()));
+    assert!(simulation.is_assigned_within(45 * SECOND));
+    archive_files(&mut simulation, 4);
+    simulation.world.run_for(10 * SECOND);
+    expect_failure!(assert!(simulation.world.get_deleted_height(nodes[0], lane) > 0));
 }
 
 #[test]
