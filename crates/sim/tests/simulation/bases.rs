@@ -168,15 +168,15 @@ fn members_that_all_have_a_base_get_the_first_cuts_from_drained_nodes() {
     simulation.heal_and_verify();
 }
 
+/// About every second seed erases a disk after its first file.
 #[test]
 fn random_faults_with_bases_lose_nothing() {
-    let base_count: u64 = std::thread::scope(|scope| {
-        let run_seed = |seed| {
-            let layout = Layout::from_seed(seed).with_validators(3).with_deletion(SECOND);
-            run_scenario(seed, layout).counters.get("replication_installed_bases").copied()
-        };
-        let threads = [0, 1].map(|seed| scope.spawn(move || run_seed(seed)));
-        threads.into_iter().filter_map(|thread| thread.join().unwrap()).sum()
-    });
-    assert!(base_count > 0);
+    let has_base = |seed| {
+        let layout = Layout::from_seed(seed).with_validators(3).with_deletion(SECOND);
+        run_scenario(seed, layout).counters.contains_key("replication_installed_bases")
+    };
+    assert!((0..12).step_by(2).any(|first_seed| std::thread::scope(|scope| {
+        let threads = [first_seed, first_seed + 1].map(|seed| scope.spawn(move || has_base(seed)));
+        threads.map(|thread| thread.join().unwrap()).contains(&true)
+    })));
 }
