@@ -104,6 +104,8 @@ declare module "veract" {
     /** `null` makes `target` immutable for ever. */
     setController(target: ProcessId, controller: Pick<Sender, "kind" | "id"> | null): void;
     retireProcess(target: ProcessId): void;
+    /** Retires this process if the current handler succeeds. Its messages, events and output stand. */
+    retireSelf(): void;
 
     /** Replaces the one default timer, which calls `handleTimer`. */
     setTimer(time: WakeTime): void;

@@ -3,7 +3,7 @@
 //! A state can be recomputed from any earlier one, so this costs only replay time. A holder need
 //! not replicate the lane of a process, so it asks the network which checkpoints count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use veract_client::Client;
 use veract_config::Settings;
 use veract_log_store::{CollectionSummary, ObjectSet, Store};
 use veract_protocol::{Hash, ProcessId, Registry, Slot};
-use veract_vm::parse_root_position;
+use veract_vm::{is_retired_root, parse_root_position};
 
 use crate::NodeError;
 use crate::retention::{
@@ -75,15 +75,18 @@ fn collect_objects(
     list_counted: impl Fn(ProcessId, (Slot, Slot)) -> veract_client::Result<Roots>,
 ) -> Result<CollectionSummary> {
     let mut roots_by_process = BTreeMap::<ProcessId, Roots>::new();
+    let mut retired = BTreeSet::new();
     store.scan_objects(|hash, object| {
         if let Some((process, slot)) = parse_root_position(object) {
             roots_by_process.entry(process).or_default().insert((slot, hash));
+            retired.extend(is_retired_root(object).then_some(process));
         }
     })?;
     let mut needed = ObjectSet::default();
     for (process, roots) in roots_by_process {
+        let kept_count = if retired.contains(&process) { 1 } else { LATEST_CHECKPOINT_COUNT };
         let counted = match (roots.first(), roots.last()) {
-            (Some(first), Some(last)) if roots.len() > LATEST_CHECKPOINT_COUNT => {
+            (Some(first), Some(last)) if roots.len() > kept_count => {
                 Vec::from_iter(&roots & &list_counted(process, (first.0, last.0))?)
             }
             _ => Vec::new(),

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use veract_client::Client;
 use veract_log_store::Result;
 use veract_protocol::{Bytes, Hash, ProcessId, Slot};
-use veract_vm::StateRestore;
+use veract_vm::{StateRestore, is_retired_root};
 
 /// A restart begins at the last checkpoint, and a dispute about that one at its parent.
 pub const LATEST_CHECKPOINT_COUNT: usize = 2;
@@ -34,12 +34,22 @@ pub fn visit_kept_states(
 ) -> Result<()> {
     // A partial state may yet be repaired, but it supersedes no other.
     let (mut older, mut latest_count) = (counted.iter(), 0);
+    let mut has_retired_state = false;
     while latest_count < LATEST_CHECKPOINT_COUNT
         && let Some(&(_, root)) = older.next_back()
     {
+        let is_retired = read_objects(&[root])?.iter().flatten().any(|root| is_retired_root(root));
+        if has_retired_state && !is_retired {
+            break;
+        }
         let objects = list_state_objects(root, &read_objects)?;
         visit(root, &objects)?;
         latest_count += usize::from(!objects.is_partial);
+        has_retired_state |= is_retired;
+    }
+    // No later slot depends on the memory of a retired process.
+    if has_retired_state {
+        return Ok(());
     }
     let (mut kept_slot, mut kept_hashes) = (0, BTreeSet::new());
     for &(slot, root) in older {
@@ -89,6 +99,67 @@ pub async fn list_counted_roots(
         match page.last().map(|counted| counted.checkpoint.slot) {
             Some(slot) if (first_slot..last_slot).contains(&slot) => first_slot = slot + 1,
             _ => return Ok(roots),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use veract_examples::COUNTER;
+    use veract_protocol::testing::{TestNetwork, derive_key};
+    use veract_protocol::{
+        Action, Body, ClientMessage, Controller, Creator, Parameters, ShardId, Spawn,
+    };
+    use veract_vm::{Process, Vm};
+
+    use super::*;
+
+    #[test]
+    fn retired_state_supersedes_every_state_with_memory() {
+        let (mut network, key) = (TestNetwork::new(Parameters::default()), derive_key("owner"));
+        let (vm, network_id) =
+            (Vm::new(&Parameters::default()).unwrap(), network.registry.network_id());
+        vm.load_module(COUNTER.bytes).unwrap();
+        let controller = Some(Controller::Key(key.public_key()));
+        let spawn = Spawn {
+            controller,
+            ..Spawn::new(network.upload_module(COUNTER.bytes), key.public_key())
+        };
+        let id = spawn.derive_process_id(
+            ShardId(0),
+            Creator::Key { key: key.public_key(), nonce: 0 },
+            b"",
+        );
+        let mut process = Process::new(network_id, Parameters::default().shard_count, id);
+        let (mut objects, mut counted) = (BTreeMap::new(), Vec::new());
+        let message = || Body::from_payload("");
+        let bodies = [
+            Body::from_spawn(spawn, ""),
+            message(),
+            message(),
+            Body::new(Action::Retire, ""),
+            message(),
+            message(),
+        ];
+        let expected_slots: [&[Slot]; _] = [&[1], &[2, 1], &[3, 2, 1], &[4], &[5, 4], &[6, 5]];
+        for ((nonce, body), expected) in (0..).zip(bodies).zip(expected_slots) {
+            let message = ClientMessage::sign(network_id, &key, id, nonce, network.time + 1, body);
+            vm.apply(&mut process, &network.build_entry(message.into())).unwrap();
+            objects.extend(process.export_objects(None));
+            // The slots are so far apart that a running process keeps every state.
+            counted.push((process.slot() << 20, process.get_state_root()));
+            let read_objects = |hashes: &[Hash]| {
+                Ok(hashes.iter().map(|hash| objects.get(hash).cloned()).collect())
+            };
+            let mut kept = Vec::new();
+            visit_kept_states(&counted, read_objects, |root, _| {
+                kept.extend(counted.iter().filter(|item| item.1 == root).map(|item| item.0 >> 20));
+                Ok(())
+            })
+            .unwrap();
+            assert_eq!(kept, expected);
         }
     }
 }

@@ -53,6 +53,8 @@ pub struct SlotContext {
     /// The entry's [`veract_protocol::EntryFlags::version`]. In a query it is 6 after an entry of that
     /// version, and otherwise 3.
     pub version: u8,
+    /// False in a query, and in a slot that follows the legacy rules.
+    pub allows_retirement: bool,
 }
 
 /// One call of the guest's entry point.
@@ -126,6 +128,8 @@ pub struct Transaction {
     pub events: Vec<ProcessEvent>,
     event_bytes: usize,
     pub timers: TimerChanges,
+    /// Whether the process retires after this transaction.
+    pub is_retiring: bool,
     pub failure: Option<Failure>,
 }
 
@@ -149,6 +153,7 @@ impl Transaction {
             events: Vec::new(),
             event_bytes: 0,
             timers,
+            is_retiring: false,
             failure: None,
         }
     }
@@ -216,6 +221,14 @@ impl Transaction {
         let data = Bytes::copy_from_slice(read_bytes(memory, pointer, length)?);
         self.events.push(ProcessEvent { tag: tag.iter().copied().map(char::from).collect(), data });
         self.charge_fuel(tag_length + length);
+        NOTHING_WRITTEN
+    }
+
+    pub fn retire_process(&mut self) -> HostCallResult {
+        let is_allowed = self.context.allows_retirement && self.call.transfer.is_none();
+        check_limit(is_allowed, "no retirement in this call")?;
+        self.is_retiring = true;
+        self.charge_fuel(0);
         NOTHING_WRITTEN
     }
 

@@ -29,7 +29,8 @@ pub use rewrite::{ModuleError, exports, limits, rewrite_module, validate_module}
 pub use slot::{Applied, DryRun};
 pub use state::{
     FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, PatchBase, RestoreError, StateDiff,
-    StateManifest, StateObject, StateRestore, parse_root_position, restore_process,
+    StateManifest, StateObject, StateRestore, is_retired_root, parse_root_position,
+    restore_process,
 };
 pub use trace::{CallTrace, FailureTrace, Frame, FunctionFuel, Trace};
 pub use vm::Vm;

@@ -78,6 +78,11 @@ pub(crate) struct GuestState {
 }
 
 impl GuestState {
+    pub fn retire(&mut self) {
+        let (spawn, upgrades) = (Spawn { controller: None, ..self.spawn }, self.upgrades.take());
+        *self = Self { upgrades, is_retired: true, ..Self::new(spawn, 0, Globals::new()) };
+    }
+
     /// Returns a state whose memory equals the module's image.
     pub fn new(spawn: Spawn, page_count: u32, globals: Globals) -> Self {
         let (timers, upgrades, deferred, is_retired, memory, residence) = Default::default();

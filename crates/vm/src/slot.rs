@@ -68,13 +68,20 @@ pub(crate) fn apply_entry(
         Message::Delivery(delivery) => Some((Controller::Process(delivery.source), &delivery.body)),
         Message::Timer(_) => None,
     };
+    let was_retired = process.is_retired();
     let outcome = executor.run_slot(process, input)?;
     (process.record.shard_count, process.is_version_6) =
         (executor.context.shard_count, entry.flags.contains(EntryFlags::VERSION_6));
     let total_fuel = executor.total_fuel;
     let cost =
         total_fuel + executor.comparison_cost + executor.written_chunk_count * WRITE_COST_PER_CHUNK;
-    let is_checkpoint_slot = advance_record(process, entry, total_fuel, &vm.parameters);
+    // Storage frees the earlier checkpoints once it holds that of a retired state.
+    let needs_checkpoint = process.is_version_6
+        && process.is_retired()
+        && !was_retired
+        && process.record.checkpoint_slot > 0;
+    let is_checkpoint_slot =
+        advance_record(process, entry, total_fuel, &vm.parameters, needs_checkpoint);
     let cascade = entry.message.get_cascade(entry.message_id());
     let (timers, events) =
         (std::mem::take(&mut executor.timers), std::mem::take(&mut executor.events));
@@ -169,13 +176,15 @@ fn advance_record(
     entry: &HashedEntry,
     fuel_used: u64,
     parameters: &Parameters,
+    needs_checkpoint: bool,
 ) -> bool {
     let previous_timestamp = record.timestamp;
     let page_count = guest.as_ref().map_or(0, |guest| guest.page_count);
     (record.slot, record.log_hash, record.timestamp) =
         (entry.slot, entry.log_hash(), entry.timestamp);
     record.fuel_since_checkpoint = record.fuel_since_checkpoint.saturating_add(fuel_used);
-    let is_checkpoint_slot = record.slot - record.checkpoint_slot >= parameters.checkpoint_slots
+    let is_checkpoint_slot = needs_checkpoint
+        || record.slot - record.checkpoint_slot >= parameters.checkpoint_slots
         || record.fuel_since_checkpoint >= parameters.checkpoint_fuel
         || is_early_checkpoint(record, previous_timestamp, page_count);
     if is_checkpoint_slot {
@@ -244,6 +253,7 @@ impl<'a> Executor<'a> {
             timestamp,
             delay: 0,
             version: EntryFlags::default().version(),
+            allows_retirement: false,
         };
         Self {
             vm,
@@ -272,6 +282,7 @@ impl<'a> Executor<'a> {
 
     /// Fires the due timers, then handles `input`. An error leaves `process` unchanged.
     fn run_slot(&mut self, process: &mut Process, input: Input) -> Result<Outcome, HostError> {
+        self.context.allows_retirement = !self.is_legacy_slot(process);
         match process.guest {
             _ if self.is_legacy_slot(process) => self.run_legacy_slot(process, input),
             Some(_) => self.run_guest_slot(&mut process.guest, input),
@@ -361,6 +372,9 @@ impl<'a> Executor<'a> {
         self.has_moved_timer |= transaction.timers.has_moved_timer;
         self.has_past_wake_time |= transaction.timers.has_past_wake_time;
         guest.timers.commit_changes(transaction.timers, &self.context);
+        if transaction.is_retiring {
+            guest.retire();
+        }
         self.events.append(&mut transaction.events);
         if self.outbox.is_empty() {
             self.outbox = transaction.outbox;

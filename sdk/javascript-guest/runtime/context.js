@@ -103,6 +103,10 @@ export class Context {
     sendControl(target, [RETIRE_TAG]);
   }
 
+  retireSelf() {
+    host.retire();
+  }
+
   setTimer(time) {
     host.setTimer(computeWakeTime(time));
   }

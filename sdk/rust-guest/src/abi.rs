@@ -66,6 +66,7 @@ unsafe extern "C" {
     #[cfg(not(test))]
     pub fn read_state(offset: usize, pointer: *mut u8, length: usize);
     pub safe fn accept_unmarked_export();
+    pub safe fn retire();
     pub safe fn set_timer(wake_time_us: u64);
     pub fn write_output(pointer: *const u8, length: usize);
 }

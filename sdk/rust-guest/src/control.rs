@@ -52,6 +52,12 @@ impl Context {
     pub fn retire_process(&self, target: ProcessId) {
         send_control(target, &[RETIRE_TAG], &[], &[]);
     }
+
+    /// Retires this process if the current handler succeeds. It needs no controller. The handler's
+    /// messages, events and output stand. It fails in a query or an upgrade.
+    pub fn retire_self(&self) {
+        abi::retire();
+    }
 }
 
 fn send_control(target: ProcessId, tags: &[u8], argument: &[u8], payload: &[u8]) {

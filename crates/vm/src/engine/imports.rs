@@ -61,6 +61,9 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
     linker.func_wrap(IMPORT_MODULE, "accept_unmarked_export", |caller: HostCaller| {
         run_host_call(caller, |transaction, _| transaction.accept_unmarked_export())
     })?;
+    linker.func_wrap(IMPORT_MODULE, "retire", |caller: HostCaller| {
+        run_host_call(caller, |transaction, _| transaction.retire_process())
+    })?;
     linker.func_wrap(IMPORT_MODULE, "abort", |caller: HostCaller, pointer, length| {
         run_host_call(caller, |_, memory| Transaction::abort_call(memory, pointer, length))
     })?;

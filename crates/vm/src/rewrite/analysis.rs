@@ -267,7 +267,7 @@ fn get_host_parameters(name: &str) -> Option<&'static [ValType]> {
         "send" => &[ValType::I32; 3],
         "spawn" => &[ValType::I32; 5],
         "set_timer" => &[ValType::I64],
-        "accept_unmarked_export" => &[],
+        "accept_unmarked_export" | "retire" => &[],
         "read_state_size" => &[ValType::I32],
         "cancel_timer" | "write_state" => &[ValType::I32; 2],
         "control" | "request_reply" | "read_state" => &[ValType::I32; 3],

@@ -8,7 +8,6 @@ use veract_protocol::{
 
 use super::{Executor, build_outcome};
 use crate::HostError;
-use crate::engine::Globals;
 use crate::host::{Call, CallKind, Failure, Sender, StateTransfer, TransferLimits};
 use crate::limits::{MAX_LISTED_UPGRADE_COUNT, PAGE_BYTES};
 use crate::process::GuestState;
@@ -89,15 +88,7 @@ impl Executor<'_> {
                     queue.set_controller(controller);
                 }
             }
-            Action::Retire => {
-                let spawn = Spawn { controller: None, ..guest.spawn };
-                let upgrades = guest.upgrades.take();
-                *guest = GuestState {
-                    upgrades,
-                    is_retired: true,
-                    ..GuestState::new(spawn, 0, Globals::new())
-                };
-            }
+            Action::Retire => guest.retire(),
             ref action => unreachable!("{action:?} is not a control message"),
         }
         Ok(build_outcome(Status::Success.into(), 0))

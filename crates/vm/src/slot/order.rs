@@ -26,6 +26,9 @@ impl Executor<'_> {
         check_payload(&body.payload)?;
         let outcome =
             self.handle_and_reply(&mut process.guest, get_original_sender(sender, body), body)?;
+        if process.is_retired() {
+            process.early_messages = None;
+        }
         if body.spawn().is_some() {
             self.release_early_messages(process, sender);
         }

@@ -345,6 +345,11 @@ pub fn parse_root_position(
     Some((root.record.process, root.record.slot))
 }
 
+/// Whether `object` is the root object of a retired process.
+pub fn is_retired_root(object: &[u8]) -> bool {
+    RootObject::from_bytes(object).is_ok_and(|root| root.extension.is_retired)
+}
+
 fn is_ascending_below(indexes: impl Iterator<Item = u16>, bound: usize) -> bool {
     indexes.map(usize::from).chain([bound]).is_sorted_by(|left, right| left < right)
 }

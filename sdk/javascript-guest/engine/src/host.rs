@@ -39,6 +39,7 @@ unsafe extern "C" {
     fn emit_event(tag: *const u8, tag_length: usize, pointer: *const u8, length: usize);
     fn start_timer(wake_time_us: u64, pointer: *const u8, length: usize, id: *mut u8);
     fn cancel_timer(id: *const u8, was_pending: *mut u8);
+    fn retire();
     fn set_timer(wake_time_us: u64);
     fn write_output(pointer: *const u8, length: usize);
 }
@@ -102,6 +103,10 @@ pub const FUNCTIONS: &[NativeFunction] = &[
         let mut delay_us = 0;
         unsafe { read_delay(&mut delay_us) };
         Ok(Value::from_number(delay_us as f64))
+    }),
+    (c"retire", 0, |_| {
+        unsafe { retire() };
+        Ok(Value::UNDEFINED)
     }),
     (c"sendMessage", 2, |arguments| {
         let target = arguments[0].to_id("target")?;

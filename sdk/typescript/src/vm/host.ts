@@ -90,6 +90,8 @@ export interface Transaction {
   exportedState: Uint8Array;
   /** Whether `exportedState` is of an unmarked module, which the migration must accept. */
   needsAcceptance?: boolean;
+  /** False in a query, an upgrade, and a slot that follows the legacy rules. */
+  allowsRetirement?: boolean;
 }
 
 /** Unwinds the guest when a host function fails. */
@@ -131,6 +133,8 @@ export class HostCall {
   hasMovedTimer = false;
   /** Whether the guest has asked for a wake time before the slot's time. */
   hasPastWakeTime = false;
+  /** Whether the process retires after this transaction. */
+  isRetiring = false;
   /** Whether each timer of `timerOperations` is pending. */
   #isPending: Map<string, boolean> | undefined;
   #isTransferUsed = false;
@@ -347,6 +351,12 @@ export class HostCall {
     this.#chargeFuel(0);
   }
 
+  retireProcess(): void {
+    checkLimit(this.transaction.allowsRetirement ?? false, "no retirement in this call");
+    this.isRetiring = true;
+    this.#chargeFuel(0);
+  }
+
   /** Fails a call of an upgrade that ignored the transfer, or took a state that may be incomplete. */
   checkTransfer(): void {
     const text = MISSING_TRANSFER_TEXTS.get(this.transaction.kind);
@@ -458,6 +468,7 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
       cancel_timer: (id: number, result: number) => getCall().cancelTimer(id, result),
       write_state: (pointer: number, length: number) => getCall().writeState(pointer, length >>> 0),
       accept_unmarked_export: () => getCall().acceptUnmarkedExport(),
+      retire: () => getCall().retireProcess(),
       read_state_size: (pointer: number) => getCall().readStateSize(pointer),
       read_state: (offset: number, pointer: number, length: number) =>
         getCall().readState(offset >>> 0, pointer, length >>> 0),

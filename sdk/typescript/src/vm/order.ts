@@ -29,11 +29,13 @@ export async function runSlot(
   earlyMessages: EarlyMessages,
 ): Promise<Outcome> {
   if (isLegacySlot(executor)) return runLegacySlot(executor, entry, earlyMessages);
+  executor.allowsRetirement = true;
   if (executor.state) return runGuestSlot(executor, executor.state, entry);
   const { message, flags } = entry;
   if (message.kind === "timer") return executor.getTimerOutcome();
   const outcome = await executor.handleAndReply(getOriginalSender(message), message.body, flags);
-  if (message.body.spawn) releaseEarlyMessages(executor, entry, earlyMessages);
+  if (message.body.spawn && !executor.hasRetired)
+    releaseEarlyMessages(executor, entry, earlyMessages);
   return outcome;
 }
 
@@ -54,9 +56,9 @@ async function runGuestSlot(
   executor.delay = arrivalTime > time ? arrivalTime - time : 0n;
   if (isRunning(state) && isTimerDue(executor, state, entry)) {
     await fireDueTimers(executor, state);
-    if (queue && isTimerDue(executor, state, entry)) recordBatch(queue);
+    if (queue && isTimerDue(executor, executor.state ?? state, entry)) recordBatch(queue);
   }
-  const outcome = await handleOrDefer(executor, state, entry, nextCopy);
+  const outcome = await handleOrDefer(executor, executor.state ?? state, entry, nextCopy);
   const { timers } = executor.state ?? state;
   // The log admits each wake-up once, so one that fired nothing needs a successor.
   executor.haveTimersChanged ||= message.kind === "timer";
@@ -81,7 +83,7 @@ async function fireDueTimers(executor: Executor, state: RunningState): Promise<v
   for (const id of timers.iterateDueTimers(maxWakeTime)) {
     const payload = timers.takeTimer(id);
     if (payload) await executor.fireTimer(state, id, payload, isLoop ? maxWakeTime : undefined);
-    if (executor.isTimerBatchFull(state)) break;
+    if (executor.hasRetired || executor.isTimerBatchFull(state)) break;
   }
   // Timers that have caught up block no message, unless only a moved wake time has ended the slot.
   if (!timers.findDueTimer(maxWakeTime) && !executor.hasMovedTimer) timers.pastSlotCount = 0;

@@ -219,6 +219,7 @@ export class Process {
     const slotsSinceCheckpoint = slot - this.checkpointSlot;
     const timing = { slotsSinceCheckpoint, previousTimestamp, timestamp };
     if (
+      (executor.hasRetired && version >= 6 && this.checkpointSlot > 0n) ||
       slotsSinceCheckpoint >= checkpointSlots ||
       this.#fuelSinceCheckpoint >= checkpointFuel ||
       (await isEarlyCheckpoint(this.id, timing, () => this.#getPageCount()))

@@ -114,6 +114,10 @@ export class Executor {
   hasMovedTimer = false;
   /** Whether a transaction has asked for a wake time before the slot's time. */
   hasPastWakeTime = false;
+  /** False in a query, and in a slot that follows the legacy rules. */
+  allowsRetirement = false;
+  /** Whether the process has retired in this slot. */
+  hasRetired = false;
   /** The size of the payloads and outputs in `timers`. */
   #timerBytes = 0;
 
@@ -231,7 +235,7 @@ export class Executor {
     input: Input,
     flags: number,
   ): Promise<Outcome> {
-    const { spawn, upgrades } = state;
+    const { spawn } = state;
     if (!spawn.controller) return createOutcome("unauthorized", "the process is immutable");
     if (spawn.controller !== input.sender)
       return createOutcome("unauthorized", "the sender is not the controller");
@@ -257,18 +261,23 @@ export class Executor {
       const queue = state.arrivalQueue;
       if (queue) queue.controllerEnds = findSenderEnds(queue, action.controller);
     } else {
-      this.state = {
-        spawn: withController(spawn, null),
-        guest: null,
-        timers: new Timers(),
-        upgrades,
-        deferred: [],
-        arrivalQueue: null,
-        copyScan: null,
-      };
-      this.haveTimersChanged = true;
+      this.#retireProcess(state);
     }
     return createOutcome("success");
+  }
+
+  #retireProcess({ spawn, upgrades }: RunningState): void {
+    this.state = {
+      spawn: withController(spawn, null),
+      guest: null,
+      timers: new Timers(),
+      upgrades,
+      deferred: [],
+      arrivalQueue: null,
+      copyScan: null,
+    };
+    this.haveTimersChanged = true;
+    this.hasRetired = true;
   }
 
   /** Whether an upgrade must distrust `module`. Entries before version 6 ignore the mark. */
@@ -310,7 +319,7 @@ export class Executor {
       return createOutcome("limit_exceeded", "initial memory too large");
     const state = { ...parts, guest: new Guest(module) };
     const outcome = await initialize(state);
-    if (outcome.status === "success") this.state = state;
+    if (outcome.status === "success" && !this.hasRetired) this.state = state;
     return outcome;
   }
 
@@ -331,6 +340,7 @@ export class Executor {
     if (defaultWakeTime !== undefined) state.timers.defaultWakeTime = defaultWakeTime;
     for (const operation of timerOperations) state.timers.applyOperation(operation);
     this.haveTimersChanged ||= defaultWakeTime !== undefined || timerOperations.length > 0;
+    if (effects.isRetiring) this.#retireProcess(state);
     return outcome;
   }
 
@@ -360,6 +370,7 @@ export class Executor {
       version: this.context.version,
       exportedState,
       needsAcceptance,
+      allowsRetirement: this.allowsRetirement && !limits,
     });
     this.totalFuel += result.outcome.fuelUsed;
     return result;

@@ -8,6 +8,7 @@ mod marks;
 mod pauses;
 mod payload_prefix;
 mod replies;
+mod retirement;
 mod script;
 mod timers;
 
