@@ -10,6 +10,7 @@ mod driver;
 mod error;
 mod fault;
 mod fault_report;
+mod idle;
 mod language;
 mod latency;
 mod load;
@@ -28,6 +29,7 @@ pub use error::{BenchError, Result};
 pub use fault_report::{FaultReport, PhaseReport};
 pub use latency::Percentiles;
 pub use load::{run_chain, run_market, run_single, run_state};
+pub use network::RoleMemory;
 pub use old_results::OldResultReport;
 pub use options::{
     Fault, LoadOptions, MarketOptions, Neighbor, Phase, ReplayOptions, SingleOptions, StateOptions,

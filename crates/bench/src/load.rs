@@ -11,6 +11,7 @@ use crate::audit::{Findings, audit_run, check_overdue_messages};
 use crate::cold::ColdAuctions;
 use crate::driver::{Clock, Request, estimate_presigning_time, run_open_loop, run_setup};
 use crate::fault_report::{FaultReport, InjectedFault};
+use crate::idle::{self, Churn};
 use crate::neighbor::NeighborProcess;
 use crate::network::{BYTES_PER_MESSAGE, Network};
 use crate::old_results::read_old_results;
@@ -20,8 +21,8 @@ use crate::workload::{
     StateWorkload, Trace, Workload,
 };
 use crate::{
-    BenchError, Environment, LoadOptions, LoadReport, MarketOptions, Result, SideLoadReport,
-    SingleOptions, StateOptions,
+    BenchError, Environment, LoadOptions, LoadReport, MarketOptions, Result, RoleMemory,
+    SideLoadReport, SingleOptions, StateOptions,
 };
 
 /// Time between fixing the start of a run and that start, for the spawns that depend on it.
@@ -91,6 +92,7 @@ impl<'a> Run<'a> {
         // A spawn is about twice the size of another message.
         let message_count = message_count
             + 2 * options.get_process_count() as u64
+            + idle::estimate_message_count(options)
             + ColdAuctions::estimate_message_count(options);
         let network = match &environment.network_file {
             Some(file) => Network::open_existing(environment, file, message_count)?,
@@ -113,6 +115,12 @@ impl<'a> Run<'a> {
 
     fn measure_workload(&self, mut workload: impl Workload) -> Result<LoadReport> {
         self.options.get_fault_offsets_us(workload.get_duration_us())?;
+        if self.options.dormant_processes > 0 {
+            self.environment.report_progress("spawning the dormant processes");
+            idle::spawn_dormant(&self.network, &self.identity, self.options)?;
+        }
+        let spawn_churn = || Churn::spawn(&self.network, &self.identity, self.options);
+        let churn = (self.options.churn_rate > 0).then(spawn_churn).transpose()?;
         let spawn_cold = |count| {
             ColdAuctions::spawn(&self.network, &self.identity, self.options, count as usize)
         };
@@ -135,8 +143,13 @@ impl<'a> Run<'a> {
         let mut overdue_messages = Vec::new();
         let report = self.measure_resources(|| {
             let report;
-            (report, overdue_messages) =
-                self.run_load(&workload, neighbor.as_ref(), cold_auctions.as_ref(), clock)?;
+            (report, overdue_messages) = self.run_load(
+                &workload,
+                neighbor.as_ref(),
+                cold_auctions.as_ref(),
+                churn.as_ref(),
+                clock,
+            )?;
             Ok(report)
         })?;
         let mut report = LoadReport { seed: self.identity.seed, process_count, setup_s, ..report };
@@ -216,6 +229,7 @@ impl<'a> Run<'a> {
             let cpu_time = after.cpu_time.saturating_sub(before.cpu_time);
             report.cpu_us_per_message = Some(cpu_time.as_micros() as f64 / message_count);
             report.node_memory_bytes = Some(after.memory_bytes);
+            report.role_memory_bytes = self.network.measure_memory().map(|(_, roles)| roles);
             if let Some(((start_time, _), (end_time, memory_bytes))) =
                 before.auditor.zip(after.auditor)
             {
@@ -237,6 +251,7 @@ impl<'a> Run<'a> {
         workload: &impl Workload,
         neighbor: Option<&NeighborProcess>,
         cold_auctions: Option<&ColdAuctions>,
+        churn: Option<&Churn>,
         clock: Clock,
     ) -> Result<(LoadReport, Vec<MessageId>)> {
         let (network, duration_us) = (&self.network, workload.get_duration_us());
@@ -265,6 +280,10 @@ impl<'a> Run<'a> {
                 let requests = cold_auctions?.generate_requests(start_us, period_us);
                 Some(run_open_loop(network, clock, timeout, requests).into())
             });
+            let churn = scope.spawn(move || {
+                let requests = churn?.generate_requests(duration_us);
+                Some(run_open_loop(network, clock, timeout, requests).into())
+            });
             let requests = self.options.select_share(workload.generate_requests());
             let mut recording = run_open_loop(network, clock, timeout, requests);
             let overdue_messages = std::mem::take(&mut recording.overdue_messages);
@@ -276,6 +295,7 @@ impl<'a> Run<'a> {
                 queries: join_thread(queries),
                 neighbor: join_thread(neighbor),
                 cold_auctions: join_thread(cold_auctions),
+                churn: join_thread(churn),
                 unassigned_nonces: recording.list_unassigned(nonces),
                 ..LoadReport::from_recording(recording, duration_us, self.options.with_samples)
             };
@@ -283,8 +303,8 @@ impl<'a> Run<'a> {
                 report.fault_node = fault.nodes.first().cloned();
                 report.fault_period = Some(FaultReport::new(fault, &report.seconds));
             }
-            for (second, bytes) in report.seconds.iter_mut().zip(join_thread(memory_samples)) {
-                second.node_memory_bytes = Some(bytes);
+            for (second, memory) in report.seconds.iter_mut().zip(join_thread(memory_samples)) {
+                (second.node_memory_bytes, second.role_memory_bytes) = Some(memory).unzip();
             }
             Ok((report, overdue_messages))
         })
@@ -332,10 +352,10 @@ impl<'a> Run<'a> {
     }
 
     /// Returns the resident memory of a local cluster at the start of each second.
-    fn sample_memory(&self, clock: Clock, duration_us: u64) -> Vec<u64> {
+    fn sample_memory(&self, clock: Clock, duration_us: u64) -> Vec<(u64, RoleMemory)> {
         let sample_at = |offset_us| {
             clock.sleep_until(offset_us);
-            Some(self.network.cluster.as_ref()?.get_memory_bytes())
+            self.network.measure_memory()
         };
         (0..duration_us).step_by(SECOND as usize).map_while(sample_at).collect()
     }

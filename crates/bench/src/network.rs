@@ -13,6 +13,14 @@ use veract_protocol::{NodeRole, Registry, SecretKey};
 use crate::admission::Admissions;
 use crate::{BenchError, Environment, Result};
 
+/// The resident memory of the largest node of each role.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize)]
+pub struct RoleMemory {
+    pub scheduler: u64,
+    pub compute: u64,
+    pub storage: u64,
+}
+
 /// Upper estimates for the free-space check. Messages take more space until they are compressed.
 pub const BYTES_PER_MESSAGE: u64 = 160;
 const EXTRA_BYTES_PER_RECENT_MESSAGE: u64 = 250;
@@ -107,6 +115,21 @@ impl Network {
             memory_bytes: cluster.get_memory_bytes(),
             auditor,
         })
+    }
+
+    /// Returns the memory of all nodes of a local cluster, and that of each role's largest node.
+    pub fn measure_memory(&self) -> Option<(u64, RoleMemory)> {
+        let (mut total_bytes, mut roles) = (0, RoleMemory::default());
+        for node in self.cluster.as_ref()?.nodes() {
+            let byte_count = node.get_memory_bytes();
+            let largest = match node.role {
+                NodeRole::Scheduler => &mut roles.scheduler,
+                NodeRole::Compute => &mut roles.compute,
+                NodeRole::Storage => &mut roles.storage,
+            };
+            (total_bytes, *largest) = (total_bytes + byte_count, byte_count.max(*largest));
+        }
+        Some((total_bytes, roles))
     }
 
     /// Returns the bytes allocated by each storage node of a local cluster.

@@ -104,6 +104,18 @@ pub struct LoadOptions {
     #[arg(long, help_heading = "Uneven traffic", value_name = "N", default_value_t = 0)]
     #[arg(requires = "cold_auctions", value_parser = value_parser!(u64).range(..=10_000))]
     pub cold_history: u64,
+    /// First spawn this many further processes, which get no message
+    #[arg(long, help_heading = "Uneven traffic", value_name = "N", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u32).range(..=100_000_000))]
+    pub dormant_processes: u32,
+    /// Time after those spawns, in which they leave the nodes' memory
+    #[arg(long, help_heading = "Uneven traffic", value_name = "SECONDS", default_value_t = 90)]
+    #[arg(requires = "dormant_processes", value_parser = value_parser!(u32).range(..=3_600))]
+    pub dormant_wait: u32,
+    /// Spawns per second from this generator of processes that each send one message and retire
+    #[arg(long, help_heading = "Uneven traffic", value_name = "RATE", default_value_t = 0)]
+    #[arg(value_parser = value_parser!(u32).range(..=1_000_000))]
+    pub churn_rate: u32,
     /// After the load, read the results of this many random slots of the hot process
     #[arg(long, help_heading = "Uneven traffic", value_name = "N")]
     #[arg(value_parser = value_parser!(u64).range(1..=1_000_000))]

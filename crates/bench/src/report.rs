@@ -8,6 +8,7 @@ use veract_protocol::SECOND;
 use crate::audit::Findings;
 use crate::driver::{Nonces, Recording};
 use crate::latency::{convert_to_ms, find_longest_gap_us};
+use crate::network::RoleMemory;
 use crate::{Fault, FaultReport, OldResultReport, Percentiles};
 
 const MAX_REPORTED_VIOLATIONS: usize = 100;
@@ -36,6 +37,7 @@ pub struct LoadReport {
     pub cpu_us_per_message: Option<f64>,
     pub stored_bytes_per_message: Option<f64>,
     pub node_memory_bytes: Option<u64>,
+    pub role_memory_bytes: Option<RoleMemory>,
     /// Those of the local cluster's auditor, which the nodes' figures exclude. `None` if it does not run.
     pub auditor_cpu_us_per_message: Option<f64>,
     pub auditor_memory_bytes: Option<u64>,
@@ -45,6 +47,7 @@ pub struct LoadReport {
     pub queries: Option<SideLoadReport>,
     pub neighbor: Option<SideLoadReport>,
     pub cold_auctions: Option<SideLoadReport>,
+    pub churn: Option<SideLoadReport>,
     pub old_results: Option<OldResultReport>,
     pub audit: AuditStatus,
     pub violations: Vec<String>,
@@ -76,6 +79,7 @@ pub struct SecondReport {
     pub settlement_p50_ms: f64,
     pub settlement_p99_ms: f64,
     pub node_memory_bytes: Option<u64>,
+    pub role_memory_bytes: Option<RoleMemory>,
     #[serde(flatten)]
     pub samples: Option<Samples>,
 }
@@ -200,6 +204,7 @@ impl LoadReport {
             ("queries", self.queries.as_ref()),
             ("neighbor", self.neighbor.as_ref()),
             ("cold auctions", self.cold_auctions.as_ref()),
+            ("churn", self.churn.as_ref()),
             ("old results", self.old_results.as_ref().map(|report| &report.reads)),
         ];
         loads.into_iter().filter_map(|(name, load)| Some((name, load?)))
@@ -293,6 +298,7 @@ fn summarize_second(recording: &Recording, second: usize, with_samples: bool) ->
         settlement_p50_ms: settlement.p50,
         settlement_p99_ms: settlement.p99,
         node_memory_bytes: None,
+        role_memory_bytes: None,
         samples: with_samples.then(|| Samples {
             assignment_us: recording.assignment_latencies.get_second(second),
             settlement_us: recording.settlement_latencies.get_second(second),

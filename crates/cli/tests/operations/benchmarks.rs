@@ -58,6 +58,16 @@ fn cold_auctions_are_reported_beside_the_phases() {
     run_cold_auctions("");
 }
 
+#[test]
+fn dormant_and_retiring_processes_pass_the_audit() {
+    let report = run_standalone(
+        "bench chain --processes 20 --rate 100 --duration 1 --dormant-processes 50 --dormant-wait 0 --churn-rate 40",
+    );
+    assert_fields(&report, json!({"unsettled_count": 0, "audit": "passed"}));
+    assert_fields(&report["churn"], json!({"count": 40, "failed_count": 0}));
+    assert!(report["role_memory_bytes"]["storage"].as_u64().unwrap() > 0);
+}
+
 fn run_cold_auctions(options: &str) -> Value {
     let report = run_standalone(&format!(
         "bench market --processes 200 --rate 600 --phases 600:1,1200:1 --cold-auctions 30 --cold-duration 1{options}",
