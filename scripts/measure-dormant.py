@@ -15,7 +15,8 @@ from pathlib import Path
 from typing import Any
 
 ROLES = ("storage", "scheduler", "compute")
-MARKET_OPTIONS = ["--processes", "2000", "--rate", "6000", "--duration", "12"]
+MARKET_OPTIONS = ["--processes", "2000", "--rate", "6000"]
+SHORT_MARKET_OPTIONS = [*MARKET_OPTIONS, "--duration", "12"]
 FAULT_DELAY_S = 6
 
 
@@ -73,7 +74,7 @@ def summarize_market(report: Any) -> str:
 
 def measure_failover(cluster: Cluster) -> None:
     pids = {node["name"]: node["pid"] for node in cluster.list_nodes()}
-    bench = cluster.start_bench("market", *MARKET_OPTIONS, "--skip-audit")
+    bench = cluster.start_bench("market", *SHORT_MARKET_OPTIONS, "--skip-audit")
     assert bench.stderr is not None
     home = next(line for line in bench.stderr if "the hot process" in line).split()[-1]
     time.sleep(FAULT_DELAY_S)
@@ -95,9 +96,11 @@ def measure_growth(cluster: Cluster, counts: list[int], wait_s: int) -> None:
     for count in counts:
         options = ["--processes", str(count - previous_count), "--rate", "10", "--duration", "1", "--skip-audit"]
         report = read_report(cluster.start_bench("chain", *options))
-        time.sleep(wait_s)
+        # Without blocks, a lane would not forget the ids of the expired spawns.
+        market = read_report(cluster.start_bench("market", *MARKET_OPTIONS, "--duration", str(wait_s), "--skip-audit"))
         sizes = cluster.measure_memory()
-        print(f"{count} processes after {report['setup_s']:.0f}s of spawns:", format_memory(sizes), flush=True)
+        print(f"{count} processes after {report['setup_s']:.0f}s of spawns:", format_memory(sizes))
+        print("market", summarize_market(market), flush=True)
         if previous_sizes:
             slopes = {role: (sizes[role] - previous_sizes[role]) / (count - previous_count) for role in ROLES}
             # Each scheduler holds only its share of the processes.
@@ -110,7 +113,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", help="a release build of veract")
     parser.add_argument("--counts", type=int, nargs="+", default=[2_000_000, 10_000_000], help="ascending totals")
-    parser.add_argument("--wait", type=int, default=90, help="seconds from the last spawn to each sample")
+    parser.add_argument("--wait", type=int, default=90, help="seconds of the market before each sample")
     parser.add_argument("--compute-memory-mib", type=int, default=2048)
     parser.add_argument("--repeats", type=int, default=3, help="of the failover and the restart")
     parser.add_argument("--dir", help="parent directory of the cluster")
@@ -130,7 +133,8 @@ def main() -> None:
                 for _ in range(arguments.repeats):
                     measure(cluster)
             options = ["--skip-audit"] if arguments.skip_audit else []
-            print("afterwards", summarize_market(read_report(cluster.start_bench("market", *MARKET_OPTIONS, *options))))
+            report = read_report(cluster.start_bench("market", *SHORT_MARKET_OPTIONS, *options))
+            print("afterwards", summarize_market(report))
         finally:
             cluster.run_command("down")
 
