@@ -150,6 +150,19 @@ fn expired_message_is_refused() {
 }
 
 #[test]
+fn expired_burst_is_forgotten_without_further_messages() {
+    let (mut network, process) = start_process();
+    let messages = Vec::from_iter((0..500).map(|_| sign_message(&mut network, process)));
+    network.append_messages(messages);
+    let mut state = LaneState::new(&network.registry, LANE);
+    network.lanes[&LANE].iter().for_each(|block| drop(state.apply_block(block).unwrap()));
+    state.remove_expired(network.time);
+    assert_eq!(state.shards()[0].item_count(), 502);
+    state.remove_expired(network.time + limits::DEFAULT_TTL + 2 * SECOND);
+    assert_eq!(state.shards()[0].item_count(), 1);
+}
+
+#[test]
 fn timer_is_admitted_once_and_not_early() {
     for (delay, count, expected) in [(1, 1, "is below"), (0, 2, "repeated")] {
         let (mut network, process) = start_process();

@@ -30,6 +30,9 @@ const MIN_PAGE_ITEMS: usize = 4_096;
 pub const MAX_PAGE_ITEMS: u32 = 32_768;
 /// Expired messages that one [`ShardState::remove_expired`] forgets if none was added since the last.
 const MIN_EXPIRY_BUDGET: usize = 32;
+/// It forgets one more for this many microseconds since the last, up to a second. Otherwise the
+/// messages of a burst would stay for minutes under a light load.
+const TIME_PER_EXPIRED_MESSAGE: u64 = 200;
 
 /// The end of one process's log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -218,6 +221,8 @@ pub struct ShardState {
     expiry_queue: BTreeMap<u64, Vec<MessageId>>,
     /// Client messages appended since the last [`ShardState::remove_expired`].
     new_message_count: usize,
+    /// The argument of that call.
+    expiry_time: Timestamp,
     /// The number of `heads` with each owner.
     process_counts: BTreeMap<PublicKey, u64>,
     /// Those of the processes in `heads`.
@@ -276,6 +281,7 @@ impl ShardState {
             client_messages,
             expiry_queue,
             new_message_count: 0,
+            expiry_time: 0,
             process_counts,
             controllers: NamedControllers::default(),
             copied_maps: Default::default(),
@@ -518,7 +524,11 @@ impl ShardState {
     /// A remaining one is refused as a duplicate instead of as expired.
     pub fn remove_expired(&mut self, certified_time: Timestamp) {
         self.advance_time(certified_time);
-        let mut budget = MIN_EXPIRY_BUDGET + 2 * std::mem::take(&mut self.new_message_count);
+        let previous_time = std::mem::replace(&mut self.expiry_time, certified_time);
+        let elapsed = certified_time.saturating_sub(previous_time).min(SECOND);
+        let mut budget = MIN_EXPIRY_BUDGET
+            + 2 * std::mem::take(&mut self.new_message_count)
+            + (elapsed / TIME_PER_EXPIRED_MESSAGE) as usize;
         while budget > 0
             && let Some(mut bucket) = self.expiry_queue.first_entry()
             && *bucket.key() < certified_time / SECOND
