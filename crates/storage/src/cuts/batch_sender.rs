@@ -34,6 +34,8 @@ struct Validator {
     awaited: VecDeque<(Height, Instant)>,
     /// The time that its last answer took; `None` before the first, and after a disconnection.
     delay: Option<u64>,
+    /// The moving average of those times.
+    average_delay: u64,
 }
 
 impl Validator {
@@ -65,8 +67,12 @@ pub struct BatchSender {
 impl BatchSender {
     pub fn new(identity: Identity, validators: &[NodeId]) -> Self {
         let others = validators.iter().filter(|node| **node != identity.node_id);
-        let validators =
-            others.map(|&node| Validator { node, awaited: VecDeque::new(), delay: None });
+        let validators = others.map(|&node| Validator {
+            node,
+            awaited: VecDeque::new(),
+            delay: None,
+            average_delay: 0,
+        });
         Self { validators: validators.collect(), identity, batches: VecDeque::new() }
     }
 
@@ -148,6 +154,7 @@ impl BatchSender {
             validator.awaited.pop_front_if(|(height, _)| *height <= last_height)
         {
             validator.delay = Some(context.now - sent_at);
+            validator.average_delay = (31 * validator.average_delay + context.now - sent_at) / 32;
         }
         let index =
             self.batches.iter().position(|batch| batch.header.statement == answer.statement);
@@ -203,6 +210,9 @@ impl BatchSender {
                 Some((index, validator.node, validator.get_delay(now)?))
             }));
         let min_delay = prompt.iter().map(|(.., delay)| *delay).min().unwrap_or(0);
+        let get_average = |index: usize| self.validators[index].average_delay;
+        let min_average = prompt.iter().map(|(index, ..)| get_average(*index)).min().unwrap_or(0);
+        let max_average = min_average * 3 / 2 + crate::read_switch("SUPPLIER_MARGIN", 1 << 40);
         let own_site = registry.get_site(self.identity.node_id);
         let (mut shares, mut own_groups) =
             (vec![Vec::<Vec<NodeId>>::new(); self.validators.len()], Vec::new());
@@ -212,7 +222,9 @@ impl BatchSender {
             let rank_supplier = |&(index, node, delay): &(usize, NodeId, u64)| {
                 let supplier_site = registry.get_site(node);
                 let is_on_the_way = supplier_site == site && site != own_site;
-                let is_fast = supplier_site == own_site && delay <= min_delay + PUSH_TIMEOUT;
+                let is_fast = supplier_site == own_site
+                    && delay <= min_delay + PUSH_TIMEOUT
+                    && get_average(index) <= max_average;
                 (is_on_the_way || is_fast).then(|| (!is_on_the_way, shares[index].len(), index))
             };
             match prompt.iter().filter_map(rank_supplier).min() {
