@@ -53,7 +53,3 @@ pub use state_machine::LaneStateMachine;
 pub use stored_registry::read_stored_registry;
 pub use veract_archive::{Archive, ArchiveOptions};
 pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin};
-
-fn read_switch(name: &str, default: u64) -> u64 {
-    std::env::var(name).ok().and_then(|value| value.parse().ok()).unwrap_or(default)
-}

@@ -173,3 +173,25 @@ fn accepted_loss_of_deleted_blocks_ends_while_one_validator_survives() {
     world.start_fault(Fault::GateOverride(nodes.to_vec()));
     assert!(simulation.is_assigned_within(35 * SECOND), "progress: the lane has no leader");
 }
+
+#[test]
+fn validator_that_answers_slowly_supplies_no_replica() {
+    let mut simulation = start_simulation(11, 5);
+    let (leader, validators) = (simulation.get_leader(), list_other_validators(&simulation));
+    simulation.world.limit_link(validators[0], leader, 1 << 30, 10 * MILLISECOND);
+    for _ in 0..60 {
+        simulation.world.recorded_packets = Some(Vec::new());
+        simulation.assign_command("echo", SECOND);
+    }
+    let packets = simulation.world.recorded_packets.take().unwrap().into_iter();
+    let suppliers = Vec::from_iter(packets.filter_map(|(from, to, packet)| match packet {
+        Packet::Cuts(CutPacket::Validate { relay_groups, .. })
+            if from.peer == Peer::Node(leader) && !relay_groups.is_empty() =>
+        {
+            Some(to.peer)
+        }
+        _ => None,
+    }));
+    let is_supplier = |node: &NodeId| suppliers.contains(&Peer::Node(*node));
+    assert_eq!(Vec::from_iter(validators.iter().map(is_supplier)), [false, true, true, true]);
+}

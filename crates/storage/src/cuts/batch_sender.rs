@@ -6,8 +6,8 @@ use std::{collections::VecDeque, sync::Arc};
 use veract_log_store::LaneLog;
 use veract_packets::CutPacket;
 use veract_protocol::{
-    BatchContent, BatchHeader, HashedBlock, Height, Identity, LaneId, NodeId, Registry, SECOND,
-    SignatureBatch, Signed, ValidatedBatch,
+    BatchContent, BatchHeader, HashedBlock, Height, Identity, LaneId, MILLISECOND, NodeId,
+    Registry, SECOND, SignatureBatch, Signed, ValidatedBatch,
 };
 use veract_replication::timing::HEARTBEAT_INTERVAL;
 use veract_state_machine::{Instant, LatencyHistogram, define_histogram};
@@ -24,6 +24,11 @@ const RESEND_TIMEOUT: u64 = 2 * HEARTBEAT_INTERVAL;
 const RESEND_BYTES_PER_SECOND: u64 = 1 << 20;
 /// Per validator. One that lags by more batches supplies no replica anyway.
 const MAX_AWAITED_COUNT: usize = 1_024;
+/// The weight of the previous average in a validator's average delay.
+const DELAY_WEIGHT: u64 = 31;
+/// A supplier's average delay is at most 1.5 times the lowest, plus this margin. A vote needs the blocks
+/// of all lanes, so one supplier that often stalls delays every cut (journal/forwarders.md).
+const SUPPLIER_MARGIN: u64 = 2 * MILLISECOND;
 
 /// From the leader's signature until the first answer.
 const VALIDATION_TIME: LatencyHistogram = define_histogram!("stage_push_to_second_signature");
@@ -153,8 +158,9 @@ impl BatchSender {
         while let Some((_, sent_at)) =
             validator.awaited.pop_front_if(|(height, _)| *height <= last_height)
         {
-            validator.delay = Some(context.now - sent_at);
-            validator.average_delay = (31 * validator.average_delay + context.now - sent_at) / 32;
+            let delay = *validator.delay.insert(context.now - sent_at);
+            validator.average_delay =
+                (DELAY_WEIGHT * validator.average_delay + delay) / (DELAY_WEIGHT + 1);
         }
         let index =
             self.batches.iter().position(|batch| batch.header.statement == answer.statement);
@@ -210,21 +216,21 @@ impl BatchSender {
                 Some((index, validator.node, validator.get_delay(now)?))
             }));
         let min_delay = prompt.iter().map(|(.., delay)| *delay).min().unwrap_or(0);
-        let get_average = |index: usize| self.validators[index].average_delay;
-        let min_average = prompt.iter().map(|(index, ..)| get_average(*index)).min().unwrap_or(0);
-        let max_average = min_average * 3 / 2 + crate::read_switch("SUPPLIER_MARGIN", 1 << 40);
         let own_site = registry.get_site(self.identity.node_id);
+        let find_nearby_average = |&(index, node, delay): &(usize, NodeId, u64)| {
+            (registry.get_site(node) == own_site && delay <= min_delay + PUSH_TIMEOUT)
+                .then_some(self.validators[index].average_delay)
+        };
+        let min_average = prompt.iter().filter_map(find_nearby_average).min().unwrap_or(0);
         let (mut shares, mut own_groups) =
             (vec![Vec::<Vec<NodeId>>::new(); self.validators.len()], Vec::new());
         for mut group in groups {
             group.retain(|member| prompt.iter().all(|(_, node, _)| node != member));
             let Some(site) = group.first().map(|relay| registry.get_site(*relay)) else { continue };
-            let rank_supplier = |&(index, node, delay): &(usize, NodeId, u64)| {
-                let supplier_site = registry.get_site(node);
-                let is_on_the_way = supplier_site == site && site != own_site;
-                let is_fast = supplier_site == own_site
-                    && delay <= min_delay + PUSH_TIMEOUT
-                    && get_average(index) <= max_average;
+            let rank_supplier = |supplier @ &(index, node, _): &(usize, NodeId, u64)| {
+                let is_on_the_way = registry.get_site(node) == site && site != own_site;
+                let is_fast = find_nearby_average(supplier)
+                    .is_some_and(|average| average <= min_average * 3 / 2 + SUPPLIER_MARGIN);
                 (is_on_the_way || is_fast).then(|| (!is_on_the_way, shares[index].len(), index))
             };
             match prompt.iter().filter_map(rank_supplier).min() {

@@ -57,13 +57,8 @@ impl Samples {
 
     /// Returns the median, because a few late proposals of its peers must not hide a slow scheduler.
     fn get_round_trip(&self) -> Option<u64> {
-        (self.round_trips.len() >= MIN_PROPOSAL_COUNT && self.byte_count <= MAX_PERIOD_BYTES).then(
-            || {
-                self.round_trips[(self.round_trips.len() - 1)
-                    * crate::read_switch("TRIP_PERCENT", 50) as usize
-                    / 100]
-            },
-        )
+        (self.round_trips.len() >= MIN_PROPOSAL_COUNT && self.byte_count <= MAX_PERIOD_BYTES)
+            .then(|| self.round_trips[(self.round_trips.len() - 1) / 2])
     }
 }
 

@@ -142,10 +142,7 @@ fn weigh_poor_service(
         let peers = monitors.iter().filter(|other| other.leader.node != monitor.leader.node);
         let get_typical =
             |measure: &dyn Fn(_) -> u64| get_median(peers.clone().map(measure).collect());
-        let limit = match crate::read_switch("LEADER_MARGIN", 0) {
-            0 => SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN,
-            margin => SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0) + margin,
-        };
+        let limit = SLOW_FACTOR * get_typical(&get_excess).unwrap_or(0).max(queueing) + SLOW_MARGIN;
         // A lane outside its site is slower than after a burst, and for longer.
         let is_poor = get_excess(monitor) > limit && is_replaceable(monitor.leader.node)
             || u64::from(monitor.unserved_shard_count)
