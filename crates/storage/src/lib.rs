@@ -25,6 +25,7 @@ mod leader;
 mod machine;
 mod node_roles;
 mod outage_timer;
+mod pacing;
 mod penalties;
 mod process_ranking;
 mod reader;

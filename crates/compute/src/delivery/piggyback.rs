@@ -10,8 +10,8 @@ use crate::{Completion, Context};
 
 /// The `Deliver` packets of one round from which results wait for the next such round.
 const MIN_PACKET_COUNT: usize = 12;
-/// Results wait until this long after that round. It exceeds the interval of a busy lane's blocks.
-const MAX_DELAY: u64 = 15 * MILLISECOND;
+/// Results wait until this long after that round. It exceeds the interval of a busy lane's proposals.
+const MAX_DELAY: u64 = 20 * MILLISECOND;
 
 #[derive(Default)]
 pub struct Piggyback {

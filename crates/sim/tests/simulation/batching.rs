@@ -80,15 +80,15 @@ fn frequent_proposals_of_single_messages_wait_for_no_other() {
     assert!(wait_time < MILLISECOND, "proposals waited {wait_time} µs");
 }
 
-/// One committee sends to 16 schedulers, and 20 replicas space a quiet lane's blocks by 0.7 ms.
+/// One committee sends to 16 schedulers, and 32 replicas space a quiet lane's blocks by 1.1 ms.
 #[test]
 fn busy_lane_of_a_large_network_sends_one_packet_per_block_unit_and_scheduler() {
-    const RATE: u64 = 16_000;
+    const RATE: u64 = 22_000;
     const DURATION: u64 = 200 * MILLISECOND;
     let mut layout = Layout {
         scheduler_count: 16,
         compute_count: 3,
-        storage_count: 20,
+        storage_count: 32,
         store_options: StoreOptions { wal_file_bytes: 1 << 20, ..StoreOptions::default() },
         ..Layout::default()
     };
@@ -109,4 +109,19 @@ fn busy_lane_of_a_large_network_sends_one_packet_per_block_unit_and_scheduler() 
     load.run_load(world, 0, DURATION);
     assert_eq!(load.count_unsettled(), 0);
     assert!(load.get_percentile(world, period, 100) <= 100);
+}
+
+/// On 30 replicas at the full load, each scheduler's interval approaches 4.5 ms.
+#[test]
+fn busy_lane_of_a_large_tier_spaces_its_proposals() {
+    let mut layout = Layout { storage_count: 30, ..Layout::default() };
+    layout.store_options = StoreOptions { wal_file_bytes: 1 << 20, ..StoreOptions::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 2);
+    let world = &mut World::new(1, layout);
+    let mut load = CascadeLoad::spawn_processes(world);
+    load.run_load(world, 22_000, 600 * MILLISECOND);
+    world.counters.clear();
+    load.run_load(world, 22_000, 100 * MILLISECOND);
+    let proposal_count = world.get_count("scheduler_proposals");
+    assert!((40..=60).contains(&proposal_count), "{proposal_count} proposals");
 }

@@ -17,22 +17,15 @@ use crate::{
     cut_packets::{MAX_UNCERTIFIED_BYTES, push_to_groups, send_packet},
     lane::Lane,
     leader::Leader,
+    pacing::Pacing,
     shared_lane::SharedLane,
     state_machine::{LARGE_BLOCK_BYTES, LaneStateMachine},
 };
 
 /// A leader builds no block while its first uncertified one is this old.
 const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
-/// The least average time between blocks, for each replica. A block costs a packet to every unit with
-/// an entry in it, and a larger network has more of those.
-const BLOCK_INTERVAL_PER_REPLICA: u64 = 35;
-/// Above this many entries per second it grows in proportion, up to the maximum. A unit then sends to most
-/// schedulers after each block, so fewer blocks mean fewer packets and signatures (journal/forwarders.md).
-const MAX_UNPACED_ENTRY_RATE: u64 = 5_000;
-const MAX_BLOCK_INTERVAL_PER_REPLICA: u64 = 100;
+/// The least average time between blocks, and between pushes, where [`Pacing`] gives less.
 const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
-/// The least average time between pushes, for each replica. Packets, not bytes, limit a large tier.
-const PUSH_INTERVAL_PER_REPLICA: u64 = 200;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 /// The same while the lane is busy and its hops wait for no commit. A cascade then waits for only one
 /// push, but each push takes CPU time from all of its hops (journal/proposal-gathering.md).
@@ -152,9 +145,9 @@ impl Pusher {
         state_machine: &LaneStateMachine,
         block: &HashedBlock,
     ) {
-        let per_replica = (BLOCK_INTERVAL_PER_REPLICA * self.entry_rate / MAX_UNPACED_ENTRY_RATE)
-            .clamp(BLOCK_INTERVAL_PER_REPLICA, MAX_BLOCK_INTERVAL_PER_REPLICA);
-        let mut interval = scale_interval(context, per_replica, MIN_BLOCK_INTERVAL);
+        let mut interval = Pacing::BLOCKS
+            .compute_interval(&context.registry, self.entry_rate)
+            .max(MIN_BLOCK_INTERVAL);
         if state_machine.log.is_sealing_behind() {
             interval =
                 interval.max(block.bytes().len() as u64 * SECOND / BACKLOGGED_BYTES_PER_SECOND);
@@ -229,7 +222,8 @@ impl Pusher {
             true => MIN_BUSY_PUSH_INTERVAL,
             false => MIN_PUSH_INTERVAL,
         };
-        let interval = scale_interval(context, PUSH_INTERVAL_PER_REPLICA, minimum);
+        let interval =
+            Pacing::PUSHES.compute_interval(&context.registry, self.entry_rate).max(minimum);
         self.push_pacer.record_batch(now, interval);
         context.observe_latencies(
             &PUSH_WAIT,
@@ -314,9 +308,4 @@ impl Pusher {
             false => self.groups.iter().map(|group| list_followers(group)).collect(),
         }
     }
-}
-
-/// Returns `per_replica` microseconds for each replica of the cuts, and at least `minimum`.
-fn scale_interval(context: &Context, per_replica: u64, minimum: u64) -> u64 {
-    (context.registry.get_replicas(LaneId::CUTS).len() as u64 * per_replica).max(minimum)
 }

@@ -20,7 +20,7 @@ use veract_protocol::{
 };
 use veract_state_machine::{Address, BaseLatency, Instant};
 
-use crate::{Context, clock::CommitLag};
+use crate::{Context, clock::CommitLag, pacing::Pacing};
 
 /// The lags beyond the nominal latency at which the proposal rate and the client window shrink.
 const PROPOSAL_LAG: u64 = 100 * MILLISECOND;
@@ -34,6 +34,11 @@ const NOMINAL_GROWTH_DIVISOR: u64 = 2_000;
 const MAX_CLIENT_TARGET: u64 = SECOND;
 /// More than one process's ordinary traffic, so only bulk traffic is ever held.
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
+/// In a busy lane of a large tier, one grant's ordinary traffic exceeds that. It gets as much for each
+/// such part of its paced interval.
+const INTERVAL_PER_MIN_WINDOW: u64 = 5 * MILLISECOND;
+/// On more than 100 replicas, longer intervals would add more to a hop than they save.
+const MAX_PACED_INTERVAL: u64 = 20 * MILLISECOND;
 /// One message.
 const MIN_CLIENT_WINDOW_BYTES: u64 = 256;
 /// The lag may rise for this many commits after a reduction, and at most 2 s, while the admitted cascades finish.
@@ -108,6 +113,8 @@ pub struct Credits {
     /// A lag that fewer client messages did not reduce, such as that of a disk that has become slow.
     residual_lag: u64,
     proposal_rate: ProposalRate,
+    /// The proposal interval that the lane's load calls for, without any lag.
+    paced_interval: u64,
     proposal_limiter: ProposalLimiter,
     /// Each grant's proposals since `period_start`.
     proposal_samples: BTreeMap<Hash, Samples>,
@@ -130,7 +137,7 @@ impl Credits {
         // Small proposals would use up the capacity for which client messages wait.
         let min_interval = if self.is_overloaded() { RATE_PERIOD / 2 } else { 0 };
         Credit {
-            proposal_interval: interval.max(min_interval),
+            proposal_interval: interval.max(min_interval).max(self.paced_interval),
             delivery_bytes: self.window.limit,
             client_bytes: self.window.limit.min(self.client_window.limit),
             commit_latency: self.commit.base_latency,
@@ -279,6 +286,12 @@ impl Credits {
         self.commit = CommitLag { nominal_latency, ..commit };
         if context.now >= self.period_start + RATE_PERIOD {
             self.end_period(context.now, context.registry.parameters().lane_count);
+            // Under a replication factor each hop waits for its commit, which batches by itself.
+            if context.registry.parameters().replication_factor.is_none() {
+                let interval =
+                    Pacing::PROPOSALS.compute_interval(&context.registry, self.get_entry_rate());
+                self.paced_interval = interval.min(MAX_PACED_INTERVAL);
+            }
             let credit = self.get_credit();
             let is_paced = credit.proposal_interval > Credit::FULL.proposal_interval;
             context.count("storage_paced_periods", is_paced.into());
@@ -288,7 +301,9 @@ impl Credits {
             .record_queue_delay(self.get_lag().saturating_sub(nominal_latency), entry_rate);
         let lag = Lag { actual: self.get_lag(), target: nominal_latency };
         let usages = self.usages.iter().filter_map(|(grant, usage)| grant.map(|_| usage.total));
-        self.window.update_limit(context.now, lag, MIN_WINDOW_BYTES, usages);
+        let min_bytes =
+            MIN_WINDOW_BYTES.max(MIN_WINDOW_BYTES * self.paced_interval / INTERVAL_PER_MIN_WINDOW);
+        self.window.update_limit(context.now, lag, min_bytes, usages);
         self.update_client_window(context);
         let credit = self.get_credit();
         (self.proposal_rate.is_load_spike() && 2 * credit.proposal_interval > 3 * previous_interval)
