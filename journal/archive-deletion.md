@@ -58,7 +58,7 @@ Thirty processes with payloads of 20 kB still evicted each other's pages. One ru
 | Pages of 96 frames | 14 s, 9 GB. Not chosen: it would also shorten the pages of a single reader. |
 | Pages of 96 frames while other reads wait for 512 KiB | 25 s, 14 GB. Chosen. |
 
-That moves the limit and does not remove it. The root cause remains: nothing bounds the reads that share the cache, and one that its caller has given up keeps retrying.
+That moved the limit, and [leases](archive-figures.md#concurrent-reads) later removed it.
 
 ## A disk that is smaller than the history
 
@@ -137,6 +137,5 @@ Five followers of a tier of 11 were restarted after 16 files and after 151, on a
 
 - A start still reads the whole manifest, and memory holds 40 bytes per segment: an estimated 8 MB per day at 60,000 messages/s in 20 lanes. Finding a height's
   segment does no I/O today, and many callers depend on that. Each segment also keeps its file of boundary nodes.
-- Every node keeps all indexes.
-- An empty node refills every block before it votes. It could install a peer's outline with its deleted height, and fetch only the indexes.
+- Every node kept all indexes until [validators](validators.md), and an empty node refilled every block before it voted until [bases](bases.md).
 - No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.

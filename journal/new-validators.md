@@ -34,7 +34,7 @@ Equal states still have different snapshots, in three ways:
 Archived snapshots would let substitutes sign soon after the loss of all five. They could still not lead or serve: grants, logs and corrections are found through the index, and rebuilding that reads every block too.
 So the outage is proportional to the history under either rule, and the replay adds one pass. Shortening it needs an index that can be copied and checked, which is not built.
 
-With four of five lost, the survivor's snapshot has no second source, and the substitutes also replay from height 1. Only across an accepted loss, which no replay passes, do they trust it.
+With four of five lost, the survivor's snapshot has no second source, and the substitutes also replay from height 1. Only across an accepted loss, which no replay passes, do they trust it. [Standbys](standbys.md) later covered both cases.
 
 ## Measurements
 

@@ -55,7 +55,7 @@ anyway: it is what lets a node discard those cuts after a recovery. Election vot
 The model has no recoveries. Its mutation for them gives one member a base of an earlier epoch from the start. Nor does it check where a base comes from: the peaks
 and hashes must be verified against the record's lane root.
 
-The product [simplifies some of these rules](validators.md#rules-that-became-simpler).
+The product [simplifies some of these rules](validators.md#rules-that-became-simpler), and its [bases](bases.md) include the log of cuts.
 
 ## Bounds
 

@@ -205,7 +205,7 @@ def measure_starts(cluster: Cluster, arguments: argparse.Namespace) -> None:
     """Restarts nodes at one and ten times a history of large messages, which add little admission state."""
     cluster.create_tier()
     for duration in (arguments.seconds, 9 * arguments.seconds):
-        cluster.run_command(f"bench single --payload-bytes 40000 --rate 1000 --duration {duration} --skip-audit")
+        cluster.run_command(f"bench single --payload-bytes 40000 --rate 300 --duration {duration} --skip-audit")
         cluster.wait_for_deletion()
         print(f"after {duration} s more: {time_restarts(cluster)}", flush=True)
 
