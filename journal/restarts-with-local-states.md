@@ -54,6 +54,10 @@ The second's p99 was 210 ms, as long as a replay of a whole checkpoint interval,
 grows with its pending bids, most of all in an outage. This cause is a guess from the code. The interval now grows only above 256 KiB, **which was not measured on the idle machine**. One pair of runs on a busy one, with 75,000 slots, an outage and 100 reads, showed no gain: 17 ms per read before and 19 after, with a p99 of 218 and 119 ms. So the cause is still open.
 The figure also includes what the idle nodes do meanwhile. A small cluster on a busy machine, with 75,000 slots and no outage, took 5.4 ms per read for 3,000 reads, some of them from the cache of replayed results.
 
+**The cause was in storage.** A profile of 400 reads had a third of all samples in one function. Every read of a process's entries first walked its entries in the unsealed tail, from the newest back to the requested slot, and
+located each one's block by a binary search. A hot process has tens of thousands there, a result takes several such reads, and the walk held the lane's lock. Slots are consecutive, so the walk now skips as many entries as the slots differ.
+I had looked only at the replays, which were 263 slots each in that run.
+
 ## A committee's return: missed, and not improved
 
 `--fault kill-committee --fault-at 38 --fault-duration 8 --duration 66`. The versions ran at the same time on 14 cores each, at 70% of what they settled in 4 s of overload. Both audits passed.
@@ -67,7 +71,7 @@ The loss makes the backlog, not the return. The three remaining units have no lo
 of the 92,000. On all 32 cores at 175,000 messages/s, the first executed about 135,000 with three units, and had 33 and 31 s.
 
 The returning units do use their disks: 12,000 of 17,000 loads a second. But they execute on standby beside the three, on cores that are already full, and were still on standby 20 s later. They now skip the preload of a state that is only a few slots behind; that gained nothing visible.
-Not tried: moving memberships back unprepared while the substitutes have a backlog, and refusing new bids meanwhile.
+[A later change](committee-loss.md) reduces the work of the loss.
 
 ## The release restarted a third slower than `18840e1`
 

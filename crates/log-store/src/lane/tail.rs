@@ -128,6 +128,10 @@ impl Tail {
                 if entry.slot >= *slots.start() && min_slot <= *slots.end() {
                     blocks.push(block.clone());
                 }
+                // Slots are consecutive, so these entries are all after `slots`. To locate each would take
+                // milliseconds for a busy process.
+                let later_count = entry.slot.saturating_sub(*slots.end()).saturating_sub(1);
+                indexes.by_ref().take(later_count as usize).for_each(drop);
             }
         }
         blocks.reverse();

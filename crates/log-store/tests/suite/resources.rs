@@ -7,7 +7,7 @@ use veract_protocol::{Bytes, LaneId};
 
 use crate::crash::list_seeds;
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
-use crate::workload::NETWORK_ID;
+use crate::workload::{NETWORK_ID, Workload};
 
 #[test]
 fn full_disk_is_reported_early_and_loses_nothing() {
@@ -165,4 +165,22 @@ fn added_volume_holds_segments_and_outlives_the_data_directory() {
     model.truncate_after(0);
     extend_lane(&open_with_volumes(&volumes), &mut model, 30);
     model.assert_equal(&open_with_volumes(&volumes).open_lane(LANE));
+}
+
+#[test]
+fn read_of_one_old_slot_skips_the_later_unsealed_entries_of_its_process() {
+    let store = Store::open(Arc::new(MemoryDisk::new(1)), NETWORK_ID, StoreOptions::default());
+    let (log, mut workload) = (store.unwrap().open_lane(LANE), Workload::new(LANE, 2));
+    (0..8_000).for_each(|_| log.append(workload.build_block(Default::default(), 2, Vec::new())));
+    let process = workload.processes[0];
+    let measure_search = |last_slot| {
+        let measure_once = |_| {
+            let start = std::time::Instant::now();
+            assert_eq!(log.find_heights(process, 1, last_slot, 1).unwrap().len(), 1);
+            start.elapsed()
+        };
+        (0..50).map(measure_once).min().unwrap()
+    };
+    let (first_time, all_time) = (measure_search(1), measure_search(u64::MAX));
+    assert!(4 * first_time < all_time, "{first_time:?} for the first slot, {all_time:?} for all");
 }
