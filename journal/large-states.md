@@ -48,7 +48,16 @@ The worst second after two members are killed, in s. The runs of `bench state --
 | Without other work; the host withheld CPU time in three of the four | 59.8, 58.1 | 11.7, 17.0 |
 | Beside a compiler | 59.5 | 16.7 |
 
-**The target of 10 s is missed,** and the remaining time is not traced. The likely cause is that the burst outruns the uploads, so the substitutes restore an early checkpoint
-and replay the burst. Not tried: faster uploads while no other process needs the holders, and a restore from the surviving member's memory.
+That missed the target of 10 s.
+
+## Uploads fall behind
+
+Counters by second, on a machine with a load average of 100, showed why. The first checkpoint took 18 s to store. The next one stood for ten, so it changed most of the state and took as long. No later one counted before the kill, so the
+substitutes restored the first and replayed nearly the whole log.
+
+A holder did all of a put under one lock: the search for a copy, the compression and an fsync for each 256 KiB. Questions about hashes waited for the same lock. Now only the write is under it, and waiting puts share an fsync.
+Eight threads that put 256 MiB of random leaves reached 172, 138 and 133 MB/s, against 74, 67 and 64, run alternately on a machine with a load average of 270. `bench state` stalled for 44 s there with the change and 53 s without, which means nothing at that load.
+
+Not built: a restore from the surviving member's memory. Its state counts only with a second signature, so members would have to sign checkpoints before they are stored, and the last one that counts would no longer be usable without them.
 
 A first version of `bench state` caused no checkpoint at all: writes cost little fuel, and only fuel and slots cause one. Its messages now also run a loop.

@@ -62,7 +62,7 @@ pub struct CollectionSummary {
 
 impl ObjectStore {
     pub fn start_period(&self) {
-        let mut recent_puts = self.write_lock.lock();
+        let mut recent_puts = self.recent_puts.lock();
         recent_puts.0.push_front(ObjectSet::default());
         recent_puts.0.truncate(PROTECTED_PERIOD_COUNT);
     }
@@ -110,7 +110,7 @@ impl ObjectStore {
         let (mut kept, unneeded): (Vec<_>, Vec<_>) = list_records(&pack)
             .map(|(_, hash, record)| (hash, record))
             .partition(|(hash, _)| needed.contains(hash));
-        let recent_puts = self.write_lock.lock();
+        let recent_puts = self.recent_puts.lock();
         let (deferred, garbage): (Vec<_>, Vec<_>) =
             unneeded.into_iter().partition(|(hash, _)| recent_puts.contains(hash));
         drop(recent_puts);
@@ -136,7 +136,7 @@ impl ObjectStore {
         }
 
         // A put may have found one of the other objects since, and relies on it.
-        let recent_puts = self.write_lock.lock();
+        let (write_guard, recent_puts) = (self.write_lock.lock(), self.recent_puts.lock());
         let revived =
             Vec::from_iter(garbage.into_iter().filter(|(hash, _)| recent_puts.contains(hash)));
         revived.iter().for_each(|(_, record)| batch.extend_from_slice(record));
@@ -147,7 +147,7 @@ impl ObjectStore {
         let file = self.files.disk.open_file(&name);
         self.removed_pack_count.fetch_add(1, Ordering::SeqCst);
         self.files.disk.remove_file(&name)?;
-        drop(recent_puts);
+        drop((recent_puts, write_guard));
         file.into_iter().for_each(|file| self.files.removed.add_file(file));
         let subtract = |bytes: u64| Some(bytes.saturating_sub(pack.len() as u64));
         _ = self.stored_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract);

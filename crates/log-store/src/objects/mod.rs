@@ -3,10 +3,11 @@
 //! Objects can be recomputed, so a damaged one reads as missing and the next put stores it again.
 
 mod collection;
+mod puts;
 mod records;
 mod repository;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,17 +19,17 @@ use veract_protocol::{Hash, ObjectPatch, hash_object};
 
 use self::collection::RecentPuts;
 pub use self::collection::{CollectionSummary, ObjectSet};
+use self::puts::PendingPut;
 use self::records::list_records;
 pub use self::repository::{ObjectRepository, OfflineObjects};
-use crate::checksum::{RECORD_HEADER_BYTES, append_record, parse_record, scan_records};
-use crate::compression::{Compression, compress_into, decompress_into};
+use crate::checksum::{RECORD_HEADER_BYTES, parse_record, scan_records};
+use crate::compression::decompress_into;
 use crate::disk::{DiskFile, Placement};
 use crate::error::{
     Result, StoreError, add_file_name, create_damage_error, ignore_damage, ignore_unreadable,
 };
 use crate::files::{Files, Format};
 use crate::index::{Index, PageCache, Table, count_covered_sources, join_fields, list_run_files};
-use crate::pacing::MIN_STEP_BYTES;
 
 const PACK_FORMAT: Format = Format { magic: *b"VRCT-OBJ", version: 1 };
 const PACK_DIRECTORY: &str = "objects/packs";
@@ -51,7 +52,11 @@ pub(crate) struct ObjectStore {
     files: Files,
     max_pack_bytes: u64,
     active_pack: RwLock<PackContents>,
-    write_lock: Mutex<RecentPuts>,
+    write_lock: Mutex<()>,
+    /// It is locked after `write_lock`, if at all.
+    recent_puts: Mutex<RecentPuts>,
+    /// The puts that wait for `write_lock`.
+    pending_puts: Mutex<Vec<Arc<PendingPut>>>,
     /// The length of all packs.
     pub stored_bytes: AtomicU64,
     /// Rises after a pack's objects have moved, and before it is removed.
@@ -102,40 +107,15 @@ impl ObjectStore {
             files: files.clone(),
             max_pack_bytes: max_pack_bytes as u64,
             write_lock: Mutex::default(),
+            recent_puts: Mutex::default(),
+            pending_puts: Mutex::default(),
         })
-    }
-
-    /// Durably stores those of `objects` that have no intact copy yet.
-    pub fn put_objects(&self, objects: &[Bytes]) -> io::Result<()> {
-        let (mut seen_hashes, mut open_pack, mut batch) = (BTreeSet::new(), None, Vec::new());
-        let hashes: Vec<_> = objects.iter().map(|object| hash_object(object)).collect();
-        // The members of a committee put the same objects at the same time, so the lock also covers
-        // the search for an existing copy.
-        let mut recent_puts = self.lock_writes()?;
-        for (object, hash) in objects.iter().zip(hashes) {
-            recent_puts.insert(&hash);
-            if !seen_hashes.insert(hash)
-                || ignore_unreadable(self.read_object(&hash, &mut open_pack))?.flatten().is_some()
-            {
-                continue;
-            }
-            append_record(&mut batch, 0, |output| {
-                output.extend_from_slice(&hash.0);
-                compress_into(Compression::Zstd, object, output)
-            })?;
-            if batch.len() >= MIN_STEP_BYTES {
-                self.write_batch(&std::mem::take(&mut batch))?;
-            }
-        }
-        if batch.is_empty() { Ok(()) } else { self.write_batch(&batch) }
     }
 
     /// Returns whether each patch's object is present or could be built, and the built ones. A
     /// collection keeps the present ones as if they had been put.
     pub fn apply_patches(&self, patches: &[ObjectPatch]) -> io::Result<(Vec<bool>, Vec<Bytes>)> {
-        let mut recent_puts = self.lock_writes()?;
-        patches.iter().for_each(|patch| recent_puts.insert(&patch.hash));
-        drop(recent_puts);
+        self.protect_objects(patches.iter().map(|patch| &patch.hash))?;
         let (mut open_pack, mut are_available, mut new_objects) = (None, Vec::new(), Vec::new());
         let mut read_object =
             |hash| ignore_unreadable(self.read_object(hash, &mut open_pack)).map(Option::flatten);
@@ -153,9 +133,16 @@ impl ObjectStore {
         Ok((are_available, new_objects))
     }
 
-    fn lock_writes(&self) -> io::Result<MutexGuard<'_, RecentPuts>> {
+    /// From now on a collection keeps each copy of `hashes` that a search finds, or that is written.
+    fn protect_objects<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) -> io::Result<()> {
+        let mut recent_puts = self.lock_unless_stalled(&self.recent_puts)?;
+        hashes.for_each(|hash| recent_puts.insert(hash));
+        Ok(())
+    }
+
+    fn lock_unless_stalled<'a, T>(&self, mutex: &'a Mutex<T>) -> io::Result<MutexGuard<'a, T>> {
         loop {
-            match self.write_lock.try_lock_for(STALL_CHECK_INTERVAL) {
+            match mutex.try_lock_for(STALL_CHECK_INTERVAL) {
                 Some(guard) => return Ok(guard),
                 // Puts that waited behind a hung one would take every thread of the caller's pool.
                 None if self.files.disk.is_stalled() => {

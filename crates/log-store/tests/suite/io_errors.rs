@@ -306,6 +306,43 @@ fn unreadable_segment_is_repaired_although_other_maintenance_fails() {
     assert_eq!(log.get_damaged_ranges(), []);
 }
 
+/// The second fsync, which the later puts share, fails once. Each of them then repeats its own write.
+#[test]
+fn puts_that_wait_for_an_fsync_share_the_next_one() {
+    for has_failure in [false, true] {
+        let (disk, (objects, hashes)) = (FaultyDisk::new(MemoryDisk::new(1)), build_objects(9));
+        let store = disk.open_store().unwrap();
+        store.put_objects(&objects[..1]).unwrap();
+        let (sync_sender, sync_receiver) = mpsc::channel();
+        let mut sync_count = 0;
+        disk.set_rule(move |operation, name| {
+            (operation == "sync" && name.ends_with(".pack")).then_some(())?;
+            sync_count += 1;
+            sync_sender.send(()).unwrap();
+            std::thread::sleep(Duration::from_millis(if sync_count == 1 { 500 } else { 0 }));
+            (has_failure && sync_count == 2).then_some(Failure::BeforeEffect)
+        });
+        let results = std::thread::scope(|scope| {
+            let start_put = |index: usize| {
+                let (store, objects) = (&store, &objects);
+                scope.spawn(move || store.put_objects(&objects[index..=index]))
+            };
+            let first = start_put(1);
+            sync_receiver.recv().unwrap();
+            let puts = Vec::from_iter([first].into_iter().chain((2..9).map(start_put)));
+            Vec::from_iter(puts.into_iter().map(|put| put.join().unwrap()))
+        });
+        assert!(has_failure || sync_receiver.try_iter().count() <= 3);
+        assert_eq!(
+            results.iter().filter(|result| result.is_err()).count(),
+            usize::from(has_failure)
+        );
+        for (result, object) in results.iter().zip(store.get_objects(&hashes[1..]).unwrap()) {
+            assert_eq!(result.is_ok(), object.is_some());
+        }
+    }
+}
+
 #[test]
 fn put_does_not_wait_behind_one_that_hangs() {
     let (disk, (objects, _)) = (FaultyDisk::new(MemoryDisk::new(1)), build_objects(2));
