@@ -30,7 +30,7 @@ DESTINATION_OFFSET = 19
 
 
 def get_address(region: int) -> str:
-    return f"10.77.0.{region + 1}"
+    return f"198.18.0.{region + 1}"
 
 
 def start_process(stack: ExitStack, command: list[str], **options: Any) -> "subprocess.Popen[bytes]":
