@@ -142,6 +142,23 @@ fn committee_that_loses_its_threshold_is_replaced_quickly_and_returns_prepared()
 }
 
 #[test]
+fn committee_that_loses_two_members_gets_one_substitute_at_first() {
+    let mut world = World::new(1, Layout::create_standard_size());
+    world.run_for(4 * SECOND);
+    let members = world.oracle.registry().get_committee(ShardId(0))[..2].to_vec();
+    world.start_fault(Fault::Kill(members.clone()));
+    world.run_for(2 * SECOND);
+    assert_eq!(world.get_count("storage_units_suspended"), 1);
+    let registry = world.oracle.registry().clone();
+    for shard in (0..registry.parameters().shard_count).map(ShardId) {
+        let working = registry.get_committee(shard).iter().filter(|unit| !members.contains(unit));
+        assert!(working.count() >= 2, "shard {shard}");
+    }
+    world.run_for(8 * SECOND);
+    assert_eq!(world.get_count("storage_units_suspended"), 2);
+}
+
+#[test]
 fn substitute_for_one_member_loads_no_state_after_it_gets_the_committee_membership() {
     let (mut traffic, normal_latency) = Traffic::start(2, build_local_layout());
     let members = traffic.select_members(1);

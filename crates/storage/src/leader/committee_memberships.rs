@@ -20,6 +20,8 @@ const PREPARATION_TIMEOUT: u64 = 30 * SECOND;
 const READINESS_VALIDITY: u64 = SECOND;
 /// About one in this many compute units loads states for its return at a time.
 const RETURN_GROUP_COUNT: usize = 50;
+/// An urgent change of more units is not minimized, because each trial computes a whole placement.
+const MAX_MINIMIZED_UNIT_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct LivenessChange {
@@ -53,7 +55,7 @@ pub fn list_stalled_shards(registry: &Registry, failed: &BTreeSet<NodeId>) -> Ve
 }
 
 /// Returns a change after which fewer shards are stalled, if there is one. It suspends only those
-/// of `failed` that stall a shard, and resumes the `returned` units only if that does not suffice.
+/// of `failed` without which a shard stays stalled, and resumes the `returned` units only if that does not suffice.
 pub fn find_urgent_change(
     registry: &Registry,
     failed: &BTreeSet<NodeId>,
@@ -69,10 +71,41 @@ pub fn find_urgent_change(
             change.resumed.clone_from(returned);
         }
         if change == previous {
-            return (stalled.len() < initial_count).then_some(change);
+            return (stalled.len() < initial_count)
+                .then(|| remove_needless_suspensions(registry, failed, change, &next));
         }
         next = change.preview_registry(registry)?;
     }
+}
+
+/// Removes from `change`, which leads to `next`, the suspensions that no threshold needs. Each makes
+/// the working units load and execute more shards just when they are fewest (journal/committee-loss.md).
+fn remove_needless_suspensions(
+    registry: &Registry,
+    failed: &BTreeSet<NodeId>,
+    mut change: LivenessChange,
+    next: &Registry,
+) -> LivenessChange {
+    let has_same_sites = |lane| next.get_lane_site(lane) == registry.get_lane_site(lane);
+    let has_survivor = |shard| registry.get_committee(shard).iter().any(|id| !failed.contains(id));
+    // The units of a lost site leave and return together. A committee in which every member has to
+    // load its states should not wait for the slower of two.
+    if change.suspended.len() > MAX_MINIMIZED_UNIT_COUNT
+        || !list_shards(registry).all(has_survivor)
+        || !registry.parameters().lanes().all(has_same_sites)
+    {
+        return change;
+    }
+    let stalled_count = list_stalled_shards(next, failed).len();
+    for unit in change.suspended.clone() {
+        let mut smaller = change.clone();
+        smaller.suspended.remove(&unit);
+        let preview = smaller.preview_registry(registry);
+        if preview.is_some_and(|next| list_stalled_shards(&next, failed).len() <= stalled_count) {
+            change = smaller;
+        }
+    }
+    change
 }
 
 /// Returns those of the `returned` units whose return is prepared next.
