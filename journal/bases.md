@@ -56,8 +56,9 @@ The erased node validated a lane.
 The load ended 35 s after each erasure. The node validated again after 25 and 5.5 s; I did not find the cause of the 25 s. The old refill was not run on that history.
 With the test profile at a load average of 200, one run at 10,000 messages/s voted after 6.2 s, and its median p99 rose from 0.9 to 2.9 s: the repair takes no account of a host without spare cores.
 
-In the simulator, 40 seeds with three validators and a delay of 1 s installed 47 bases, and passed. So did 47 more with standbys, and 54 of 55 in the extended variant with added lanes.
-Seed 119 keeps a p99 of seconds, with 64 KiB of compute memory. It does so without deletion too, and its cause is unknown.
+In the simulator, 40 seeds with three validators and a delay of 1 s installed 47 bases, and passed. So did 47 more with standbys, and 123 of 125 in the extended variant with added lanes.
+Seeds 119 and 178 keep a p99 of seconds after their faults, both with 64 KiB of compute memory. Without deletion, which also changes the faults, 119 still does and 178 does not.
+The cause is unknown; [an earlier seed](archive-deletion.md#measurements) looked alike.
 
 ## Not done
 
