@@ -2,7 +2,7 @@
 """Measures the auditor beside `bench market` on a new local cluster, and prints one line of JSON.
 
 `baseline` runs no auditor. `follow` reports its lag and cost. `restart` kills it under load, and times its return.
-`collusion` makes compute units lie during the load, and times their conviction.
+`collusion` makes compute units lie during the load, and times their conviction and the repair.
 """
 
 import argparse
@@ -40,7 +40,7 @@ class Run:
 
     def start_auditor(self) -> subprocess.Popen[str]:
         # With the cluster's pid file, the benchmark reports its CPU time.
-        options = ["--state-directory", "auditor", "--pid-file", "auditor.pid", "--json"]
+        options = ["--state-directory", self.options.state_directory, "--pid-file", "auditor.pid", "--json"]
         process = self.start_process(self.executable, "audit", "--follow", *options)
         statuses: list[dict[str, Any]] = []
         threading.Thread(target=statuses.extend, args=[map(json.loads, process.stdout or [])], daemon=True).start()
@@ -89,8 +89,9 @@ class Run:
             options = ["--config", node["config"], "--behavior", self.options.behavior, "--start-file", "collusion"]
             self.start_process(self.executable.with_name("veract-blackbox"), "node", *options, stderr=subprocess.DEVNULL)
         self.start_auditor()
-        self.start_load()
+        load = self.start_load()
         time.sleep(COLLUSION_DELAY_S)
+        first_index = len(self.statuses)
         (self.directory / "collusion").touch()
         start_time, conviction_times = time.monotonic(), dict[str, float]()
         while time.monotonic() - start_time < TIMEOUT_S and len(conviction_times) < len(colluders):
@@ -99,7 +100,22 @@ class Run:
                     conviction_times.setdefault(str(culprit), round(time.monotonic() - start_time, 2))
             time.sleep(0.1)
         names = [node["name"] for node in colluders]
-        return {"behavior": self.options.behavior, "colluders": names, "conviction_s": conviction_times}
+        # The auditor prints one status a second. The repair counts only if it ends during the load.
+        time.sleep(max(0, start_time + self.options.duration - COLLUSION_DELAY_S - time.monotonic()))
+        counts = [status["overdue_delivery_count"] for status in self.statuses[first_index:]]
+        repair_s = 1 + max((index + 1 for index, count in enumerate(counts) if count > 0), default=0)
+        max_lag_ms = max(status["lag_ms"] for status in self.statuses[first_index:])
+        load.kill()
+        audit = self.run_json("audit")
+        return {
+            "behavior": self.options.behavior,
+            "colluders": names,
+            "conviction_s": conviction_times,
+            "repair_s": repair_s if repair_s <= len(counts) else None,
+            "overdue_counts": counts,
+            "max_lag_ms": max_lag_ms,
+            "audit": {name: audit.get(name) for name in ["refuted_count", "violation_count", "in_flight_count"]},
+        }
 
 
 def main() -> None:
@@ -109,6 +125,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=60_000)
     parser.add_argument("--processes", type=int, default=200_000)
     parser.add_argument("--duration", type=int, default=60)
+    parser.add_argument("--state-directory", default="auditor", help="relative to the cluster's directory")
     parser.add_argument("--behavior", default="alter-messages")
     parser.add_argument("--colluders", type=int, default=2)
     options = parser.parse_args()

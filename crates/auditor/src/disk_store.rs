@@ -9,6 +9,10 @@ use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 use veract_verifier::{AuditStore, StoreChange, StoreError};
 
+use crate::writeback::Writeback;
+
+/// The journal takes a batch in one write, and a storage node on the same disk waits for its sync.
+const MAX_JOURNALED_BYTES: usize = 4 << 20;
 const CACHE_BYTES: u64 = 64 << 20;
 /// A start replays the journals. This is the least that the engine accepts.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
@@ -66,6 +70,47 @@ fn decompress_value(bytes: &[u8]) -> Result<Vec<u8>, StoreError> {
         lz4_flex::block::decompress(block, size.min(block.len() * MAX_COMPRESSION_RATIO)).ok()
     };
     decompress().ok_or_else(|| StoreError::Damaged("a value cannot be decompressed".into()))
+}
+
+/// Writes a small batch to the journal, and a large one as new tables, which become visible together.
+fn write_batch(
+    (keyspace, database): &(Keyspace, Database),
+    changes: impl Iterator<Item = StoreChange>,
+) -> fjall::Result<()> {
+    let is_old = std::env::var_os("VERACT_AUDITOR_JOURNAL").is_some();
+    let _writeback = (!is_old).then(|| Writeback::start(keyspace.path().join("tables")));
+    // Most of a small state is zeros.
+    let mut changes = changes.map(|(key, value)| {
+        (key, value.map(|value| lz4_flex::block::compress_prepend_size(&value)))
+    });
+    let (mut first_changes, mut byte_count) = (Vec::new(), 0);
+    while is_old || byte_count < MAX_JOURNALED_BYTES {
+        let Some((key, value)) = changes.next() else {
+            // Unsynced batches would add up to one long sync, when the engine starts a new journal.
+            let mut batch = database.batch().durability(Some(if is_old {
+                PersistMode::Buffer
+            } else {
+                PersistMode::SyncData
+            }));
+            for (key, value) in first_changes {
+                match value {
+                    Some(value) => batch.insert(keyspace, key, value),
+                    None => batch.remove(keyspace, key),
+                }
+            }
+            return batch.commit();
+        };
+        byte_count += key.len() + value.as_ref().map_or(0, Vec::len);
+        first_changes.push((key, value));
+    }
+    let mut ingestion = keyspace.start_ingestion()?;
+    for (key, value) in first_changes.into_iter().chain(changes) {
+        match value {
+            Some(value) => ingestion.write(key, value)?,
+            None => ingestion.write_tombstone(key)?,
+        }
+    }
+    ingestion.finish()
 }
 
 impl DiskStore {
@@ -128,24 +173,11 @@ impl AuditStore for DiskStore {
         &self,
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> Result<(), StoreError> {
-        let (keyspace, database) = self.get_engine()?;
-        // A lost batch costs only time. The engine still syncs whenever it starts a new journal.
-        let mut batch = database.batch().durability(Some(PersistMode::Buffer));
-        for (key, value) in changes {
-            match value {
-                // The batch stays in memory, and most of a small state is zeros.
-                Some(value) => batch.insert(
-                    &keyspace,
-                    key,
-                    &lz4_flex::block::compress_prepend_size(&value)[..],
-                ),
-                None => batch.remove(&keyspace, key),
-            }
-        }
-        batch.commit().map_err(convert_error).inspect_err(|_| {
+        let handles = self.get_engine()?;
+        write_batch(&handles, changes).map_err(convert_error).inspect_err(|_| {
             // The engine refuses every write after a failed one.
             let mut engine = self.engine.write();
-            drop((engine.take(), keyspace, database));
+            drop((engine.take(), handles));
             *engine = open_engine(&self.directory).ok();
         })
     }

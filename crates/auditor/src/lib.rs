@@ -6,6 +6,7 @@ mod publication;
 mod service;
 mod session;
 mod status;
+mod writeback;
 
 pub use service::{AuditorError, AuditorOptions, Event, run_auditor};
 pub use status::Status;

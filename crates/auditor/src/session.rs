@@ -113,6 +113,7 @@ impl Service<'_> {
         let previous_count = {
             let mut status = self.shared.status.lock();
             status.compared_result_count += outcome.compared_count;
+            status.overdue_delivery_count = outcome.overdue_count;
             std::mem::replace(&mut status.missing_delivery_count, outcome.missing.len())
         };
         if let (0, Some(first)) = (previous_count, outcome.missing.first()) {

@@ -31,6 +31,8 @@ pub struct Status {
     pub suspect_count: usize,
     /// Frauds whose proof exceeds a limit, or was refused.
     pub unpublished_proof_count: usize,
+    /// Messages and timers that are 2 s late, although no rule holds them.
+    pub overdue_delivery_count: usize,
     /// Messages and timers that have waited for the delivery timeout, although no rule holds them.
     pub missing_delivery_count: usize,
 }
@@ -134,6 +136,11 @@ impl Status {
                 "unpublished_proofs",
                 "Frauds whose proof exceeds a limit or was refused.",
                 self.unpublished_proof_count as f64,
+            ),
+            (
+                "overdue_deliveries",
+                "Messages and timers that are late.",
+                self.overdue_delivery_count as f64,
             ),
             (
                 "missing_deliveries",

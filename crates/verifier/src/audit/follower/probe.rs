@@ -56,6 +56,8 @@ pub struct ProbeOutcome {
     pub overdue_slots: Vec<(ProcessId, Slot)>,
     /// Those of the overdue messages and timers that have waited for the delivery timeout.
     pub missing: Vec<Undelivered>,
+    /// The overdue messages and timers that no rule may hold.
+    pub overdue_count: usize,
     pub compared_count: u64,
 }
 
@@ -246,9 +248,11 @@ impl Verifier<'_> {
                 self.compare_results(unit, slots, expectations, count)
             });
         let delivery_timeout = AuditOptions::new(time).delivery_timeout;
+        let overdue_count = overdue.len();
         overdue.retain(|item| item.due_time + delivery_timeout <= time);
         ProbeOutcome {
             time,
+            overdue_count,
             compared_count: findings.iter().map(|(count, _)| count).sum(),
             false_results: findings.into_iter().filter_map(|(_, suspect)| suspect).collect(),
             delivered,

@@ -13,7 +13,7 @@ use super::{
         POSITION_KEY, StoreError, Undelivered, build_state_key, build_timer_key, encode_process,
     },
 };
-use crate::audit::partition::Side;
+use crate::audit::partition::{AuditedProcess, Side};
 
 /// A restart repeats the blocks of one interval. Within these bounds, saves take a tenth of the time.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -104,11 +104,14 @@ impl Follower {
             (SAVE_FORMAT_VERSION, SavedFollower { position, unmatched, suspects, backlogs });
         let (store, start_time) = (self.store.clone(), Instant::now());
         let task = thread::spawn(move || {
-            changes.insert(POSITION_KEY.to_vec(), Some(encode(&saved)));
+            let position = (POSITION_KEY.to_vec(), Some(encode(&saved)));
+            states.sort_by_cached_key(|audited: &AuditedProcess| audited.state.id());
             let states = states.into_iter().map(|audited| {
                 (build_state_key(audited.state.id()), Some(encode_process(audited)))
             });
-            store.write_changes(&mut states.chain(changes)).map(|()| start_time.elapsed())
+            store
+                .write_changes(&mut std::iter::once(position).chain(states).chain(changes))
+                .map(|()| start_time.elapsed())
         });
         (self.pending_save, self.is_dirty) =
             (Some(PendingSave { task, spilled, removed_keys }), false);

@@ -39,7 +39,7 @@ pub trait AuditStore: Send + Sync {
         visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
     ) -> Result<(), StoreError>;
 
-    /// Applies `changes`, whose keys differ, atomically. A power loss may undo the latest calls.
+    /// Applies `changes`, whose keys ascend, atomically. A power loss may undo the latest calls.
     fn write_changes(
         &self,
         changes: &mut dyn Iterator<Item = StoreChange>,
