@@ -33,7 +33,7 @@ Two members of a committee turned a payment of 5 into 1,735,552,870 on real node
 | Its largest lag, ms | | 311, 366, 597 |
 
 The reads do not show in the nodes' CPU time. **The p99 is at the edge of the 10% that was the target:** 8% by the medians, and 11%, 11% and 2% by pairs. The tail is clearly worse.
-The likely cause is a save: the store syncs its whole journal and then a table of the same size, on the disk that the storage nodes sync. That was not isolated, and is not fixed. Paced batches need two versions of each
+The likely cause is a save: the store syncs its whole journal and then a table of the same size, on the disk that the storage nodes sync. [Later runs](#saves) support that. Paced batches need two versions of each
 state, or a crash leaves states ahead of the position.
 
 A kill under that load, after 1.3 million slots, cost 2.0 s until the lag was below 2 s again. One run; no longer history was tried. A start reads one record and the store's journal.
@@ -46,6 +46,31 @@ A kill under that load, after 1.3 million slots, cost 2.0 s until the lag was be
 | Three hide outboxes | 1.40 s |
 
 In the last two rows the load's own client sees conflicting results, and may have been first. The black-box tests use an idle process, whose results no client reads.
+
+## Saves
+
+A save of the market's states was one journal batch, which the engine synced at once, and then wrote again as a table. A save above 4 MiB now goes directly into tables, which become visible together, so it stays atomic.
+A thread syncs growing tables every 10 ms, those of compactions too. Small saves keep the journal: as tables, they would force a compaction of the whole store every fourth save. The two changes were not measured apart.
+
+The same machine and load, for 25 s, in alternating runs. Its host was busy in the third round.
+
+| Bids, ms | Journal: without the auditor; with it | Tables: without; with |
+| --- | --- | --- |
+| p99 | 55.0, 47.5, 70.2; 59.7, 49.8, 103.1 | 50.3, 46.6, 62.1; 56.1, 53.8, 57.2 |
+| p99.9 | 62, 54, 79; 91, 58, 213 | 58, 54, 73; 66, 61, 104 |
+| Worst second's p99 | 60, 54, 79; 99, 58, 223 | 61, 59, 73; 64, 59, 116 |
+| The auditor's memory, GB | 1.32, 1.31, 1.32 | 1.04, 1.04, 1.04 |
+
+With the journal in a RAM disk, one run had a p99 of 48.1 ms and a worst second of 55, beside 47.5 and 54 without an auditor. So the disk is the likely cause, and not the reads.
+**The target of 10% is still missed:** the median p99 is 11% higher, and the pairs differ by 11%, 15% and -8%. The worst seconds are shorter, but one remained, and three runs do not establish that gain. Fewer bytes per save are the untried step.
+
+| Under that load, one run each | Last conviction | Displaced messages | No overdue message is left after |
+| --- | --- | --- | --- |
+| Two alter payloads | 0.38 s | 856 | 5 s |
+| Three forge messages and results | 0.43 s | 1,622 | 5 s |
+| Three hide outboxes | 1.31 s | 0 | None was 2 s late |
+
+The times run from the first lie, and the last column counts the auditor's status lines, one a second. A full `audit` afterwards found no violation. A kill after 6.0 million slots cost 5.0 s; a restart repeats up to 20 s of blocks, whatever precedes them.
 
 ## Failures and wrong guesses
 

@@ -52,7 +52,7 @@ One machine with a load average of 120 to 175 on 32 cores, the dev profile, 11 n
 | The same, once a call skips a committee that has been silent for 2 s | 5.0, 5.9 and 9.8 s |
 
 The auditor's first call had begun before the convictions, and waited 2 s for the convicted units in each round of 32 requests. About 4 s still pass before its next call. Concurrent replays within
-a request changed nothing before that fix, and were not measured alone after it; they save up to 15 round trips per request. A repair under 60,000 messages/s was not measured.
+a request changed nothing before that fix, and were not measured alone after it; they save up to 15 round trips per request. Under 60,000 messages/s a repair took [at most 5 s](auditor.md#saves).
 
 ## Bugs that an independent test found
 
@@ -70,10 +70,30 @@ Each was found by reading the code, and has a test that failed before its fix.
 It found no repetition. On 11 real nodes, two members altered, forged or hid 60 of 120 payments, one run each. For 25 s nodes and the auditor were killed, files of its store were deleted,
 and two clients repeated `dispute repair`. Each payment got one slot, only the colluders were convicted, and `log`, `verify` and the HTTP API marked exactly the forged slots.
 
+## Wrong answers that it left
+
+| Bug | Cause | Fix |
+| --- | --- | --- |
+| One storage node could stall a repair, or make `dispute repair` succeed although a message or timer was missing. | Units believed one replica's slots, head and leader, and the client one replica's last slot. | Only a certified entry shows a slot, and a majority is asked for slots, leaders and the last slot. One page proves a target's nearby slots. After 1 s of proofs the rest count as unrepaired. |
+| A false checkpoint marked a true message over HTTP, in the explorer, in files and at the level `segment`, and failed its cascade. It hid a mark in `log` and `results`. | Naming the checkpoint had been taken for enough, and a clean verdict did not even name it. | Only a replay from slot 1 decides. What a checkpoint yields is reported without a verdict, since each page would otherwise replay whole logs. |
+| A rule against spawns held all later corrections of a displaced spawn's source. | The repair lacked the live exemption of a slot whose number is taken. | It has it. |
+| A message reached a child before the correction of its spawn. | A poll confirmed the spawn by a number that a false message had taken. | Units look each spawn's id up, hold its channel, and submit the correction without an auditor. One honest member's cursor carries that to the successors. |
+
+The other readers of unproven slots were already sound: a cascade's replay checks each, the auditor proves each, and `trace` needs the committee's result for it.
+
+For the spawn, two other designs were rejected by reading. If a message waited for the spawn before it in its own channel, pairs of a spawn and a message would take one commit each. A scheduler could correct a spawn
+by itself, but does not see one whose packet is lost. So messages follow their spawn at once, unless the shard has had convicted members; there they wait for one poll.
+
+## Colluders that only withhold
+
+No sound proof exists. Their results are true. A cursor that covers the message is signed, but colluders need not log one, and an honest unit signs the same after a false poll or a displacement.
+In the simulator the message is still missing after 10 s with an auditor, and arrives within 10 s once they are drained. Two automatic remedies were not built: accepting a threshold of results as the message's attestation,
+which changes the evidence in every verifier, and suspending members whose result lists an overdue message. Colluders escape both by omitting that result too.
+
 ## Limits
 
-- Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too.
+- Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too, and report it as complete.
 - Two unconvicted members that log no cursors force a replay of the shard on any member that restarts.
-- A correction arrives after later messages of its source. If only a spawn was displaced, the messages to its child fail until then. The rule that orders a spawn's correction sees one batch at a time.
-- A dishonest leader of the target's lane can stall a repair. So can the replicas that two members ask, by claiming a slot. The auditor keeps asking, and reports the message as missing.
+- A correction arrives after later messages of its source. A threshold of colluders can attest a true message before the spawn that it has displaced. If all three collude, no cursor lists that spawn, and the child's messages fail until the auditor's repair.
+- A dishonest leader of the target's lane can stall a repair. Other replicas could forward it, but the leader also builds the block. The auditor keeps asking, and reports the message as missing.
 - Nothing undoes the effects of a false message.

@@ -37,4 +37,4 @@ Polls are urgent while a spawn is unconfirmed, since the usual interval is 40 ms
 
 A linked list across shards takes one confirmation per child again, as in [the first fix](spawn-backlog.md). Units now [drop unconfirmed spawns](spawns-in-flight-at-process-limit.md) at a process limit or revocation, which that backlog had evaded.
 An id in another encoding than bytes or hexadecimal still waits for only one stage in a spawn, and three in a message. Waiting for all would serialize every fan-out across shards.
-Version 5 kept such a plain message, and version 6 fails it. The expected failure is `spawn_waits_for_a_sibling_that_it_names_in_another_encoding`.
+Version 5 kept such a plain message, and version 6 fails it. [A later rule](encoded-ids.md) closes that.

@@ -77,21 +77,16 @@ fn write_batch(
     (keyspace, database): &(Keyspace, Database),
     changes: impl Iterator<Item = StoreChange>,
 ) -> fjall::Result<()> {
-    let is_old = std::env::var_os("VERACT_AUDITOR_JOURNAL").is_some();
-    let _writeback = (!is_old).then(|| Writeback::start(keyspace.path().join("tables")));
+    let _writeback = Writeback::start(keyspace.path().join("tables"));
     // Most of a small state is zeros.
     let mut changes = changes.map(|(key, value)| {
         (key, value.map(|value| lz4_flex::block::compress_prepend_size(&value)))
     });
     let (mut first_changes, mut byte_count) = (Vec::new(), 0);
-    while is_old || byte_count < MAX_JOURNALED_BYTES {
+    while byte_count < MAX_JOURNALED_BYTES {
         let Some((key, value)) = changes.next() else {
             // Unsynced batches would add up to one long sync, when the engine starts a new journal.
-            let mut batch = database.batch().durability(Some(if is_old {
-                PersistMode::Buffer
-            } else {
-                PersistMode::SyncData
-            }));
+            let mut batch = database.batch().durability(Some(PersistMode::SyncData));
             for (key, value) in first_changes {
                 match value {
                     Some(value) => batch.insert(keyspace, key, value),
@@ -180,5 +175,40 @@ impl AuditStore for DiskStore {
             drop((engine.take(), handles));
             *engine = open_engine(&self.directory).ok();
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_protocol::hash_object;
+
+    use super::*;
+
+    #[test]
+    fn last_batch_of_either_size_decides_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("store");
+        let hashes = (0..MAX_JOURNALED_BYTES / 32).map(|index| hash_object(&index.to_le_bytes()).0);
+        let padding = Vec::from_iter(hashes.flatten());
+        for (number, is_large) in (0..).zip([false, true, false, true, true, false, false]) {
+            let store = DiskStore::open(&path).unwrap();
+            let changes = [
+                (vec![0], Some(vec![number])),
+                (vec![1, number], Some(if is_large { padding.clone() } else { Vec::new() })),
+                (vec![2, number], None),
+                (vec![2, number + 1], Some(Vec::new())),
+            ];
+            store.write_changes(&mut changes.into_iter()).unwrap();
+            drop(store);
+            let (store, mut keys) = (DiskStore::open(&path).unwrap(), Vec::new());
+            assert_eq!(store.get_value(&[0]).unwrap(), Some(vec![number]));
+            assert_eq!(store.get_value(&[2, number]).unwrap(), None);
+            let mut add_key = |key: &[u8], _: &[u8]| {
+                keys.push(key.to_vec());
+                true
+            };
+            store.scan_rows(&[2], &mut add_key).unwrap();
+            assert_eq!(keys, [[2, number + 1]]);
+        }
     }
 }
