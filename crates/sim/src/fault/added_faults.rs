@@ -11,7 +11,8 @@ use super::growth::add_random_lanes;
 use crate::{Fault, Random, StateDamage, World, layout::choose_value};
 
 /// The index of a kind selects its stream, so new kinds go last.
-const KINDS: &[fn(&mut World)] = &[damage_local_states, send_false_blocks, add_random_lanes];
+const KINDS: &[fn(&mut World)] =
+    &[damage_local_states, send_false_blocks, add_random_lanes, damage_row_files];
 /// A run uses one of these for each kind, as its probability beside each of the generator's faults.
 const PROBABILITIES: [f64; 3] = [0.05, 0.1, 0.35];
 
@@ -54,6 +55,15 @@ fn damage_local_states(world: &mut World) {
     let units = choose_group(world, NodeRole::Compute);
     units.iter().for_each(|unit| world.damage_local_states(*unit, damage));
     world.inject_fault(Fault::Kill(units), MILLISECOND);
+}
+
+/// It has no effect unless the layout's cache limits have put rows on the disk.
+fn damage_row_files(world: &mut World) {
+    let storage_nodes = world.list_nodes(NodeRole::Storage);
+    let node = choose_value(&mut world.random, &storage_nodes);
+    let lanes = Vec::from_iter(world.oracle.registry().parameters().lanes());
+    let lane = choose_value(&mut world.random, &lanes);
+    world.damage_rows(node, lane);
 }
 
 /// One storage node at a time lies about blocks.

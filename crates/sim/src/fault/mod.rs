@@ -291,12 +291,13 @@ impl World {
         })
     }
 
-    /// Overwrites the first page of each row file of `lane` on the running node `id`.
+    /// Overwrites the first page of each row file of `lane` on node `id`.
     pub fn damage_rows(&mut self, id: NodeId, lane: LaneId) {
-        let (disk, directory) = (&self.get_node_mut(id).disk, format!("lane-{lane}/rows"));
-        for name in disk.list_files(&directory).expect("the disk works") {
-            let file = disk.open_file(&format!("{directory}/{name}")).expect("it is listed");
-            file.write_at(0, b"damage").expect("the disk works");
+        let (node, directory) = (self.get_node_mut(id), format!("lane-{lane}/rows"));
+        for name in node.disk.list_files(&directory).expect("the disk works") {
+            let file = node.disk.open_file(&format!("{directory}/{name}")).expect("it is listed");
+            // Another fault may have made the disk refuse writes.
+            _ = file.write_at(0, b"damage");
         }
     }
 
