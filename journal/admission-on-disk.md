@@ -36,9 +36,46 @@ A stale head makes it sign a slot twice, which convicts it. `crates/models/src/r
 | It has committed that grant | A [dropped copy](grant-model.md) of the grant follows other blocks. |
 | It has the certified proposals | It lags. |
 
+## Measurements
+
+One machine with 32 cores, release builds of 6f40dcea and of this change alone. The standard market, three alternating runs, as median (range):
+
+| | Before | After |
+| --- | --- | --- |
+| CPU per message, µs | 215 (215-220) | 210 (209-221) |
+| p99, ms | 52 (52-54) | 51 (49-56) |
+| p99 of the first second, ms | 65 (57-71) | 66 (63-72) |
+
+No row reaches the disk in those 15 s. A market whose own processes are all on disk was not measured.
+
+`scripts/measure-dormant.py --wait 80`, one run with 2,000 active processes. The earlier figures are from another run, with 4 million processes.
+
+| With 10 million dormant processes | Earlier | Now | Target |
+| --- | --- | --- | --- |
+| Restart after `kill -9` of every node, with a warm page cache | 21 s | 0.9-1.3 s | 10 s |
+| Worst second of a scheduler's failover, p99 | 1.0 s | 88-116 ms | 0.3 s |
+| Scheduler, bytes per process from 2 to 10 million | 290 | 1.3 | 20 |
+| Storage node, the same, 80 s after the last spawn | 380 | **173** (290 to 1,674 MB) | 20 |
+| Storage node after a restart 45 s later, all its memory, with the indexes | | 180-193 MB, or 19 per process | |
+| Compute unit at its budget of 2 GiB, bytes per process | | 4.5 | |
+
+The sample of 173 bytes misses the target. The spawns came at 91,000 a second. A lane under a light load copies or evicts about 50,000 items a second, and an eviction takes two snapshots, so the backlog probably had not drained. No later sample without a restart exists.
+A compute unit below its budget keeps about 700 bytes per retired process of the network.
+
+`bench market --rate 300 --churn-rate 1500` ran for 14 minutes, with a development build on a busy machine: 1.26 million retired processes, each with a channel.
+
+| Minutes | 4-7 | 7-10 | 10-14 |
+| --- | --- | --- | --- |
+| Resident rows of a storage node, thousands | 503-876 | 547-919 | 625-1,011 |
+| Its memory, MB | 325-400 | 381-447 | 426-606 |
+| A scheduler's memory, MB | 73-90 | 76-91 | 77-90 |
+
+Schedulers are level. Storage nodes follow a sawtooth whose minimum still rose by about 150 bytes per process, so **level memory is not shown** for them. The run may be too short for their caches to fill.
+
 ## Failures and wrong guesses
 
 - A scheduler's first sweep had an idle time of 0, and freed every row. Answers stayed right, so 60 seeds passed. A test of pauses that expected no request found it.
+- A scheduler forgot only 32 expired client messages per shard and second beyond twice the new ones, so the ids of a burst of spawns looked like memory per process. The budget now grows with time. A lane without blocks still keeps them.
 - The scrub's share of a small budget rounded down to no page.
 
 ## Not built
