@@ -174,3 +174,26 @@ fn new_validator_copies_the_stored_rows_despite_a_false_snapshot() {
     simulation.wake_sources(0..100);
     simulation.heal_and_verify();
 }
+
+/// An opaque lane keeps a node from storing the uncertified cut, which its restart gate requires.
+#[test]
+fn majority_with_damaged_rows_rebuilds_its_state_before_the_restart_gate() {
+    let mut simulation = Simulation::with_layout(1, Layout::default().with_one_row());
+    simulation.spawn_sources(0..40);
+    simulation.world.run_for(3 * SECOND);
+    let leaders = [simulation.get_leader(), simulation.world.find_leader(LaneId::CUTS).unwrap()];
+    let mut minority = simulation.world.list_nodes(NodeRole::Storage);
+    minority.sort_by_key(|node| !leaders.contains(node));
+    let majority = minority.split_off(2);
+    let majority_fault = simulation.world.start_fault(Fault::Kill(majority.clone()));
+    simulation.send_command("");
+    simulation.world.run_for(SECOND);
+    simulation.world.start_fault(Fault::Kill(minority));
+    majority.iter().for_each(|node| simulation.world.damage_rows(*node, simulation.lane));
+    simulation.world.end_fault(majority_fault);
+    simulation.world.wait_until("detection", 10 * SECOND, |world| {
+        world.get_count("storage_states_rebuilt") == 3
+    });
+    simulation.heal_and_verify();
+    simulation.wake_sources(0..40);
+}

@@ -140,6 +140,11 @@ impl CutLog {
         self.unsigned_lanes.contains(&lane)
     }
 
+    /// Whether the first deferred cut names no validators, and waits because a lane is opaque.
+    pub fn lacks_admission_state(&self) -> bool {
+        self.unvalidated_height.is_some() && self.unsigned_lanes.is_empty()
+    }
+
     /// Returns the height up to which the blocks of `lane` are never replaced while the log stands.
     pub fn get_min_height(&self, lane: &FollowedLane) -> Height {
         let cut = self.last.as_ref().filter(|_| self.is_complete);

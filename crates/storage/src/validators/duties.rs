@@ -162,9 +162,11 @@ impl ValidatorDuties {
         let is_early = self.cut_leader.1 < EARLY_STATUS_COUNT;
         self.next_status =
             Some(now + if is_early { HEARTBEAT_INTERVAL } else { VALIDATOR_STATUS_INTERVAL });
-        // Before its gate, a node may follow the cuts and the registry of any time.
-        if replica.is_ready() {
-            let is_current = !replica.is_far_behind(context)
+        // Before its gate, a node may follow the cuts and the registry of any time. It then loads lanes
+        // only for a deferred cut, which the gate needs and which may have no majority without it.
+        if replica.is_ready() || log.lacks_admission_state() {
+            let is_current = replica.is_ready()
+                && !replica.is_far_behind(context)
                 && log
                     .last()
                     .is_some_and(|cut| cut.generation.number == log.certified_generation());
@@ -172,6 +174,8 @@ impl ValidatorDuties {
             for lane in lanes.iter_mut().filter(|_| !replica.is_backfilling()) {
                 self.update_mode(context, lane, is_current);
             }
+        }
+        if replica.is_ready() {
             self.send_status(context, replica, lanes);
         }
     }
