@@ -87,7 +87,8 @@ impl ProcessRanking {
         let mut matches = Vec::new();
         let shard_index = registry.parameters().get_shard_index(first.shard());
         state.scan_heads(shard_index, |process, head| {
-            if process >= first && is_match(head) {
+            // A process with only uncommitted entries would leave the page short, which ends the paging.
+            if process >= first && head.slot > 0 && is_match(head) {
                 matches.push(process);
             }
         })?;

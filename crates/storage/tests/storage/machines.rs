@@ -1,6 +1,6 @@
 //! A led lane, the log of cuts and requests have machines of their own, and none waits for another.
 
-use veract_packets::{CutPacket, Packet, Request, Response};
+use veract_packets::{CutPacket, PROCESS_PAGE_SIZE, Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, derive_key},
     *,
@@ -139,6 +139,29 @@ fn reads_show_the_certified_state_while_a_block_gets_no_certificate() {
     let [Ok(Response::Report(report))] = &responses[..] else { panic!("got {responses:?}") };
     assert_eq!(report.statement.last_slot, 2, "a report covers the whole log");
     assert_ne!(fetch_all(&mut harness, 5 * MILLISECOND)[0], expected[0]);
+}
+
+/// A unit that recovers after lost blocks takes a short page for the last of its shard.
+#[test]
+fn uncertified_spawns_do_not_shorten_a_page_of_heads() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    harness.send_packet(SCHEDULER, spawn_processes(&mut network, 1_100)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    let request = Request::ListHeads { first: ProcessId::new(process.shard(), Hash::ZERO) };
+    let Ok(Response::Processes(expected)) = harness.fetch_response(CLIENT, request.clone()) else {
+        panic!("the certified heads are not listed")
+    };
+    assert_eq!(expected.len(), PROCESS_PAGE_SIZE);
+
+    harness.paused_machines.insert(LaneId::CUTS);
+    harness.send_packet(SCHEDULER, spawn_processes(&mut network, 20)).unwrap();
+    harness.run_for(5 * MILLISECOND);
+    harness.send_request(CLIENT, request);
+    harness.run_for(505 * MILLISECOND);
+    let responses = harness.take_responses();
+    let [Ok(Response::Processes(page))] = &responses[..] else { panic!("got {responses:?}") };
+    assert!(*page == expected, "the page has {} heads", page.len());
 }
 
 #[test]
