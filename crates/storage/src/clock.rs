@@ -23,7 +23,7 @@ pub struct CommitLag {
     pub age: u64,
     /// Of the last certified block.
     pub last_latency: u64,
-    /// Of the oldest block of a recent commit that met no queue; 0 before the first.
+    /// Of a recent commit that met no queue; 0 before the first.
     pub base_latency: u64,
     /// The latency up to which a commit counts as unhindered.
     pub nominal_latency: u64,
@@ -35,6 +35,8 @@ pub struct Clock {
     /// The uncertified blocks of this term, and when each was built.
     blocks: VecDeque<(Height, Instant)>,
     base_latency: BaseLatency,
+    /// That of only the oldest block of each commit.
+    oldest_base_latency: BaseLatency,
     last_latency: u64,
 }
 
@@ -45,6 +47,7 @@ impl Clock {
             last_tick: now,
             blocks: VecDeque::new(),
             base_latency: BaseLatency::default(),
+            oldest_base_latency: BaseLatency::default(),
             last_latency: 0,
         }
     }
@@ -66,9 +69,10 @@ impl Clock {
         let (mut block_count, mut total_latency) = (0, 0);
         while let Some((_, built_at)) = self.blocks.pop_front_if(|(built, _)| *built <= height) {
             self.last_latency = now - built_at;
+            self.base_latency.add_sample(now, self.last_latency);
             // The lag is the oldest block's age, which includes the waits for a push and a cut.
             if block_count == 0 {
-                self.base_latency.add_sample(now, self.last_latency);
+                self.oldest_base_latency.add_sample(now, self.last_latency);
             }
             (block_count, total_latency) = (block_count + 1, total_latency + now - built_at);
         }
@@ -81,12 +85,12 @@ impl Clock {
     }
 
     pub fn get_lag(&self, now: Instant) -> CommitLag {
-        let base_latency = self.base_latency.get().unwrap_or(0);
+        let oldest_latency = self.oldest_base_latency.get().unwrap_or(0);
         CommitLag {
             age: self.blocks.front().map_or(0, |(_, built_at)| now - built_at),
             last_latency: self.last_latency,
-            base_latency,
-            nominal_latency: MIN_NOMINAL_LATENCY.max(2 * base_latency),
+            base_latency: self.base_latency.get().unwrap_or(0),
+            nominal_latency: MIN_NOMINAL_LATENCY.max(2 * oldest_latency),
         }
     }
 

@@ -22,6 +22,8 @@ const LAG_DIVISOR: u64 = 4;
 const MAX_BURST_INTERVAL: u64 = 20 * MILLISECOND;
 /// The time constant, in periods, with which a burst is forgotten.
 const BURST_PERIOD_COUNT: u64 = 32;
+/// A lane carries a load spike after this many periods within the target lag. Any other period halves the count.
+const CARRIED_PERIOD_COUNT: u64 = 20;
 
 /// The time constant of a window's usual usage, in ticks of the leader. That is 5 s.
 const USUAL_TICK_COUNT: u64 = 256;
@@ -140,6 +142,8 @@ pub struct ProposalRate {
     /// The recent peak of the interval that a load spike has needed. If the interval fell with the lag,
     /// the queue would form again at once.
     burst_interval: u64,
+    /// It counts towards [`CARRIED_PERIOD_COUNT`] during a load spike.
+    carried_period_count: u64,
 }
 
 impl Default for ProposalRate {
@@ -150,6 +154,7 @@ impl Default for ProposalRate {
             recent_entry_rate: 0,
             last_entry_rate: 0,
             burst_interval: 0,
+            carried_period_count: 0,
         }
     }
 }
@@ -191,9 +196,13 @@ impl ProposalRate {
         self.burst_interval =
             if is_burst && decayed > Credit::FULL.proposal_interval { decayed } else { 0 };
         // A load that the lane carries becomes its usual one, or ordinary delays would prolong a spike for ever.
-        if lag.actual <= lag.target {
-            let weight =
-                (BURST_PERIOD_COUNT / 2) << (u8::from(is_burst) + u8::from(self.is_load_spike()));
+        self.carried_period_count = match self.is_load_spike() && lag.actual <= lag.target {
+            true => self.carried_period_count + 1,
+            false => self.carried_period_count / 2,
+        };
+        let is_carried = !self.is_load_spike() || self.carried_period_count >= CARRIED_PERIOD_COUNT;
+        if lag.actual <= lag.target && is_carried {
+            let weight = if is_burst { BURST_PERIOD_COUNT } else { BURST_PERIOD_COUNT / 2 };
             self.usual_entry_rate =
                 ((weight - 1) * self.usual_entry_rate + entry_rate + weight / 2) / weight;
         }
