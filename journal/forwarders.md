@@ -93,7 +93,7 @@ Units would also have to detect the loss, without mistaking an overload for it.
 
 - 740 of 900 workers stand by, and a process can name only one of 40 schedulers. Handlers get the cores of 60 machines, and states the memory of 120 units. So the rule applies only where hosts are crowded.
 - The shard count is fixed. Further hosts help only through further lanes. An active count in the registry would avoid that, but it changes placement, which every verifier repeats.
-- A shard has 5,000 processes instead of 250, so one substitute loads more. That was not measured.
+- A shard has 5,000 processes instead of 250, so one substitute loads more. On 250 nodes with 16,000 processes per shard, the loss of each of three regions cost the others 5, 12 and 31 s, of which storage took at most 2.5. Such loads are the likely cause; no run with more shards compares.
 
 ## Further changes
 
