@@ -68,6 +68,21 @@ async fn transfer_covers_control_later_children_and_commands_signed_earlier() {
 }
 
 #[test]
+fn transfer_names_the_remedy_for_a_bound_that_refuses_the_old_key() {
+    let fixture = Fixture::start();
+    let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));
+    let run_as = |key, arguments: &[&str]| fixture.run_json(&[arguments, &["--key", key]].concat());
+    let spawned = run_as("old.key", &["spawn", "example:stress", "--controller", "self"]);
+    let process = spawned["process"].as_str().unwrap();
+    run_as("old.key", &["policy", "bound", process, "--messages-per-second", "0"]);
+
+    let transfer = ["policy", "transfer-owner", &old, &new, "--key", "old.key"];
+    fixture.assert_failure(&transfer, 3, "lift any `veract policy bound`");
+    run_as("new.key", &["policy", "bound", process, "--reset"]);
+    assert_eq!(fixture.run_json(&transfer)["passed"], json!([process]));
+}
+
+#[test]
 fn signer_command_signs_uploads_messages_and_commands_of_owners_and_the_administrator() {
     let fixture = Fixture::start();
     let signer = fixture.generate_external_key("key.pem");

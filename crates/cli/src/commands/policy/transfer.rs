@@ -52,7 +52,9 @@ pub fn run(Arguments { old, new, signer }: Arguments, options: &GlobalOptions) -
             return Ok(());
         }
         Err(anyhow!(
-            "the transfer is applied, but the control of {} processes is not passed on; repeat the command",
+            "the transfer is applied, but the control of {} processes is not passed on; repeat the \
+             command with the key that controls them. That key is now a stranger, so first have the new \
+             key lift any `veract policy bound` that refuses it",
             remaining.len()
         ))
         .or_unavailable()
