@@ -186,6 +186,7 @@ cp --archive . "$copy"
   done
 )
 
-rm -f administrator.key client.key successor.key data/*.pid data/*/store.lock nodes/*/node.log
+# The key of the administrator stays, so that a test can add lanes.
+rm -f client.key successor.key data/*.pid data/*/store.lock nodes/*/node.log
 # Removes the preallocated space, except for more zeros than a record can end in.
 perl -0777 -pi -e 's/(?<!\0)(\0{4096})\0*+\z/$1/' data/storage-*/wal/*.wal

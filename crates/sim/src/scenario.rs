@@ -6,7 +6,8 @@ use veract_protocol::{MILLISECOND, NodeRole, NodeStatus, Registry, SECOND};
 
 use crate::{
     CascadeLoad, Counters, Fault, Layout, Workload, World, fault::FaultGenerator,
-    layout::choose_value, ledgers::Ledgers, virtual_machines::get_virtual_machines,
+    layout::MIN_PROBE_MEMORY_BYTES, layout::choose_value, ledgers::Ledgers,
+    virtual_machines::get_virtual_machines,
 };
 
 const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
@@ -20,9 +21,6 @@ const LARGE_BURST_PERIOD: u64 = 50;
 const LARGE_BURST_INDEX: usize = 8;
 /// Messages per second of the cascades that measure the healed network's latency.
 const PROBE_RATE: u64 = 50;
-/// With less memory, the idle processes of the other owners keep their shares, and units keep evicting
-/// those of the cascades. A load gets slower until they have checkpoints, after about `CHECKPOINT_TIME`.
-const MIN_PROBE_MEMORY_BYTES: usize = 128 << 10;
 const CHECKPOINT_TIME: u64 = 15 * SECOND;
 const LATENCY_TIMEOUT: u64 = 60 * SECOND;
 /// One seed in this many ends with a module that the units cannot compile.

@@ -32,6 +32,12 @@ class CallTest(ClusterTest):
         self.assertEqual(self.client.dry_run(self.key.public_key, process).text, "3")
         self.assertEqual(self.client.read_state(process).state_root, self.client.verify_process(process)["state_root"])
 
+    def test_spawn_needs_a_lane_with_its_committee_size(self):
+        message = self.client.sign_spawn(self.key, "example:counter", committee_size=3)
+        self.assertEqual(self.client.send_signed(message).slot, 1)
+        with self.assertRaisesRegex(InvalidInputError, "add-lanes --count 1 --committee-size 5"):
+            self.client.sign_spawn(self.key, "example:counter", committee_size=5)
+
     def test_cascade_lists_its_hops_and_failures(self):
         process = self.client.spawn(self.key, "example:stress")
         cascade = self.client.settle(self.key, process, "send self send self trap no")

@@ -40,6 +40,28 @@ fn idle_processes_of_other_owners_do_not_slow_a_unit_with_little_memory() {
     expect_failure!(assert!(2 * p99 <= 3 * normal_p99, "{p99} ms, normally {normal_p99} ms"));
 }
 
+/// Each of the unit's lanes gets an equal share of its memory.
+#[test]
+fn empty_added_lanes_do_not_slow_a_unit_with_little_memory() {
+    let mut layout = Layout {
+        compute_count: 3,
+        compute_memory_bytes: 128 << 10,
+        task_delay: 4_000,
+        has_local_states: true,
+        ..Layout::default()
+    };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 1);
+    let [normal_p99, p99] = measure_p99_change(layout, |world| {
+        world.add_lanes(veract_protocol::LaneAddition {
+            lane_count: 15,
+            shards_per_lane: 1,
+            committee_size: 3,
+            committee_threshold: 2,
+        });
+    });
+    expect_failure!(assert!(2 * p99 <= 3 * normal_p99, "{p99} ms, normally {normal_p99} ms"));
+}
+
 /// Site 0 keeps a lane with one unit, although site 1 has a scheduler and a threshold of units.
 #[test]
 fn lane_leaves_a_site_that_has_too_few_units_for_good() {
