@@ -78,6 +78,8 @@ Schedulers are level. Storage nodes follow a sawtooth whose minimum still rose b
 - A scheduler forgot only 32 expired client messages per shard and second beyond twice the new ones, so the ids of a burst of spawns looked like memory per process. The budget now grows with time. A lane without blocks still keeps them.
 - The scrub's share of a small budget rounded down to no page.
 
+Open: `veract-sim --one-row --seed 1018 --variant extended` (at b4929dfe) ends with a live home that is never offered its shard. The offer's conditions on handovers, liveness and exclusion hold, which leaves the one on sites.
+
 ## Not built
 
 - Counts per owner and shard stay in memory, and a grant sends them.

@@ -8,8 +8,8 @@ use super::*;
 const NO_ROWS: CacheLimits = CacheLimits { max_idle_time: 0, ..CacheLimits::ONE_ROW };
 
 impl Harness {
-    /// The grant's parts have only a filter with the process's head.
-    fn with_stored_head() -> (Self, Row) {
+    /// The grant's parts have only a filter with the process's head. Returns the answer that has loaded it.
+    fn with_stored_head() -> (Self, (u64, Row)) {
         let (mut harness, grant) = Self::request_grant_with(NO_ROWS);
         let filter = RowFilter::from_keys(&[RowKey::Head(harness.process)]);
         let filters = ShardSnapshot::Filters(vec![filter.into()]);
@@ -27,7 +27,7 @@ impl Harness {
         let (id, _) = find_query(&harness.send_grant(&grant, Term(1), &[(0, 0)])).unwrap();
         let packets = harness.send_rows(id, vec![Some(row.clone())]);
         assert_eq!(find_proposal(&packets).unwrap().entries[0].slot, 2);
-        (harness, row)
+        (harness, (id, row))
     }
 
     fn send_rows(&mut self, id: u64, rows: Vec<Option<Row>>) -> Vec<Packet> {
@@ -62,7 +62,7 @@ fn find_query(packets: &[Packet]) -> Option<(u64, RowQuery)> {
 
 #[test]
 fn row_is_freed_only_after_its_receipt_and_an_earlier_answer_does_not_load_it() {
-    let (mut harness, old_row) = Harness::with_stored_head();
+    let (mut harness, (old_id, old_row)) = Harness::with_stored_head();
     harness.run_sweep(None);
     let proposal = find_proposal(&harness.submit_message()).expect("the head is in memory").clone();
     assert_eq!(proposal.entries[0].slot, 3);
@@ -72,7 +72,7 @@ fn row_is_freed_only_after_its_receipt_and_an_earlier_answer_does_not_load_it() 
     let (id, query) = find_query(&packets).expect("the head is not in memory");
     assert_eq!((query.grant, query.certified_count), (proposal.header.grant, 2));
     assert!(find_proposal(&packets).is_none());
-    assert!(find_proposal(&harness.send_rows(id - 1, vec![Some(old_row.clone())])).is_none());
+    assert!(find_proposal(&harness.send_rows(old_id, vec![Some(old_row.clone())])).is_none());
     let Row::Head(process, mut row) = old_row else { unreachable!() };
     (row.head.slot, row.head.log_hash) = (3, proposal.entries[0].log_hash());
     let packets = harness.send_rows(id, vec![Some(Row::Head(process, row))]);
@@ -107,7 +107,7 @@ fn repeated_delivery_waits_for_its_freed_channel_and_takes_no_slot() {
 /// The second message would otherwise have another flow, and could overtake the first.
 #[test]
 fn messages_of_a_connection_wait_behind_one_that_lacks_its_head() {
-    let (mut harness, row) = Harness::with_stored_head();
+    let (mut harness, (_, row)) = Harness::with_stored_head();
     let grant = find_proposal(&harness.submit_message()).unwrap().header.grant;
     harness.run_sweep(Some((grant, 1)));
     let (id, _) = find_query(&harness.submit_message()).unwrap();
