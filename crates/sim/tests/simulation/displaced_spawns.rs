@@ -8,7 +8,7 @@ use crate::repair::{convict_units, run_command, set_lies, start_simulation, wait
 use crate::support::Simulation;
 
 /// Returns a command that spawns a child in `shard`, and the child's id if that runs in the next slot.
-fn plan_spawn(simulation: &Simulation, shard: ShardId) -> (String, ProcessId) {
+pub fn plan_spawn(simulation: &Simulation, shard: ShardId) -> (String, ProcessId) {
     let (process, oracle) = (simulation.process, &simulation.world.oracle);
     let parent = oracle.get_entry(process, 1).unwrap().message.spawn().unwrap();
     let creator =

@@ -61,3 +61,22 @@ fn message_that_two_members_withhold_under_true_results_arrives_within_10_s() {
     let (simulation, _) = crate::repair::withhold_message(2);
     expect_failure!(assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 0));
 }
+
+/// The message precedes the auditor's request, and no cursor lists the spawn.
+#[test]
+fn successors_of_three_colluders_correct_a_displaced_spawn_before_a_later_message() {
+    use crate::{displaced_spawns::plan_spawn, repair::*};
+
+    let (mut simulation, committee, target) = start_simulation(15);
+    simulation.world.invent_messages(&committee[..2], (simulation.process, 1), target, 1);
+    simulation.world.run_for(SECOND);
+    set_lies(&mut simulation, &committee, veract_sim::Lie::WithholdMessages);
+    let (spawn, child) = plan_spawn(&simulation, target.shard());
+    run_command(&mut simulation, &spawn);
+    convict_units(&mut simulation, &committee);
+    run_command(&mut simulation, &format!("send {child} echo"));
+    wait_for_repair(&mut simulation);
+    let oracle = &simulation.world.oracle;
+    assert_eq!((oracle.count_corrections(), oracle.get_last_slot(child)), (1, 2));
+    expect_failure!(assert!(oracle.get_entry(child, 1).unwrap().message.spawn().is_some()));
+}
