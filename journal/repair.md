@@ -79,6 +79,9 @@ and two clients repeated `dispute repair`. Each payment got one slot, only the c
 | A rule against spawns held all later corrections of a displaced spawn's source. | The repair lacked the live exemption of a slot whose number is taken. | It has it. |
 | A message reached a child before the correction of its spawn. | A poll confirmed the spawn by a number that a false message had taken. | Units look each spawn's id up, hold its channel, and submit the correction without an auditor. One honest member's cursor carries that to the successors. |
 
+The first proofs took one page per target, for each of which storage hashed a whole proposal: `dispute repair` of two slots with 4,000 spawns each took 20 s. One feed now proves a large proposal's entries,
+and it takes 0.4 s. Each is one run of the `dev` profile, at a load average near 60.
+
 The other readers of unproven slots were already sound: a cascade's replay checks each, the auditor proves each, and `trace` needs the committee's result for it.
 
 For the spawn, two other designs were rejected by reading. If a message waited for the spawn before it in its own channel, pairs of a spawn and a message would take one commit each. A scheduler could correct a spawn

@@ -281,14 +281,15 @@ pub async fn read_ranges(
 /// Returns a verified, non-empty prefix of the feed of the ascending `shards` in `heights`.
 pub async fn read_feed(
     io: &Io,
+    lane: LaneId,
     replica: NodeId,
     shards: Vec<ShardId>,
     heights: RangeInclusive<Height>,
 ) -> Result<Feed> {
     let (first_height, last_height) = heights.into_inner();
     let request = Request::ReadFeed { shards: shards.clone(), first_height, last_height };
-    let response = request_from_node(io, io.lane, replica, request, 2 * REQUEST_TIMEOUT).await?;
-    let (registry, lane) = (io.registry(), io.lane);
+    let response = request_from_node(io, lane, replica, request, 2 * REQUEST_TIMEOUT).await?;
+    let registry = io.registry();
     let verify_feed = move |_: &Io| {
         let feed = unpack_response!(response, Response::Feed(Some(feed)) => feed)?;
         ensure!(

@@ -244,7 +244,7 @@ impl Subscription {
                     true => storage::select_replica(&io, io.lane)?,
                     false => storage::select_leader(&io)?,
                 };
-                storage::read_feed(&io, replica, shards, height + 1..=last_height).await
+                storage::read_feed(&io, io.lane, replica, shards, height + 1..=last_height).await
             };
             let feed =
                 read.await.inspect_err(|error| tracing::debug!(%error, "feed read failed")).ok();

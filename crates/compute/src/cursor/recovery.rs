@@ -55,8 +55,14 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
     while scanned_height < height {
         let read_feed = || async move {
             let replica = storage::select_replica(io, io.lane)?;
-            match storage::read_feed(io, replica, shards.to_vec(), scanned_height + 1..=height)
-                .await
+            match storage::read_feed(
+                io,
+                io.lane,
+                replica,
+                shards.to_vec(),
+                scanned_height + 1..=height,
+            )
+            .await
             {
                 Err(Error::NotFound(_)) => Ok(None),
                 feed => feed.map(Some),

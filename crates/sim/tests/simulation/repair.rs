@@ -4,7 +4,7 @@
 use veract_examples::STRESS;
 use veract_protocol::policy::PolicyAction;
 use veract_protocol::{
-    MILLISECOND, MembershipChange, Message, NodeId, NodeRole, ProcessId, SECOND,
+    MILLISECOND, MembershipChange, Message, NodeId, NodeRole, ProcessId, SECOND, hash_object,
 };
 use veract_sim::{Fault, Layout, Lie, run_repair_scenario};
 
@@ -365,6 +365,17 @@ fn slot_is_not_complete_without_a_proof_although_every_replica_claims_its_messag
     set_lies(&mut simulation, &storage_nodes, Lie::ClaimSlots);
     assert_eq!(count_unrepaired_reports(&mut simulation, 2), 3);
     assert_eq!(simulation.world.oracle.count_corrections(), 1);
+}
+
+#[test]
+fn one_request_proves_a_fan_out_to_many_targets_with_few_pages() {
+    let (mut simulation, _, target) = start_simulation(23);
+    let build_id = |index: u32| ProcessId::new(target.shard(), hash_object(&index.to_le_bytes()));
+    let commands = (0..2_000).map(|index| format!("send {};", build_id(index)));
+    run_command(&mut simulation, &String::from_iter(commands));
+    assert_eq!(count_unrepaired_reports(&mut simulation, 2), 0);
+    let page_count = simulation.world.get_count("compute_repair_proofs");
+    assert!((3..3 * 200).contains(&page_count), "{page_count} pages");
 }
 
 #[test]

@@ -2,9 +2,9 @@
 //!
 //! Only a certified entry shows a slot. A majority is asked, so that a stale replica hides none.
 
-use std::{collections::BTreeSet, ops::RangeInclusive, pin::pin};
+use std::{collections::BTreeSet, ops::RangeInclusive};
 
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use veract_packets::{Request, Response};
 use veract_protocol::{
     HashedEntry, LaneId, MessageId, NodeId, ProcessId, Result, SECOND, Slot, ensure,
@@ -21,6 +21,8 @@ use crate::{
 /// The time in which one repair reads proofs. The requester names the remaining slots again.
 const PROOF_TIMEOUT: u64 = SECOND;
 const MAX_CONCURRENT_PROOFS: usize = 32;
+/// Storage hashes a whole proposal for each proof. From this entry count on, one feed proves all of them.
+const MIN_LARGE_PROPOSAL_ENTRIES: u16 = 128;
 /// One proof covers the slots of a target that are at most this far apart.
 const MAX_SLOT_GAP: u64 = 16;
 
@@ -35,12 +37,22 @@ pub async fn find_scheduled(io: &Io, lane: LaneId, messages: Vec<MessageKey>) ->
         let request = Request::FindSlots(messages.to_vec());
         for (replica, response) in request_from_majority(io, lane, request).await {
             let Response::Slots(slots) = response else { continue };
-            let claims = messages.iter().zip(slots).filter(|((_, id), _)| unproven.contains(id));
-            let runs = group_claims(claims.filter_map(|(key, slot)| Some((key.0, slot?))));
-            let read_run = |(target, slots)| read_ids(io, replica, target, slots, deadline);
-            let mut proofs = pin!(stream::iter(runs).map(read_run).buffered(MAX_CONCURRENT_PROOFS));
-            while let Some(Ok(ids)) = proofs.next().await {
-                scheduled.extend(ids.into_iter().filter(|id| unproven.remove(id)));
+            let mut run_count = 1;
+            while io.now() < deadline {
+                let claims =
+                    messages.iter().zip(&slots).filter(|((_, id), _)| unproven.contains(id));
+                let runs = group_claims(claims.filter_map(|(key, slot)| Some((key.0, (*slot)?))));
+                let read_run = |(target, slots)| read_ids(io, replica, target, slots, deadline);
+                let proofs = join_all(runs.into_iter().take(run_count).map(read_run)).await;
+                let (ids, previous_count) =
+                    (proofs.into_iter().flatten().flatten(), scheduled.len());
+                scheduled.extend(ids.filter(|id| unproven.remove(id)));
+                run_count = match scheduled.len() - previous_count {
+                    0 => break,
+                    // Concurrent proofs would read the same large block.
+                    proven_count if proven_count > MAX_CONCURRENT_PROOFS * run_count => 1,
+                    _ => MAX_CONCURRENT_PROOFS.min(2 * run_count),
+                };
             }
             // It may be slow on purpose, so the next repair reads another replica's proofs first.
             if io.now() >= deadline {
@@ -75,7 +87,8 @@ fn group_claims(
     runs.into_iter().map(describe_run).collect()
 }
 
-/// Returns the message ids in the certified `slots` of `target`, or in those read before `deadline`.
+/// Returns the message ids in the certified `slots` of `target`, or in those read before `deadline`, and the
+/// shard's others in the blocks of large proposals.
 async fn read_ids(
     io: &Io,
     replica: NodeId,
@@ -91,6 +104,18 @@ async fn read_ids(
         let response =
             storage::request_from_node(io, lane, replica, request, REQUEST_TIMEOUT).await?;
         let page = unpack_response!(response, Response::Log(page) => page)?;
+        io.count("compute_repair_proofs", 1);
+        let anchor = page.anchor.as_ref();
+        let large_anchor =
+            anchor.filter(|anchor| anchor.slice.entries.leaf_count >= MIN_LARGE_PROPOSAL_ENTRIES);
+        if let Some(height) = large_anchor.map(|anchor| anchor.proof.header.metadata.height)
+            && let Ok(feed) =
+                storage::read_feed(io, lane, replica, vec![target.shard()], height..=height).await
+        {
+            ids.extend(
+                feed.blocks.iter().flat_map(|block| &block.entries).map(HashedEntry::message_id),
+            );
+        }
         let verify_page = move |io: &Io| page.verify(&io.registry(), target, first_slot, false);
         let entries = io.run_on_worker(TaskKind::Read, verify_page).await?;
         ensure!(!entries.is_empty(), InvalidProof, "process {target} lacks slot {first_slot}");
