@@ -21,3 +21,12 @@ By arithmetic, a remaining unit then executes 75% of the messages, and loads 15%
 The price is that more committees work with exactly two members for 5 s.
 
 A first version also minimized the change for a committee that had lost all three members, which an existing test refused. Such a committee would wait for the slower of two loads at each hop, so it gets three substitutes as before.
+
+## Result: still missed
+
+`bench market --rate 175000 --fault kill-committee --fault-at 38 --fault-duration 8 --duration 66` at `1f671c87`, one audited run on 32 cores, whose host withheld 28 core-seconds. The worst second was **14.8 s during the loss and 19.5 s after the return**.
+An earlier build had 33 and 31 s at that rate. Other changes lie between the two, so this change's own gain is not isolated.
+
+The units executed 200,000 to 420,000 slots a second during the loss, against 520,000 before, while they replayed up to 450,000. A second and a third wave of replays followed, which by their times are the other unit's planned suspension and the
+loads of the returning units: 15,000 to 19,000 a second, of about 30 slots each. So the loads cost more than the lost capacity, and each lane's thread shares them with its live shards.
+Not tried: postponing a planned change while a lane is behind, and states that substitutes copy from the surviving members instead of replaying them.

@@ -58,6 +58,9 @@ substitutes restored the first and replayed nearly the whole log.
 A holder did all of a put under one lock: the search for a copy, the compression and an fsync for each 256 KiB. Questions about hashes waited for the same lock. Now only the write is under it, and waiting puts share an fsync.
 Eight threads that put 256 MiB of random leaves reached 172, 138 and 133 MB/s, against 74, 67 and 64, run alternately on a machine with a load average of 270. `bench state` stalled for 44 s there with the change and 53 s without, which means nothing at that load.
 
+On an idle machine, `1f671c87` stalled for **6.9 and 8.3 s**, which meets the target; both audits passed. Checkpoints now kept counting during the burst, and the substitute replayed about 140 slots in 4 s after a restore of 3 s.
+That build also has [one substitute instead of two](committee-loss.md), and the two changes were not separated.
+
 Not built: a restore from the surviving member's memory. Its state counts only with a second signature, so members would have to sign checkpoints before they are stored, and the last one that counts would no longer be usable without them.
 
 A first version of `bench state` caused no checkpoint at all: writes cost little fuel, and only fuel and slots cause one. Its messages now also run a loop.

@@ -72,6 +72,20 @@ A first version moved the leaders as soon as any could follow. The rest followed
 Region 0 has the cut leader and the client, and the other two are 140 ms apart, so p99 is 1.05 s while it is away. The election takes 0.78 s. Then a lane needs three commits of 0.16 to 0.32 s in a row: the generation, the successors of its
 grants, and the substitutes' grants. Not tried: putting the last two into one commit, which changes a [safety rule](../docs/validators.md#rules) of validators.
 
+## Real nodes
+
+`scripts/measure-regions.py BINARY --rate 12000 --seconds 10 22 44` at `1f671c87` on an idle 32-core machine: 33 nodes with validators and the archive, and a generator in each region. The kernel had no `netem`, so the script delays the packets itself.
+One run each; every bid settled, and the audits passed. p99 was 0.8 to 0.9 s before the fault. The last release was not measured this way.
+
+| Worst second of the other two regions, ms | Lost | Returns |
+| --- | --- | --- |
+| Region 2 | 1,720 | 1,705 |
+| Region 0, with the leaders of the cuts and of the control lane | 2,856: **missed** | 2,414: **missed** |
+| Region 2 before the changes, at 6,000 messages/s on a machine with a load average of 50 | 2,435 | 2,277, and above 1,250 for 7 s |
+
+The return now costs two seconds of bids. The second run's last grant was active 1.85 s after the loss, as in the simulator. Its return had the cut leader 60 to 140 ms from the others, so the move and the grants again took three slow commits.
+The two changes of the return were not separated on real nodes.
+
 ## A bug found on the way
 
 A unit that restarted without a cached registry learned of its site from that site's lagging replica, while it already waited for that replica's version. So it asked no

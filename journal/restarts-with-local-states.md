@@ -73,6 +73,21 @@ of the 92,000. On all 32 cores at 175,000 messages/s, the first executed about 1
 The returning units do use their disks: 12,000 of 17,000 loads a second. But they execute on standby beside the three, on cores that are already full, and were still on standby 20 s later. They now skip the preload of a state that is only a few slots behind; that gained nothing visible.
 [A later change](committee-loss.md) reduces the work of the loss.
 
+## A third run
+
+The first command again at `1f671c87`, on an idle machine, with a passing audit. It has many other changes, so no gain belongs to one.
+
+| Figure | Second | Third | Target |
+| --- | --- | --- | --- |
+| Worst second's p99, s | 6.4 | 6.9 | 5: **missed** |
+| p99 within 1.5 times normal, s after the restart | 9 | 12 | 10: **missed** |
+| Worst second during the cold bids; their own p99, ms | 495; 524 | 129; 124 | 200: met |
+| CPU time per old result; its p99 latency, ms | 55; 210 | 11.8; 75 | 6: **missed** |
+
+- The restart has the same shape, and nothing in it was changed: over 3 s without an execution, of which storage's replay takes 20 cores in one, and then 5 s at up to twice the rate. Storage then used 12 cores instead of 5 for another 10 s, which was not traced.
+  More frequent snapshots remain untried: they could save at most that replay, and would multiply the snapshots' share of the writes. Ten times the history was not measured.
+- The rest of an old result was not profiled. By the code, a state of this size is retained every 2,048 slots or more, and two members each restore it and replay half an interval. A shorter interval would shorten the history that fits the disk.
+
 ## The release restarted a third slower than `18840e1`
 
 That did not reproduce. `bench replay --slots 2000000` restarted in 4.62 s with `18840e1` and in 4.57 s with the release, one run each; [earlier](cost-of-correctness-fixes.md) runs had 4.1 to 4.2 and 5.3 to 6.3.
