@@ -2,7 +2,7 @@
 
 use veract_log_store::StoreOptions;
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, NodeStatus, SECOND, ShardId};
-use veract_sim::{CascadeLoad, FaultId, Layout, LoadShape, World};
+use veract_sim::{CascadeLoad, Fault, FaultId, Layout, LoadShape, World};
 
 const MESSAGE_RATE: u64 = 200;
 const LANE_COUNT: u16 = 3;
@@ -134,4 +134,19 @@ fn leader_of_a_lane_returns_with_its_units_and_before_its_schedulers() {
     });
     assert_eq!(regions.find_leader_site(lane), site);
     assert!(time < 1_500 * MILLISECOND, "{time} us");
+}
+
+#[test]
+fn homes_return_although_a_replication_factor_leaves_their_leaders_in_other_sites() {
+    let mut layout =
+        Layout { scheduler_count: 3, compute_count: 9, storage_count: 6, ..Layout::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 6);
+    layout.parameters.replication_factor = Some(5);
+    let mut world = World::new(1, layout.with_three_regions());
+    world.run_for(10 * SECOND);
+    for scheduler in world.list_nodes(NodeRole::Scheduler) {
+        world.inject_fault(Fault::Kill(vec![scheduler]), 2 * SECOND);
+        world.run_for(10 * SECOND);
+    }
+    world.heal_and_verify();
 }

@@ -279,9 +279,11 @@ impl GrantManager {
                 home.filter(|home| self.is_live_for(now, *home, delay) && get_exclusion(home) == 0);
             // A lane that works in its fallback site returns as a whole, when its committees do. Its
             // leader goes first, so that the state of a grant crosses no link between sites.
+            // Only cuts move a leader to its lane's site.
             let is_closer = |home: &NodeId, holder: NodeId| {
                 is_in_site(home)
                     && (is_in_site(&leader)
+                        || !registry.parameters().has_cuts()
                         || registry.get_site(holder) != registry.get_site(leader))
             };
             let target = available_home
