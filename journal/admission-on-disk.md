@@ -59,7 +59,7 @@ No row reaches the disk in those 15 s. A market whose own processes are all on d
 | Storage node after a restart 45 s later, all its memory, with the indexes | | 180-193 MB, or 19 per process | |
 | Compute unit at its budget of 2 GiB, bytes per process | | 4.5 | |
 
-The sample of 173 bytes misses the target. The spawns came at 91,000 a second. A lane under a light load copies or evicts about 50,000 items a second, and an eviction takes two snapshots, so the backlog probably had not drained. No later sample without a restart exists.
+The sample of 173 bytes misses the target. The spawns came at 91,000 a second. A lane under a light load copies or evicts about 50,000 items a second, and an eviction takes two snapshots, so the backlog probably had not drained. No later sample of that run exists. In a run of a development build with 2 million spawns in a minute, a storage node had 1,608 MB half a minute later, and 307-346 MB from 90 s on, with under 18,000 resident rows.
 A compute unit below its budget keeps about 700 bytes per retired process of the network.
 
 `bench market --rate 300 --churn-rate 1500` ran for 14 minutes, with a development build on a busy machine: 1.26 million retired processes, each with a channel.
@@ -78,7 +78,7 @@ Schedulers are level. Storage nodes follow a sawtooth whose minimum still rose b
 - A scheduler forgot only 32 expired client messages per shard and second beyond twice the new ones, so the ids of a burst of spawns looked like memory per process. The budget now grows with time. A lane without blocks still keeps them.
 - The scrub's share of a small budget rounded down to no page.
 
-Open: `veract-sim --one-row --seed 1018 --variant extended` (at b4929dfe) ends with a live home that is never offered its shard. The offer's conditions on handovers, liveness and exclusion hold, which leaves the one on sites.
+Open: `veract-sim --one-row --seed 1018 --variant extended` (at b4929dfe) ends with a live home that is never offered its shard. The offer's conditions on handovers, liveness and exclusion hold, which leaves the one on sites. Seed 1118 ends in the same state, and in 1124 added lanes never open. Neither rebuilds a state. All three pass on later commits, perhaps only because their events differ.
 
 ## Not built
 
