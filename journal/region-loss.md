@@ -86,6 +86,24 @@ One run each; every bid settled, and the audits passed. p99 was 0.8 to 0.9 s bef
 The return now costs two seconds of bids. The second run's last grant was active 1.85 s after the loss, as in the simulator. Its return had the cut leader 60 to 140 ms from the others, so the move and the grants again took three slow commits.
 The two changes of the return were not separated on real nodes.
 
+## Separate machines
+
+`86881ea2` on 57 machines: 25 storage nodes, 100 schedulers, 125 units, 6 lanes and the default 12 shards, with 200,000 processes and 30,000 messages/s. `archive_delay_seconds` was 5. One run, in which each
+region in turn was cut off for 15 s. The p99 was 1.0 s between the faults. The audit passed, and 106 of 375,000 bids timed out after 40 s.
+
+| Region | Age at its loss | Worst second of the other two: lost | Returns |
+| --- | --- | --- | --- |
+| 0, with both leaders | 17 s | 5.3 s | 2.4 s |
+| 1, with both leaders | 62 s | 12.4 s | 6.3 s |
+| 2 | 107 s | **31.5 s** | Hidden by the loss |
+
+**All miss their targets, and the cost grows with the network's age.** The new generation, the suspensions and the offers took at most 2.7 s, so the changes above work. The rest is the substitutes' loads.
+In the third loss they recovered 97,000 processes, then loaded only about 1,000 per second, while the storage nodes' read threads rose from 0.6 to between 7 and 14 cores.
+That is about 10 ms of CPU time per load. Most processes have no checkpoint, and their old slots were probably in deleted blocks, which are read through the archive. The counters do not prove that.
+
+Two defaults meet here, and neither was tested with the other: [few large shards](forwarders.md) put 17,000 processes on one committee, and deletion makes their logs expensive to read. The runs on one machine had
+few processes and a short history. Untried: a checkpoint for every process before its blocks are deleted; one pass over a shard's blocks for all its loads; standby units that keep states.
+
 ## A bug found on the way
 
 A unit that restarted without a cached registry learned of its site from that site's lagging replica, while it already waited for that replica's version. So it asked no

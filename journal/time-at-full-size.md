@@ -113,3 +113,44 @@ network, without an audit, and each cell has the p50 / p99 of 5 or 10 s in ms. [
 3. Do the simulator's figures for [a region's loss](region-loss.md) hold with real connections that time out? The quarter size has three regions with two lanes each, which suffices.
 
 The scripts have changed, so they are rehearsed on 19 small machines again.
+
+## The third series: `86881ea2`
+
+The default settings, except an `archive_delay_seconds` of 5. This build adds [idle rows on disk](../docs/storage.md#admission-state), [standbys](standbys.md), and proposals that are paced by load. It precedes
+an adjustment of the rule for load spikes. The 223 machines had **older processors,** without AVX-512, and less stolen time. Two of them had silent links before the runs began.
+[runs-86881ea2](runs-86881ea2/) has the tables. Each row is one run.
+
+| Load | p50 / p99, ms | Cores | Target | Audit |
+| --- | --- | --- | --- | --- |
+| 60,000/s for 25 s | 146 / 349 | 236 | 251 ms and 220 cores: **missed** | Skipped |
+| Then 300,000/s for 60 s, with 15,000/s to one process | 452 / none: a tenth of the bids timed out after 10 s | 394, for 262,000/s | 400 ms: **missed** | Skipped. The auditor was 17 s behind, and had found nothing. |
+| 600,000/s for 30 s | 2,286 / none: a quarter timed out after 15 s | 409, for 400,000/s | 1 s: **missed** | **Failed:** some assigned bids had not settled 15 s after the load. The replay was ended after 75 s, with its generator's report. |
+
+| Phase at 60,000/s, from second 5 to 20 | Times per bid | Mean, ms | Typical | Slowest 1% | Machines' means: half / 90% / last | Share of the mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| **The bid, at the client** | | | **143**, 3.4 times the limit | **349** | | |
+| The bid, at its scheduler | | 136 | 152 | 434 | 125 / 135 / 209 | 100% |
+| An entry waits for its proposal | 10 | 1.7 | 0.9 | 21 | 1.9 / 2.5 / 2.8 | 12% |
+| A proposal waits for its block | 10 | 1.4 | 1.4 | 4.9 | 1.4 / 1.5 / 1.6 | 10% |
+| The first attestation waits for the second | 9 | 0.9 | 0.6 | 14 | 0.7 / 1.0 / 5.3 | 6% |
+| The last block waits for its certificate | 1 | 40 | 39 | 96 | 40 / 40 / 42 | 29% |
+| The network and its queues, as the remainder | 30 trips | 1.9 | | | | 42% |
+| A round trip, measured apart | | 3.7 | 2.4 | 25 | 3.3 / 4.3 / 18 | |
+
+Up to the 90%, the workers' machines computed for 9% of the time, spent 17% in system calls and the tunnel, lost 5% to their hosts, and were idle for 70%. Validators had 11%, 19%, 3% and 65%, and 2% on disk.
+The last machines had again lost 1.2 to 2.1 cores.
+
+### What stands in the way
+
+| Limit | Measurement | Untried |
+| --- | --- | --- |
+| At 60,000/s: trips and the commit | They are 71% of a bid's time. The mean round trip is 1.85 times the idle one, because each packet wakes a tunnel process. A commit waits about 20 ms for its push and its cut. | Pushes and cuts 10 ms apart at a low load, for more cores |
+| Its tail: machines that stall | Above, and in [forwarders](forwarders.md#machines-that-stall) | Moving leaders and schedulers by a mean over seconds |
+| From 300,000/s: the storage machines | At 600,000/s offered they used 2.8 to 3.1 of 4 cores, with 3.5 to 9 threads waiting. A cut's votes took 211 ms instead of 10, and the credit held the clients, whose retries and escalations add work. | A profile of this build |
+| One scheduler | At a quarter of the size, 15,000 messages/s for each of ten schedulers had a p99 of 572 ms. With 20,000, 46% of the bids timed out. The inbox of one scheduler's machine waited 0.7 s. | More active schedulers under load; refusing bids earlier |
+
+**The prototype carried 600,000/s, and this build did not.** The processors explain part of that: at 60,000/s, with equal numbers of events, storage's event loops and block checks took 1.3 times as long.
+But at 300,000/s storage nodes used 510 µs per message instead of 285, which is 1.8 times, and their lane threads 2.5 times as much. The rows on disk, the standbys, twice as many blocks and the retries
+are all candidates. **No run separates them, so a regression is possible.**
+
+Whether machines add capacity is not settled. A quarter of the size sustained 150,000/s, and the prototype at full size 450,000/s with a p99 below 1 s, but on other processors. Half the size was not run.
