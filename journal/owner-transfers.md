@@ -24,6 +24,9 @@ Only the last one was built. Each of the others failed on paper.
   the administrator's transfer. Instead a replaced key keeps exactly one operation: passing control to its holder.
 - Whoever has the key first can transfer it, so the administrator can move an owner again.
 
+**A wrong answer.** After a thief's transfer, the administrator's reported `remaining: []` while the thief could still upgrade: clients listed only controllers that the new key had replaced.
+They now list every controlling key but the new one. A thief's key looks like an intended third party's, so the command names `policy revoke` and does not fail.
+
 ## Usage
 
 It shares the audit's readers, checks and partitions, but not its matching of deliveries. So `--owner` drops the state of every other process at its spawn.

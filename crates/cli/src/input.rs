@@ -111,10 +111,10 @@ pub fn read_limited_file(path: &Path, description: &str, max_bytes: usize) -> Co
 
 #[derive(clap::Args)]
 pub struct KeyArguments {
-    /// Key file of the sender [default: ~/.veract/client.key, created on first use]
-    #[arg(long, env = "VERACT_KEY", value_name = "FILE")]
+    /// Key file of the sender [default: $VERACT_KEY, or ~/.veract/client.key, created on first use]
+    #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
-    #[arg(long, value_name = "COMMAND", help = SIGNER_COMMAND_HELP)]
+    #[arg(long, value_name = "COMMAND", conflicts_with = "key", help = SIGNER_COMMAND_HELP)]
     signer_command: Option<String>,
 }
 
@@ -123,6 +123,8 @@ impl KeyArguments {
         if let Some(command) = &self.signer_command {
             return SigningKey::from_command(command);
         }
-        veract_config::read_client_key(self.key.as_deref()).map(SigningKey::File).or_invalid_input()
+        // With clap's `env`, the variable would conflict with `--signer-command` too.
+        let path = self.key.clone().or_else(|| std::env::var_os("VERACT_KEY").map(PathBuf::from));
+        veract_config::read_client_key(path.as_deref()).map(SigningKey::File).or_invalid_input()
     }
 }

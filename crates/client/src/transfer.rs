@@ -14,15 +14,19 @@ pub struct OwnerTransfer {
     pub registry_version: RegistryVersion,
     /// The processes whose control this call has passed to the new key.
     pub passed: Vec<ProcessId>,
-    /// The processes that a replaced key may still control, each with the cause. That key can do
-    /// nothing with them but pass them on, for which it repeats the call.
+    /// The processes that a key other than the new one may control, each with the cause. A key that
+    /// the new one has replaced can only pass them on, for which it repeats the call.
     pub remaining: Vec<(ProcessId, String)>,
+    /// Those of `remaining` whose controller the new key has not replaced, each with that controller.
+    /// Repeating the call does not pass them on. If it is a thief's key, the administrator revokes it.
+    pub other_controllers: Vec<(ProcessId, PublicKey)>,
 }
 
 enum Control {
     Unaffected,
     Passed,
     Remaining(String),
+    OtherController(PublicKey),
 }
 
 impl Client {
@@ -43,8 +47,12 @@ impl Client {
             }
             false => self.change_policy(key, PolicyAction::TransferOwner { old, new }).await?,
         };
-        let mut transfer =
-            OwnerTransfer { registry_version, passed: Vec::new(), remaining: Vec::new() };
+        let mut transfer = OwnerTransfer {
+            registry_version,
+            passed: Vec::new(),
+            remaining: Vec::new(),
+            other_controllers: Vec::new(),
+        };
         let owners = Vec::from_iter(self.registry().policy().list_held_owners(new));
         for owner in owners {
             let mut processes = self.list_owned_processes(owner).await?;
@@ -57,6 +65,16 @@ impl Client {
                     Control::Unaffected => {}
                     Control::Passed => transfer.passed.push(process),
                     Control::Remaining(cause) => transfer.remaining.push((process, cause)),
+                    Control::OtherController(controller) => {
+                        // A thief may have transferred the controlling key's rights too.
+                        let holder = self.registry().policy().get_holder(&controller);
+                        let cause = format!(
+                            "key {controller} controls it; if that is a thief's key, the \
+                             administrator stops it with `veract policy revoke {holder}`"
+                        );
+                        transfer.remaining.push((process, cause));
+                        transfer.other_controllers.push((process, controller));
+                    }
                 }
             }
         }
@@ -73,8 +91,10 @@ impl Client {
         let Some(Controller::Key(controller)) = code.controller else {
             return Ok(Control::Unaffected);
         };
-        if code.is_retired || self.registry().policy().find_successor(&controller) != Some(new) {
+        if code.is_retired || controller == new {
             return Ok(Control::Unaffected);
+        } else if self.registry().policy().find_successor(&controller) != Some(new) {
+            return Ok(Control::OtherController(controller));
         } else if controller != key.public_key() {
             return Ok(Control::Remaining(format!(
                 "only key {controller} can pass on its control"

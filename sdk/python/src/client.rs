@@ -477,9 +477,12 @@ impl Client {
             let transfer = client.transfer_owner(&*key, old.0, new.0).await?;
             let remaining = transfer.remaining.into_iter();
             let remaining = remaining.map(|(process, cause)| (process.to_string(), cause.into()));
+            let controllers = transfer.other_controllers.into_iter();
+            let controllers = controllers.map(|(process, key)| (process.to_string(), key.into()));
             Ok(record!(OwnerTransfer(
                 Value::from_iter(transfer.passed),
-                Value::Dictionary(remaining.collect())
+                Value::Dictionary(remaining.collect()),
+                Value::Dictionary(controllers.collect())
             )))
         })
     }

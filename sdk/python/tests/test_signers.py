@@ -37,6 +37,14 @@ class SignerTest(ClusterTest):
                 self.client.send(ExternalSigner(self.key.public_key, sign), process)
         self.assertEqual(self.client.read_state(process).slot, 1)
 
+    def test_transfer_lists_the_processes_that_another_key_controls(self):
+        other, new = SecretKey.generate().public_key, SecretKey.generate().public_key
+        process = self.spawn_counter(controller=other)
+        self.spawn_counter(controller=new)
+        transfer = self.client.transfer_owner(self.key, self.key.public_key, new)
+        self.assertIn(f"veract policy revoke {other}", transfer.remaining[process])
+        self.assertEqual(transfer.other_controllers, {process: other})
+
     def test_transfer_moves_control_and_usage_follows_it(self):
         old, new_key = self.key.public_key, SecretKey.generate()
         process = self.spawn_counter(controller=old)

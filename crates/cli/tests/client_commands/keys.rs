@@ -68,6 +68,50 @@ async fn transfer_covers_control_later_children_and_commands_signed_earlier() {
 }
 
 #[test]
+fn transfer_lists_the_processes_that_another_key_controls() {
+    let fixture = Fixture::start();
+    let [old, thief, new] =
+        ["old.key", "thief.key", "new.key"].map(|path| fixture.generate_key(path));
+    let run_as = |key, arguments: &[&str]| fixture.run_json(&[arguments, &["--key", key]].concat());
+    let [process, _] = ["self", &new].map(|controller| {
+        let spawned = run_as("old.key", &["spawn", "example:stress", "--controller", controller]);
+        spawned["process"].as_str().unwrap().to_owned()
+    });
+    let stolen = run_as("old.key", &["policy", "transfer-owner", &old, &thief]);
+    assert_eq!(stolen["passed"], json!([process]));
+
+    let administrator = fixture.cluster.directory().administrator_key_file();
+    let administrator = administrator.to_str().unwrap();
+    let transfer = ["policy", "transfer-owner", &old, &new, "--key", administrator];
+    let result = fixture.run_json(&transfer);
+    assert_eq!(result["remaining"][0]["process"], process);
+    assert_eq!(result["other_controllers"], json!([{ "process": process, "controller": thief }]));
+    let (text, remedy) = (fixture.run_text(&transfer), format!("`veract policy revoke {thief}`"));
+    assert!(text.contains(&process) && text.contains(&remedy), "{text}");
+
+    let upgrade = ["upgrade", &process, "example:stress", "--key", "thief.key"];
+    fixture.run_json(&upgrade);
+    run_as(administrator, &["policy", "revoke", &thief]);
+    fixture.assert_failure(&upgrade, 2, "revoked");
+}
+
+#[test]
+fn key_file_and_signer_command_conflict() {
+    let fixture = Fixture::start();
+    let signer = fixture.generate_external_key("key.pem");
+    fixture.generate_key("file.key");
+    let spawn = ["spawn", "example:counter", "--signer-command", &signer];
+    fixture.assert_failure(
+        &[&spawn[..], &["--key", "file.key"]].concat(),
+        2,
+        "cannot be used with",
+    );
+    crate::get_stdout(
+        fixture.build_command(&spawn).env("VERACT_KEY", "missing.key").output().unwrap(),
+    );
+}
+
+#[test]
 fn transfer_names_the_remedy_for_a_bound_that_refuses_the_old_key() {
     let fixture = Fixture::start();
     let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));

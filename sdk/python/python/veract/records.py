@@ -182,7 +182,12 @@ class OwnerTransfer:
     passed: list[str]
     """The processes whose control has passed to the new key."""
     remaining: dict[str, str]
-    """The processes that a replaced key may still control, each with the cause. That key repeats the call."""
+    """The processes that a key other than the new one may control, each with the cause and the remedy."""
+    other_controllers: dict[str, str]
+    """Those of `remaining` whose controller the new key has not replaced, each with that controller.
+
+    If it is a thief's key, the administrator revokes it.
+    """
 
 
 @dataclass(slots=True)

@@ -13,8 +13,13 @@ const CONCURRENT_PROCESS_COUNT = 16;
 export interface OwnerTransfer {
   /** The processes whose control this call has passed to the new key. */
   passed: Hex[];
-  /** The processes that a replaced key may still control. That key repeats the call to pass them on. */
+  /** The processes that a key other than the new one may control, each with the cause and the remedy. */
   remaining: { process: Hex; cause: string }[];
+  /**
+   * Those of `remaining` whose controller the new key has not replaced.
+   * If it is a thief's key, the administrator revokes it.
+   */
+  otherControllers: { process: Hex; controller: Hex }[];
 }
 
 export async function transferOwner(
@@ -27,10 +32,19 @@ export async function transferOwner(
   let { policy } = await client.getCurrentRegistry();
   if (policy.successors.get(keys.old) !== keys.new)
     ({ policy } = await client.changePolicy(key, { kind: "transferOwner", ...keys }));
-  const transfer: OwnerTransfer = { passed: [], remaining: [] };
+  const transfer: OwnerTransfer = { passed: [], remaining: [], otherControllers: [] };
   const passControl = async (process: Hex) => {
     const { controller, isRetired } = await client.readCode(process);
-    if (isRetired || !controller || policy.successors.get(controller) !== keys.new) return;
+    const isKey = controller?.length === keys.new.length;
+    if (isRetired || !isKey || controller === keys.new) return;
+    // A thief may have transferred the controlling key's rights too.
+    const holder = policy.successors.get(controller) ?? controller;
+    if (holder !== keys.new) {
+      transfer.otherControllers.push({ process, controller });
+      throw new Error(
+        `key ${controller} controls it; if that is a thief's key, the administrator stops it with \`veract policy revoke ${holder}\``,
+      );
+    }
     if (controller !== key.publicKey)
       throw new Error(`only key ${controller} can pass on its control`);
     const { status } = (await client.setController(key, process, keys.new)).outcome;

@@ -28,8 +28,12 @@ test("a key that WebCrypto does not reveal takes over an owner's rights and cont
   const owner = oldKey.publicKey;
   const { process } = await client.spawnProcess(oldKey, counter, { controller: owner });
   const transferOwner = () => client.transferOwner(oldKey, owner, signer.publicKey);
-  assert.deepEqual(await transferOwner(), { passed: [process], remaining: [] });
-  assert.deepEqual(await transferOwner(), { passed: [], remaining: [] });
+  assert.deepEqual(await transferOwner(), {
+    passed: [process],
+    remaining: [],
+    otherControllers: [],
+  });
+  assert.deepEqual(await transferOwner(), { passed: [], remaining: [], otherControllers: [] });
 
   const scope = { kind: "process", process } as const;
   await assert.rejects(client.pause(oldKey, scope), /was replaced/);
@@ -38,6 +42,16 @@ test("a key that WebCrypto does not reveal takes over an owner's rights and cont
   assert.equal((await client.upgradeProcess(signer, process, counter)).outcome.status, "success");
   const bundle = await client.downloadBundle(process);
   assert.equal((await verifyProofFileOnline(client, bundle)).history, "current");
+});
+
+test("a transfer lists the processes that another key controls", async () => {
+  const [oldKey, controller] = [SecretKey.generate(), SecretKey.generate().publicKey];
+  const { process } = await client.spawnProcess(oldKey, counter, { controller });
+  const newKey = SecretKey.generate().publicKey;
+  const transfer = await client.transferOwner(oldKey, oldKey.publicKey, newKey);
+  assert.equal(transfer.remaining[0]?.process, process);
+  assert(transfer.remaining[0].cause.includes(`veract policy revoke ${controller}`));
+  assert.deepEqual(transfer.otherControllers, [{ process, controller }]);
 });
 
 test("a signer's wrong signature or error ends the call at once", async () => {
