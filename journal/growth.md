@@ -29,7 +29,7 @@ and a process id starts with its shard, so no shard can be split or renumbered. 
 ## Open
 
 A unit divides its memory equally among its lanes, so empty added lanes take it from full ones. With 64 KiB and 6 lanes instead of 1, one simulator seed kept a p99 of 1.5 s
-instead of 69 ms, and passed with an undivided budget. Random additions therefore leave each lane 128 KiB, and a known-issue test has the case. Shares should follow demand.
+instead of 69 ms, and passed with an undivided budget. The random runs' latency reference therefore has the same memory per lane, and a known-issue test has the case. Shares should follow demand.
 
 ## Checks
 

@@ -106,7 +106,7 @@ A model that wrote none of these changes restored them. No restored test found a
 | `Fault::Dishonest` waited for the conviction. | Weaker: no liar met a later fault. | It does not wait. |
 | Damaged local states and false blocks displaced draws of the simulator's generator. | Weaker: two side events returned without an ordinary fault, and `InvalidVotes` was halved. | The generator makes the draws of `fb4ac2ba` again. Each new kind has its own stream, in a second run of the seed. |
 | Validators replaced a tenth of the layouts. | Weaker | They are in that second run. |
-| Simulated units always had local states. | Weaker: fewer loads replayed from a checkpoint. | They have none by default. The random scenarios and six directed tests of restarts run both ways. |
+| Simulated units always had local states. | Weaker: fewer loads replayed from a checkpoint. | They have none by default. Six directed tests of restarts and the random scenarios run both ways, except `run_repair_scenario`, which always has them. |
 | The simulator's client ignored a status without holders. | Weaker: any node could send one unnoticed. | That fails the run unless the network has had validators and the sender is no leader. The client then asks the leader. |
 | The model of corrections had three messages and 7 mutations. | Weaker, although the removed ones were for a replaced design. | Four messages and [17 mutations](correction-model.md) |
 | The cold auctions' test set three options. | Weaker | It runs with and without them. |
@@ -139,3 +139,15 @@ A new disk checked its shards' checkpoints one after another, each with several 
 | **Eight whole checks together**, four cores | 60 s for the log alone |
 
 So the test still fails when 14 nodes have too little CPU time for its 9,000 messages/s: each slow refill lengthens the log that the next must copy. Its timeout is unchanged.
+
+## Checks that were weakened after that restoration
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| After any state rebuild, the simulator's client accepted a status without holders. | Weaker: it exempted every node for the rest of the run. | Only nodes that have rebuilt a state are exempt. |
+| Layouts with little compute memory added no lanes (`d6c9e974`). | Weaker: a [known latency issue](growth.md#open) also removed their safety checks under growth. | They grow. The latency check's reference has the same memory per lane as the grown network. |
+| Directed tests had no local states by default. | Weaker: their unit restarts did not run production's configuration. | 15 more tests that kill units run both ways. |
+| `da55f1c9` recorded two vectors again: `v6-paused-upgrade.json` and `generated-v6.json.gz`. | Entry version 6 is unreleased, and a retirement now [checkpoints](self-retirement.md). | Unchanged |
+
+With `--archive --archive-delay 1 --validators 3 --variant extended`, seed 178 now passes. **Seed 119 passes its safety checks and still fails the latency check**:
+its p99 by second is 40 to 653 ms, and the limit is 103 ms. Its reference has a p99 of 69 ms with a sixth of the memory too, so the share alone does not explain it.

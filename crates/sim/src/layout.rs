@@ -8,11 +8,6 @@ use veract_state_machine::Peer;
 
 use crate::{Costs, Random};
 
-/// With less memory, the idle processes of the other owners keep their shares, and units keep evicting
-/// those of the cascades.
-/// A load gets slower until they have checkpoints, after about the scenario's `CHECKPOINT_TIME`.
-pub(crate) const MIN_PROBE_MEMORY_BYTES: usize = 128 << 10;
-
 /// One seed in this many has a lane that is wide enough for relays.
 const WIDE_LANE_PERIOD: u64 = 200;
 /// One seed in this many has three regions.

@@ -6,8 +6,7 @@ use veract_protocol::{MILLISECOND, NodeRole, NodeStatus, Registry, SECOND};
 
 use crate::{
     CascadeLoad, Counters, Fault, Layout, Workload, World, fault::FaultGenerator,
-    layout::MIN_PROBE_MEMORY_BYTES, layout::choose_value, ledgers::Ledgers,
-    virtual_machines::get_virtual_machines,
+    layout::choose_value, ledgers::Ledgers, virtual_machines::get_virtual_machines,
 };
 
 const MIN_CLIENT_MESSAGE_COUNT: usize = 1_000;
@@ -21,6 +20,9 @@ const LARGE_BURST_PERIOD: u64 = 50;
 const LARGE_BURST_INDEX: usize = 8;
 /// Messages per second of the cascades that measure the healed network's latency.
 const PROBE_RATE: u64 = 50;
+/// With less memory, the idle processes of the other owners keep their shares, and units keep evicting
+/// those of the cascades. A load gets slower until they have checkpoints, after about `CHECKPOINT_TIME`.
+const MIN_PROBE_MEMORY_BYTES: usize = 128 << 10;
 const CHECKPOINT_TIME: u64 = 15 * SECOND;
 const LATENCY_TIMEOUT: u64 = 60 * SECOND;
 /// One seed in this many ends with a module that the units cannot compile.
@@ -129,6 +131,10 @@ fn measure_normal_p99(seed: u64, mut layout: Layout, registry: &Registry) -> u64
     if !is_placed && let Some(&longest) = layout.site_round_trips.iter().flatten().max() {
         (layout.site_round_trips, layout.has_registered_sites) = (vec![vec![longest]], false);
     }
+    // Known issue: each added lane takes an equal share of a unit's memory, even if it is empty.
+    layout.compute_memory_bytes = layout.compute_memory_bytes
+        * usize::from(layout.parameters.lane_count)
+        / usize::from(registry.parameters().lane_count);
     let evicts_probes = layout.compute_memory_bytes < MIN_PROBE_MEMORY_BYTES;
     let reference = &mut World::new(seed, layout);
     if evicts_probes {

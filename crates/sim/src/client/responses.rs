@@ -42,7 +42,7 @@ impl World {
             let registry = self.oracle.registry();
             // A validator's lane is also opaque while it rebuilds its state after damage.
             assert!(
-                self.get_count("storage_states_rebuilt") > 0
+                self.rebuilt_nodes.contains(&sender)
                     || registry.parameters().has_cuts()
                         && !registry.has_shared_validators()
                         && status.leader != Some(sender),

@@ -5,10 +5,7 @@ use veract_packets::{Packet, Request};
 use veract_protocol::{LaneAddition, LaneId, MembershipChange, NodeId, NodeRole, NodeStatus};
 
 use super::generator::{choose_group, draw_duration};
-use crate::{
-    Fault, World,
-    layout::{MIN_PROBE_MEMORY_BYTES, choose_value},
-};
+use crate::{Fault, World, layout::choose_value};
 
 /// A run has few processes, so further lanes would only make it slower.
 const MAX_RANDOM_LANE_COUNT: u16 = 6;
@@ -71,11 +68,6 @@ pub(super) fn add_random_lanes(world: &mut World) {
         _ => (parameters.committee_size, parameters.committee_threshold),
     };
     let [lane_count, shards_per_lane] = [2, 3].map(|limit| world.random.random_range(1..=limit));
-    // Known issue: each added lane takes an equal share of a unit's memory, and the probes get slow.
-    let lane_total = usize::from(parameters.lane_count + lane_count);
-    if world.layout.compute_memory_bytes / lane_total < MIN_PROBE_MEMORY_BYTES {
-        return;
-    }
     if world.random.random() {
         let role = choose_value(&mut world.random, &[NodeRole::Scheduler, NodeRole::Compute]);
         let (nodes, duration) = (choose_group(world, role), draw_duration(&mut world.random));

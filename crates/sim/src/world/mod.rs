@@ -9,7 +9,7 @@ mod transport;
 mod verdict;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     hash::{DefaultHasher, Hash, Hasher},
     sync::Arc,
 };
@@ -76,6 +76,8 @@ pub struct World {
     pub(crate) nodes: BTreeMap<NodeId, Node>,
     pub(crate) network: Network,
     pub(crate) faults: BTreeMap<FaultId, Fault>,
+    /// The storage nodes that have rebuilt an admission state after damage.
+    pub(crate) rebuilt_nodes: BTreeSet<NodeId>,
     virtual_machines: VirtualMachines,
     /// By due time and order of insertion.
     events: BTreeMap<(Instant, u64), Event>,
@@ -104,6 +106,7 @@ impl World {
             nodes: BTreeMap::new(),
             network: Network::default(),
             faults: BTreeMap::new(),
+            rebuilt_nodes: BTreeSet::new(),
             virtual_machines,
             events: BTreeMap::new(),
             event_count: 0,

@@ -468,6 +468,8 @@ impl World {
                         self.check_discard(id);
                     } else if name == "replication_installed_bases" {
                         self.check_base(id);
+                    } else if name == "storage_states_rebuilt" {
+                        self.rebuilt_nodes.insert(id);
                     }
                 }
                 Effect::Halt(reason) => return self.halt_node(id, &reason),

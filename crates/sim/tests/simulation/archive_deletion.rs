@@ -23,7 +23,10 @@ pub fn create_simulation_after_deletion(
     seed: u64,
     storage_count: usize,
 ) -> (Simulation, Vec<NodeId>) {
-    let mut simulation = create_simulation(seed, storage_count, SECOND);
+    delete_first_files(create_simulation(seed, storage_count, SECOND))
+}
+
+fn delete_first_files(mut simulation: Simulation) -> (Simulation, Vec<NodeId>) {
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
     archive_files(&mut simulation, 4);
     let mut versions = simulation.world.archive.complete_versions.values();
@@ -87,7 +90,12 @@ fn read_decodes_around_a_silent_holder() {
 
 #[test]
 fn empty_node_and_cold_units_read_the_history_through_the_archive() {
-    let (mut simulation, nodes) = create_simulation_after_deletion(3, 5);
+    Layout::default().list_variants().into_iter().for_each(check_history_reads_after_restart);
+}
+
+fn check_history_reads_after_restart(layout: Layout) {
+    let simulation = Simulation::with_layout(3, layout.with_deletion(SECOND));
+    let (mut simulation, nodes) = delete_first_files(simulation);
     let world = &mut simulation.world;
     world.inject_fault(Fault::Kill(nodes), MILLISECOND);
     world.run_for(2 * SECOND);
@@ -102,7 +110,11 @@ fn empty_node_and_cold_units_read_the_history_through_the_archive() {
 
 #[test]
 fn page_that_exceeds_the_cache_is_read_in_smaller_parts() {
-    let mut layout = Layout::default().with_deletion(SECOND);
+    Layout::default().list_variants().into_iter().for_each(check_page_above_cache_size);
+}
+
+fn check_page_above_cache_size(layout: Layout) {
+    let mut layout = layout.with_deletion(SECOND);
     layout.archive.as_mut().unwrap().read_cache_bytes = 40 << 10;
     let mut simulation = Simulation::with_layout(8, layout);
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);

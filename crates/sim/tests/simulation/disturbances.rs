@@ -81,7 +81,11 @@ fn latency_is_normal_while_the_hot_scheduler_and_a_member_of_its_committee_stay_
 
 #[test]
 fn latency_is_normal_soon_after_two_members_are_killed_and_after_they_restart() {
-    let (mut world, mut load, normal_p99) = start_network();
+    build_layout().list_variants().into_iter().for_each(check_restart_of_two_members);
+}
+
+fn check_restart_of_two_members(layout: Layout) {
+    let (mut world, mut load, normal_p99) = start_with_layout(layout);
     let members = world.oracle.registry().get_committee(ShardId(0))[..2].to_vec();
     let fault = world.start_fault(Fault::Kill(members));
     load.wait_for_normal_p99(&mut world, MESSAGE_RATE, normal_p99, 3 * SECOND, "the kill");

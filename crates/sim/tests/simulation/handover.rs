@@ -134,7 +134,11 @@ fn build_local_layout() -> Layout {
 
 #[test]
 fn committee_that_loses_its_threshold_is_replaced_quickly_and_returns_prepared() {
-    let (mut traffic, normal_latency) = Traffic::start(1, build_local_layout());
+    build_local_layout().list_variants().into_iter().for_each(check_threshold_loss);
+}
+
+fn check_threshold_loss(layout: Layout) {
+    let (mut traffic, normal_latency) = Traffic::start(1, layout);
     let fault = Fault::PowerLoss(traffic.select_members(2));
     let [first, rest, after] = traffic.measure_fault(fault);
     assert!(first < 1_300 * MILLISECOND, "{first} us");
@@ -143,7 +147,11 @@ fn committee_that_loses_its_threshold_is_replaced_quickly_and_returns_prepared()
 
 #[test]
 fn committee_that_loses_two_members_gets_one_substitute_at_first() {
-    let mut world = World::new(1, Layout::create_standard_size());
+    Layout::create_standard_size().list_variants().into_iter().for_each(check_loss_of_two_members);
+}
+
+fn check_loss_of_two_members(layout: Layout) {
+    let mut world = World::new(1, layout);
     world.run_for(4 * SECOND);
     let members = world.oracle.registry().get_committee(ShardId(0))[..2].to_vec();
     world.start_fault(Fault::Kill(members.clone()));
@@ -160,7 +168,11 @@ fn committee_that_loses_two_members_gets_one_substitute_at_first() {
 
 #[test]
 fn substitute_for_one_member_loads_no_state_after_it_gets_the_committee_membership() {
-    let (mut traffic, normal_latency) = Traffic::start(2, build_local_layout());
+    build_local_layout().list_variants().into_iter().for_each(check_loads_of_substitute);
+}
+
+fn check_loads_of_substitute(layout: Layout) {
+    let (mut traffic, normal_latency) = Traffic::start(2, layout);
     let members = traffic.select_members(1);
     traffic.simulation.world.start_fault(Fault::Kill(members));
     let start_time = traffic.simulation.world.now();
@@ -177,7 +189,11 @@ fn substitute_for_one_member_loads_no_state_after_it_gets_the_committee_membersh
 
 #[test]
 fn returning_unit_prepares_one_shard_of_a_lane_at_a_time() {
-    let mut world = World::new(13, Layout::create_standard_size());
+    Layout::create_standard_size().list_variants().into_iter().for_each(check_preparation_steps);
+}
+
+fn check_preparation_steps(layout: Layout) {
+    let mut world = World::new(13, layout);
     let unit = world.list_nodes(NodeRole::Compute)[0];
     let is_suspended = |world: &World| {
         world.oracle.registry().get_node(unit).unwrap().status == NodeStatus::Suspended
@@ -198,20 +214,28 @@ fn returning_unit_prepares_one_shard_of_a_lane_at_a_time() {
 
 #[test]
 fn units_of_many_lanes_return_a_few_at_a_time() {
+    Layout::default().list_variants().into_iter().for_each(check_late_restart);
+}
+
+fn check_late_restart(layout: Layout) {
     let counters = ["compute_recovered_shards", "compute_recovery_scanned_blocks"];
-    restart_suspended_units(100 * MILLISECOND, &counters);
+    restart_suspended_units(layout, 100 * MILLISECOND, &counters);
 }
 
 /// The oracle sees a certificate before the replicas do. A unit that asks one of those still has its
 /// committee memberships, and so starts to scan its lanes.
 #[test]
 fn units_that_restart_before_the_replicas_know_of_their_suspension_recover_no_shard() {
-    restart_suspended_units(0, &["compute_recovered_shards"]);
+    Layout::default().list_variants().into_iter().for_each(check_immediate_restart);
+}
+
+fn check_immediate_restart(layout: Layout) {
+    restart_suspended_units(layout, 0, &["compute_recovered_shards"]);
 }
 
 /// Restarts six units `delay` after their suspension, and requires that they return two at a time.
-fn restart_suspended_units(delay: u64, unchanged_counters: &[&'static str]) {
-    let mut layout = Layout { compute_count: 60, ..Layout::default() };
+fn restart_suspended_units(layout: Layout, delay: u64, unchanged_counters: &[&'static str]) {
+    let mut layout = Layout { compute_count: 60, ..layout };
     (layout.parameters.lane_count, layout.parameters.shard_count) = (6, 24);
     let mut world = World::new(11, layout);
     let list_suspended = |world: &World| {
@@ -240,7 +264,14 @@ fn restart_suspended_units(delay: u64, unchanged_counters: &[&'static str]) {
 
 #[test]
 fn unit_gets_no_committee_membership_back_while_the_storage_of_its_site_is_behind() {
-    let layout = Layout { storage_count: 9, ..Layout::create_standard_size() }.with_three_regions();
+    Layout::create_standard_size()
+        .list_variants()
+        .into_iter()
+        .for_each(check_return_to_lagging_site);
+}
+
+fn check_return_to_lagging_site(layout: Layout) {
+    let layout = Layout { storage_count: 9, ..layout }.with_three_regions();
     let site_nodes = layout.list_site_nodes(2);
     let (mut traffic, _) = Traffic::start(12, layout);
     let world = &mut traffic.simulation.world;
@@ -266,9 +297,8 @@ fn unit_gets_no_committee_membership_back_while_the_storage_of_its_site_is_behin
 
 /// Cuts `lagging_count` of the five storage nodes of a site off from the other storage nodes, and
 /// restarts the site's units after their suspension.
-fn restart_units_beside_lagging_replicas(lagging_count: usize) -> Traffic {
-    let layout =
-        Layout { storage_count: 15, ..Layout::create_standard_size() }.with_three_regions();
+fn restart_units_beside_lagging_replicas(layout: Layout, lagging_count: usize) -> Traffic {
+    let layout = Layout { storage_count: 15, ..layout }.with_three_regions();
     let site_nodes = layout.list_site_nodes(2);
     let (mut traffic, _) = Traffic::start(12, layout);
     let world = &mut traffic.simulation.world;
@@ -292,14 +322,28 @@ fn restart_units_beside_lagging_replicas(lagging_count: usize) -> Traffic {
 
 #[test]
 fn units_return_to_a_site_in_which_most_storage_nodes_are_current() {
-    let mut traffic = restart_units_beside_lagging_replicas(2);
+    Layout::create_standard_size()
+        .list_variants()
+        .into_iter()
+        .for_each(check_return_to_current_site);
+}
+
+fn check_return_to_current_site(layout: Layout) {
+    let mut traffic = restart_units_beside_lagging_replicas(layout, 2);
     traffic.run_for(12 * SECOND);
     assert_eq!(traffic.count_suspended_units(), 0);
 }
 
 #[test]
 fn units_of_a_lagging_site_return_when_committees_need_them() {
-    let mut traffic = restart_units_beside_lagging_replicas(5);
+    Layout::create_standard_size()
+        .list_variants()
+        .into_iter()
+        .for_each(check_return_of_required_units);
+}
+
+fn check_return_of_required_units(layout: Layout) {
+    let mut traffic = restart_units_beside_lagging_replicas(layout, 5);
     traffic.run_for(5 * SECOND);
     let world = &mut traffic.simulation.world;
     let mut active = world.list_nodes(NodeRole::Compute);
@@ -341,7 +385,14 @@ fn outage_of_all_schedulers_suspends_no_unit() {
 
 #[test]
 fn committee_across_regions_is_replaced_within_two_seconds() {
-    let layout = Layout::create_standard_size().with_three_regions();
+    Layout::create_standard_size()
+        .list_variants()
+        .into_iter()
+        .for_each(check_replacement_across_regions);
+}
+
+fn check_replacement_across_regions(layout: Layout) {
+    let layout = layout.with_three_regions();
     let (mut traffic, normal_latency) = Traffic::start(5, layout.clone());
     let site = layout
         .get_site_index(traffic.simulation.world.oracle.registry().get_home(ShardId(0)).unwrap());

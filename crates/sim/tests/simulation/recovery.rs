@@ -2,7 +2,7 @@
 
 use veract_packets::Packet;
 use veract_protocol::{MILLISECOND, NodeRole, SECOND};
-use veract_sim::{CutKind, Fault, Lie};
+use veract_sim::{CutKind, Fault, Layout, Lie};
 use veract_state_machine::Peer;
 
 use crate::support::Simulation;
@@ -114,7 +114,11 @@ fn message_that_is_resent_during_a_failover_waits_for_its_page_of_ids() {
 
 #[test]
 fn scheduling_continues_while_every_unit_is_down() {
-    let mut simulation = Simulation::new(7);
+    Layout::default().list_variants().into_iter().for_each(check_scheduling_without_units);
+}
+
+fn check_scheduling_without_units(layout: Layout) {
+    let mut simulation = Simulation::with_layout(7, layout);
     simulation.world.start_fault(Fault::Kill(simulation.world.list_nodes(NodeRole::Compute)));
     simulation.run_hot_load(2 * SECOND);
     assert!(simulation.run_hot_load(SECOND) <= 50 * MILLISECOND);

@@ -9,8 +9,12 @@ use crate::support::Simulation;
 
 #[test]
 fn assignment_survives_immediate_power_loss_on_every_node() {
+    Layout::default().list_variants().into_iter().for_each(check_power_loss_after_assignment);
+}
+
+fn check_power_loss_after_assignment(layout: Layout) {
     let mut simulation =
-        Simulation::with_layout(1, Layout { task_delay: 10 * MILLISECOND, ..Layout::default() });
+        Simulation::with_layout(1, Layout { task_delay: 10 * MILLISECOND, ..layout });
     let registry = simulation.world.oracle.registry().clone();
     for _ in 0..10 {
         simulation.assign_command("relay 2", 10 * SECOND);
