@@ -38,3 +38,25 @@ instead of 69 ms, and passed with an undivided budget. The random runs' latency 
 | Simulator, under load: the standard layout, a `replication_factor`, and 11 storage nodes with validators | No rollback, and at most 100 ms without a slot |
 | Placement, from 14 nodes up to 400 schedulers and 500 units, with lanes added first, last or between | Every node is within a factor of two of the mean |
 | The stored networks of earlier releases | They replay unchanged, but have no administrator's key, so no test adds lanes to them. Later fixtures keep that key. |
+| A cluster that `aefc3b0d` wrote, with 2,003 processes, then upgraded and given two lanes | 21 sampled state roots and a bundle verify as before, those processes continue, and the audit passes |
+
+## From 14 to 101 nodes
+
+`scripts/measure-growth.py BINARY --duration 90 --setup-time 18` grows a standard cluster to 40 schedulers, 50 compute units and 11 storage nodes under `bench market` with 200,000 processes.
+One run each, with a release build on an otherwise idle machine of 32 cores. **The 90 s of load were too short:** the growth ended at second 96 and 157.
+
+| | 20,000 messages/s, lanes last | `--rate 60000 --lanes-first 2` |
+| --- | --- | --- |
+| Bids; unsettled; audit | 150,001; 0; passed | 450,000; 0; passed |
+| Worst second's p99 before | 43 ms | 77 ms |
+| While lanes are added | Not under load | 53 ms |
+| While storage nodes are added | 96 ms, over 43 s | 256 ms, over the first 83 s |
+| While units; schedulers are added | 624; 465 ms, without the last seconds | Not under load |
+| Lanes; shards at the end | 4; 80 | 4; 40 |
+| An added scheduler's share of 1,000 new processes, as a multiple of the mean: from clients; from a process | 0.72 to 1.48; **0.36** to 1.44 | 0.52 to 1.40; 0.68 to 1.28 |
+| The same for an added unit | 0.68 to 1.38; 0.57 to 1.42 | 0.55 to 1.40; 0.68 to 1.42 |
+| A new market on all nodes | Worst p99 227 ms; audit passed | Not finished when the run was stopped at 230 s |
+
+No second under load had a p99 above 1 s. One share misses the factor of two. The mean is only 25 processes per scheduler, so it may be chance, but the run did not record the shards of each.
+
+A debug build on a machine with a load average above 200 ran the whole growth under 1,000 messages/s. All 16,667 bids settled, the audit passed, and the shares were 0.56 to 1.40. Its p99 reached 4 s, and 24 s in the new market.
