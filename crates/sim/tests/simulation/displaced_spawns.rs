@@ -9,12 +9,16 @@ use crate::support::Simulation;
 
 /// Returns a command that spawns a child in `shard`, and the child's id if that runs in the next slot.
 pub fn plan_spawn(simulation: &Simulation, shard: ShardId) -> (String, ProcessId) {
+    (format!("spawn {} {shard} echo", STRESS.hash()), derive_child(simulation, shard, 0))
+}
+
+/// Returns the child that the command of [`plan_spawn`] creates at `outbox_index` of the next slot.
+pub fn derive_child(simulation: &Simulation, shard: ShardId, outbox_index: u16) -> ProcessId {
     let (process, oracle) = (simulation.process, &simulation.world.oracle);
     let parent = oracle.get_entry(process, 1).unwrap().message.spawn().unwrap();
     let creator =
-        Creator::Process { process, slot: oracle.get_last_slot(process) + 1, outbox_index: 0 };
-    let child = Spawn { controller: None, ..*parent }.derive_process_id(shard, creator, b"echo");
-    (format!("spawn {} {shard} echo", STRESS.hash()), child)
+        Creator::Process { process, slot: oracle.get_last_slot(process) + 1, outbox_index };
+    Spawn { controller: None, ..*parent }.derive_process_id(shard, creator, b"echo")
 }
 
 /// Requires that the spawn of `child` is the only correction, in `spawn_slot`, and that one message follows.

@@ -8,7 +8,7 @@ use veract_protocol::{
 };
 use veract_sim::{Fault, Layout, Lie, run_repair_scenario};
 
-use crate::support::Simulation;
+use crate::{displaced_spawns::derive_child, support::Simulation};
 
 const REPAIR_TIMEOUT: u64 = 10 * SECOND;
 
@@ -246,19 +246,37 @@ fn repaired_message_waits_for_the_repaired_spawn_whose_child_it_may_name() {
 
 #[test]
 fn correction_for_a_child_follows_the_correction_of_its_spawn() {
+    check_corrections_of_children(false);
+}
+
+#[test]
+fn correction_for_a_child_follows_its_spawn_with_an_honest_member() {
+    check_corrections_of_children(true);
+}
+
+fn check_corrections_of_children(has_honest_member: bool) {
     const CHILD_COUNT: usize = 6;
     let (mut simulation, committee, target) = start_simulation(15);
     let (process, shard) = (simulation.process, target.shard());
     simulation.world.invent_messages(&committee[..2], (process, 1), target, 2 * CHILD_COUNT as u64);
     simulation.world.run_for(SECOND);
-    // An honest member would correct the spawns at once.
-    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    // An honest member corrects the spawns at once.
+    if !has_honest_member {
+        set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    }
+    let mut children = Vec::from_iter(
+        (0..CHILD_COUNT as u16).map(|outbox_index| derive_child(&simulation, shard, outbox_index)),
+    );
     let spawn = format!("spawn {} {shard} echo", STRESS.hash());
     run_command(&mut simulation, &[spawn.as_str(); CHILD_COUNT].join(";"));
-    let children = simulation.world.oracle.list_unscheduled_targets();
+    if !has_honest_member {
+        children = simulation.world.oracle.list_unscheduled_targets();
+    }
     let messages = Vec::from_iter(children.iter().rev().map(|child| format!("send {child} echo")));
     run_command(&mut simulation, &messages.join(";"));
-    convict_units(&mut simulation, &committee);
+    if !has_honest_member {
+        convict_units(&mut simulation, &committee);
+    }
     wait_for_repair(&mut simulation);
     simulation.heal_and_verify();
     let oracle = &simulation.world.oracle;
@@ -284,20 +302,34 @@ fn rule_against_spawns_holds_no_correction_beside_a_scheduled_spawn() {
     assert_eq!(simulation.world.oracle.count_corrections(), 1);
 }
 
-/// The rule takes effect after both slots have run, so it would have held neither message.
 #[test]
 fn rule_against_spawns_holds_no_correction_after_a_displaced_spawn() {
+    check_rule_after_displaced_spawn(false);
+}
+
+#[test]
+fn rule_against_spawns_holds_no_correction_after_a_spawn_that_an_honest_member_corrects() {
+    check_rule_after_displaced_spawn(true);
+}
+
+/// The rule takes effect after both slots have run, so it would have held neither message.
+fn check_rule_after_displaced_spawn(has_honest_member: bool) {
     let (mut simulation, committee, target) = start_simulation(16);
     let (process, shard) = (simulation.process, target.shard());
     simulation.world.invent_messages(&committee[..2], (process, 1), target, 2);
     simulation.world.run_for(SECOND);
-    set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    if !has_honest_member {
+        set_lies(&mut simulation, &committee, Lie::WithholdMessages);
+    }
     run_command(&mut simulation, &format!("spawn {} {shard} echo", STRESS.hash()));
     run_command(&mut simulation, &format!("send {target} echo"));
-    convict_units(&mut simulation, &committee);
+    if !has_honest_member {
+        convict_units(&mut simulation, &committee);
+    }
     simulation.world.change_policy("administrator", PolicyAction::SetClosed(true));
     simulation.world.run_for(3 * SECOND);
-    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), 2);
+    let expected_count = if has_honest_member { 1 } else { 2 };
+    assert_eq!(simulation.world.oracle.count_unscheduled_deliveries(), expected_count);
     simulation.world.client.is_auditing = true;
     simulation.world.run_for(20 * SECOND);
     let unscheduled_targets = simulation.world.oracle.list_unscheduled_targets();
