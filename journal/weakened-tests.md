@@ -151,3 +151,6 @@ So the test still fails when 14 nodes have too little CPU time for its 9,000 mes
 
 With `--archive --archive-delay 1 --validators 3 --variant extended`, seed 178 now passes. **Seed 119 passes its safety checks and still fails the latency check**:
 its p99 by second is 40 to 653 ms, and the limit is 103 ms. Its reference has a p99 of 69 ms with a sixth of the memory too, so the share alone does not explain it.
+
+Two more followed from the first full run of all checks. `backup_of_an_opaque_lane_…` had four storage nodes, so its opaque node had become a standby, which keeps an index. It now has six, and takes the
+node that is no standby; its assertions are unchanged. The mutation `snapshots-agree` had come to remove only the comparison of rows, which `row-comparison` covers. It removes that of messages again.

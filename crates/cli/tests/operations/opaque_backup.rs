@@ -12,7 +12,7 @@ use crate::user::{User, wait_for_checkpoint};
 fn backup_of_an_opaque_lane_has_its_checkpoints_and_restores_every_node() {
     let directory = ClusterDirectory::new();
     let path = directory.path();
-    let layout = "--schedulers 1 --compute 3 --storage 4 --validator-count 3 --checkpoint-slots 2";
+    let layout = "--schedulers 1 --compute 3 --storage 6 --validator-count 3 --checkpoint-slots 2";
     run_json(path, &format!("cluster up --dir . {layout}"));
     let cluster = directory.open_cluster().unwrap();
     let user = User::new(&cluster);
@@ -20,11 +20,19 @@ fn backup_of_an_opaque_lane_has_its_checkpoints_and_restores_every_node() {
     let state = user.run_lines(&format!("state {process} --slot 2")).remove(0);
     let lane = get_lane(&cluster, &process);
     let mut nodes = cluster.nodes().into_iter().filter(|node| node.name.starts_with("storage"));
+    let client = veract_client::Client::new(cluster.registry().clone());
+    let registry =
+        tokio::runtime::Runtime::new().unwrap().block_on(client.refresh_registry()).unwrap();
+    // A standby's lane is opaque too, but has an index.
+    let standbys = registry.get_standbys(lane).iter();
+    let standby_names = Vec::from_iter(standbys.map(|id| &registry.get_node(*id).unwrap().name));
+    assert_eq!(standby_names.len(), 2);
     let has_opaque_lane = |node: &veract_cluster::LocalNode| {
         let expected = format!("\"storing a lane without decoding it\",\"lane\":\"{lane}\"");
         fs::read_to_string(path.join(format!("nodes/{}/node.log", node.name)))
             .unwrap()
             .contains(&expected)
+            && !standby_names.contains(&&node.name)
     };
     wait_until("a lane is opaque", || nodes.clone().any(|node| has_opaque_lane(&node)));
     let node = nodes.clone().find(has_opaque_lane).unwrap();
