@@ -256,3 +256,17 @@ On [separate machines](independent-check.md#pauses-of-the-hot-process) the pause
 | Verifier's peak memory | 1.1 GB | 2.5 GB | | |
 | Writing the log | 21 s | 205 s | | |
 | Restarting every node | 3.6 s | 7.3 s | | |
+
+## After rows on disk and the work on 1,000 nodes
+
+`f0dafd40` against `aefc3b0d`, alternately on an idle machine, without the auditor. All audits passed. The faults were not run.
+
+| | `aefc3b0d` | `f0dafd40` | Ratio of the medians; target |
+| --- | --- | --- | --- |
+| CPU per message at 60,000/s, µs | 358, 355, 350 | 205, 205, 192 | 0.58; 0.5 |
+| p50, ms | 33.4, 33.8, 31.4 | 37.2, 36.1, 33.3 | 1.08 |
+| p99, ms | 42.2, 41.9, 39.2 | 49.5, 47.5, 48.2 | **1.15**; 0.75 |
+| Peak, thousands/s | 239, 242, 246 | 258, 254, 266 | 1.06; 1.6 |
+| One hot auction, thousands of slots/s | 67, 86, 84 | 82, 88, 77 | 0.97; 1.5 |
+
+All four targets are still missed, and no change since `8a63ef41` was aimed at them. The ratio of the p99 is unchanged, and the hot auction's earlier gain did not repeat.
