@@ -21,7 +21,7 @@ if [[ -z "$VERACT_EXECUTABLE" ]]; then
   "$VERACT_EXECUTABLE" demo
 fi
 
-# journal/install-speed.md explains how the backend gets into a build without flags.
+# journal/decisions/install-speed.md explains how the backend gets into a build without flags.
 if [[ $(uname -m) == x86_64 ]] && ! grep --quiet --text spec_avx512ifma "$VERACT_EXECUTABLE"; then
   echo "$VERACT_EXECUTABLE lacks the AVX-512 backend of curve25519-dalek" >&2
   exit 1

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints the source lines, test lines and timing constants of each crate at some commits, as a Markdown table.
 
-journal/code-size.md defines the counts.
+journal/measurements/code-size.md defines the counts.
 """
 
 import argparse

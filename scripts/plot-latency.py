@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws journal/latency.svg from journal/latency.csv, with a logarithmic latency axis."""
+"""Draws journal/measurements/latency.svg from journal/measurements/latency.csv, with a logarithmic latency axis."""
 
 import math
 from collections.abc import Iterator
@@ -39,4 +39,4 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    write_chart("journal/latency", draw_elements)
+    write_chart("journal/measurements/latency", draw_elements)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws journal/scale.svg from journal/scale.csv, with the standard library only."""
+"""Draws journal/measurements/scale.svg from journal/measurements/scale.csv, with the standard library only."""
 
 import math
 from collections.abc import Iterator
@@ -38,4 +38,4 @@ def draw_elements(rows: list[dict[str, str]]) -> Iterator[str]:
 
 
 if __name__ == "__main__":
-    write_chart("journal/scale", draw_elements)
+    write_chart("journal/measurements/scale", draw_elements)

@@ -1,7 +1,7 @@
 //! Syncs the store's tables while they grow.
 //!
 //! The engine syncs a table of 64 MiB at its end, and a storage node on the same disk then waits for all
-//! of it (journal/auditor.md).
+//! of it (journal/decisions/auditor.md).
 
 use std::collections::HashMap;
 use std::fs::{self, File};

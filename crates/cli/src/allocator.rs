@@ -1,4 +1,4 @@
-//! The global allocator. See journal/memory.md.
+//! The global allocator. See journal/decisions/memory.md.
 
 use std::ffi::{CStr, c_char};
 

@@ -12,7 +12,7 @@ use crate::Result;
 use crate::ports::reserve_port_pairs;
 
 /// Nodes on one machine share its cores and its disk, and packets grow with the square of the lane
-/// count. So a small cluster gets fewer lanes than schedulers (journal/batch-overhead.md).
+/// count. So a small cluster gets fewer lanes than schedulers (journal/decisions/batch-overhead.md).
 const SMALL_CLUSTER_LANE_COUNT: NonZeroU16 = NonZeroU16::new(2).unwrap();
 const SMALL_CLUSTER_SCHEDULER_COUNTS: RangeInclusive<usize> = 3..=4;
 

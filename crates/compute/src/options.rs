@@ -6,7 +6,7 @@ pub struct ComputeOptions {
     pub memory_budget_bytes: usize,
     /// Processes with long logs, and processes with short ones, that one lane replays concurrently.
     pub max_concurrent_loads: usize,
-    /// Whether to execute blocks before they are certified (journal/speculation.md).
+    /// Whether to execute blocks before they are certified (journal/decisions/speculation.md).
     pub is_speculative: bool,
     /// The cache of states that outlives a restart.
     pub state_store: Option<std::sync::Arc<dyn crate::local_states::StateStore>>,

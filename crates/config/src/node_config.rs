@@ -44,7 +44,7 @@ pub struct Settings {
     /// A compute unit's disk space for states, which shorten its replays. At 0 it keeps none.
     pub compute_disk_mib: Option<u32>,
     /// Whether a storage node sends, and a compute unit executes, uncertified blocks. It is on by
-    /// default unless lanes are many or wide, where it is slower (journal/scale.md).
+    /// default unless lanes are many or wide, where it is slower (journal/measurements/scale.md).
     pub speculation: Option<bool>,
     /// A storage node accepts no blocks while its data directory has less free space than this.
     pub disk_reserve_mib: Option<NonZeroU32>,
@@ -57,7 +57,7 @@ pub struct Settings {
     pub max_client_connections: Option<NonZeroU32>,
     pub max_http_connections: Option<NonZeroU32>,
     /// Sends deliveries, results and confirmation polls over UDP, which saves packets and
-    /// connections (journal/datagrams.md). By default it is on if the registry has 100 nodes when the
+    /// connections (journal/decisions/datagrams.md). By default it is on if the registry has 100 nodes when the
     /// node starts.
     pub send_datagrams: Option<bool>,
     /// A level such as `info`, optionally followed by `,target=level` pairs.

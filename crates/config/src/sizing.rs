@@ -18,7 +18,7 @@ const MIN_SHARD_COUNT: usize = 20;
 const SHARDS_PER_SCHEDULER: usize = 2;
 /// Any unit with a shard sends to any scheduler with one, so their packets grow with the product of
 /// their counts. From this many of them on, those that share hosts cost more packets than they add
-/// capacity, and the others stand by (journal/forwarders.md).
+/// capacity, and the others stand by (journal/decisions/forwarders.md).
 const MIN_CROWDED_WORKER_COUNT: usize = 100;
 const ACTIVE_WORKERS_PER_HOST: usize = 2;
 /// A hot process then shares its scheduler and committee with at most half of a lane.

@@ -8,7 +8,7 @@ use veract_protocol::{NodeId, NodeRole, Registry, ShardId};
 
 use crate::PlannedNode;
 
-/// A scheduler takes about as much CPU time as this many units (journal/forwarders.md).
+/// A scheduler takes about as much CPU time as this many units (journal/decisions/forwarders.md).
 const SCHEDULER_WEIGHT: usize = 2;
 
 /// Returns `nodes`, which are those of `registry`, in a new order if some schedulers stand by. Each

@@ -2,7 +2,7 @@
 //!
 //! It compiles that backend only under a `--cfg` flag, and `cargo install --git` reads no flags from
 //! a repository. It does apply `[patch]`. The build script of curve25519-dalek is the only user of
-//! `rustc_version`, so this crate takes that place and emits the flag from there (journal/install-speed.md).
+//! `rustc_version`, so this crate takes that place and emits the flag from there (journal/decisions/install-speed.md).
 
 use std::convert::Infallible;
 use std::env;

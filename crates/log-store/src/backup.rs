@@ -1,5 +1,5 @@
 //! Copies a store, which may be running, as it would be found after a crash at one moment. So the
-//! copy holds a prefix of the changes of all lanes together. See journal/backup.md.
+//! copy holds a prefix of the changes of all lanes together. See journal/decisions/backup.md.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

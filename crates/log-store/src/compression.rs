@@ -20,7 +20,7 @@ pub enum Compression {
     Lz4,
     /// Zstandard at level 1, which objects always use. It makes segments about 11% smaller, but is
     /// off for them because compression takes 2.5 times and reads twice the CPU time. Turn it on
-    /// where disk space is scarcer than CPU. See journal/storage-layout.md.
+    /// where disk space is scarcer than CPU. See journal/decisions/storage-layout.md.
     Zstd,
 }
 

@@ -10,7 +10,7 @@ const MIB: usize = 1 << 20;
 /// Up to this many lanes each get the default segment and cache sizes.
 const FULL_SIZE_LANE_COUNT: usize = 6;
 /// With more replicas, each serves so few of a lane's reads that caching its segments costs more
-/// than it saves (journal/compact-blocks.md).
+/// than it saves (journal/decisions/compact-blocks.md).
 const MAX_CACHING_REPLICA_COUNT: usize = 16;
 const MAX_SIZE_DIVISOR: usize = 4;
 

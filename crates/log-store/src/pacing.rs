@@ -1,6 +1,6 @@
 //! Spreads background disk work over time, so that an fsync of the write-ahead log waits for at
 //! most one small step of it. Steps grow with the backlog, so that sealing keeps up with any load
-//! that the disk can take, however long an fsync lasts. See journal/pauses.md.
+//! that the disk can take, however long an fsync lasts. See journal/decisions/pauses.md.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;

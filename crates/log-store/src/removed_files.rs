@@ -1,7 +1,7 @@
 //! Frees the space of removed files in small steps.
 //!
 //! Closing a removed file frees all its blocks at once. On a file system that discards freed
-//! blocks, every fsync waits for that. See journal/pauses.md.
+//! blocks, every fsync waits for that. See journal/decisions/pauses.md.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Frees the objects of superseded checkpoints on a storage node. See journal/object-collection.md.
+//! Frees the objects of superseded checkpoints on a storage node. See journal/decisions/object-collection.md.
 //!
 //! A state can be recomputed from any earlier one, so this costs only replay time. A holder need
 //! not replicate the lane of a process, so it asks the network which checkpoints count.

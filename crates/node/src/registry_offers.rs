@@ -1,7 +1,7 @@
 //! Offers the registry to a node that refuses this node's key because its own registry is older.
 //!
 //! Such a node cannot fetch the registry itself once every storage node that it knows is replaced.
-//! The offer is anonymous, and its receiver verifies it (journal/registry-offers.md).
+//! The offer is anonymous, and its receiver verifies it (journal/decisions/registry-offers.md).
 
 use std::error::Error;
 use std::path::{Path, PathBuf};

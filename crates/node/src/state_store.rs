@@ -1,4 +1,4 @@
-//! A compute unit's store for states, in a fjall database (journal/local-states.md).
+//! A compute unit's store for states, in a fjall database (journal/decisions/local-states.md).
 //!
 //! It is only a cache, so the reaction to every failure is to delete it and to start an empty one.
 

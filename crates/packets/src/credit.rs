@@ -20,7 +20,7 @@ pub struct Credit {
 impl Credit {
     /// The credit in a lane that has spare capacity.
     pub const FULL: Self = Self {
-        // Each proposal costs the network dozens of packets and signatures (journal/batch-overhead.md).
+        // Each proposal costs the network dozens of packets and signatures (journal/decisions/batch-overhead.md).
         proposal_interval: 6 * MILLISECOND / 5,
         delivery_bytes: 3 * TARGET_BATCH_BYTES as u64,
         client_bytes: 3 * TARGET_BATCH_BYTES as u64,

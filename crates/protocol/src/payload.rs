@@ -11,7 +11,7 @@ const MAX_INLINE_BYTES: usize = 78;
 /// Immutable bytes that are cheap to clone, encoded like `Vec<u8>`.
 ///
 /// About ten nodes decode each message. A short payload is stored inline, so it costs them no
-/// allocation and, unlike a view, keeps no frame in memory (journal/cpu-per-message.md).
+/// allocation and, unlike a view, keeps no frame in memory (journal/decisions/cpu-per-message.md).
 #[derive(Clone)]
 pub struct Payload(Storage);
 

@@ -51,7 +51,7 @@ impl Grant {
 
 define_byte_array!(
     /// The first 16 bytes of a proposal's record hash. Only a second preimage would help a forger,
-    /// so it is as strong as the signature that covers it (journal/chained-proposals.md).
+    /// so it is as strong as the signature that covers it (journal/decisions/chained-proposals.md).
     ProposalLink, 16, "a proposal link"
 );
 

@@ -1,7 +1,7 @@
 //! The one Ed25519 verifier: the equation of ZIP-215, `[8]([s]B - [k]A - R) = 0`.
 //!
 //! `curve25519-dalek` does all arithmetic. Unlike a signature library, this module keeps the points of
-//! recent keys, which journal/hand-written-primitives.md measures. The tests compare its verdicts
+//! recent keys, which journal/decisions/hand-written-primitives.md measures. The tests compare its verdicts
 //! with those of `ed25519-zebra`. All inputs are public, so nothing here runs in constant time.
 
 use std::sync::{Arc, LazyLock, OnceLock};

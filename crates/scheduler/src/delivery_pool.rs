@@ -1,7 +1,7 @@
 //! Attested messages that wait for the committee's threshold and for their turn on their channel.
 //!
 //! A signature is verified only once a proposal needs it, together with the proposal's others
-//! (journal/deferred-verification.md). Until then the connection proves who sent it.
+//! (journal/decisions/deferred-verification.md). Until then the connection proves who sent it.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},

@@ -1,6 +1,6 @@
 //! Coalesces the results that are relayed to a client, or forwarded to another scheduler.
 //!
-//! Results wait for one that completes a cascade, and share its network packet (journal/scale.md).
+//! Results wait for one that completes a cascade, and share its network packet (journal/measurements/scale.md).
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,5 @@
 //! Prints the latency of a network in which some machines stall as often as overcommitted virtual
-//! machines do (journal/forwarders.md).
+//! machines do (journal/decisions/forwarders.md).
 
 use clap::Parser;
 use rand::{RngExt, SeedableRng};

@@ -14,7 +14,7 @@ const WIDE_LANE_PERIOD: u64 = 200;
 const REGION_PERIOD: u64 = 20;
 const WIDE_LANE_REPLICA_COUNT: usize = 37;
 /// Proposals per second at which the costs give the latency and CPU time that 1,000 real nodes have at
-/// 60,000 messages/s (journal/simulator.md). A simulated proposal has about one message.
+/// 60,000 messages/s (journal/decisions/simulator.md). A simulated proposal has about one message.
 const BUSY_RECORD_RATE: f64 = 36_000.0;
 /// It gives 36 storage nodes and 10 lanes the p50 and CPU time of today's 1,000 nodes.
 const BUSY_NETWORK_COST_FACTOR: f64 = 0.75;

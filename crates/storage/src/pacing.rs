@@ -1,4 +1,4 @@
-//! How a lane of a large tier spaces its proposals, blocks and pushes under load (journal/forwarders.md).
+//! How a lane of a large tier spaces its proposals, blocks and pushes under load (journal/decisions/forwarders.md).
 //!
 //! After each block a unit sends to most schedulers, so fewer blocks mean fewer packets and signatures.
 //! The intervals are per replica, because a larger network has more receivers.

@@ -25,7 +25,7 @@ impl StorageRole {
     }
 
     /// Sets whether this node, as a lane's leader, sends blocks to compute units before they are
-    /// certified. That is the default (journal/speculation.md).
+    /// certified. That is the default (journal/decisions/speculation.md).
     pub fn with_speculation(self, is_speculative: bool) -> Self {
         Self { is_speculative, ..self }
     }

@@ -1,7 +1,7 @@
 //! Random numbers and ephemeral keys for TLS, seeded by the operating system.
 //!
 //! AWS-LC's own generator collects CPU jitter for 40 ms at its first use, which every command-line
-//! call would wait for (journal/transport.md).
+//! call would wait for (journal/decisions/transport.md).
 
 use aws_lc_rs::agreement::{self, PrivateKey, PublicKey, UnparsedPublicKey, X25519};
 use rustls::crypto::{

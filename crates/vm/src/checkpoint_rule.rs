@@ -1,7 +1,7 @@
 //! The early checkpoints of small processes, which bound the replay after a restart.
 //!
 //! `checkpoint_slots` suits one busy process. Thousands of quieter ones would each be replayed
-//! from that far back. See journal/pauses.md.
+//! from that far back. See journal/decisions/pauses.md.
 
 use veract_protocol::{SECOND, Timestamp};
 

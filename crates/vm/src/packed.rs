@@ -1,7 +1,7 @@
 //! The memory of a small process in one allocation, without its all-zero lines.
 //!
 //! A tree of a few chunks takes about seven allocations, each of which is a cache miss when the
-//! process runs and a copy after a fork. See journal/vm-state.md.
+//! process runs and a copy after a fork. See journal/decisions/vm-state.md.
 
 use std::borrow::Cow;
 use std::sync::Arc;

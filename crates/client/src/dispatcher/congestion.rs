@@ -1,4 +1,4 @@
-//! Keeps a client's retries and look-ups from adding to an overload (journal/recovery.md).
+//! Keeps a client's retries and look-ups from adding to an overload (journal/decisions/recovery.md).
 
 use std::time::{Duration, Instant};
 

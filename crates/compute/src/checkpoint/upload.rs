@@ -1,4 +1,4 @@
-//! Sends the objects of one state to their holders. See journal/large-states.md.
+//! Sends the objects of one state to their holders. See journal/decisions/large-states.md.
 
 use std::sync::Arc;
 

@@ -41,7 +41,7 @@ pub struct Batches {
 }
 
 /// One block's packets to one lane share a signature, which that lane's leader then verifies once. Each
-/// further packet would add proof hashes to the log (journal/deferred-verification.md).
+/// further packet would add proof hashes to the log (journal/decisions/deferred-verification.md).
 fn shares_signature(left: PacketKey, right: PacketKey) -> bool {
     left.0.is_some() && (left.0, left.1) == (right.0, right.1)
 }
@@ -85,7 +85,7 @@ impl Batches {
                     || until.is_some_and(|until| context.now < *until)
             });
             // A scheduler uses or drops the messages of one committee together. If they are adjacent
-            // leaves, the evidence in the log needs few proof hashes (journal/evidence-encoding.md).
+            // leaves, the evidence in the log needs few proof hashes (journal/decisions/evidence-encoding.md).
             indexes.sort_by_cached_key(|index| {
                 Some(context.registry.get_committee(self.get_message(*index).source()?.shard()))
             });

@@ -1,6 +1,6 @@
 //! Delays results until the unit's next deliveries, so that both share one packet to each scheduler.
 //!
-//! It applies only where deliveries reach many schedulers at a time (journal/forwarders.md).
+//! It applies only where deliveries reach many schedulers at a time (journal/decisions/forwarders.md).
 
 use veract_packets::Packet;
 use veract_protocol::MILLISECOND;

@@ -33,7 +33,7 @@ const MAX_RETAINED_BYTES: usize = 2 << 20;
 const ROUTE_CHECK_INTERVAL: u64 = 20 * MILLISECOND;
 const MAX_RESERVED_ROUTES: usize = 112;
 /// A worker hashes and signs the results of a flush from this size on, about 150 small ones. That takes
-/// several times as long as waking it, and only a busy lane has so many (journal/lane-threads.md).
+/// several times as long as waking it, and only a busy lane has so many (journal/decisions/lane-threads.md).
 const MIN_WORKER_BYTES: usize = 48 << 10;
 /// Beyond this many unfinished tasks the lane signs by itself, so a busy pool delays few results.
 const MAX_SIGNING_TASKS: usize = 2;

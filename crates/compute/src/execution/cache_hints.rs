@@ -1,7 +1,7 @@
 //! Loads records and states into the CPU cache ahead of their use. Nothing here changes any state.
 //!
 //! A process is reached through four pointers, and among many processes each is a cache miss.
-//! Following one pointer for a whole batch at a time overlaps them (journal/cpu-per-message.md).
+//! Following one pointer for a whole batch at a time overlaps them (journal/decisions/cpu-per-message.md).
 
 use veract_protocol::{HashedEntry, prefetch_value};
 

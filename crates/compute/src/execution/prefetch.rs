@@ -1,7 +1,7 @@
 //! Reads the local states and short logs of many processes together, and replays the cheap ones in one task.
 //!
 //! After a restart a unit loads every active process, and most have few slots. With a round trip to
-//! storage or to a worker for each, loads fall behind the arrival of messages (journal/cold-loads.md).
+//! storage or to a worker for each, loads fall behind the arrival of messages (journal/decisions/cold-loads.md).
 
 use std::collections::VecDeque;
 

@@ -1,7 +1,7 @@
 //! Decides when a state goes to the local store, and writes the states in batches on a worker.
 //!
 //! A write costs about as much as the replay of one slot after a restart, which is rare. So a state is
-//! written once several slots would have to be replayed, or once it has waited long (journal/local-states.md).
+//! written once several slots would have to be replayed, or once it has waited long (journal/decisions/local-states.md).
 
 use std::collections::VecDeque;
 

@@ -1,4 +1,4 @@
-//! The states that a unit keeps on its disk, so that a load replays few slots (journal/local-states.md).
+//! The states that a unit keeps on its disk, so that a load replays few slots (journal/decisions/local-states.md).
 //!
 //! The disk is not trusted. A MAC shows that this unit has computed a state in this history of the
 //! network, and the state's user checks that the certified log continues it.

@@ -1,7 +1,7 @@
 //! A suffix of a lane's log, decoded.
 //!
 //! Only a leader reads committed blocks again at once. A follower frees them while they are in the
-//! CPU cache, so that its next blocks reuse that memory (journal/compact-blocks.md).
+//! CPU cache, so that its next blocks reuse that memory (journal/decisions/compact-blocks.md).
 
 use std::collections::VecDeque;
 use std::sync::Arc;

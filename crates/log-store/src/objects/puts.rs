@@ -1,4 +1,4 @@
-//! Stores objects. Concurrent puts compress in parallel and share one fsync (journal/large-states.md).
+//! Stores objects. Concurrent puts compress in parallel and share one fsync (journal/decisions/large-states.md).
 
 use std::collections::BTreeSet;
 use std::io;

@@ -1,4 +1,4 @@
-//! The rows of a lane's admission state that its snapshot omits (journal/admission-on-disk.md).
+//! The rows of a lane's admission state that its snapshot omits (journal/decisions/admission-on-disk.md).
 
 mod file;
 

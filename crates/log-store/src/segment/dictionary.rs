@@ -1,7 +1,7 @@
 //! The process ids and grant hashes that recur throughout a segment.
 //!
 //! A frame has too few entries for its compressor to find those repeats, and larger frames make
-//! reads slower. So the footer has each once, and frames refer to it (journal/compact-blocks.md).
+//! reads slower. So the footer has each once, and frames refer to it (journal/decisions/compact-blocks.md).
 
 use std::cmp::Reverse;
 use std::io;

@@ -1,4 +1,4 @@
-//! A sealed, immutable range of one lane's blocks. See journal/storage-layout.md.
+//! A sealed, immutable range of one lane's blocks. See journal/decisions/storage-layout.md.
 //!
 //! The file holds one logical stream, cut into frames that are compressed and checksummed
 //! separately. The stream has the encoded blocks in height order, then the postings (the stream

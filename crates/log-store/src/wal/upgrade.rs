@@ -1,4 +1,4 @@
-//! Finds the true end of a version 1 log. See journal/log-imitation.md.
+//! Finds the true end of a version 1 log. See journal/bugs/log-imitation.md.
 //!
 //! Version 1 has no nonce, so in a recycled file the last record can be followed by old bytes that
 //! a client shaped as further records. Those bytes are a copy of a block that was logged earlier,

@@ -1,6 +1,6 @@
 //! Encodes, encrypts and writes a busy machine's deliveries and results on a second thread.
 //!
-//! Such packets may overtake each other and be overtaken. See journal/lane-threads.md.
+//! Such packets may overtake each other and be overtaken. See journal/decisions/lane-threads.md.
 
 use std::sync::OnceLock;
 use std::sync::mpsc::{SyncSender, TrySendError, sync_channel};

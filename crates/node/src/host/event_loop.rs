@@ -1,7 +1,7 @@
 //! The thread that reads all connections to nodes, and then runs the rounds that are due.
 //!
 //! Waking a thread costs as much as a short round, so this one does all short work
-//! (journal/event-loop.md). Three rules keep other work from delaying it:
+//! (journal/decisions/event-loop.md). Three rules keep other work from delaying it:
 //!
 //! - Rounds that are expected to be long run on their machines' own threads.
 //! - Large frames, and all frames while the loop is behind, are prepared on worker threads.

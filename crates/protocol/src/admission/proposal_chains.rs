@@ -6,7 +6,7 @@ use crate::{Hash, HashedBlock, NodeRole, Proposal, Record, Registry, Result, Sig
 
 /// Checks that its scheduler signed each proposal in `blocks`, or a later one that descends from it
 /// by links. That keeps a lane leader from inventing entries. The leader has verified every
-/// signature, and so has the scheduler those of clients and committees (journal/trust-gaps.md).
+/// signature, and so has the scheduler those of clients and committees (journal/decisions/trust-gaps.md).
 pub fn verify_scheduler_signatures<'a>(
     registry: &Registry,
     blocks: impl Iterator<Item = &'a HashedBlock>,

@@ -1,4 +1,4 @@
-//! Heads and channel numbers as rows, which may be outside memory (journal/admission-on-disk.md).
+//! Heads and channel numbers as rows, which may be outside memory (journal/decisions/admission-on-disk.md).
 
 use std::fmt::{Debug, Display};
 

@@ -37,7 +37,7 @@ const MAX_LATENCY_SAMPLE: u64 = 40 * MILLISECOND;
 /// timeouts that have to end before the next commit.
 const MAX_BASE_LATENCY: u64 = 2_000 * MILLISECOND;
 /// Microseconds between blocks, for each voter beyond `UNPACED_VOTER_COUNT`. Packets, not bytes,
-/// limit a wide quorum (journal/replication-pipeline.md).
+/// limit a wide quorum (journal/decisions/replication-pipeline.md).
 const INTERVAL_PER_VOTER: u64 = 100;
 /// That interval grows to this percentage of the commit latency, by at most `MAX_INTERVAL_FACTOR`,
 /// so that an overloaded tier gets fewer blocks.

@@ -1,7 +1,7 @@
 //! Measures how quickly this replica reaches its peers, whoever leads.
 //!
 //! A leader's own traffic cannot tell a slow leader from a wide network. Probes between all
-//! replicas can, and they show which replica would be quicker (journal/generations.md).
+//! replicas can, and they show which replica would be quicker (journal/decisions/generations.md).
 
 use std::collections::{BTreeMap, VecDeque};
 

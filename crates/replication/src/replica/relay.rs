@@ -1,4 +1,4 @@
-//! A two-level relay tree for the appends of a lane with many replicas (journal/relay-tree.md).
+//! A two-level relay tree for the appends of a lane with many replicas (journal/decisions/relay-tree.md).
 //!
 //! With `n` followers, the leader sends each block `sqrt(n)` times instead of `n`. Relays pass it on
 //! at once to somewhat more followers than a quorum needs, and in batches to the others, which are

@@ -1,7 +1,7 @@
 //! Keeps the results that reach a new holder before their clients do.
 //!
 //! Compute units learn of a hand-over first, and a client still has to connect. It would otherwise
-//! fetch these results from the committees, one hop after another (journal/scheduler-handovers.md).
+//! fetch these results from the committees, one hop after another (journal/decisions/scheduler-handovers.md).
 
 use std::collections::BTreeMap;
 

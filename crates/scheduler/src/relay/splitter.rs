@@ -1,7 +1,7 @@
 //! Splits batches of results among their clients, on a worker if there are many.
 //!
 //! Each part needs a proof, so every result is hashed. With 16 clients of a hot process that took
-//! almost half of the lane's thread (journal/forwarders.md).
+//! almost half of the lane's thread (journal/decisions/forwarders.md).
 
 use veract_protocol::{Attested, ExecutionResult};
 use veract_state_machine::{Peer, TaskKind};

@@ -2,7 +2,7 @@
 //!
 //! If every client message is admitted under overload, each hop waits behind new cascades and few
 //! finish. A cascade whose committee is down adds no load, so it stops counting, and scheduling
-//! continues without execution (journal/overload.md).
+//! continues without execution (journal/decisions/overload.md).
 
 mod limit;
 mod progress;

@@ -27,7 +27,7 @@ const MAX_AWAITED_COUNT: usize = 1_024;
 /// The weight of the previous average in a validator's average delay.
 const DELAY_WEIGHT: u64 = 31;
 /// A supplier's average delay is at most 1.5 times the lowest, plus this margin. A vote needs the blocks
-/// of all lanes, so one supplier that often stalls delays every cut (journal/forwarders.md).
+/// of all lanes, so one supplier that often stalls delays every cut (journal/decisions/forwarders.md).
 const SUPPLIER_MARGIN: u64 = 2 * MILLISECOND;
 
 /// From the leader's signature until the first answer.

@@ -28,7 +28,7 @@ const MAX_UNCERTIFIED_TIME: u64 = 2 * SECOND;
 const MIN_BLOCK_INTERVAL: u64 = MILLISECOND / 2;
 const MIN_PUSH_INTERVAL: u64 = 3 * MILLISECOND;
 /// The same while the lane is busy and its hops wait for no commit. A cascade then waits for only one
-/// push, but each push takes CPU time from all of its hops (journal/proposal-gathering.md).
+/// push, but each push takes CPU time from all of its hops (journal/decisions/proposal-gathering.md).
 const MIN_BUSY_PUSH_INTERVAL: u64 = 5 * MILLISECOND;
 
 /// From the building of a block until its push, and until its leader has its certificate.

@@ -102,7 +102,7 @@ impl BlockBuilder {
     }
 
     /// Decides whether the queued records wait for a busy scheduler's next proposal. A block costs
-    /// dozens of packets and signatures, whatever its size (journal/proposal-gathering.md).
+    /// dozens of packets and signatures, whatever its size (journal/decisions/proposal-gathering.md).
     pub fn update_gathering(&mut self, now: Instant) {
         let schedulers = self.credits.busy_schedulers();
         let is_missing =

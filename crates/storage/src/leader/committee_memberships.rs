@@ -79,7 +79,7 @@ pub fn find_urgent_change(
 }
 
 /// Removes from `change`, which leads to `next`, the suspensions that no threshold needs. Each makes
-/// the working units load and execute more shards just when they are fewest (journal/committee-loss.md).
+/// the working units load and execute more shards just when they are fewest (journal/decisions/committee-loss.md).
 fn remove_needless_suspensions(
     registry: &Registry,
     failed: &BTreeSet<NodeId>,

@@ -103,7 +103,7 @@ impl ControlLeader {
     }
 
     /// Counts the silence of a site's units from that of its storage nodes, which `replica` has measured
-    /// before this term. Otherwise the election and [`STALL_TIMEOUT`] would add up (journal/region-loss.md).
+    /// before this term. Otherwise the election and [`STALL_TIMEOUT`] would add up (journal/decisions/region-loss.md).
     pub fn inherit_silences(&mut self, context: &Context, now: Uptime, replica: &Replica) {
         if now >= STALL_TIMEOUT || now < self.next_silence_check {
             return;

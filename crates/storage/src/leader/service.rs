@@ -1,4 +1,4 @@
-//! Finds the schedulers that are far slower than their peers (journal/slow-schedulers.md).
+//! Finds the schedulers that are far slower than their peers (journal/decisions/slow-schedulers.md).
 //!
 //! A cascade passes many schedulers, so a few slow ones set the tail latency of all. Only this leader's own
 //! measurements count. A flood slows any holder of a shard, so each move is a trial: if the successor is no

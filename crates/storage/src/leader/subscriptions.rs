@@ -18,7 +18,7 @@ const MAX_CERTIFICATE_INTERVAL: u64 = 5 * MILLISECOND / 2;
 const CERTIFICATE_INTERVAL_PER_ENTRY: u64 = 250;
 
 /// Entries per second in one lane above which speculation pauses. It costs the compute units CPU
-/// time, which at such rates delays a cascade more than a commit does (journal/cpu-per-message.md).
+/// time, which at such rates delays a cascade more than a commit does (journal/decisions/cpu-per-message.md).
 const MAX_SPECULATIVE_ENTRY_RATE: u64 = 80_000;
 const ENTRY_RATE_PERIOD: u64 = 100 * MILLISECOND;
 

@@ -1,5 +1,5 @@
 //! Snapshots of other validators. No certificate covers one, so a new validator stores it only if it
-//! equals what follows from the snapshot of a second validator (journal/new-validators.md).
+//! equals what follows from the snapshot of a second validator (journal/decisions/new-validators.md).
 
 use veract_log_store::{LaneLog, RowFileWriter, RowFiles};
 use veract_protocol::{

@@ -1,4 +1,4 @@
-//! Plans the reports and denials of a node that cannot search their lane (journal/denial-model.md).
+//! Plans the reports and denials of a node that cannot search their lane (journal/decisions/denial-model.md).
 //!
 //! The node fixes its last block, certified or not, and every field that it knows itself. Once that
 //! block is certified, two validators whose logs contain it must agree on the rest.

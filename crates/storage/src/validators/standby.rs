@@ -1,5 +1,5 @@
 //! A **standby** keeps an opaque lane's index and a checked snapshot, so that it can replace the lane's
-//! validators in a time that does not grow with the history (journal/standbys.md).
+//! validators in a time that does not grow with the history (journal/decisions/standbys.md).
 
 use veract_log_store::LaneLog;
 use veract_protocol::Height;

@@ -1,7 +1,7 @@
 //! Frames between nodes as UDP datagrams, which may be lost, repeated or reordered without notice.
 //!
 //! In a large network most pairs of nodes exchange about one frame per second. Over TCP each costs
-//! an acknowledgement packet too, and each pair a handshake (journal/datagrams.md).
+//! an acknowledgement packet too, and each pair a handshake (journal/decisions/datagrams.md).
 
 use std::io;
 use std::net::{SocketAddr, UdpSocket};

@@ -1,5 +1,5 @@
 //! Machine code that modules share. Those of JavaScript processes differ only in their data, so a host
-//! compiles their engine once (journal/javascript-engine.md).
+//! compiles their engine once (journal/decisions/javascript-engine.md).
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock, Weak, mpsc};

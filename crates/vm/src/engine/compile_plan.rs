@@ -1,7 +1,7 @@
 //! Chooses the compiler and the threads for a module, so that compilation has bounded time and memory.
 //!
 //! Cranelift's cost grows with live values times control-flow edges, to 7 GB for a valid module of
-//! 28 kB. Winch's is linear in the module size. Both give the same results (journal/module-profile.md).
+//! 28 kB. Winch's is linear in the module size. Both give the same results (journal/decisions/module-profile.md).
 //!
 //! Wasmtime compiles in the current Rayon pool. The global one verifies signatures, so compilation
 //! has one pool for slow modules and one for others.

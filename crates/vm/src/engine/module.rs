@@ -98,10 +98,10 @@ impl CompiledModule {
 pub struct Compiler {
     optimizing_linker: Linker<StoreData>,
     baseline_linker: Linker<StoreData>,
-    /// Off, because the code runs slower. On, compilation is faster (journal/module-profile.md).
+    /// Off, because the code runs slower. On, compilation is faster (journal/decisions/module-profile.md).
     pub is_baseline_only: bool,
     /// Whether a slow module runs as baseline code until its optimized code is ready. It is off for
-    /// callers that need one kind of code, such as tests (journal/javascript-engine.md).
+    /// callers that need one kind of code, such as tests (journal/decisions/javascript-engine.md).
     pub is_tiered: bool,
     code_cache: CodeCache,
     /// If present, modules are traced into it.
@@ -202,7 +202,7 @@ fn build_linker(strategy: Strategy, is_tracing: bool) -> Result<Linker<StoreData
     let max_frame_count = NonZero::new(STACK_UNIT_LIMIT as usize).filter(|_| is_tracing);
     config.wasm_backtrace_max_frames(max_frame_count).generate_address_map(false);
     // Guests arrive optimized. Cranelift's own optimizer gains little on them, and can make
-    // compile time quadratic in ways that validation cannot see (journal/vm-rewrite.md).
+    // compile time quadratic in ways that validation cannot see (journal/decisions/vm-rewrite.md).
     config.cranelift_opt_level(OptLevel::None);
     let mut linker = Linker::new(&Engine::new(&config)?);
     define_imports(&mut linker)?;

@@ -2,7 +2,7 @@
 //
 // The VM charges a frame by the size of its function, so only 60 frames of the interpreter fit.
 // edits.sed therefore makes it return at each call instruction. The small run_function performs the
-// call, and enters the interpreter again (journal/javascript-engine.md).
+// call, and enters the interpreter again (journal/decisions/javascript-engine.md).
 
 // Ordinary recursion throws a RangeError at this depth, before it reaches the VM's stack limit.
 #define MAX_CALL_DEPTH 1000

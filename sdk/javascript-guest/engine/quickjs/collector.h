@@ -1,5 +1,5 @@
 // Bounds the work of the cycle collector. A collection of a whole large heap would need more fuel than
-// a message has, fail, and start again in every later message (journal/javascript-engine.md).
+// a message has, fail, and start again in every later message (journal/decisions/javascript-engine.md).
 //
 // The collector therefore sees only the young objects, which are those in `gc_obj_list`. Older ones are
 // freed by their reference counts alone.

@@ -1,7 +1,7 @@
 # Splits the interpreter's switch into groups of opcodes, and writes their table to the file `table`.
 #
 # A switch with N cases compiles to N nested WebAssembly blocks, and the VM charges fuel for each block
-# at every dispatch (journal/javascript-engine.md). Two levels need about 2 * sqrt(N).
+# at every dispatch (journal/decisions/javascript-engine.md). Two levels need about 2 * sqrt(N).
 
 /^        SWITCH\(pc\) \{$/ {
   print "        switch (OPCODE_GROUPS[opcode = *pc++]) { case 0: switch (opcode) {"

@@ -2,7 +2,7 @@
 //!
 //! That is the holder of the cascade's shard, unless the shard is hot. Hundreds of units would then
 //! send its holder one small packet per commit each. Other schedulers of its lane take those instead,
-//! and forward them in batches (journal/hot-scheduler.md).
+//! and forward them in batches (journal/decisions/hot-scheduler.md).
 
 use std::collections::BTreeSet;
 

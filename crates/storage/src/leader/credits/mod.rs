@@ -1,5 +1,5 @@
 //! Limits what each sender adds to the lane, so that queues form before the schedulers and not in
-//! storage, where they look like failures (journal/credits.md).
+//! storage, where they look like failures (journal/decisions/credits.md).
 //!
 //! The signal is the **lag**: the time that a proposal waits on its way to a block, plus the age of the
 //! oldest uncertified block. As it grows, the leader first shrinks bulk

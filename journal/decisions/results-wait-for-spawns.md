@@ -1,0 +1,40 @@
+# Results wait for their spawns, and early messages fail
+
+## Problem
+
+[Keeping early messages](../bugs/early-messages.md) left three faults. A request still failed. A failed spawn discarded a message whose cascade had shown no failure. A stranger could put its message into the spawn's cascade.
+No slot can tell a delayed spawn from a wrong id, so the target cannot fix these.
+
+## Decision
+
+In version 6 nothing is kept: an early message fails in its own cascade. Instead the parent's units keep the id from leaving.
+
+| Way out | Rule |
+| --- | --- |
+| A message or spawn that names the child | Waits for that spawn, however many stages precede it. The bound of 64 relied on the target to keep what overtook it: a list of 500 had 218 such messages. |
+| A result that the unit has executed | Waits for the poll that confirms the spawns up to its slot. A later result can name the child too. |
+| A result that the unit replays, when it is throttled, recovering or no member | The unit asks storage. If storage cannot answer, it returns the result, or one lane's outage would make other lanes' history unreadable. |
+| A feed's row | The same, for at most 3 s. One long list must not stop the feeds of its shard. |
+| A result of a process that the policy holds | Does not wait. The spawn may never leave, and an upgrade in a pause needs its result. |
+
+The unit decides, so every client has the rule. A result does not say which of its messages are spawns, so a client could not wait by itself.
+
+## Measurements
+
+One run each, on a busy 32-core machine with three storage nodes: `aefc3b0d` as a release build, and this change in the `dev` profile. Times include the start of `send --wait`.
+
+| Cascade | Before | After |
+| --- | --- | --- |
+| One message to the process itself, median of 21 | 13.7 ms | 13.6 ms |
+| One spawn, median of 21 | 14.8 ms | 29.1 ms |
+| A fan-out of 1,000 spawns into two shards, three times | 0.06 to 0.08 s | 0.07 to 0.09 s |
+| 100 spawns into two shards, each of which messages its predecessor | 0.69 s | 1.07 s |
+| 500 of those | 0.78 s | 5.16 s |
+
+Polls are urgent while a spawn is unconfirmed, since the usual interval is 40 ms to 2 s. The audit passed after these runs.
+
+## Cost
+
+A linked list across shards takes one confirmation per child again, as in [the first fix](../bugs/spawn-backlog.md). Units now [drop unconfirmed spawns](../bugs/spawns-in-flight-at-process-limit.md) at a process limit or revocation, which that backlog had evaded.
+An id in another encoding than bytes or hexadecimal still waits for only one stage in a spawn, and three in a message. Waiting for all would serialize every fan-out across shards.
+Version 5 kept such a plain message, and version 6 fails it. [A later rule](../bugs/encoded-ids.md) closes that.
