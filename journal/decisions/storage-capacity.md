@@ -56,7 +56,7 @@ bids unsettled in two runs. The bar for returning to it was a hop above 9 ms, an
 
 ## Runs during the work
 
-The set-up is that of [Scale](../../docs/scale.md). Each cell is one run without an audit, on newly allocated machines.
+The set-up is that of [Scale](../measurements/earlier-figures.md#scale). Each cell is one run without an audit, on newly allocated machines.
 
 | | `6794a14` | `4006f76` |
 | --- | --- | --- |

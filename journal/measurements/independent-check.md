@@ -66,7 +66,7 @@ These promises are **not checked by the final runs**:
 | Guest spawns | The simulator |
 | Fairness, overload, and the documented limits | `crates/compute/tests/compute/fairness.rs`, [overload](../decisions/overload.md), `crates/cli/tests/limits` |
 | Later releases read this version's files | The [compatibility fixtures](../../docs/formats.md#compatibility-fixtures) |
-| 1,000 nodes, logs of 20 million slots, and the latency figures | [Scale](../../docs/scale.md) and [performance](../../docs/performance.md), which list their misses |
+| 1,000 nodes, logs of 20 million slots, and the latency figures | [Scale](../measurements/earlier-figures.md#scale) and [performance](../../docs/performance.md), which list their misses |
 
 ## Final runs
 

@@ -1,7 +1,7 @@
 # Speed of the other operations
 
 The market benchmark uses only streams and small messages. The
-[operations benchmark](../../docs/interface-performance.md) had one size for most operations and no subscriber, so
+[operations benchmark](../measurements/earlier-figures.md#interface-performance) had one size for most operations and no subscriber, so
 it could show neither superlinear cost nor polling. It now has 28 latency rows and 8 rates.
 
 ## Changes

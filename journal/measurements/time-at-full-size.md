@@ -11,7 +11,7 @@ One machine of 32 cores has no network, 14 nodes, and batches of hundreds of mes
 
 ## Method
 
-The 1,000 nodes of [Scale](../../docs/scale.md) on 200 machines of 4 cores, 16 generators and one auditor. `scripts/record-machine.py` runs on every machine, and
+The 1,000 nodes of [Scale](../measurements/earlier-figures.md#scale) on 200 machines of 4 cores, 16 generators and one auditor. `scripts/record-machine.py` runs on every machine, and
 `scripts/report-phases.py` prints the tables of one period. A bid's percentiles are exact. A phase's mean is exact, and its percentiles are interpolated in
 buckets that grow by a factor of 2 to 2.5, so one below 1 ms only means "below 1". Each figure is one run. The hosts are shared, and took 9 to 18% of the
 machines' time on average, and over 60% of some. That is far more than in earlier runs, so the latencies do not compare with theirs.
