@@ -146,7 +146,7 @@ was 452 ms against 740 ms in the best run of each. **The targets at that size, a
 | Build | Release, `274774b`; † adds the choice of fetch sources in `19790e9` | Release, `570831c` |
 
 Settings are the defaults; release 0.1.0 had `send_datagrams = true` at 1,000 nodes. The round trip is 2 ms when idle. *Three regions*
-puts a third of the nodes in each of three [sites](../../docs/operations.md#sites), with round trips of 60, 80 and 140 ms.
+puts a third of the nodes in each of three [sites](../../docs/deployment.md#sites), with round trips of 60, 80 and 140 ms.
 
 Traffic passes through user-space tunnels, which cost about 100 µs of a machine's CPU time per packet. Hosts are shared, and their
 speed varies by a factor of two. A percentile is the median generator's, and includes the first seconds of load.

@@ -120,3 +120,16 @@ One history still waits: `remove-node --no-wait`, and the loss of the whole tier
 - A paused lane leader cost about 930 ms on 1,000 nodes before the last change, of which 390 are the timeout. A shorter one would turn a single retransmission into a rollback.
 - A cut leader that also leads a lane does not extend its lease for that lane's heavy pushes.
 - In the busy tier, the return of a paused lane leader doubles the p99 for a second. The cause was not traced.
+
+## How a replica catches up at `6c43a3e7`
+
+| Rule | Reason |
+| --- | --- |
+| A replica fetches after 30 ms and two of its fsyncs without a push, or after 150 ms if the cut is already certified. | A push may only be queued. |
+| It asks a leader only for the blocks of a cut that is not certified yet, or that precedes its own selection. For all others it asks followers, unless half of the tier leads. It draws each new source from those that have just answered a probe. | Each hop waits for the leaders' links. |
+| A follower serves such requests in turn, and rests for four times its sync latency after each answer of up to 1 MiB. It refuses those that would wait 100 ms. | Catching up takes only spare capacity. |
+| A replica gets pushes once it is within 256 cuts, and buffers up to 128 MiB of them. | It then fetches only a gap. Paced fetches cannot keep up with a high load. |
+| Until some seconds after it is within 24 cuts it is no relay, and for 3 s it gets no role. | Others would wait for it. |
+| A fetch times out after 250 ms, or twice the time of the last answer. That doubles, up to 2 s, only if the source answers probes. | The silence of a failed node says nothing about the link. |
+| A replica that lacks a cut which was certified 1 s ago refuses reads, except those of objects and of a lane that it leads. | Its callers ask another at once. |
+| Above 32 replicas, the leaders of the cuts and of the control lane refuse compute units' reads of data lanes that they do not lead, except that of the status. | All lanes wait for those nodes. |

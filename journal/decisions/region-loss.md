@@ -70,7 +70,7 @@ A first version moved the leaders as soon as any could follow. The rest followed
 | Region 0, seeds 1 to 3 | 3,000; 2,891; 3,093: **missed** | 1,998; 1,952; 1,838 |
 
 Region 0 has the cut leader and the client, and the other two are 140 ms apart, so p99 is 1.05 s while it is away. The election takes 0.78 s. Then a lane needs three commits of 0.16 to 0.32 s in a row: the generation, the successors of its
-grants, and the substitutes' grants. Not tried: putting the last two into one commit, which changes a [safety rule](../../docs/validators.md#rules) of validators.
+grants, and the substitutes' grants. Not tried: putting the last two into one commit, which changes a [safety rule](../../docs/spec/storage-rules.md#validators) of validators.
 
 ## Real nodes
 

@@ -38,3 +38,29 @@ Polls are urgent while a spawn is unconfirmed, since the usual interval is 40 ms
 A linked list across shards takes one confirmation per child again, as in [the first fix](../bugs/spawn-backlog.md). Units now [drop unconfirmed spawns](../bugs/spawns-in-flight-at-process-limit.md) at a process limit or revocation, which that backlog had evaded.
 An id in another encoding than bytes or hexadecimal still waits for only one stage in a spawn, and three in a message. Waiting for all would serialize every fan-out across shards.
 Version 5 kept such a plain message, and version 6 fails it. [A later rule](../bugs/encoded-ids.md) closes that.
+
+## What waits for a spawn at `6c43a3e7`
+
+A message waits until a poll has confirmed the earlier spawns of its source in all other channels. It could carry a child's id,
+and its receiver's message to that child would otherwise overtake the spawn. The wait takes a commit and a poll, and lasts while the child's shard is unavailable.
+
+A spawn that waits, by itself or behind another message, starts a new **stage** of its source. Stages are confirmed one after the other, so a message waits for many only if it may name a child:
+
+| Later message | Waits for |
+| --- | --- |
+| To the source itself, or to the shard of those spawns | Nothing |
+| A spawn with a payload below 20 bytes, which is too short for an id | Nothing |
+| A spawn with the payload of the preceding one | The same as that one |
+| Any other spawn | The first unconfirmed stage |
+| Any other message | The first three |
+| Either, if its payload has a child's id as bytes or in hexadecimal | Also the spawns up to that child's |
+| Either, if its payload has 16 new bytes, which could encode an id | All earlier spawns |
+
+Bytes are not new if they are copied from another sender's message in that slot, or equal those of a recent payload, whose wait then applies. So a fan-out with counters or with keys from its input takes three confirmations.
+A linked list across shards takes one for each child, and so does a fan-out with distinct data from the parent's state. Send such data after the last spawn.
+
+A poll confirms a spawn by its id. If a false message has taken its number, the unit holds the rest of the channel, and submits the correction itself. In a shard whose committee
+has been convicted, the messages behind a spawn also wait for one poll, which shows whether its number was taken in advance.
+
+A result also waits until a poll has confirmed the spawns of its slot and of all earlier ones, since a client could pass an id on. Polls are at least four times as frequent meanwhile. A unit that replays a slot for a reader asks storage about the spawns that it replays, and answers if storage cannot.
+A feed page waits for at most 3 s. The results of a process that the policy holds do not wait, because its spawns may never leave. A message that still overtakes a spawn fails.

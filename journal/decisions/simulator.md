@@ -324,3 +324,41 @@ So every event shows, at a sixth to a half of its real size, and the region's re
 The check at the end of each seed compares with a second, new network. A measurement before the faults would have shifted every seed's schedule, and a fixed limit
 cannot suit delays from 0.3 to 150 ms. It has no CPU time, so it finds only state that stays slow, such as a backoff that never ends. The recovery scenario has CPU
 time, and so can collapse. It takes about four times as long as a plain seed, which is why only one in ten runs it.
+
+## What a seed requires at `6c43a3e7`
+
+| Part | Drawn from the seed |
+| --- | --- |
+| Layout | 2–4 schedulers, 3–7 compute units, 3–7 storage nodes (37 in one seed of 200), 1–3 lanes; in one seed of 20, three sites with round trips of 50 to 150 ms; speculation on or off; with or without relays; full replication or a factor of 3 or 5; checkpoints every 16 or 64 slots; 64 KiB to 64 MiB per compute unit; network, disk and thread delays |
+| Load | Over 1,000 client messages: bids, chains, fan-outs, timers, traps and spawns; in one seed of 50, a burst of 4,200. Reads of logs, results, states, batches of queries and pages of feeds |
+| Faults | 12 or more, overlapping: kills and power loss of one node, a role or everything; pauses; one-way and two-way partitions that drop, reset or stall; loss, delay, duplication and reordering; clock jumps up to a year; slow, full, failing, empty, rolled-back and corrupted disks; old, torn, corrupt, foreign and full stores of local states; leaders that lose blocks which units have executed; invalid votes; with validators, leaders that send inadmissible blocks; failures of the execution engine; gate overrides on intact disks; floods of reads and attestations |
+| Membership | Additions, drains and removals in every role |
+| Dishonest nodes | Up to one scheduler and one compute unit, each with one of fourteen behaviours. They keep lying after the faults end. Or two units attest a false premise, and make a false checkpoint count, until a fraud proof revokes it |
+
+An oracle sees each block when it is certified, and replays it without the production admission rules.
+It compares honest nodes' assignments, feeds, log pages, pages of result feeds, results, messages, states and checkpoints with
+that history, and applies the fraud rules to every proposal that they sign. A speculative attestation
+must be true if its premise is ever certified, and no block may be certified before its premises.
+Every signer of a cut must hold its blocks.
+A unit that has restored a false checkpoint may sign states that follow from it, but only until it
+learns of the revocation.
+
+Then the faults end. Each message and timer must get its slot within 120 virtual seconds, without new
+traffic. New messages must settle, every honest node must be ready, and every replica must hold every
+block undamaged. Every revoked checkpoint must be replaced. The verifier's audit and the market's
+invariants must pass.
+
+With `--archive`, the signers of each complete version must hold its fragments. At the end every full file must be complete, every member must have its
+fragments, and a random majority must reconstruct each file. With `--archive-delay SECONDS` nodes also delete: any majority must be able to
+reconstruct each block at its deletion, and at the end nodes must read their deleted blocks. `--storage N` sets the size of the tier.
+
+Last, every node stops lying, and latency must return to normal. **Normal** is a p99 over 3 s of ten-hop cascades that is at most 1.5 times
+that of a new network of the same layout. Such a period must begin within 60 s. If a lane has no site, or the membership has changed, every trip of that network is the longest between sites.
+With under 128 KiB per unit, it also has the other owners' idle processes.
+
+One seed in ten also runs the **recovery scenario**, which `--recovery` runs alone. It has CPU time, steady load and, in
+half of its seeds, round trips of 50 to 150 ms. Twice it offers up to ten times the load, or kills, pauses, isolates or slows leaders, a committee,
+a third of the nodes or all of them, or loses packets. Within 20 s of each end, the p99 must again be at most 1.5 times that before.
+
+Another one in ten runs the **repair scenario**, or `--repair`. Two or three members of a committee alter, invent or withhold messages, during kills, rollbacks and packet loss.
+A model of the auditor convicts them one by one and requests repairs. Each true message must get one slot, and the verifier must refute exactly the false ones.

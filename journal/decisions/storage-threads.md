@@ -126,3 +126,16 @@ map of its own. Further reads use that map until the lane commits again.
   workers stall now stalls the cuts at every size. It is replaced after 3 s if its fsync or its probes are slow too, which has a test. A stall of only the checking workers was detected only [later](commit-pressure.md#slow-and-late-leaders).
 - Removing the alignment made a test of recovery miss by 0.5 ms. The stage histograms put the tail at the schedulers: a proposal into an empty pipeline passes its pacer but was charged to it, so a debt of seconds outlasted each reduced credit.
 - The test harness first copied each broadcast for every recipient, which made one test three times slower. It looked like a regression of the product.
+
+## The rules and their reasons at `6c43a3e7`
+
+| Rule | Reason |
+| --- | --- |
+| A lane's leader writes that state, until the machine of the cuts takes it back to start a generation. | No block follows a truncation, and within a generation neither machine waits for the other. |
+| A request holds the state's lock for at most 128 heads, one partition of a scan, or one list of channels. | A flood of reads delays no block. |
+| A read waits for the certificate of the blocks that it has seen. After 500 ms without one, reads show the certified state at once. Reports and denials keep waiting. | Reads go on while disks are full. A proof of absence must cover every block for which the node has voted. |
+| Workers on three quarters of the cores, and at least four, decode pushes, verify their signatures and append them, in up to 16 batches at a time. A batch takes up to 256 KiB of one lane's waiting pushes, and further lanes up to 64 KiB. | Batches and chains of proposals grow with load. |
+| A worker appends only a block that continues the generation at the end of its lane. The machine alone removes blocks. | Each height of a generation has one block, so the order of the workers does not matter. |
+| One worker commits the certified blocks of all lanes. The machine checks or commits up to 4 KiB itself. | No cut or vote waits for that work, and an idle commit wakes no worker. |
+| On a lane leader's node those workers have low priority, if there are at least three storage nodes per lane and it does not lead the cuts. | A quorum can do without that node. |
+| A round of any role handles the events of nodes for at most 5 ms, and those of clients for 1 ms. | Timers run during a flood. |

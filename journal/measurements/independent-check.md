@@ -57,7 +57,7 @@ These promises are **not checked by the final runs**:
 | Promise | Checked instead by |
 | --- | --- |
 | P5: without a valid majority, nothing is assigned | [Local runs](#local-runs), which record exact outages. The final runs have outages, but check only that nothing is wrong. |
-| Full or corrupted disks, failed fsyncs and wrong clocks cost no data | The [failure scenarios](../../docs/promises.md#failure-scenarios) and the [simulator](../../docs/simulator.md) |
+| Full or corrupted disks, failed fsyncs and wrong clocks cost no data | The [failure scenarios](../../docs/spec/failure-scenarios.md) and the [simulator](../../docs/simulator.md) |
 | Membership changes, rolling restarts, removed keys, `accept-data-loss`, a `replication_factor` and datagrams | `crates/cli/tests/operations` |
 | Clients refuse a lying gateway or replica | `crates/client/tests/mock_network`; `npm run test:cluster` |
 | A storage node cannot forge an entry or conviction alone | `crates/storage/tests/storage/lying_replica.rs` |
