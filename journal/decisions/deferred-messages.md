@@ -58,3 +58,17 @@ which the lane allows for 2 s after each change of the registry. [An omitted fla
 
 `pauses_and_upgrades_conserve_funds_under_faults` passed 150 seeds with faults during the pauses. On a local cluster of the `dev` profile, a paused ledger of
 1.5 million accounts was upgraded in 6.0 s. Its first message after `resume` took 4.8 s, because the units do not adopt the state that the read of the result computed.
+
+## The resulting behaviour
+
+- Messages run in the order of their first slots, and each sees that slot's timestamp. A timer fires after those that arrived up to its wake time, and before all others.
+- So every message is deferred while another is. Under steady traffic, the scheduler ends that after a second, by holding new messages for twice the queue's delay, at most about 0.5 s. With a longer delay, it lasts until the traffic has a gap.
+- `send --wait`, `upgrade` and TypeScript's `outcome` give the outcome of the slot that ran the message. In Rust, that is `Cascade::find_final_result`.
+- While messages are deferred, timers, migrations and queries see a timestamp no later than the first one's, so a guest's time never decreases.
+- In a pause, the controller's upgrade precedes all deferred messages, also its own, whether it is a key or a process. Its other operations wait behind all of them if one is its own, and a later upgrade waits behind
+  those operations. So send the upgrade first. A new controller may also wait if 1,024 or more senders have deferred messages.
+- While messages are deferred, a dry run gives `deferred`.
+- If timers keep a deferred message waiting, it and those behind it are copied again, behind empty `deferred` messages whose slots fire the timers. These count against the owner's [byte limit](../../docs/policy.md).
+- Compute units execute the upgrade once for its result and again after `resume`, so a large process resumes late by that time.
+- Under the administrator's pause, the payload of a controller's operation is at most 1 KiB.
+- The scheduler marks the entries. The lane's leader refuses a proposal that omits the mark.

@@ -32,3 +32,19 @@ the network too, but would break `try_reserve`.
 
 **Races choose events, not delays.** Before each delivery a seeded coin lets the earliest reachable timer fire. A random delay
 would need a distribution that fits each program's timeouts.
+
+## What a trace holds
+
+A trace makes a guest about twice as slow, and nodes record none. In Rust, `Verifier::debug_slot` and `debug_query` return one, and so does `Harness::take_trace`.
+
+| JSON key | Content |
+| --- | --- |
+| `status`, `fuel_used`, `output`, `timers`, `events` | The slot's result |
+| `calls` | Each transaction that logged or failed: `handler`, `log_lines`, and `failure` with `cause`, `hint` and `backtrace` |
+| `functions` | `function`, `call_count`, `own_fuel`, and `total_fuel` with callees but without host calls |
+| `is_truncated` | The trace exceeded 1 MiB of log lines or 1,000 calls |
+
+A failure is **out of memory** if `memory.grow` was refused earlier in its transaction. The network reports only its
+status, usually `trapped`.
+
+The optimizer removes a module's only `eprintln!` if its text is constant. A JavaScript failure has the error's own stack instead of a backtrace, and its fuel has one row.

@@ -63,3 +63,32 @@ of the trade was not measured.
   instances by memory size. Linking with `--initial-heap=65536` did not help: memory went from 128 to
   192 KiB. dlmalloc 0.2.14 with a granularity of 1 KiB uses the rest of the first page, so the market
   guests stay at 64 KiB, for 0.8 to 2.8 KB more code.
+
+## The resulting protocol
+
+| Hop | Message | Receiver | Effect |
+| --- | --- | --- | --- |
+| 1 | `Bid` | Auction | Records the bid, and derives the bidder's escrow agent from the signing key. |
+| 2 | `QuoteRequest` | Price bot | Replies with its moving price. |
+| 3 | `Quote` | Auction | Stores the quote. |
+| 4 | `Reserve` | Bidder's escrow agent | Holds the amount, or replies `Declined`, which ends the cascade. |
+| 5 | `Reserved` | Auction | Picks the leader: the higher amount, then the lower slot. Also notifies the bidder and the seller. |
+| 6 | `Release` | Loser's escrow agent | Releases the losing hold. A first bid releases 0 at its own agent. |
+| 7 | `Released` | Auction | Completes the bid. |
+| 8 | `PriceUpdate` | Price bot | Updates its moving price. |
+| 9 | `IndexUpdate` | Second bot | Updates its index. |
+| 10 | `Valuation` | Bidder's escrow agent | Stores the index. |
+
+At its deadline an auction stops taking bids, waits up to ten minutes for those in flight, and sends
+`Capture` to the winner's agent and `Credit` to the seller's. If the credit fails, it sends the winner a `Refund`.
+
+**Authority.** One operator key spawns a market and issues its balances. A process id is a hash of
+its creator, module and init payload, so guests authenticate each other by deriving ids:
+
+- An auction sends `Reserve` only to the id derived from the operator, the escrow module and the key
+  that signed the bid. A bidder cannot name another participant's agent, or a counterfeit one.
+- An escrow agent accepts `Reserve`, `Credit` and `Refund` only from the id derived from the operator, the
+  auction module and the listing in the message. `Release` and `Capture` affect only the sender's hold.
+
+The operator cannot move a participant's funds, but it can issue new ones. Quotes, notices and
+valuations decide nothing, so bots and agents accept price updates, notices and valuations from any process.

@@ -76,3 +76,30 @@ One run each, on a local cluster of the `dev` profile, from the start of `veract
 | Byte vectors, 300 MiB | The released SDK | 5.8 × 10^10 | 7.7 s |
 | Byte vectors, 976 MiB, exported as 1.9 GiB | The released SDK | 1.9 × 10^11 | 47 s |
 | Byte vectors, 256 MiB | This SDK | 5.4 × 10^8 | 0.64 s |
+
+## Limits of the chosen encoding
+
+- **At compile time,** `Lossless` refuses the Serde attributes that can drop a value unnoticed, such as `skip`, `untagged`, `flatten`, `tag`
+  and `with`. It also refuses `RangeInclusive`, whose Serde code omits that it is exhausted, and a [recursive type](../../docs/upgrades.md#large-states). Every nested type needs the derive too. `#[lossless(unchecked)]` exempts a field, such as a cache or another crate's type.
+- **The migration** fails, and names the field, where the new type cannot hold a value: a field or variant that it lacks, a number
+  that it would round, a shorter tuple, a set or map that would merge two keys, or a variant that shares its name with another.
+
+To discard a field, give it the type `serde::de::IgnoredAny`. For other changes, read the old type and convert it.
+`serialize` and `deserialize` use the same format and need `Lossless` too. Even in an unchecked field, `deserialize` fails on a `RangeInclusive` and on a value under `untagged`,
+`tag` or `flatten`. `write_bytes` and `read_bytes` carry any other format.
+
+| State of an earlier SDK | New module |
+| --- | --- |
+| The `None` of a type such as `Option<Option<T>>` or `Option<()>` | The migration fails, because the first SDK with upgrades exported `Some(None)` and `Some(())` as the same byte. Call `reader.accept_ambiguous_none()` first to read `None`. That is exact if the old SDK has `Lossless`. This SDK's export needs it only for a `None` before the first struct, tuple, or collection below 65,536 items. |
+| A `RangeInclusive` | Read it as a struct with the fields `start` and `end`, and convert it. If both are equal, it may be exhausted. A `Range` would read the same numbers, and so exclude `end`. |
+| A recursive type | Mark the recursive field of the old type `#[lossless(unchecked)]`, and convert it. |
+
+Both steps stream, with buffers on the stack, and the migration builds each `Vec` and B-tree without spare capacity. `read_value` also allocates each hash table, `VecDeque` and `BinaryHeap` only once. So a process that
+has reached its memory limit can be upgraded, also if its module was built with an earlier SDK. These cases remain:
+
+| Fails | Remedy |
+| --- | --- |
+| An export above its size limit. It repeats field names, so it takes a large state of one-byte fields or variants with long names. | None once the state is that large: use `write_bytes` from the start. |
+| An export by the SDK of release 0.1.0 when the memory has no 8 KiB left | Free some through the process's own messages. |
+| A recursive value that is a few hundred levels deep, since Serde recurses once per level. Such a type compiles only with `#[lossless(unchecked)]` on the recursive field; the error is a cycle in `STATE_TYPE_MUST_NOT_BE_RECURSIVE`. | Keep the nodes in a `Vec`, and link them by index. |
+| A migration whose new state is larger than the memory limit, which is fixed at spawn | Convert while reading, or discard fields. |
