@@ -83,3 +83,43 @@ The times run from the first lie, and the last column counts the auditor's statu
 - With an auditor beside it, the black-box test would have passed even if clients no longer convicted a lone liar. So it stops the auditor until they have.
 - Damage was expected to make the store panic, which aborts a release build, so the attempts to open it are counted. In 72 runs with a flipped bit, a truncated or a deleted file none did, and each reached the full slot count without a suspect.
   That store had flushed no table of states.
+
+## The resulting behaviour
+
+It reads the new blocks five times a second, and checks their certificates and each process's hash chain. The other signatures and the admission rules are left to
+[`audit`](../../docs/verification.md#audit).
+
+| Fraud | How it shows | Convicted |
+| --- | --- | --- |
+| A forged or altered message or timer | Replay of its source's slot does not yield it. | Its signers in the log, and each other member that signs a false result for that slot |
+| An invented message | The same, or its source lacks that slot 2 s later. | Its signers in the log |
+| A false checkpoint | Its root differs from replay. | Its signers; the proof also revokes it |
+| A hidden outbox | A message has no slot after 2 s, and a member's result omits it. | Each such member |
+| A false result | Every second, all members sign the results of up to 512 recent slots, chosen at random. | Each member whose result differs |
+| A message or timer that is withheld under true results | It has no slot after 2 s, and no rule holds it. | Nobody, because nothing false is signed. If they ignore the repair too, it arrives only once the administrator drains them. |
+
+Every second it requests the [repair](../../docs/verification.md#repair) of each message and timer that is 2 s late, or 5 s in a network without a conviction. They stay in its
+store until a certificate shows their slot. After 30 s they count as missing, and a warning names their committee.
+
+It skips a paused process until it is resumed. If any other [rule](../../docs/policy.md) applies to the owner, it compares the outboxes too, but requests a repair only in a network with a conviction, at about
+64 messages per source and second. Those messages never count as missing.
+
+A difference only starts an investigation. The proof is built from the network's data and verified before it is sent, so a damaged auditor accuses nobody.
+A proof above the network's [size limit](../../docs/limits.md) is saved and raises an alert. The administrator applies it with `dispute submit FILE --as-administrator`.
+
+A scheduler never waits for execution, so one sender can queue hours of work. A slot that needs more than 2 million fuel draws on a small shared credit. Beyond that, its process is replayed
+apart from its own log, in turns of 2 s on up to eight threads, until it has caught up. The other processes do not wait for it, but `audited_time` does.
+
+It saves its position, its changed states and its open investigations as one batch, every 1 to 20 s, in the background.
+
+| Event | Reaction |
+| --- | --- |
+| It is killed | It resumes from the last save, and loads states on demand. |
+| Nodes fail, or a lane is unavailable | It retries for ever, and audits the other lanes. |
+| Its disk is full | It continues in memory, up to its budget. |
+| One state is missing or damaged | It replays that process from slot 1, as a slow one. |
+| The store is damaged, or a restore or rollback has lost an audited block | It starts again from the first block. A recovery that keeps those blocks costs nothing. |
+| A module does not compile, or a process exceeds the host's memory | It skips and counts those slots, and tries again after the next save. |
+
+- Slow processes take turns regardless of their owners, so many of them delay the conviction for another slow one.
+- The budget omits the states that up to 32 MiB of blocks touch, the blocks that are read ahead, and the store's caches. A changed state is saved whole.

@@ -100,3 +100,43 @@ memory budget. Each queue of pulls remembers its outstanding items. A unit's own
 `verify --message` made two requests per message, one of them serial and a scan of a whole block. It now looks up the slots of one depth together,
 reads neighbouring slots as one range, and replays processes in parallel. For 8,191 messages, three runs each: 13.8 to 16.9 s before, and 0.70 to 0.76 s after.
 A chain still costs two round trips per hop.
+
+## The resulting timeouts
+
+The client estimates each node's response time, as TCP does. Two values follow from it:
+
+| Value | Definition | On one machine | At a round trip of 150 ms |
+| --- | --- | --- | --- |
+| Hedge delay | Twice the smoothed response time plus its variation. It grows with the node's load. | 40 ms | 340 ms |
+| Step | 20 ms and twice the shortest round trip | 20 ms | 320 ms |
+
+| Condition | The client |
+| --- | --- |
+| A read is unanswered for the hedge delay (1 s more for pages, several results and blobs) | Also asks the next node. While such a response is arriving, that waits for the last third of the timeout. |
+| A module or fraud proof has more than 32 KiB | Sends it once the node has answered that it leads. Asks the next node after its transmission time at 32 KiB/s, and at the latest in the last third of the timeout |
+| A node has refused a request as overloaded | Sends it no hedge for 1 s |
+| Four or more queries of one shard are in progress | Collects further ones for 4 ms, and sends them as a batch with the same signed answers |
+| A batched query finds the same head as the last one | Reuses that verified answer |
+| A node has 1,024 unanswered reads (8 for pages and blobs), abandoned ones included | Queues further ones. They are not hedged, and move on only if the node answers nothing for 1 s. |
+| A message is unassigned for a step (at least 1 ms per replica, and the assignment latency up to 200 ms), or its cascade stalls | Polls the lane leader at that interval, or another replica if the leader is silent or its status over 2 s old, and resends when the shard's grant changes |
+| A cascade makes no progress for 8 steps and 16 assignment latencies (an eighth of that after a failover) | Asks storage for slots, and each committee member once for each result; after 1,024 look-ups that find nothing, for 128 cascades per second |
+| A node is overloaded | Retries with jitter, backing off to 1 s, and sends a scheduler fewer messages at a time |
+| A lane has no leader, or a scheduler no grant | Retries with jitter, backing off to 250 ms |
+| 8,192 messages sent to one scheduler are incomplete | Holds further messages for it until some complete |
+| A message has no assignment after 1 s and 8 steps | Escalates it to the lane leader, in batches that double from 16 to 1,024 until one is assigned. If it has expired, asks storage for the verdict. |
+| A wait for settlement times out or is cancelled | Keeps the verified results for 30 s, so that a retry at the same client or gateway continues from them |
+| A log subscriber reaches the end of the log | Waits at the lane leader, which answers when the next slot is certified |
+
+A new client's first message takes four round trips and the network's own time: TCP, TLS, the registry together with the
+shard's holder, and the message. `load_network_state(Some(process))` makes the first three.
+
+### TypeScript
+
+A request that fails, or whose proof does not hold, goes to the next gateway. After 2 s without an
+answer, the next gateway is asked as well; while a response is arriving, that waits for the last third of the timeout. A retry sends the same signed bytes, so a message takes at
+most one slot. A subscription resumes at another gateway after an error or 20 s of silence, and throws `UnavailableError` if every stream is refused or invalid for `timeoutMs`. A page that keeps arriving has 60 s, and twice as long at each retry.
+For `readLog`, `readResults` and `readProcessFeed`, the time during which a page arrives extends `timeoutMs` by up to twice its value. That bound doubles whenever it ends a call, so a retry with the same client gets further.
+A body of 64 KiB or more is accompanied by a `HEAD` request. If the gateway answers that from storage, the body goes to a second gateway only after its transmission time at 32 KiB/s, and at the latest in the last third of `timeoutMs`. An upload must end within `timeoutMs`.
+
+`connect` loads the registry. If no gateway supplies it within a third of `timeoutMs`, later calls do, and until then `client.registry.convictions` throws
+`UnavailableError`. `Client.create` takes the same options, and makes no request.

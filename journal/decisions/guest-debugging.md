@@ -48,3 +48,5 @@ A failure is **out of memory** if `memory.grow` was refused earlier in its trans
 status, usually `trapped`.
 
 The optimizer removes a module's only `eprintln!` if its text is constant. A JavaScript failure has the error's own stack instead of a backtrace, and its fuel has one row.
+
+In a scenario, a timer runs 1 µs after its wake time, and extends its step by that if it sets another. So a step fires 500 timers for the current time beyond its duration. A step that delivers more than 250,000 messages is an error.

@@ -58,3 +58,14 @@ alternating pairs. The host withheld ten times as much CPU time in the first pai
 
 A backfill takes about 40 µs of CPU time per result. Over half is in the pool of reads, mostly storage nodes that decode and hash blocks: each shard's two units read the same blocks, often from
 different replicas. Execution on both units takes 6 µs. A lane of 40 shards has 80 such readers, which has not been measured. One request for all shards that a unit serves would divide that.
+
+## The resulting budgets
+
+Readers pull, so a slow one only falls behind, and units keep nothing for it. They serve the last five seconds from memory, and replay older slots.
+A unit builds eight pages per lane at a time, each of at most 2 MiB and one result. It keeps the replayed states for 10 s, in at most an eighth
+of its budget for states, so that the next page continues from them. A page that is not built in 20 s is refused as overloaded, and a retry continues it:
+the unit keeps the results of such pages for 10 minutes, in a sixteenth of that budget.
+
+A Rust feed asks for 128 MiB of pages at a time and a gateway's for 16 MiB, in equal shares for the shards. A result above both its shard's share and
+32 MiB divided by the network's shard count when its shard was added is fetched singly, at two round trips each.
+Each round reads up to 256 blocks per lane and asks two units for each shard, ten times a second at the end of the feed.

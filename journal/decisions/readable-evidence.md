@@ -92,3 +92,28 @@ Other instances:
 A request that hangs says nothing for 10 s. An event stream would notice at once, but takes one of the browser's six connections to the
 host in every tab. A probe of `/health` could queue behind six slow requests during an outage, and blame a working node. Without
 credentials it gets a connection pool of its own, so the page probes that way, twice a second.
+
+## The explorer's resulting behaviour
+
+Payloads, outputs and events appear as JSON after the label `decoded` if their module has a [description](../../docs/interfaces.md). Other text
+appears in quotes, with backslashes, line breaks and invisible characters escaped, and other bytes after the label `hex`.
+
+The headline of a bid of the example market says whether it took the lead, lost it, won, was outbid or did not count. It has won once the seller is paid. A cascade
+that lacks results is "held" by a named pause or throttle, or "in progress", or its outcome is unknown during an outage.
+
+If the serving node does not answer for 2 s, the page removes its health and links to other nodes. A tab that was hidden shows no health until a new answer.
+"Healthy" becomes "waiting for nodes" once its status scan is 2 s old, or 12 ms per node in a large network.
+
+After a conviction, an open process or message page loads again, and names the [refuted messages](../../docs/verification.md#refuted-messages) that it shows. The file page asks the serving node for convictions, [restores and the file's slots](../../docs/verification.md#files-and-restores), and verifies its files
+again after each conviction or restore. Only a file of the current history is green. A saved copy, or a page whose node does not answer within 3 s, says that it covers neither.
+
+A copy holds the genesis of the network that served it, and uses it only if it matches the id that you
+enter. A file of any other network needs that network's genesis file.
+
+- The content security policy admits the page's one script and one style sheet by hash, and requests
+  only to the serving node. A saved copy keeps it. A saved report has no script.
+- Payloads and file names become text nodes, never markup. Text with control characters appears in
+  hexadecimal.
+- Over plain HTTP, browsers have no WebCrypto. Signatures are then checked in JavaScript, which is slower.
+
+`SCREENSHOT_DIRECTORY=DIRECTORY npm run test:cluster` saves a screenshot of every page. `npm run test:browsers` needs `geckodriver`, `WebKitWebDriver` and `xvfb-run`.

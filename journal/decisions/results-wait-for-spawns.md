@@ -64,3 +64,13 @@ has been convicted, the messages behind a spawn also wait for one poll, which sh
 
 A result also waits until a poll has confirmed the spawns of its slot and of all earlier ones, since a client could pass an id on. Polls are at least four times as frequent meanwhile. A unit that replays a slot for a reader asks storage about the spawns that it replays, and answers if storage cannot.
 A feed page waits for at most 3 s. The results of a process that the policy holds do not wait, because its spawns may never leave. A message that still overtakes a spawn fails.
+
+## The resulting behaviour
+
+| The id comes from | The child's spawn |
+| --- | --- |
+| The parent's own state, or its message or spawn, in any encoding | Has a slot before any message that uses the id. So a payload that [could hold an id](../../docs/compute.md#spawns) waits for the earlier spawns in other shards. |
+| The parent's result | Has a slot, unless the policy holds the parent. A feed waits up to 3 s for that. |
+| A query, a dry run or a derivation | May have no slot yet. Wait for the child's first result. |
+
+The logs of earlier releases can have the status `not_spawned_yet`, which `trace` and `send --wait` count in `early_message_count`. Such a message was kept, and runs in the cascade of a process's successful spawn of that id.

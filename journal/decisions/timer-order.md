@@ -38,3 +38,17 @@ One run each, on a busy 32-core machine with three storage nodes: `aefc3b0d` as 
 - A periodic timer that catches up from its last wake time also counts, so beyond 255 slots messages pass it. Version 5 counted that as progress.
 - The harness's clock is exact, so four tests of the examples at first missed a timer at the end of their duration. It now adds the microsecond after a wake time to the duration, which also keeps a periodic timer at one call per period.
   Adding it for every timer made a step of 1 ms fire 501 timers that were 1 µs apart instead of one, and each later step 500 more. So only a timer that leads to a new one adds it.
+
+## The resulting behaviour
+
+Timers fire once, in order of wake time and then of their start. Each is its own transaction: one that fails is removed,
+cancels no other, and is listed in the result's `timers`. Due timers run at the start of a slot, before its message. A slot fires up to 1,024, and stops
+once it has done about one message's work; the message is then [deferred](../../docs/upgrades.md#fixing-a-live-process) until the rest have fired.
+A timer is due once its wake time has passed, so a message runs after it exactly if it arrived later than that, also across a pause. That decides how work in several steps behaves:
+
+| Each step sets the next for | Then |
+| --- | --- |
+| `timestamp_us`, or `Duration::ZERO` | It yields: each slot runs one step, and messages run between them. |
+| A past time, such as the deadline that started the work | Later messages wait for all steps, up to 1,024 in a slot. After 255 such slots that each leave a timer due, a past time counts as `timestamp_us`, so that an endless loop cannot block them. The count restarts once the timers have caught up. At one step per slot, a period of a few milliseconds never does, so skip the periods that an outage has missed. |
+
+A `migrate` can run within a pause, which holds its messages but not its timeouts. The ABI's `set_timer` and `start_timer` take a deadline. For a timeout, a module without the SDK adds the result of `read_delay` to the timestamp, as `Duration` does.
