@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Measures the figures of docs/archive.md on a local cluster, and prints one line for each."""
+"""Measures the archive's figures of docs/performance.md on a local cluster, and prints one line for each."""
 
 import argparse
 import itertools

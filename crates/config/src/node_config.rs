@@ -35,7 +35,7 @@ pub struct NodeConfig {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Settings {
-    /// Nodes that share this machine, this one included. It scales the next two defaults.
+    /// Nodes that share this machine, this one included. It scales the next three defaults.
     pub colocated_node_count: Option<NonZeroU16>,
     /// Threads in each of the node's CPU-bound pools.
     pub thread_count: Option<NonZeroU16>,
@@ -44,7 +44,7 @@ pub struct Settings {
     /// A compute unit's disk space for states, which shorten its replays. At 0 it keeps none.
     pub compute_disk_mib: Option<u32>,
     /// Whether a storage node sends, and a compute unit executes, uncertified blocks. It is on by
-    /// default unless lanes are many or wide, where it is slower (journal/measurements/scale.md).
+    /// default (journal/decisions/speculation.md).
     pub speculation: Option<bool>,
     /// A storage node accepts no blocks while its data directory has less free space than this.
     pub disk_reserve_mib: Option<NonZeroU32>,

@@ -1,4 +1,4 @@
-//! What work costs in CPU time. docs/simulator.md compares the result with real nodes.
+//! What work costs in CPU time. docs/simulator.md describes the limits of this model.
 
 use veract_packets::Packet;
 use veract_protocol::{

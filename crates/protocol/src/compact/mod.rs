@@ -1,4 +1,4 @@
-//! The compact encoding in which nodes send and store blocks. See docs/formats.md.
+//! The compact encoding in which nodes send and store blocks (docs/spec/storage-files.md).
 //!
 //! Nothing hashes or signs it. A block decodes without any other, and an entry from its offset alone.
 //! Every item of a list takes at least one byte, and no reference expands to a list. So time and

@@ -1,7 +1,8 @@
 //! Replays the pushes of a 1,000-node market through one follower's decoding, signature check,
 //! state machines, write-ahead log and sealing. It prints CPU time and bytes per message.
 //!
-//! One thread runs all stages, without sockets, TLS or the log of cuts. See docs/storage.md.
+//! One thread runs all stages, without sockets, TLS or the log of cuts.
+//! journal/measurements/components.md has its results.
 
 mod market;
 

@@ -29,7 +29,7 @@ const INVENTORY_EXAMPLE: &str = r#"Example inventory:
   count = 2   # per host
 
 A group may set its site, such as site = "eu-west". A group of one node may set name, port and its
-operator's public_key. See docs/operations.md."#;
+operator's public_key. See docs/deployment.md."#;
 
 #[derive(clap::Args)]
 #[command(after_help = INVENTORY_EXAMPLE)]
