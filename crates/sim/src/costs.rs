@@ -6,7 +6,7 @@ use veract_protocol::{
     work::{OPERATION_COUNT, Operation},
 };
 
-/// Microseconds on one core of the virtual machines of docs/scale.md.
+/// Microseconds on one core of the virtual machines of docs/performance.md.
 const ROUND_COST: f64 = 20.0;
 const INPUT_COST: f64 = 2.0;
 /// The sending thread's part of a packet. The kernel on each side has the other two costs.

@@ -236,7 +236,7 @@ fn backup_of_one_node_of_five_keeps_every_checkpoint() {
     assert!(has_root_object);
 }
 
-/// A known issue of the README.
+/// An issue in `docs/known-issues.md` or the README.
 #[test]
 fn backup_of_one_node_of_a_stopped_network_keeps_every_checkpoint() {
     let layout = Layout { storage_count: 4, checkpoint_slots: Some(2), ..SMALL_LAYOUT };

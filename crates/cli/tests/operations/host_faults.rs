@@ -219,7 +219,7 @@ async fn message_is_assigned_right_after_a_step_of_the_clock() {
     .await;
 }
 
-/// A known issue of the README.
+/// An issue in `docs/known-issues.md` or the README.
 #[tokio::test]
 async fn message_signed_right_after_a_step_of_the_clock_is_assigned() {
     let name = "message_signed_right_after_a_step_of_the_clock_is_assigned";

@@ -1,4 +1,4 @@
-//! Expected failures, for known issues of the README.
+//! Expected failures, for issues in `docs/known-issues.md` or the README.
 
 #[macro_use]
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
