@@ -117,6 +117,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [shared-replays](decisions/shared-replays.md): Reads of old results share one replay.
 - [sites](decisions/sites.md): A lane's workers stay in one site, so that hops do not cross regions.
 - [region-loss](decisions/region-loss.md): Where the time goes when a region is lost and returns.
+- [archived-loads](decisions/archived-loads.md): A node copies whole files of the archive when many processes are loaded from them.
 - [health](decisions/health.md): Every interface shows one assessment of health.
 
 ### Trust

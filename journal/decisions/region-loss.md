@@ -103,6 +103,7 @@ That is about 10 ms of CPU time per load. Most processes have no checkpoint, and
 
 Two defaults meet here, and neither was tested with the other: [few large shards](forwarders.md) put 17,000 processes on one committee, and deletion makes their logs expensive to read. The runs on one machine had
 few processes and a short history. Untried: a checkpoint for every process before its blocks are deleted; one pass over a shard's blocks for all its loads; standby units that keep states.
+[Loads from deleted blocks](archived-loads.md) has the cause and the remedy.
 
 ## A bug found on the way
 

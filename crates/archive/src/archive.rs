@@ -10,6 +10,7 @@ use crate::{
     catalog::Catalog,
     error::ArchiveError,
     fragments::FragmentStore,
+    local_copies::LocalCopies,
     options::ArchiveOptions,
     read_cache::{CachedFile, ReadCache, ReadLease},
     refill_marker,
@@ -30,6 +31,7 @@ pub struct Archive {
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
     pub(crate) read_cache: Arc<ReadCache>,
+    pub(crate) local_copies: Arc<LocalCopies>,
     /// The versions that reads have looked up, by lane and last height.
     versions: Mutex<BTreeMap<(LaneId, Height), Arc<Version>>>,
 }
@@ -43,6 +45,7 @@ impl Archive {
             (ReadCache::new(options.read_cache_bytes).into(), Default::default());
         let archive = Arc::new(Self {
             may_discard: options.delay.is_some() && refill_marker::is_disk_new(&store, &disk),
+            local_copies: LocalCopies::new(disk.clone(), &options).into(),
             options,
             fragments,
             disk,
@@ -134,6 +137,7 @@ impl ArchiveReader for Archive {
                 Ok(None) | Err(_) => return Ok(None),
             },
         };
-        Ok(Some(Arc::new(CachedFile { version, cache: self.read_cache.clone() })))
+        let (cache, copies) = (self.read_cache.clone(), self.local_copies.clone());
+        Ok(Some(Arc::new(CachedFile { version, cache, copies })))
     }
 }

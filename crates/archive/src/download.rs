@@ -30,6 +30,8 @@ pub enum Purpose {
     Verification,
     /// With the number of its run.
     Read(u64),
+    /// With the number of its request.
+    LocalCopy(u64),
 }
 
 /// The bytes of one fragment that have arrived from one node.
@@ -103,6 +105,12 @@ impl Download {
             Bytes::copy_from_slice(part.expect("the target is a data fragment"))
         };
         self.target.as_ref().map_or_else(decode_target, |fragment| fragment.bytes.clone())
+    }
+
+    /// Returns the file, after a successful download of whole fragments without a target.
+    pub fn decode_file(&self) -> Bytes {
+        let data = Bytes::from(decode_data(&self.version.layout, &self.parts));
+        data.slice(..self.version.file_bytes as usize)
     }
 
     pub fn sources_mut(&mut self) -> &mut VecDeque<(NodeId, u16)> {

@@ -1,6 +1,9 @@
-//! Fetches the chunks for which reads of the store wait, and tells the waiting machines when.
+//! Fetches the chunks and local copies for which reads of the store wait, and tells the waiting machines when.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use veract_protocol::{Bytes, LaneId, MILLISECOND};
 use veract_state_machine::{Instant, TaskKind};
@@ -11,6 +14,7 @@ use crate::{
     read_cache::ChunkRun,
     round::{RETRY_INTERVAL, Round},
     task::TaskResult,
+    version::Version,
     waiters::Ticket,
 };
 
@@ -19,16 +23,19 @@ const MAX_CONCURRENT_RUNS: usize = 64;
 /// round trip between continents.
 const HEDGE_DELAY: u64 = 250 * MILLISECOND;
 
-/// Runs are numbered in the order of their requests.
+/// Runs and copies are each numbered in the order of their requests.
 #[derive(Default)]
 pub struct Fetcher {
     queue: VecDeque<ChunkRun>,
     active: BTreeMap<u64, ChunkRun>,
     started_count: u64,
+    /// The local copies that are not readable yet.
+    active_copies: BTreeMap<u64, Arc<Version>>,
+    started_copy_count: u64,
     /// The machines that have asked for a notice, since the last round.
     new_waiters: Vec<(LaneId, Ticket)>,
-    /// Each waits for the runs below a number.
-    waiters: VecDeque<(u64, (LaneId, Ticket))>,
+    /// Each waits for the runs below the first number, and the copies below the second.
+    waiters: VecDeque<([u64; 2], (LaneId, Ticket))>,
     /// When the chunks of failed runs may be requested again.
     retry_at: Option<Instant>,
 }
@@ -43,8 +50,16 @@ impl Fetcher {
             round.archive.read_cache.clear_failures();
         }
         self.queue.append(&mut round.archive.read_cache.take_requests());
-        let end_number = self.started_count + self.queue.len() as u64;
-        self.waiters.extend(self.new_waiters.drain(..).map(|waiter| (end_number, waiter)));
+        for version in round.archive.local_copies.take_requests(round.now) {
+            let (purpose, chunks) =
+                (Purpose::LocalCopy(self.started_copy_count), 0..version.chunk_count());
+            let copy = Download::new(round, peers, purpose, (*version).clone(), chunks, None);
+            downloads.start(copy.with_hedge_delay(HEDGE_DELAY));
+            self.active_copies.insert(self.started_copy_count, version);
+            self.started_copy_count += 1;
+        }
+        let end_numbers = [self.started_count + self.queue.len() as u64, self.started_copy_count];
+        self.waiters.extend(self.new_waiters.drain(..).map(|waiter| (end_numbers, waiter)));
         while self.active.len() < MAX_CONCURRENT_RUNS
             && let Some(run) = self.queue.pop_front()
         {
@@ -78,15 +93,39 @@ impl Fetcher {
         round.archive.read_cache.finish_request(run, bytes);
     }
 
+    pub fn decode_copy(&mut self, round: &mut Round, number: u64, download: Download) {
+        if !download.has_succeeded() {
+            return self.finish_copy(round, number, None);
+        }
+        round.spawn(TaskKind::Read, move |_| {
+            TaskResult::CopyDecoded(number, download.decode_file())
+        });
+    }
+
+    /// Without `bytes`, reads request the file's chunks again, and so learn why it is unreadable.
+    pub fn finish_copy(&mut self, round: &mut Round, number: u64, bytes: Option<Bytes>) {
+        let version = self.active_copies.remove(&number).expect("a copy ends once");
+        round.archive.local_copies.finish_request(&version, bytes.clone());
+        let (Some(bytes), now) = (bytes, round.now) else { return };
+        round.count("archive_local_copies", 1);
+        round.spawn(TaskKind::StateStore, move |archive| {
+            TaskResult::CopyWritten(archive.local_copies.write_copy(&version, &bytes, now))
+        });
+    }
+
     /// Whether a download has ended, and further runs wait for its turn.
     pub fn can_start_download(&self) -> bool {
         !self.queue.is_empty() && self.active.len() < MAX_CONCURRENT_RUNS
     }
 
-    /// Returns the last ticket of each machine whose runs have all ended.
+    /// Returns the last ticket of each machine whose runs and copies have all ended.
     pub fn take_due_waiters(&mut self) -> BTreeMap<LaneId, Ticket> {
         let first_open = self.active.keys().next().copied().unwrap_or(self.started_count);
-        let due = std::iter::from_fn(|| self.waiters.pop_front_if(|(end, _)| *end <= first_open));
+        let first_copy = *self.active_copies.keys().next().unwrap_or(&self.started_copy_count);
+        let due = std::iter::from_fn(|| {
+            self.waiters
+                .pop_front_if(|([end, copy_end], _)| *end <= first_open && *copy_end <= first_copy)
+        });
         due.fold(BTreeMap::new(), |mut tickets, (_, (machine, ticket))| {
             let last = tickets.entry(machine).or_default();
             *last = ticket.max(*last);

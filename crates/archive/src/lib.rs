@@ -15,6 +15,7 @@ mod fetcher;
 mod fragments;
 mod holder;
 mod inventory;
+mod local_copies;
 mod loss_check;
 mod machine;
 mod message;

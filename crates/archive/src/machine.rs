@@ -179,6 +179,7 @@ impl ArchiveMachine {
                 }
                 Purpose::Verification => self.verifier.finish_download(round, download),
                 Purpose::Read(number) => self.fetcher.finish_download(round, number, download),
+                Purpose::LocalCopy(number) => self.fetcher.decode_copy(round, number, download),
             }
         }
     }
@@ -265,6 +266,13 @@ impl ArchiveMachine {
             }
             (TaskResult::ChunksDecoded(number, bytes), _) => {
                 self.fetcher.finish_run(round, number, Some(bytes))
+            }
+            (TaskResult::CopyDecoded(number, bytes), _) => {
+                self.fetcher.finish_copy(round, number, Some(bytes))
+            }
+            (TaskResult::CopyWritten(Ok(())), _) => {}
+            (TaskResult::CopyWritten(Err(error)), _) => {
+                tracing::warn!(%error, "cannot write the local copy of a file of the archive")
             }
             (TaskResult::SegmentRepaired(result), _) => {
                 self.segment_repair.finish_task(round, result)

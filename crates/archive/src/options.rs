@@ -17,6 +17,10 @@ pub struct ArchiveOptions {
     pub scrub_bytes: u64,
     /// The size of the chunks that reads have fetched. Half of it must hold the largest block.
     pub read_cache_bytes: usize,
+    /// A node copies a whole file once this many lookups of entries have lacked its bytes within seconds.
+    pub copy_miss_count: u32,
+    /// The size of those copies. They also take at most half of the disk's free space beyond its reserve.
+    pub max_copy_bytes: u64,
     /// The age, in microseconds, from which a complete version replaces this node's segments and its
     /// fragments of earlier versions. With `None` it keeps them. A node takes it from its settings.
     pub delay: Option<u64>,
@@ -32,6 +36,8 @@ impl Default for ArchiveOptions {
             min_tier_size: MIN_TIER_SIZE,
             scrub_bytes: 8 << 20,
             read_cache_bytes: 64 << 20,
+            copy_miss_count: 128,
+            max_copy_bytes: 16 << 30,
             delay: None,
             snapshot_bytes: None,
         }
@@ -47,6 +53,8 @@ impl ArchiveOptions {
             min_tier_size: 3,
             scrub_bytes: 64 << 10,
             read_cache_bytes: 1 << 20,
+            copy_miss_count: 128,
+            max_copy_bytes: 4 << 20,
             delay: None,
             snapshot_bytes: Some(48 << 10),
         }

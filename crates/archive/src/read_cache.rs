@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use veract_log_store::{ArchiveFile, ArchivedBytes};
 use veract_protocol::{Bytes, Hash, hash_object};
 
-use crate::version::Version;
+use crate::{local_copies::LocalCopies, version::Version};
 
 /// A read that follows a resident chunk requests this many further ones.
 const READ_AHEAD_CHUNK_COUNT: u64 = 32;
@@ -206,6 +206,7 @@ impl ReadCache {
 pub struct CachedFile {
     pub version: Arc<Version>,
     pub cache: Arc<ReadCache>,
+    pub copies: Arc<LocalCopies>,
 }
 
 impl CachedFile {
@@ -291,7 +292,18 @@ impl ArchivedBytes for CachedFile {
         self.cache.state.lock().requested_bytes > self.cache.max_bytes / BUSY_DIVISOR
     }
 
+    fn is_local(&self) -> bool {
+        self.copies.get_copy(&self.version).is_some_and(|copy| copy.is_readable())
+    }
+
+    fn record_lookup_miss(&self) {
+        self.copies.record_miss(&self.version);
+    }
+
     fn request_range(&self, range: Range<u64>) -> bool {
+        if let Some(copy) = self.copies.get_copy(&self.version) {
+            return copy.is_readable();
+        }
         let (numbers, state) = (self.locate_range(range), &mut *self.cache.state.lock());
         if self.request_chunks(state, numbers.clone()) {
             return true;
@@ -317,6 +329,9 @@ impl ArchivedBytes for CachedFile {
         let range = offset..offset.saturating_add(buffer.len() as u64);
         if range.end > self.length() {
             return Err(ErrorKind::UnexpectedEof.into());
+        }
+        if self.copies.read_at(&self.version, offset, buffer)? {
+            return Ok(());
         }
         self.request_range(range.clone());
         let (mut start, state) = (self.locate_byte(offset).1, self.cache.state.lock());

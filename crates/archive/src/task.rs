@@ -38,6 +38,9 @@ pub enum TaskResult {
     OldVersionsFound(Result<Vec<Version>>),
     /// With the number of their run.
     ChunksDecoded(u64, Bytes),
+    /// With the number of its request.
+    CopyDecoded(u64, Bytes),
+    CopyWritten(Result<()>),
     SegmentRepaired(Result<()>),
     DeletionPlanned(Result<Option<DeletionPlan>>),
     /// The numbers of deleted segments and fragments, and the page of those fragments.

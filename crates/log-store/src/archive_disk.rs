@@ -1,10 +1,12 @@
 //! The disk as the archive uses it: the store's envelopes, pacing, reserve and count of damage.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::disk::{Disk, Placement};
+use crate::disk::{Disk, DiskFile, Placement};
 use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 
@@ -13,6 +15,8 @@ use crate::files::{Files, Format};
 pub struct ArchiveDisk {
     pub(crate) files: Files,
     pub(crate) reserve_bytes: u64,
+    /// It wraps, so that later calls replace the empty files that crashes have left.
+    pub(crate) temporary_file_number: Arc<AtomicU8>,
 }
 
 impl ArchiveDisk {
@@ -56,6 +60,25 @@ impl ArchiveDisk {
         if file.get_length()? < offset {
             return Err(ErrorKind::UnexpectedEof.into());
         }
+        self.write_in_steps(&*file, offset, bytes)?;
+        file.discard_cache();
+        Ok(())
+    }
+
+    /// Returns a file without a name that holds `bytes`. Maintenance frees it after its last use.
+    pub fn write_temporary_file(&self, bytes: &[u8]) -> Result<Arc<dyn DiskFile>> {
+        self.check_space(bytes.len() as u64)?;
+        let number = self.temporary_file_number.fetch_add(1, Ordering::Relaxed);
+        let name = format!("archive/copy-{number}.tmp");
+        let file = self.files.disk.create_file(&name, Placement::AnyVolume)?;
+        self.files.disk.remove_file(&name)?;
+        self.files.removed.add_file(file.clone());
+        // The kernel would write unsynced bytes back all at once, and delay the write-ahead log.
+        self.write_in_steps(&*file, 0, bytes)?;
+        Ok(file)
+    }
+
+    fn write_in_steps(&self, file: &dyn DiskFile, offset: u64, bytes: &[u8]) -> io::Result<()> {
         let (mut position, mut seen_sync_count) = (offset, 0);
         for step in bytes.chunks(self.files.pacer.get_step_bytes()) {
             if position > offset {
@@ -65,7 +88,6 @@ impl ArchiveDisk {
             file.sync_data()?;
             position += step.len() as u64;
         }
-        file.discard_cache();
         Ok(())
     }
 }

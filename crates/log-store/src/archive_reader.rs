@@ -49,6 +49,14 @@ pub trait ArchivedBytes: Send + Sync {
         false
     }
 
+    /// Whether all bytes are on this node, so that reads need not request them.
+    fn is_local(&self) -> bool {
+        false
+    }
+
+    /// Notes that a lookup of one process's entries has lacked bytes of this file. Blocking.
+    fn record_lookup_miss(&self) {}
+
     /// Fills `buffer` from `offset`. Absent bytes are requested, and fail it with `WouldBlock`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;
 }
@@ -77,6 +85,13 @@ impl ArchiveAccess {
         Self { reader: OnceLock::new(), open_files: Cache::new(MAX_OPEN_FILE_COUNT, 1) }
     }
 
+    /// Returns the file of `lane` with the block at `height`. Blocking.
+    pub fn find_file(&self, lane: LaneId, height: Height) -> Result<Arc<dyn ArchivedBytes>> {
+        let reader = self.reader.get().and_then(Weak::upgrade);
+        let bytes = reader.map(|reader| reader.find_file(lane, height)).transpose()?.flatten();
+        bytes.ok_or(StoreError::Archived { lane, height })
+    }
+
     /// Opens the file of `lane` with the block at `height`. Blocking.
     pub fn open_file(
         &self,
@@ -84,9 +99,7 @@ impl ArchiveAccess {
         lane: LaneId,
         height: Height,
     ) -> Result<Arc<OpenArchiveFile>> {
-        let reader = self.reader.get().and_then(Weak::upgrade);
-        let bytes = reader.map(|reader| reader.find_file(lane, height)).transpose()?.flatten();
-        let bytes = bytes.ok_or(StoreError::Archived { lane, height })?;
+        let bytes = self.find_file(lane, height)?;
         self.open_files.get_or_load(bytes.id(), || {
             let ArchiveFile { first_height, last_height, root, .. } = bytes.file();
             let file = Arc::new(ReadOnlyFile(bytes.clone()));

@@ -301,7 +301,11 @@ impl Store {
     /// Returns the disk, for the files of the archive. Does no I/O.
     pub fn get_archive_disk(&self) -> ArchiveDisk {
         let SharedResources { files, options, .. } = &*self.shared;
-        ArchiveDisk { files: files.clone(), reserve_bytes: options.reserve_bytes }
+        ArchiveDisk {
+            files: files.clone(),
+            reserve_bytes: options.reserve_bytes,
+            temporary_file_number: Arc::default(),
+        }
     }
 
     /// Returns how often the store has detected damaged data, in or since [`Self::open`]. Does no I/O.

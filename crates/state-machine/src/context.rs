@@ -63,7 +63,8 @@ pub enum TaskKind {
     Bulk,
     /// The encoding or verification of a file of the archive, which takes up to seconds.
     Coding,
-    /// A read or write of a compute unit's local states. A hung disk blocks only these.
+    /// A read or write of a compute unit's local states, or the write of a storage node's local copy of an
+    /// archive file. A hung disk blocks only these.
     StateStore,
 }
 

@@ -18,6 +18,8 @@ use crate::registry_log::{RegistryLog, select_update_prefix};
 const MAX_SCANNED_BYTES: usize = 16 << 20;
 /// A scan that lacks a block of the archive also requests this many later ones.
 const PREFETCHED_BLOCK_COUNT: usize = 64;
+/// A read of ranges requests the bytes of this many from the archive before it waits for them.
+const PREFETCHED_RANGE_COUNT: usize = 32;
 pub const MAX_LISTED_CHECKPOINTS: usize = 256;
 
 /// Every store failure is retryable at another replica.
@@ -101,30 +103,43 @@ impl Reader {
     /// end at its log hash. Also returns whether one of them ends in an uncertified block.
     pub fn read_ranges(&self, ranges: &[EntryRange]) -> Result<(Vec<Vec<Entry>>, bool)> {
         let (mut answers, mut byte_count, mut has_uncertified) = (Vec::new(), 0, false);
-        let ranges = ranges.iter().take(self.reduce_limit(ranges.len()));
-        for &EntryRange { process, first_slot, last_slot, log_hash } in ranges {
-            let heights = self.log.find_heights(process, last_slot, last_slot, 1);
-            let last_height = self.ignore_accepted_loss(heights)?.pop();
-            if last_height.is_none_or(|height| height > self.height()) {
-                has_uncertified |= last_height.is_some();
-                answers.push(Vec::new());
-                continue;
+        let mut miss_count = 0;
+        for range in ranges.iter().take(self.reduce_limit(ranges.len())) {
+            match self.read_range(range, &mut has_uncertified) {
+                Ok(entries) => {
+                    byte_count +=
+                        entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>();
+                    let last_hash =
+                        entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
+                    answers.push(if last_hash == Some(range.log_hash) { entries } else { vec![] });
+                }
+                Err(StoreError::Fetching) => miss_count += 1,
+                Err(error) if self.log.is_accepted_loss(&error) => answers.push(Vec::new()),
+                Err(error) => return Err(convert_store_error(error)),
             }
-            let entries = self.log.read_entries(
-                process,
-                first_slot,
-                last_slot,
-                self.reduce_limit(TARGET_BATCH_BYTES),
-            );
-            let entries = self.ignore_accepted_loss(entries)?;
-            let last_hash = entries.last().map(|entry| HashedEntry::new(entry.clone()).log_hash());
-            byte_count += entries.iter().map(|entry| entry.message.estimate_size()).sum::<usize>();
-            answers.push(if last_hash == Some(log_hash) { entries } else { Vec::new() });
-            if byte_count >= TARGET_BATCH_BYTES {
+            if byte_count >= TARGET_BATCH_BYTES || miss_count == PREFETCHED_RANGE_COUNT {
                 break;
             }
         }
-        Ok((answers, has_uncertified))
+        match miss_count {
+            0 => Ok((answers, has_uncertified)),
+            _ => Err(convert_store_error(StoreError::Fetching)),
+        }
+    }
+
+    /// Returns a page of `range`, or no entries unless its last slot is certified.
+    fn read_range(
+        &self,
+        &EntryRange { process, first_slot, last_slot, .. }: &EntryRange,
+        has_uncertified: &mut bool,
+    ) -> Result<Vec<Entry>, StoreError> {
+        let last_height = self.log.find_heights(process, last_slot, last_slot, 1)?.pop();
+        if last_height.is_none_or(|height| height > self.height()) {
+            *has_uncertified |= last_height.is_some();
+            return Ok(Vec::new());
+        }
+        let max_bytes = self.reduce_limit(TARGET_BATCH_BYTES);
+        self.log.read_entries(process, first_slot, last_slot, max_bytes)
     }
 
     /// Fails with `NotFound` if the blocks or their proof need a segment whose loss was accepted.

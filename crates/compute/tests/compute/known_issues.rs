@@ -134,3 +134,23 @@ fn cascade_of_a_throttled_timer_stays_throttled_after_a_restart() {
     harness.restart_all_units();
     expect_failure!(assert!(crate::attribution::is_rate_throttled(&mut harness, process)));
 }
+
+/// The blocks of those slots are deleted after an hour, and each slot is in another file of the archive.
+#[test]
+fn load_of_a_quiet_process_replays_few_slots_of_earlier_hours() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    for _ in 0..400 {
+        harness.now += 600 * SECOND;
+        harness.run_for(10 * MILLISECOND);
+        harness.send_command(process, "echo");
+    }
+    harness.run_for(3 * SECOND);
+    harness.restart_all_units();
+    harness.run_for(SECOND);
+    let first_count = harness.get_counter("compute_replayed_slots");
+    harness.send_command(process, "relay 1");
+    harness.run_until(SECOND, |harness| harness.get_head_slot(process) == 403);
+    let slot_count = (harness.get_counter("compute_replayed_slots") - first_count) / 3;
+    expect_failure!(assert!(slot_count <= 32, "each member has replayed {slot_count} slots"));
+}

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use veract_protocol::{Entry, Height, ProcessId, Slot};
 
-use crate::archive_reader::OpenArchiveFile;
+use crate::archive_reader::{ArchivedBytes, OpenArchiveFile};
 use crate::error::{Result, StoreError};
 use crate::index::{Run, join_fields};
 use crate::lane::LaneLog;
@@ -36,6 +36,8 @@ struct ArchiveScan<'a, 'b> {
     min_prefetch_count: usize,
     /// From the first absent byte on, the scan only requests what it will need.
     has_missed: bool,
+    /// The last slot that the scan has found in a file.
+    found_slot: Slot,
 }
 
 impl LaneLog {
@@ -56,6 +58,7 @@ impl LaneLog {
             remaining_frame_count: MAX_FRAME_COUNT,
             min_prefetch_count: MAX_FRAME_COUNT.saturating_sub(prefetch_count),
             has_missed: false,
+            found_slot: 0,
         };
         let mut continues = true;
         'runs: for run in runs.iter().take_while(|run| run.sources.start < segment_count) {
@@ -103,22 +106,16 @@ impl LaneLog {
         slots: RangeInclusive<Slot>,
     ) -> Result<bool> {
         let (mut height, last_height) = self.get_manifest().get_heights(number).into_inner();
-        while height <= last_height && !slots.is_empty() {
-            let is_first_file = scan.remaining_frame_count == MAX_FRAME_COUNT;
-            scan.remaining_frame_count = scan.remaining_frame_count.saturating_sub(FRAMES_PER_FILE);
-            let result = self.read_archive_file(height, |file| {
-                // Later on, the scan's own requests make it busy.
-                if is_first_file && file.bytes.is_cache_busy() {
-                    let excess_count = MAX_FRAME_COUNT - BUSY_FRAME_COUNT;
-                    scan.remaining_frame_count -= excess_count;
-                    scan.min_prefetch_count = scan.min_prefetch_count.saturating_sub(excess_count);
-                }
-                height = file.bytes.file().last_height + 1;
-                scan.scan_file(file, &slots)
-            });
-            match result {
-                Ok(true) => {}
+        while height <= last_height && !slots.is_empty() && scan.found_slot < *slots.end() {
+            let bytes = self.0.shared.archive.find_file(self.0.id, height)?;
+            let is_local = bytes.is_local();
+            if !is_local {
+                scan.charge_file(&*bytes);
+            }
+            match self.read_archive_file(height, |file| scan.scan_file(file, &slots, is_local)) {
+                Ok(true) => height = bytes.file().last_height + 1,
                 Err(StoreError::Fetching) => {
+                    bytes.record_lookup_miss();
                     scan.has_missed = true;
                     break;
                 }
@@ -134,11 +131,23 @@ impl ArchiveScan<'_, '_> {
         self.remaining_frame_count > self.min_prefetch_count
     }
 
-    /// Returns whether to continue.
+    /// Counts the frames that any lookup in the file `bytes` needs.
+    fn charge_file(&mut self, bytes: &dyn ArchivedBytes) {
+        // Later on, the scan's own requests make it busy.
+        if self.remaining_frame_count == MAX_FRAME_COUNT && bytes.is_cache_busy() {
+            let excess_count = MAX_FRAME_COUNT - BUSY_FRAME_COUNT;
+            self.remaining_frame_count -= excess_count;
+            self.min_prefetch_count = self.min_prefetch_count.saturating_sub(excess_count);
+        }
+        self.remaining_frame_count = self.remaining_frame_count.saturating_sub(FRAMES_PER_FILE);
+    }
+
+    /// Returns whether to continue. The entries of a file that `is_local` need no space in the cache.
     fn scan_file(
         &mut self,
         file: &OpenArchiveFile,
         slots: &RangeInclusive<Slot>,
+        is_local: bool,
     ) -> io::Result<bool> {
         for row in file.segment.find_process_rows(self.process)? {
             let (first_slot, last_slot) =
@@ -146,7 +155,11 @@ impl ArchiveScan<'_, '_> {
             if first_slot > last_slot {
                 continue;
             }
-            let slots = first_slot..=self.request_entries(file, &row, first_slot..=last_slot)?;
+            self.found_slot = match is_local {
+                true => last_slot,
+                false => self.request_entries(file, &row, first_slot..=last_slot)?,
+            };
+            let slots = first_slot..=self.found_slot;
             if !self.has_missed && !(self.visit)(&file.segment, &row, &slots)?
                 || *slots.end() < last_slot
             {
