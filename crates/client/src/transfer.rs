@@ -14,19 +14,19 @@ pub struct OwnerTransfer {
     pub registry_version: RegistryVersion,
     /// The processes whose control this call has passed to the new key.
     pub passed: Vec<ProcessId>,
-    /// The processes that a key other than the new one may control, each with the cause. A key that
-    /// the new one has replaced can only pass them on, for which it repeats the call.
+    /// The processes with a controller at their spawn that the new key does not control, each with the
+    /// cause. A key that the new one has replaced can only pass them on, for which it repeats the call.
     pub remaining: Vec<(ProcessId, String)>,
-    /// Those of `remaining` whose controller the new key has not replaced, each with that controller.
-    /// Repeating the call does not pass them on. If it is a thief's key, the administrator revokes it.
-    pub other_controllers: Vec<(ProcessId, PublicKey)>,
+    /// Those of `remaining` whose controller is not a key that the new one has replaced, each with that
+    /// controller. Repeating the call does not pass them on. The owner or a thief may have set it.
+    pub other_controllers: Vec<(ProcessId, Option<Controller>)>,
 }
 
 enum Control {
     Unaffected,
     Passed,
     Remaining(String),
-    OtherController(PublicKey),
+    OtherController(Option<Controller>),
 }
 
 impl Client {
@@ -66,19 +66,32 @@ impl Client {
                     Control::Passed => transfer.passed.push(process),
                     Control::Remaining(cause) => transfer.remaining.push((process, cause)),
                     Control::OtherController(controller) => {
-                        // A thief may have transferred the controlling key's rights too.
-                        let holder = self.registry().policy().get_holder(&controller);
-                        let cause = format!(
-                            "key {controller} controls it; if that is a thief's key, the \
-                             administrator stops it with `veract policy revoke {holder}`"
-                        );
-                        transfer.remaining.push((process, cause));
+                        transfer.remaining.push((process, self.describe_controller(controller)));
                         transfer.other_controllers.push((process, controller));
                     }
                 }
             }
         }
         Ok(transfer)
+    }
+
+    fn describe_controller(&self, controller: Option<Controller>) -> String {
+        match controller {
+            Some(Controller::Key(key)) => {
+                // A thief may have transferred the controlling key's rights too.
+                let holder = self.registry().policy().get_holder(&key);
+                format!(
+                    "key {key} controls it; if that is a thief's key, the administrator stops it \
+                     with `veract policy revoke {holder}`"
+                )
+            }
+            Some(Controller::Process(process)) => format!(
+                "process {process} controls it; if that is a thief's process, the administrator \
+                 stops it with `veract pause {process}`"
+            ),
+            None => "it has no controller any more; if a thief has replaced its module, pause it"
+                .to_owned(),
+        }
     }
 
     async fn pass_control(
@@ -88,13 +101,15 @@ impl Client {
         new: PublicKey,
     ) -> Result<Control> {
         let code = self.read_code(process, None).await?.value;
+        let has_failed_spawn = code.module.is_none() && code.controller.is_none();
+        if code.is_retired || has_failed_spawn || code.controller == Some(Controller::Key(new)) {
+            return Ok(Control::Unaffected);
+        }
         let Some(Controller::Key(controller)) = code.controller else {
-            return Ok(Control::Unaffected);
+            return Ok(Control::OtherController(code.controller));
         };
-        if code.is_retired || controller == new {
-            return Ok(Control::Unaffected);
-        } else if self.registry().policy().find_successor(&controller) != Some(new) {
-            return Ok(Control::OtherController(controller));
+        if self.registry().policy().find_successor(&controller) != Some(new) {
+            return Ok(Control::OtherController(code.controller));
         } else if controller != key.public_key() {
             return Ok(Control::Remaining(format!(
                 "only key {controller} can pass on its control"

@@ -15,7 +15,7 @@ use veract_protocol::{
     Action, Body, Bytes, ClientMessage, Controller, Hash, MessageId, ProcessId, ProcessLimits,
     PublicKey, Slot, Spawn, Timestamp,
 };
-use veract_verifier::{Level, ReplayOptions, UsageOptions, UsageTotals};
+use veract_verifier::{Level, ReplayOptions, UsageTotals};
 
 use crate::call::{Call, Emitter};
 use crate::failure::{Failure, Result};
@@ -478,7 +478,9 @@ impl Client {
             let remaining = transfer.remaining.into_iter();
             let remaining = remaining.map(|(process, cause)| (process.to_string(), cause.into()));
             let controllers = transfer.other_controllers.into_iter();
-            let controllers = controllers.map(|(process, key)| (process.to_string(), key.into()));
+            let controllers = controllers.map(|(process, controller)| {
+                (process.to_string(), controller.as_ref().map(ToString::to_string).into())
+            });
             Ok(record!(OwnerTransfer(
                 Value::from_iter(transfer.passed),
                 Value::Dictionary(remaining.collect()),
@@ -494,9 +496,7 @@ impl Client {
     ) -> Result<Call> {
         let owner = owner.map(|key| key.0);
         self.start_call(|client, _| async move {
-            let usage = client.run_verifier(move |verifier| {
-                verifier.compute_usage(&UsageOptions { owner, until, on_progress: None })
-            });
+            let usage = client.client.compute_usage(owner, until, |_, _| {});
             Ok(Value::from_iter(usage.await?.into_iter().map(|usage| {
                 let UsageTotals { process_count, slot_count, fuel, stored_bytes } = usage.totals;
                 record!(Usage(

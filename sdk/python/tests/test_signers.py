@@ -45,6 +45,16 @@ class SignerTest(ClusterTest):
         self.assertIn(f"veract policy revoke {other}", transfer.remaining[process])
         self.assertEqual(transfer.other_controllers, {process: other})
 
+    def test_transfer_lists_the_processes_that_a_process_or_nobody_controls(self):
+        proxy, renounced = self.spawn_counter(), self.spawn_counter(controller=self.key.public_key)
+        process = self.spawn_counter(controller=proxy)
+        self.client.set_controller(self.key, renounced, None)
+        transfer = self.client.transfer_owner(self.key, self.key.public_key, SecretKey.generate().public_key)
+        self.assertEqual(transfer.other_controllers, {process: proxy, renounced: None})
+
+    def test_usage_refuses_a_future_time(self):
+        self.assertRaisesRegex(InvalidInputError, "is in the future", self.client.compute_usage, until=2**62)
+
     def test_transfer_moves_control_and_usage_follows_it(self):
         old, new_key = self.key.public_key, SecretKey.generate()
         process = self.spawn_counter(controller=old)

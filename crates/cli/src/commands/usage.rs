@@ -1,7 +1,7 @@
 //! `veract usage`.
 
 use veract_protocol::{PublicKey, Timestamp};
-use veract_verifier::{OwnerUsage, UsageOptions, UsageTotals};
+use veract_verifier::{OwnerUsage, UsageTotals};
 
 use super::block_on;
 use crate::connection::connect_verifying_client;
@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Replay only the processes of this public key, and of the owners that were transferred to it
     #[arg(long, value_name = "KEY")]
     owner: Option<PublicKey>,
-    /// Count only the slots up to this time in microseconds since the Unix epoch, so that others get the same figures
+    /// Count only the slots up to this past time in microseconds since the Unix epoch, so that others get the same figures
     #[arg(long, value_name = "MICROSECONDS")]
     until: Option<Timestamp>,
 }
@@ -31,14 +31,7 @@ pub fn run(Arguments { owner, until }: Arguments, options: &GlobalOptions) -> Co
     block_on(async {
         let client = connect_verifying_client(options).await?;
         let print_progress = build_progress_printer(options.output, "blocks");
-        let usage = client.run_verifier(move |verifier| {
-            verifier.compute_usage(&UsageOptions {
-                owner,
-                until,
-                on_progress: Some(&print_progress),
-            })
-        });
-        let owners = usage.await?;
+        let owners = client.compute_usage(owner, until, print_progress).await?;
         if !owners.is_empty() {
             options.output.print_lines(&owners, OwnerUsage::clone, format_usage);
         }

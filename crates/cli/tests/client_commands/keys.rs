@@ -96,6 +96,50 @@ fn transfer_lists_the_processes_that_another_key_controls() {
 }
 
 #[test]
+fn transfer_lists_the_processes_that_a_process_or_nobody_controls() {
+    let fixture = Fixture::start();
+    let [old, _, new] = ["old.key", "thief.key", "new.key"].map(|path| fixture.generate_key(path));
+    let run_as = |key, arguments: &[&str]| fixture.run_json(&[arguments, &["--key", key]].concat());
+    let spawn_as = |key, options: &[&str]| {
+        let spawned = run_as(key, &[&["spawn", "example:stress", "--wait"], options].concat());
+        spawned["process"].as_str().unwrap().to_owned()
+    };
+    let proxy = spawn_as("thief.key", &[]);
+    spawn_as("old.key", &[]);
+    let mut expected = [Some(proxy.as_str()), None].map(|controller| {
+        let process = spawn_as("old.key", &["--controller", "self"]);
+        run_as("old.key", &["set-controller", &process, controller.unwrap_or("none")]);
+        json!({ "process": process, "controller": controller })
+    });
+
+    let transfer = ["policy", "transfer-owner", &old, &new, "--key", "old.key"];
+    let result = fixture.run_json(&transfer);
+    let mut actual = result["other_controllers"].as_array().unwrap().clone();
+    actual.sort_by_key(|item| item["process"].to_string());
+    expected.sort_by_key(|item| item["process"].to_string());
+    assert_eq!(actual, expected);
+    let text = fixture.run_text(&transfer);
+    assert!(text.contains(&format!("`veract pause {proxy}`")), "{text}");
+    assert!(text.contains("has no controller"), "{text}");
+}
+
+#[test]
+fn admission_of_a_replaced_key_says_that_it_stays_refused() {
+    let fixture = Fixture::start();
+    let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));
+    fixture.run_json(&["policy", "transfer-owner", &old, &new, "--key", "old.key"]);
+    let administrator = fixture.cluster.directory().administrator_key_file();
+    let admit = ["policy", "admit", &old, "--key", administrator.to_str().unwrap()];
+    let output = fixture.build_command(&admit).output().unwrap();
+    let warning = String::from_utf8(output.stderr).unwrap();
+    assert!(
+        output.status.success() && warning.contains(&format!("replaced by {new}")),
+        "{warning}"
+    );
+    fixture.assert_failure(&["spawn", "example:counter", "--key", "old.key"], 2, "was replaced");
+}
+
+#[test]
 fn key_file_and_signer_command_conflict() {
     let fixture = Fixture::start();
     let signer = fixture.generate_external_key("key.pem");

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use veract_examples::{COUNTER, STRESS};
-use veract_protocol::{SecretKey, StateValue};
+use veract_protocol::{SECOND, SecretKey, StateValue};
 use veract_verifier::{Proof, ProofFile, QueryAnswer};
 
 use crate::Fixture;
@@ -65,6 +65,19 @@ async fn usage_equals_the_sums_of_each_owners_logs_and_results() {
         json!([lines.len(), find_slot_count(&owner), find_slot_count(&new.to_string())]),
         json!([2, slot_count + 1, 0])
     );
+}
+
+#[tokio::test]
+async fn usage_until_a_time_does_not_change_afterwards() {
+    let fixture = Fixture::start();
+    let process = fixture.spawn_example(&STRESS, 0).await;
+    let future_time = (fixture.client.get_network_time() + 3_600 * SECOND).to_string();
+    fixture.assert_failure(&["usage", "--until", &future_time], 2, "is in the future");
+
+    // The timer's slot follows the start of the command, and precedes `until`.
+    let assigned = fixture.client.send(&fixture.key, process, "timer 1000000 echo").await.unwrap();
+    let until = (assigned.entry().timestamp + 2 * SECOND).to_string();
+    assert_eq!(fixture.run_json(&["usage", "--until", &until])["slot_count"], 3);
 }
 
 #[tokio::test]

@@ -31,6 +31,7 @@ mod shared_calls;
 mod source;
 mod timestamps;
 mod trace;
+mod usage;
 
 use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};

@@ -208,7 +208,7 @@ class AsyncClient(BaseClient):
         return cast(OwnerTransfer, await self._run(self._native.transfer_owner(key, old, new), key))
 
     async def compute_usage(self, *, owner: str | None = None, until: int | None = None) -> list[Usage]:
-        """Recomputes each owner's totals from the whole history, up to the timestamp `until`."""
+        """Recomputes each owner's totals from the whole history, up to the past timestamp `until`."""
         return cast(list[Usage], await self._run(self._native.compute_usage(owner, until)))
 
     async def verify_process(self, process: str, *, slot: int | None = None, level: Level = "full") -> dict[str, Any]:

@@ -182,11 +182,11 @@ class OwnerTransfer:
     passed: list[str]
     """The processes whose control has passed to the new key."""
     remaining: dict[str, str]
-    """The processes that a key other than the new one may control, each with the cause and the remedy."""
-    other_controllers: dict[str, str]
-    """Those of `remaining` whose controller the new key has not replaced, each with that controller.
+    """The processes with a controller at their spawn that the new key does not control, each with the cause and the remedy."""
+    other_controllers: dict[str, str | None]
+    """Those of `remaining` whose controller is not a key that the new one has replaced, each with that controller.
 
-    If it is a thief's key, the administrator revokes it.
+    It is a key, a process or `None`. The owner or a thief may have set it.
     """
 
 

@@ -13,13 +13,13 @@ const CONCURRENT_PROCESS_COUNT = 16;
 export interface OwnerTransfer {
   /** The processes whose control this call has passed to the new key. */
   passed: Hex[];
-  /** The processes that a key other than the new one may control, each with the cause and the remedy. */
+  /** The processes with a controller at their spawn that the new key does not control, each with the cause. */
   remaining: { process: Hex; cause: string }[];
   /**
-   * Those of `remaining` whose controller the new key has not replaced.
-   * If it is a thief's key, the administrator revokes it.
+   * Those of `remaining` whose controller is not a key that the new one has replaced.
+   * It is a key, a process or null. The owner or a thief may have set it.
    */
-  otherControllers: { process: Hex; controller: Hex }[];
+  otherControllers: { process: Hex; controller: Hex | null }[];
 }
 
 export async function transferOwner(
@@ -33,17 +33,22 @@ export async function transferOwner(
   if (policy.successors.get(keys.old) !== keys.new)
     ({ policy } = await client.changePolicy(key, { kind: "transferOwner", ...keys }));
   const transfer: OwnerTransfer = { passed: [], remaining: [], otherControllers: [] };
-  const passControl = async (process: Hex) => {
-    const { controller, isRetired } = await client.readCode(process);
-    const isKey = controller?.length === keys.new.length;
-    if (isRetired || !isKey || controller === keys.new) return;
+  const describeController = (controller: Hex | null) => {
+    if (controller === null)
+      return "it has no controller any more; if a thief has replaced its module, pause it";
+    if (controller.length !== keys.new.length)
+      return `process ${controller} controls it; if that is a thief's process, the administrator stops it with \`veract pause ${controller}\``;
     // A thief may have transferred the controlling key's rights too.
     const holder = policy.successors.get(controller) ?? controller;
-    if (holder !== keys.new) {
+    return `key ${controller} controls it; if that is a thief's key, the administrator stops it with \`veract policy revoke ${holder}\``;
+  };
+  const passControl = async (process: Hex) => {
+    const { module, controller, isRetired } = await client.readCode(process);
+    const hasFailedSpawn = module === null && controller === null;
+    if (isRetired || hasFailedSpawn || controller === keys.new) return;
+    if (controller === null || policy.successors.get(controller) !== keys.new) {
       transfer.otherControllers.push({ process, controller });
-      throw new Error(
-        `key ${controller} controls it; if that is a thief's key, the administrator stops it with \`veract policy revoke ${holder}\``,
-      );
+      throw new Error(describeController(controller));
     }
     if (controller !== key.publicKey)
       throw new Error(`only key ${controller} can pass on its control`);

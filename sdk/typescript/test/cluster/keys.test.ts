@@ -54,6 +54,23 @@ test("a transfer lists the processes that another key controls", async () => {
   assert.deepEqual(transfer.otherControllers, [{ process, controller }]);
 });
 
+test("a transfer lists the processes that a process or nobody controls", async () => {
+  const oldKey = SecretKey.generate();
+  const proxy = (await client.spawnProcess(SecretKey.generate(), counter)).process;
+  const expected = new Set();
+  for (const controller of [proxy, null]) {
+    const { process } = await client.spawnProcess(oldKey, counter, {
+      controller: oldKey.publicKey,
+    });
+    await client.setController(oldKey, process, controller);
+    expected.add({ process, controller });
+  }
+  const newKey = SecretKey.generate().publicKey;
+  const transfer = await client.transferOwner(oldKey, oldKey.publicKey, newKey);
+  assert.deepEqual(new Set(transfer.otherControllers), expected);
+  assert(transfer.remaining.some(({ cause }) => cause.includes(`veract pause ${proxy}`)));
+});
+
 test("a signer's wrong signature or error ends the call at once", async () => {
   const [key, otherKey] = [SecretKey.generate(), SecretKey.generate()];
   const { process } = await client.spawnProcess(key, counter);

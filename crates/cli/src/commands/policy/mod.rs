@@ -113,6 +113,14 @@ impl SignerArguments {
         self.timeout.run_client(options, async |client| {
             let version = client.change_policy(&key, action).await?;
             save_policy_command(client, options, &key, version).await;
+            if let PolicyAction::SetAdmitted(owner, true) = action
+                && let Some(successor) = client.registry().policy().find_successor(&owner)
+            {
+                options.output.print_progress(format_args!(
+                    "warning: this admits only the processes of {owner}; that key was replaced by \
+                     {successor}, and never regains a right"
+                ));
+            }
             options.output.print_result(&json!({ "registry_version": version }), || {
                 format!("applied in registry version {version}")
             });

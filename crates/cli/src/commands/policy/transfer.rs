@@ -30,8 +30,9 @@ pub fn run(Arguments { old, new, signer }: Arguments, options: &GlobalOptions) -
         let registry = client.registry();
         let is_admitted = registry.policy().is_admitted(&new);
         let remaining_items = remaining.iter().map(|(process, cause)| json!({ "process": process, "cause": cause }));
-        let controller_items = (other_controllers.iter())
-            .map(|(process, controller)| json!({ "process": process, "controller": controller }));
+        let controller_items = other_controllers.iter().map(|(process, controller)| {
+            json!({ "process": process, "controller": controller.as_ref().map(ToString::to_string) })
+        });
         let result = json!({
             "registry_version": registry_version, "old": old, "new": new, "admitted": is_admitted,
             "passed": passed, "remaining": Vec::from_iter(remaining_items),
