@@ -18,6 +18,9 @@ pub(super) const WAL_SUFFIX: &str = ".wal";
 /// The file with this sequence number holds only an envelope and is never removed. Its version
 /// makes earlier releases refuse the directory, even before the first commit.
 pub(super) const VERSION_FILE_SEQUENCE: u64 = 0;
+/// The format of that file. Its version rises with any change of the directory that earlier releases
+/// would misread, and up to 4 it was that of the log.
+pub(super) const DIRECTORY_FORMAT: Format = Format { version: 5, ..WAL_FORMAT };
 
 const VERSION_1_FORMAT: Format = Format { version: 1, ..WAL_FORMAT };
 /// One sector, which a disk writes whole or not at all.

@@ -5,7 +5,7 @@ use std::io;
 
 use super::WalPosition;
 use super::file::{
-    FileEnd, Nonce, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_FORMAT, WAL_SUFFIX, WalFile,
+    DIRECTORY_FORMAT, FileEnd, Nonce, VERSION_FILE_SEQUENCE, WAL_DIRECTORY, WAL_SUFFIX, WalFile,
     WalHeader, find_header_end, get_file_name, parse_sequences,
 };
 use super::pool::RetiredFile;
@@ -245,14 +245,14 @@ impl RecoveredLog {
 /// Durably closes the directory to earlier releases. Precedes every other write.
 fn write_version_file(files: &Files, headers: &[WalHeader]) -> Result<()> {
     let name = get_file_name(VERSION_FILE_SEQUENCE);
-    match files.read_value::<()>(&name, WAL_FORMAT) {
+    match files.read_value::<()>(&name, DIRECTORY_FORMAT) {
         Ok(Some(())) => return Ok(()),
-        Ok(None) | Err(StoreError::UnsupportedVersion { found: 2 | 3, .. }) => {}
+        Ok(None) | Err(StoreError::UnsupportedVersion { found: 2..=4, .. }) => {}
         Err(error) => return Err(error),
     }
-    match files.write_value(&name, WAL_FORMAT, ()) {
+    match files.write_value(&name, DIRECTORY_FORMAT, ()) {
         // A full disk still opens if release 0.1 refuses another file. Later releases refuse the
-        // header that precedes the first new record.
+        // first new header or entry, and the next start writes the file.
         Err(_) if headers.iter().any(|header| header.nonce.is_some()) => Ok(()),
         result => result,
     }

@@ -1,6 +1,8 @@
 //! Decides whether a file without a header of its own has received records.
 
-use super::file::{Nonce, VERSION_FILE_SEQUENCE, WAL_FORMAT, get_file_name, is_header_damaged};
+use super::file::{
+    DIRECTORY_FORMAT, Nonce, VERSION_FILE_SEQUENCE, WAL_FORMAT, get_file_name, is_header_damaged,
+};
 use crate::checksum::{RECORD_HEADER_BYTES, parse_record};
 use crate::files::Files;
 
@@ -37,9 +39,11 @@ pub(super) fn classify_file(files: &Files, sequence: u64, bytes: &[u8]) -> FileU
     }
     // The first marker is in the header's sector, so this one starts a later batch.
     let has_marker = payloads.any(|payload| payload.len() == size_of::<Nonce>());
-    // Earlier releases marked no batches.
-    let version = files.read_value::<()>(&get_file_name(VERSION_FILE_SEQUENCE), WAL_FORMAT);
-    if has_marker || version != Ok(Some(())) { FileUsage::Used } else { FileUsage::Torn }
+    // Releases before version 4 marked no batches.
+    let name = get_file_name(VERSION_FILE_SEQUENCE);
+    let has_format = |format| files.read_value::<()>(&name, format) == Ok(Some(()));
+    let marks_batches = has_format(DIRECTORY_FORMAT) || has_format(WAL_FORMAT);
+    if has_marker || !marks_batches { FileUsage::Used } else { FileUsage::Torn }
 }
 
 /// A recycled file starts with the header of its former name.

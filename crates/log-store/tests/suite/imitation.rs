@@ -164,7 +164,7 @@ fn release_directory_opens_whole_after_a_power_loss_at_any_step_of_its_upgrade()
             Ok(())
         });
         disk.simulate_power_loss();
-        if read_version(&disk, VERSION_FILE_NAME) != Some(4) {
+        if read_version(&disk, VERSION_FILE_NAME) != Some(5) {
             assert_eq!(list_files(&disk), list_files(&original), "release 0.1 would still start");
         }
         let has_version_1_file = (list_files(&disk).iter()).any(|name| {
@@ -176,6 +176,20 @@ fn release_directory_opens_whole_after_a_power_loss_at_any_step_of_its_upgrade()
             break;
         }
     }
+}
+
+#[test]
+fn first_start_closes_the_directory_to_the_last_release() {
+    let root =
+        Path::new(env!("CARGO_MANIFEST_DIR")).join("../cli/tests/fixtures/v6/data/storage-0");
+    let disk = MemoryDisk::new(0);
+    load_directory(&disk, &root, &root);
+    assert_eq!(read_version(&disk, VERSION_FILE_NAME), Some(4));
+    let version_file = disk.open_file(VERSION_FILE_NAME).unwrap();
+    let network_id = NetworkId(version_file.read_range(20, 32).unwrap().try_into().unwrap());
+    Store::open(Arc::new(disk.clone()), network_id, StoreOptions::for_simulation()).unwrap();
+    disk.simulate_power_loss();
+    assert_eq!(read_version(&disk, VERSION_FILE_NAME), Some(5));
 }
 
 #[test]
