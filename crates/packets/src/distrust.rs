@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{NodeId, SECOND};
+use veract_protocol::{Backoff, NodeId, SECOND};
 
-const MIN_DURATION: u64 = 30 * SECOND;
-const MAX_DOUBLING_COUNT: u32 = 20;
+/// The maximum is about a year.
+const DURATION: Backoff = Backoff::new(30 * SECOND, (30 * SECOND) << 20);
 
 /// One unit's entry of a [`DistrustList`], as a packet holds it.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -60,5 +60,5 @@ impl DistrustList {
 }
 
 fn get_duration(fault_count: u32) -> u64 {
-    MIN_DURATION << fault_count.saturating_sub(1).min(MAX_DOUBLING_COUNT)
+    DURATION.get_delay(fault_count.saturating_sub(1))
 }

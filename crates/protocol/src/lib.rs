@@ -5,6 +5,7 @@
 pub mod admission;
 mod assignment;
 mod attestation;
+mod backoff;
 mod block;
 mod body;
 mod certificate;
@@ -48,6 +49,7 @@ mod zip215;
 
 pub use assignment::*;
 pub use attestation::*;
+pub use backoff::Backoff;
 pub use block::*;
 pub use body::*;
 pub use bytes::Bytes;

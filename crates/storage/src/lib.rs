@@ -3,7 +3,6 @@
 //! `veract-replication` orders and certifies a lane's blocks, and `veract-log-store` keeps them on disk.
 
 mod archive_reads;
-mod backoff;
 mod clock;
 mod commits;
 mod completion;
@@ -14,6 +13,7 @@ mod cut_packets;
 mod cuts;
 mod deferred_steps;
 mod denial;
+mod exclusion;
 mod input;
 mod jobs;
 mod lane;

@@ -3,16 +3,18 @@
 //! A leader cannot tell workers that are down from workers that cannot reach it. So the replicas take
 //! turns, and the turns grow longer while no move helps.
 
-use veract_protocol::SECOND;
+use veract_protocol::{Backoff, SECOND};
 
-use crate::{backoff::Backoff, clock::Uptime};
+use crate::{
+    clock::Uptime,
+    exclusion::{Exclusion, create_periods},
+};
 
-/// Exceeds the time in which substitutes replace failed workers.
-const MIN_OUTAGE_TIMEOUT: u64 = 6 * SECOND;
+/// The minimum exceeds the time in which substitutes replace failed workers.
+const OUTAGE_TIMEOUT: Backoff = Backoff::new(6 * SECOND, 48 * SECOND);
 const MOVES_PER_DOUBLING: u32 = 2;
-const MAX_DOUBLING_COUNT: u32 = 3;
-/// The first period for which a lane that works does not return to a leader that it has left.
-const MIN_AVOIDANCE: u64 = 60 * SECOND;
+/// The period for which a lane that works does not return to a leader that it has left.
+const AVOIDANCE_BACKOFF: Backoff = create_periods(60 * SECOND);
 
 #[derive(Clone, Default)]
 pub struct OutageTimer {
@@ -20,7 +22,7 @@ pub struct OutageTimer {
     started_at: Option<Uptime>,
     /// The moves since `avoidance` began.
     move_count: u32,
-    avoidance: Backoff,
+    avoidance: Exclusion,
 }
 
 impl OutageTimer {
@@ -30,10 +32,10 @@ impl OutageTimer {
             self.move_count = 0;
         }
         self.started_at = (!is_served).then_some(self.started_at.unwrap_or(now));
-        let doubling_count = (self.move_count / MOVES_PER_DOUBLING).min(MAX_DOUBLING_COUNT);
-        self.started_at.take_if(|start| now >= *start + (MIN_OUTAGE_TIMEOUT << doubling_count))?;
+        let timeout = OUTAGE_TIMEOUT.get_delay(self.move_count / MOVES_PER_DOUBLING);
+        self.started_at.take_if(|start| now >= *start + timeout)?;
         self.move_count += 1;
-        Some(self.avoidance.add_fault(now, MIN_AVOIDANCE))
+        Some(self.avoidance.add_fault(now, AVOIDANCE_BACKOFF))
     }
 
     /// Gives a new leader the whole timeout.

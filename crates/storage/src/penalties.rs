@@ -6,48 +6,42 @@
 use std::collections::BTreeMap;
 
 use veract_packets::{Packet, Penalty};
-use veract_protocol::{LaneId, NodeId, SECOND};
+use veract_protocol::{Backoff, LaneId, NodeId, SECOND};
 use veract_state_machine::Instant;
 
-use crate::Context;
+use crate::{
+    Context,
+    exclusion::{Exclusion, create_periods, get_lifetime},
+};
 
-const MIN_EXCLUSION: u64 = 10 * SECOND;
-const MAX_DOUBLING_COUNT: u32 = 8;
-/// Time after an exclusion during which another fault doubles it.
-const PROBATION: u64 = 60 * SECOND;
+const EXCLUSION_BACKOFF: Backoff = create_periods(10 * SECOND);
 const ANNOUNCEMENT_INTERVAL: u64 = SECOND;
 
 #[derive(Default)]
 pub struct Penalties {
-    /// The number of recent faults of each scheduler, and the end of its probation.
-    schedulers: BTreeMap<NodeId, (u32, Instant)>,
+    schedulers: BTreeMap<NodeId, Exclusion>,
     next_announcement: Instant,
 }
 
 impl Penalties {
     /// Returns the time for which `scheduler` still gets no shards.
     pub fn get_remaining_exclusion(&self, now: Instant, scheduler: NodeId) -> u64 {
-        let penalty = self.schedulers.get(&scheduler);
-        penalty.map_or(0, |(_, expires_at)| expires_at.saturating_sub(now + PROBATION))
+        self.schedulers.get(&scheduler).map_or(0, |exclusion| exclusion.get_remaining_time(now))
     }
 
     pub fn add_fault(&mut self, now: Instant, scheduler: NodeId) {
         self.remove_expired(now);
-        // A fault during an exclusion continues the same outage, so it does not double the exclusion.
-        let is_new = self.get_remaining_exclusion(now, scheduler) == 0;
-        let (fault_count, expires_at) = self.schedulers.entry(scheduler).or_default();
-        *fault_count = fault_count.saturating_add(is_new.into());
-        *expires_at = now + get_lifetime(*fault_count);
+        self.schedulers.entry(scheduler).or_default().add_fault(now, EXCLUSION_BACKOFF);
         self.next_announcement = now;
     }
 
     /// Adopts each of another replica's `penalties` that outlasts the known one.
     pub fn merge_penalties(&mut self, now: Instant, penalties: Vec<Penalty>) {
         for Penalty { scheduler, fault_count, remaining_time } in penalties {
-            let expires_at = now + remaining_time.min(get_lifetime(fault_count));
+            let expires_at = now + remaining_time.min(get_lifetime(EXCLUSION_BACKOFF, fault_count));
             let known = self.schedulers.entry(scheduler).or_default();
-            if expires_at > known.1 {
-                *known = (fault_count, expires_at);
+            if expires_at > known.expires_at {
+                *known = Exclusion { fault_count, expires_at };
             }
         }
     }
@@ -60,21 +54,17 @@ impl Penalties {
             return;
         }
         self.next_announcement = now + ANNOUNCEMENT_INTERVAL;
-        let penalties = self.schedulers.iter().map(|(&scheduler, &(fault_count, expires_at))| {
-            Penalty { scheduler, fault_count, remaining_time: expires_at - now }
-        });
+        let penalties =
+            self.schedulers.iter().map(|(&scheduler, &Exclusion { fault_count, expires_at })| {
+                Penalty { scheduler, fault_count, remaining_time: expires_at - now }
+            });
         let replicas = context.registry.get_replicas(lane).to_vec();
         context.broadcast(replicas, Packet::Penalties(penalties.collect()));
     }
 
     fn remove_expired(&mut self, now: Instant) {
-        self.schedulers.retain(|_, (_, expires_at)| now < *expires_at);
+        self.schedulers.retain(|_, exclusion| now < exclusion.expires_at);
     }
-}
-
-/// Returns the length of the exclusion and the probation after `fault_count` faults.
-fn get_lifetime(fault_count: u32) -> u64 {
-    (MIN_EXCLUSION << fault_count.saturating_sub(1).min(MAX_DOUBLING_COUNT)) + PROBATION
 }
 
 #[cfg(test)]

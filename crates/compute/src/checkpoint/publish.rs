@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use futures::{FutureExt, channel::oneshot};
 use veract_packets::{Request, Response};
-use veract_protocol::{Checkpoint, MILLISECOND, Parent, ProcessId, SECOND, Signed};
+use veract_protocol::{Backoff, Checkpoint, MILLISECOND, Parent, ProcessId, SECOND, Signed};
 use veract_state_machine::TaskKind;
 use veract_vm::{PatchBase, Process};
 
 use super::{ChainLink, is_committee_member, upload_queue::HashedState};
 use crate::{local_states::count_revocations, memory_pool::Reservation, storage, tasks::Io};
 
-const MIN_SUBMISSION_DELAY: u64 = 20 * MILLISECOND;
-const MAX_SUBMISSION_DELAY: u64 = 5 * SECOND;
+const SUBMISSION_BACKOFF: Backoff = Backoff::new(20 * MILLISECOND, 5 * SECOND);
 
 /// The event that storage has counted the checkpoint `parent` of `process`.
 pub struct CheckpointCounted {
@@ -95,7 +94,7 @@ async fn submit_checkpoint(
     is_current: impl Fn(&Io) -> bool,
 ) {
     let request = Request::SubmitCheckpoint(Signed::new(&io.identity, checkpoint));
-    let mut delay = MIN_SUBMISSION_DELAY;
+    let mut retry_count = 0;
     while is_current(io) {
         if let Ok(Response::IsCounted(true)) =
             storage::request_from_leader(io, request.clone()).await
@@ -105,8 +104,8 @@ async fn submit_checkpoint(
             let (process, parent) = (checkpoint.process, to_parent(&checkpoint));
             return io.emit_event(CheckpointCounted { process, parent, restored });
         }
-        io.sleep(delay).await;
-        delay = MAX_SUBMISSION_DELAY.min(2 * delay);
+        io.sleep(SUBMISSION_BACKOFF.get_delay(retry_count)).await;
+        retry_count += 1;
     }
 }
 

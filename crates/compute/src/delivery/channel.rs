@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use foldhash::HashSet;
 use veract_packets::ChannelRange;
 use veract_protocol::{
-    Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
+    Backoff, Delivery, Height, MILLISECOND, Message, MessageId, Parent, ProcessId, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::Instant;
@@ -21,33 +21,33 @@ use crate::execution::{OwnerKey, ProcessKey};
 /// Limit of what is sent and not yet confirmed.
 const WINDOW_BYTES: usize = 2 << 20;
 const MIN_SPECULATION_TIMEOUT: u64 = 30 * MILLISECOND;
-const MIN_RETRY_DELAY: u64 = 300 * MILLISECOND;
-/// Below the time for which a scheduler keeps one member's attestation, so that retries meet there.
-const MAX_RETRY_DELAY: u64 = 2 * SECOND;
+/// The maximum is below the time for which a scheduler keeps one member's attestation, so that retries
+/// meet there.
+const RETRY_BACKOFF: Backoff = Backoff::new(300 * MILLISECOND, 2 * SECOND);
 /// From this retry on, the first missing message also goes to the lane leader.
 const FIRST_ESCALATING_RETRY: u32 = 2;
 
 /// The source process and target shard of a channel.
 pub type ChannelId = (ProcessId, ShardId);
 
-/// Exponential backoff for a message that storage does not show.
+/// Schedules the retries of a message that storage does not show.
 #[derive(Clone, Copy)]
-pub struct Backoff {
+pub struct RetryTimer {
     pub retry_at: Instant,
     retry_count: u32,
     /// When the message was first sent.
     pub started_at: Instant,
 }
 
-impl Backoff {
+impl RetryTimer {
     pub fn new(now: Instant) -> Self {
-        Self { retry_at: now + MIN_RETRY_DELAY, retry_count: 0, started_at: now }
+        Self { retry_at: now + RETRY_BACKOFF.min_delay, retry_count: 0, started_at: now }
     }
 
     /// Whether the message has waited much longer than others, which took `latency`. Under overload,
     /// an earlier retry would only add load.
     pub fn is_overdue(&self, now: Instant, latency: u64) -> bool {
-        now >= self.started_at + MAX_RETRY_DELAY.min(2 * latency)
+        now >= self.started_at + RETRY_BACKOFF.max_delay.min(2 * latency)
     }
 
     /// Returns whether a retry is due, and if so schedules the next.
@@ -56,7 +56,7 @@ impl Backoff {
             return false;
         }
         self.retry_count = self.retry_count.saturating_add(1);
-        self.retry_at = now + MAX_RETRY_DELAY.min(MIN_RETRY_DELAY << self.retry_count.min(8));
+        self.retry_at = now + RETRY_BACKOFF.get_delay(self.retry_count);
         true
     }
 
@@ -82,7 +82,7 @@ impl PendingDelivery {
 pub struct Channel {
     pub source: ProcessKey,
     pub owner: OwnerKey,
-    pub backoff: Backoff,
+    pub backoff: RetryTimer,
     /// The messages wait from the first one whose dependency is this number or a higher one.
     pub spawn_barrier: SpawnNumber,
     /// In sequence order, each with its dependency. The first `sent_count` are in flight.
@@ -106,7 +106,7 @@ impl Channel {
         Self {
             source,
             owner,
-            backoff: Backoff::new(now),
+            backoff: RetryTimer::new(now),
             spawn_barrier: SpawnNumber::MAX,
             messages,
             spawn_count: 0,

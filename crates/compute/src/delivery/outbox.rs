@@ -14,7 +14,7 @@ use veract_state_machine::{Address, Instant};
 
 use super::{
     batches::{Batches, Leaf},
-    channel::{Backoff, Channel, ChannelId, PendingDelivery},
+    channel::{Channel, ChannelId, PendingDelivery, RetryTimer},
     estimate_delivery_size,
     novelty::SlotInput,
     poller::{
@@ -88,7 +88,7 @@ impl TargetLane {
             let byte_count = channel.confirm_messages(*sequence, scheduled_spawns);
             if byte_count > 0 {
                 longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
-                channel.backoff = Backoff::new(now);
+                channel.backoff = RetryTimer::new(now);
                 confirmed.push((channel.source, byte_count));
             }
             if channel.first().is_none() {
@@ -348,7 +348,7 @@ impl Outbox {
         self.io.replicas.lock().lane_leaders.extend(status.leader.map(|leader| (lane, leader)));
         if !changed.is_empty() {
             context.count("compute_route_changes", was_known.into());
-            self.resend_to_shards(lane, Some(Backoff::new(context.now)), &changed);
+            self.resend_to_shards(lane, Some(RetryTimer::new(context.now)), &changed);
         }
     }
 
@@ -476,7 +476,7 @@ impl Outbox {
             let Some(channel) = channels.get_mut(id) else { continue };
             // The time for which a message waits for a spawn is no delay of its scheduler.
             if channel.is_waiting_for_spawn() {
-                channel.backoff = Backoff::new(context.now);
+                channel.backoff = RetryTimer::new(context.now);
             }
             channel.spawn_barrier = self.spawn_order.find_barrier(*id);
             let is_other_user = |(owner, until): &(OwnerKey, Instant)| {
@@ -522,7 +522,7 @@ impl Outbox {
     fn resend_to_shards(
         &mut self,
         lane: LaneId,
-        backoff: Option<Backoff>,
+        backoff: Option<RetryTimer>,
         shard_indexes: &[usize],
     ) {
         let parameters = self.parameters.clone();
@@ -535,7 +535,7 @@ impl Outbox {
     fn resend_messages(
         &mut self,
         lane: LaneId,
-        backoff: Option<Backoff>,
+        backoff: Option<RetryTimer>,
         is_match: impl Fn(ChannelId) -> bool,
     ) {
         let TargetLane { route, channels, .. } = &mut self.targets[usize::from(lane.0)];

@@ -8,8 +8,8 @@ use std::{collections::BTreeSet, ops::Range};
 use foldhash::HashSet;
 use veract_packets::{ChannelAnswer, ChannelQuery, Request, Response};
 use veract_protocol::{
-    LaneId, MILLISECOND, MessageId, NodeId, NodeRole, NodeStatus, Registry, Result, SECOND,
-    Timestamp, ensure,
+    Backoff, LaneId, MILLISECOND, MessageId, NodeId, NodeRole, NodeStatus, Registry, Result,
+    SECOND, Timestamp, ensure,
 };
 use veract_state_machine::Instant;
 
@@ -27,7 +27,7 @@ const POLL_RATE_PER_STORAGE_NODE: u64 = 200;
 const MAX_POLL_COST: u64 = 4;
 /// Polls are this many times more frequent while a message waits for a window or a route.
 const URGENT_POLL_FACTOR: u64 = 4;
-const POLL_TIMEOUT: u64 = 250 * MILLISECOND;
+const POLL_TIMEOUT: Backoff = Backoff::new(250 * MILLISECOND, 2 * SECOND);
 /// Routes of this age, and of at least two poll intervals, are refreshed as soon as they are used.
 /// A failover is expected for as long after a holder's disconnection.
 const MAX_ROUTE_AGE: u64 = SECOND;
@@ -150,7 +150,7 @@ impl Poller {
 
     pub fn start_poll(&mut self, io: &Io, queries: Vec<ChannelQuery>, spawns: Vec<PolledSpawn>) {
         (self.is_polling, self.next_poll) = (true, None);
-        let (lane, timeout) = (self.address_lane, POLL_TIMEOUT << self.failure_count.min(3));
+        let (lane, timeout) = (self.address_lane, POLL_TIMEOUT.get_delay(self.failure_count));
         io.count("compute_polls", 1);
         io.start_task(async move |io| {
             let result = fetch_answers(&io, lane, &queries, timeout).await;

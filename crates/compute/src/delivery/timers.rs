@@ -7,7 +7,7 @@ use veract_protocol::{
 };
 use veract_state_machine::Instant;
 
-use super::{batches::Leaf, channel::Backoff};
+use super::{batches::Leaf, channel::RetryTimer};
 use crate::replay::Snapshot;
 
 /// Returns a wake time that only a cursor announced. It is never attested: no slot 0 sets a timer.
@@ -28,7 +28,7 @@ pub struct DueTimers {
 #[derive(Default)]
 pub struct Timers {
     waiting: BTreeSet<(Timestamp, ProcessId, Slot)>,
-    sent: BTreeMap<ProcessId, (Timer, Backoff)>,
+    sent: BTreeMap<ProcessId, (Timer, RetryTimer)>,
     /// The origin of the state in which each timer was found, unless that is the empty state.
     origins: BTreeMap<ProcessId, Parent>,
     /// A lower bound of the retry times in `sent`.
@@ -109,7 +109,7 @@ impl Timers {
                 due.hints.push(process);
                 continue;
             }
-            let (_, backoff) = self.sent.entry(process).or_insert((timer, Backoff::new(now)));
+            let (_, backoff) = self.sent.entry(process).or_insert((timer, RetryTimer::new(now)));
             self.next_retry = Some(self.next_retry.unwrap_or(Instant::MAX).min(backoff.retry_at));
             due.timers.push(timer);
         }

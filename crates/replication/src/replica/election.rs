@@ -6,7 +6,7 @@ use raft::{
     StateRole,
     eraftpb::{Message, MessageType},
 };
-use veract_protocol::{MILLISECOND, NodeId, Term};
+use veract_protocol::{Backoff, MILLISECOND, NodeId, Term};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -30,8 +30,8 @@ const RANK_DELAY: u64 = 30 * MILLISECOND;
 /// Later ranks share one random window, so that a failure of many nodes adds a bounded delay.
 const ORDERED_RANK_COUNT: u64 = 6;
 const RANDOM_WINDOW: u64 = 600 * MILLISECOND;
-/// Elections that fail, for example on slow disks, double the timeout up to this many times.
-const MAX_BACKOFF_EXPONENT: u64 = 3;
+/// Elections that fail, for example on slow disks, double the timeout.
+const ELECTION_BACKOFF: Backoff = Backoff::new(ELECTION_TIMEOUT, 8 * ELECTION_TIMEOUT);
 
 #[derive(Default)]
 pub(super) struct Election {
@@ -45,7 +45,7 @@ pub(super) struct Election {
     /// only once they are a quorum.
     pub election_votes: BTreeSet<NodeId>,
     /// Election votes that this replica has cast since it last had a leader.
-    cast_count: u64,
+    cast_count: u32,
     /// A pre-election postpones each deadline only once, so that a candidate that cannot win does
     /// not starve the others.
     is_postponed: bool,
@@ -71,9 +71,7 @@ impl Replica {
 
     /// Gives the candidate that has this replica's election vote the time to win.
     fn await_election(&mut self) {
-        self.schedule_campaign(
-            ELECTION_TIMEOUT << self.election.cast_count.min(MAX_BACKOFF_EXPONENT),
-        );
+        self.schedule_campaign(ELECTION_BACKOFF.get_delay(self.election.cast_count));
         self.election.cast_count += 1;
         self.election.extended_until = 0;
     }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use veract_packets::CutPacket;
 use veract_protocol::{
-    Cut, HashedBlock, Height, LaneHead, LeaderInstance, MILLISECOND, NodeId, Result, SECOND,
-    encode, ensure, hash_object,
+    Backoff, Cut, HashedBlock, Height, LaneHead, LeaderInstance, MILLISECOND, NodeId, Result,
+    SECOND, encode, ensure, hash_object,
 };
 use veract_replication::Replica;
 use veract_state_machine::Instant;
@@ -30,7 +30,7 @@ const CERTIFIED_PUSH_TIMEOUT: u64 = 150 * MILLISECOND;
 const MIN_REQUEST_TIMEOUT: u64 = 250 * MILLISECOND;
 const MAX_REQUEST_TIMEOUT: u64 = 2 * SECOND;
 /// The delay after a second useless answer in a row. It doubles with each further one.
-const RETRY_DELAY: u64 = 5 * MILLISECOND;
+const RETRY_BACKOFF: Backoff = Backoff::new(5 * MILLISECOND, MIN_REQUEST_TIMEOUT);
 /// No blocks are fetched for later cuts while a lane holds this many uncommitted bytes.
 const MAX_PREFETCHED_BYTES: usize = 4 << 20;
 
@@ -302,8 +302,9 @@ impl Fetch {
     }
 
     fn record_failure(&mut self, now: Instant) {
-        let delay = RETRY_DELAY * ((1 << self.failure_count.min(8)) / 2);
-        (self.source, self.request_at) = (None, now + delay.min(MIN_REQUEST_TIMEOUT));
+        let delay =
+            self.failure_count.checked_sub(1).map_or(0, |count| RETRY_BACKOFF.get_delay(count));
+        (self.source, self.request_at) = (None, now + delay);
         self.failure_count += 1;
         self.good_source = None;
     }

@@ -6,13 +6,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_packets::{Packet, SCHEDULER_HEARTBEAT_INTERVAL};
 use veract_protocol::{
-    Grant, Hash, Height, LaneId, MILLISECOND, NodeId, NodeStatus, Registry, SECOND, ShardId,
+    Backoff, Grant, Hash, Height, LaneId, MILLISECOND, NodeId, NodeStatus, Registry, SECOND,
+    ShardId,
     admission::{ActiveGrant, LaneState},
 };
 use veract_state_machine::Address;
 
 use super::service::ServiceMonitor;
-use crate::{Context, clock::Uptime, penalties::Penalties};
+use crate::{
+    Context,
+    clock::Uptime,
+    exclusion::{Exclusion, PROBATION},
+    penalties::Penalties,
+};
 
 /// Time without a heartbeat or proposal after which a grant's shards are offered again.
 const GRANT_TIMEOUT: u64 = 6 * SCHEDULER_HEARTBEAT_INTERVAL;
@@ -22,12 +28,10 @@ const GRACE_PERIOD: u64 = SECOND;
 /// grants and offers time out later by this multiple of that queue's delay.
 const INBOUND_DELAY_FACTOR: u64 = 4;
 const OFFER_TIMEOUT: u64 = 400 * MILLISECOND;
-/// A scheduler's backoff starts again from its minimum after this long without a fault.
-const FAULT_MEMORY: u64 = 60 * SECOND;
 /// A holder that keeps ignoring escalations has its next fault within this time.
 const RECENT_FAULT_PERIOD: u64 = 5 * SECOND;
-const MIN_BACKOFF: u64 = SECOND;
-const MAX_DOUBLING_COUNT: u32 = 3;
+/// The exclusion of an unreachable scheduler.
+const OUTAGE_BACKOFF: Backoff = Backoff::new(SECOND, 8 * SECOND);
 /// Time of uninterrupted heartbeats after which a home takes its shards back from a working holder.
 /// A scheduler that was paused first has to read the obsolete packets in its sockets.
 const FAILBACK_DELAY: u64 = SECOND;
@@ -44,9 +48,7 @@ struct SchedulerHealth {
     live_since: Uptime,
     /// Zero after a fault.
     live_until: Uptime,
-    excluded_until: Uptime,
-    /// The number of recent outages.
-    fault_count: u32,
+    exclusion: Exclusion,
     last_fault_at: Uptime,
     /// Until then, other substitutes are preferred.
     suspected_until: Uptime,
@@ -147,7 +149,7 @@ impl GrantManager {
         let health = self.schedulers.entry(scheduler).or_default();
         health.requested_at = Some(now);
         if now >= offer.expires_at {
-            health.excluded_until = now;
+            health.exclusion.end_period(now);
         }
         self.offers.retain(|other| !other.has_any_shard(shards));
         self.expired_offers.retain(|other| !other.has_any_shard(shards));
@@ -204,7 +206,7 @@ impl GrantManager {
     /// shards, but a substitute is replaced.
     pub fn handle_refusal(&mut self, now: Uptime, grant: Hash, scheduler: NodeId) {
         if self.deadlines.insert(grant, None).flatten().is_some() {
-            self.schedulers.entry(scheduler).or_default().suspected_until = now + FAULT_MEMORY;
+            self.schedulers.entry(scheduler).or_default().suspected_until = now + PROBATION;
             let earlier = self.last_refusals.filter(|(last, _)| *last == scheduler);
             self.last_refusals = Some((scheduler, earlier.map_or(1, |(_, count)| count + 1)));
         }
@@ -228,7 +230,7 @@ impl GrantManager {
     pub fn revoke_grants(&mut self, now: Uptime, state: &LaneState, scheduler: NodeId) {
         let health = self.schedulers.entry(scheduler).or_default();
         (health.live_until, health.last_fault_at) = (0, now);
-        health.suspected_until = now + FAULT_MEMORY;
+        health.suspected_until = now + PROBATION;
         self.offers.retain(|offer| offer.scheduler != scheduler);
         let held = state.grants().iter().filter(|(_, active)| active.grant.scheduler == scheduler);
         self.deadlines.extend(held.map(|(hash, _)| (*hash, None)));
@@ -255,10 +257,9 @@ impl GrantManager {
         let offered: BTreeSet<_> =
             self.offers.iter().flat_map(|offer| offer.shards.iter().copied()).collect();
         let get_exclusion = |scheduler: &NodeId| {
-            let excluded_until =
-                self.schedulers.get(scheduler).map_or(0, |health| health.excluded_until);
-            excluded_until
-                .saturating_sub(now)
+            self.schedulers
+                .get(scheduler)
+                .map_or(0, |health| health.exclusion.get_remaining_time(now))
                 .max(penalties.get_remaining_exclusion(context.now, *scheduler))
                 .max(self.service.is_unfit(context.now, *scheduler).into())
                 .max(self.is_in_lost_site(&registry, now, lane, *scheduler).into())
@@ -325,14 +326,7 @@ impl GrantManager {
 
     /// Revokes the grants of an unreachable `scheduler`, and gives it no others for a time.
     fn exclude_scheduler(&mut self, now: Uptime, state: &LaneState, scheduler: NodeId) {
-        let health = self.schedulers.entry(scheduler).or_default();
-        if now > health.excluded_until + FAULT_MEMORY {
-            health.fault_count = 0;
-        }
-        // A fault during an exclusion continues the same outage, so it does not double the backoff.
-        health.fault_count += u32::from(now >= health.excluded_until);
-        health.excluded_until =
-            now + (MIN_BACKOFF << (health.fault_count - 1).min(MAX_DOUBLING_COUNT));
+        self.schedulers.entry(scheduler).or_default().exclusion.add_fault(now, OUTAGE_BACKOFF);
         self.revoke_grants(now, state, scheduler);
     }
 

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
-use veract_protocol::NodeId;
+use veract_protocol::{Backoff, MILLISECOND, NodeId};
 use veract_state_machine::Peer;
 
 use super::{Endpoint, LinkHistory};
@@ -24,9 +24,10 @@ use crate::handshake::{Connection, Request};
 use crate::receiver::FrameReceiver;
 use crate::sender::FrameSender;
 
-const MIN_BACKOFF: Duration = Duration::from_millis(10);
-/// Bounds the delay until a node that is back, or a healed partition, is noticed.
-const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// The maximum bounds the delay until a node that is back, or a healed partition, is noticed.
+const DIAL_BACKOFF: Backoff = Backoff::new(10 * MILLISECOND, 500 * MILLISECOND);
+/// The attempt after which the delay reaches half of that maximum.
+const WARNING_ATTEMPT_COUNT: u32 = 6;
 /// How long a node whose dial lost the tie-break waits for the peer's dial.
 const DUPLICATE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PENDING_REQUESTS: usize = 4;
@@ -63,8 +64,7 @@ impl Link {
             history: Mutex::default(),
         });
         let runtime = endpoint.node_runtime.clone();
-        let task =
-            LinkTask { endpoint, peer, link: link.clone(), nonce: 0, backoff: Duration::ZERO };
+        let task = LinkTask { endpoint, peer, link: link.clone(), nonce: 0, attempt_count: 0 };
         runtime.spawn(task.run(requests));
         link
     }
@@ -108,8 +108,9 @@ struct LinkTask {
     link: Arc<Link>,
     /// Identifies this side's attempts since the last disconnect.
     nonce: u64,
-    /// Delay before the next dial. Inbound connections are accepted meanwhile.
-    backoff: Duration,
+    /// The attempts since the last working connection, from which the delay before the next dial follows.
+    /// Inbound connections are accepted meanwhile.
+    attempt_count: u32,
 }
 
 impl LinkTask {
@@ -121,7 +122,7 @@ impl LinkTask {
                 Some(request) => request.accept(self.nonce).await,
                 None => self.establish_connection(&mut requests).await,
             };
-            self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            self.attempt_count = self.attempt_count.saturating_add(1);
             self.link.history.lock().dial_failure_time =
                 connection.is_err().then(std::time::Instant::now);
             match connection {
@@ -137,7 +138,7 @@ impl LinkTask {
 
     /// Warns once per outage, when it has lasted longer than nodes take to start together.
     fn log_dial_failure(&self, error: &TransportError) {
-        if (MAX_BACKOFF / 2..MAX_BACKOFF).contains(&self.backoff) {
+        if self.attempt_count == WARNING_ATTEMPT_COUNT {
             tracing::warn!(peer = self.peer.0, %error, "cannot connect to node");
         } else {
             tracing::debug!(peer = self.peer.0, %error, "cannot connect to node");
@@ -149,7 +150,9 @@ impl LinkTask {
         &self,
         requests: &mut Requests,
     ) -> Result<Connection, TransportError> {
-        let dial_time = Instant::now() + self.backoff.mul_f32(rand::random_range(0.5..1.0));
+        let delay = (self.attempt_count.checked_sub(1))
+            .map_or(Duration::ZERO, |count| DIAL_BACKOFF.get_duration(count));
+        let dial_time = Instant::now() + delay.mul_f32(rand::random_range(0.5..1.0));
         let dial_due = async {
             tokio::time::sleep_until(dial_time).await;
             self.link.wait_for_demand().await
@@ -220,8 +223,8 @@ impl LinkTask {
         worker_task.shutdown().await;
         self.link.history.lock().replacement_count += u64::from(replacement.is_some());
         self.endpoint.counters.node_disconnects.fetch_add(1, Ordering::Relaxed);
-        if start_time.elapsed() > MAX_BACKOFF {
-            self.backoff = Duration::ZERO;
+        if start_time.elapsed() > Duration::from_micros(DIAL_BACKOFF.max_delay) {
+            self.attempt_count = 0;
         }
         replacement
     }

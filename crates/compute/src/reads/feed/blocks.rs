@@ -7,7 +7,7 @@ use std::{
 
 use parking_lot::Mutex;
 use veract_packets::{LanePosition, PageQuery, Request, Response};
-use veract_protocol::{Error, Feed, Height, MILLISECOND, Result, ShardId, ensure};
+use veract_protocol::{Backoff, Error, Feed, Height, MILLISECOND, Result, ShardId, ensure};
 use veract_state_machine::TaskKind;
 
 use super::{
@@ -20,8 +20,8 @@ use crate::{
     tasks::Io,
 };
 
-/// The first wait for a replica or an execution that lags. It doubles with each of the attempts.
-pub const INITIAL_WAIT: u64 = 2 * MILLISECOND;
+/// The wait for a replica or an execution that lags.
+pub const LAG_BACKOFF: Backoff = Backoff::new(2 * MILLISECOND, 64 * MILLISECOND);
 pub const MAX_WAIT_COUNT: u32 = 5;
 /// The attempts to read a block that precede those at the leader.
 const REPLICA_ATTEMPT_COUNT: u32 = 3;
@@ -95,7 +95,7 @@ async fn read_blocks(
         };
         let Some(feed) = unpack_response!(response, Response::Feed(feed) => feed)? else {
             // The caller has learned of the block from the leader, which is a little ahead.
-            io.sleep(INITIAL_WAIT << attempt).await;
+            io.sleep(LAG_BACKOFF.get_delay(attempt)).await;
             continue;
         };
         let is_expected = feed.shards == shards

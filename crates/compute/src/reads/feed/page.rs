@@ -20,7 +20,7 @@ use veract_state_machine::{Instant, TaskKind};
 use veract_vm::HostError;
 
 use super::{
-    blocks::{INITIAL_WAIT, MAX_WAIT_COUNT, read_page_entries},
+    blocks::{LAG_BACKOFF, MAX_WAIT_COUNT, read_page_entries},
     failed_spawns::load_failed_spawn,
     lookup::{Base, Chunk, Lookup},
     page_entries::{PageEntries, PositionedEntry},
@@ -116,7 +116,7 @@ impl PageTask {
         }
         let end = outcome?.unwrap_or(end);
         while self.may_wait_for_spawns(io) && writer.spawns.has_unscheduled_spawn(io).await {
-            io.sleep(INITIAL_WAIT << MAX_WAIT_COUNT).await;
+            io.sleep(LAG_BACKOFF.max_delay).await;
         }
         let sign_rows = move |io: &Io| {
             let (query, rows) = writer.into_rows();
@@ -163,7 +163,7 @@ impl PageTask {
                 Err(error) => return (writer, Err(error)),
             }
             if !postponed.is_empty() {
-                io.sleep(INITIAL_WAIT << wait_count.min(MAX_WAIT_COUNT)).await;
+                io.sleep(LAG_BACKOFF.get_delay(wait_count)).await;
                 wait_count += 1;
             }
             let unused = writer.steps.drain(..).map(|(entry, _)| entry).chain(postponed);

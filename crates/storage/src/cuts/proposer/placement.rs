@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
-    LaneId, LaneValidators, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId,
+    Backoff, LaneId, LaneValidators, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId,
 };
 use veract_replication::{
     Replica,
@@ -18,12 +18,18 @@ use super::{
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
     validator_selection::ValidatorSelector,
 };
-use crate::{Context, backoff::Backoff, clock::Uptime, outage_timer::OutageTimer};
+use crate::{
+    Context,
+    clock::Uptime,
+    exclusion::{Exclusion, create_periods},
+    outage_timer::OutageTimer,
+};
 
-/// The silence after which a leader has failed. It doubles, up to `MAX_DOUBLING_COUNT` times, with
-/// each further leader of its lane that fails within `TRIAL_PERIOD`: the cause is then the lane's load.
+/// The silence after which a leader has failed.
 pub const LEADER_TIMEOUT: u64 = 7 * HEARTBEAT_INTERVAL;
-const MAX_DOUBLING_COUNT: u32 = 4;
+/// The timeout doubles with each further leader of its lane that fails within `TRIAL_PERIOD`: the cause
+/// is then the lane's load.
+const LEADER_BACKOFF: Backoff = Backoff::new(LEADER_TIMEOUT, 16 * LEADER_TIMEOUT);
 /// The leaders have this long, and two commits, to stop and to have their blocks cut.
 pub const STOP_TIMEOUT: u64 = 2 * LEADER_TIMEOUT;
 /// A leader is slow when its excess delay is above `SLOW_FACTOR * reference + SLOW_MARGIN`. The
@@ -35,10 +41,10 @@ const SLOW_MARGIN: u64 = 50 * MILLISECOND;
 const POOR_SERVICE_PERIOD: u64 = 2 * SECOND;
 /// A successor that is no better within this time shows that its predecessor was not the cause.
 const TRIAL_PERIOD: u64 = 2 * POOR_SERVICE_PERIOD;
-/// The first exclusion of a leader that has failed, and the first wait after a move that did not help.
-const MIN_BACKOFF: u64 = 5 * SECOND;
-/// The first exclusion of a leader that has served poorly. Unlike a restart, that tends to last.
-const MIN_POOR_SERVICE_EXCLUSION: u64 = 60 * SECOND;
+/// The exclusion of a leader that has failed, and the wait after a move that did not help.
+const FAILURE_BACKOFF: Backoff = create_periods(5 * SECOND);
+/// The exclusion of a leader that has served poorly. Unlike a restart, that tends to last.
+const POOR_SERVICE_BACKOFF: Backoff = create_periods(60 * SECOND);
 
 /// Why a planned generation is due.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,7 +64,7 @@ struct LaneHistory {
     /// The previous leader, if it lost the lane for poor service.
     displaced_leader: Option<NodeId>,
     /// Active after a move that did not help.
-    ineffective_moves: Backoff,
+    ineffective_moves: Exclusion,
     /// The consecutive leaders that have failed during their trial.
     quick_failure_count: u32,
     outage: OutageTimer,
@@ -71,7 +77,7 @@ pub struct Placement {
     pub validators: ValidatorSelector,
     /// Indexed by lane.
     histories: Vec<LaneHistory>,
-    exclusions: BTreeMap<NodeId, Backoff>,
+    exclusions: BTreeMap<NodeId, Exclusion>,
     /// The nodes that remember an exclusion, which may be of an earlier term.
     remembered_exclusions: BTreeSet<NodeId>,
     /// The processes that could lead, fastest first, and since when each has kept up.
@@ -84,7 +90,7 @@ pub struct Placement {
     /// Since when a next generation would have other validators.
     validators_outdated_since: Option<Uptime>,
     /// Active after an optional move that the leaders did not complete.
-    abandoned_moves: Backoff,
+    abandoned_moves: Exclusion,
     /// The moving average of the age of the oldest uncertified cut, and of the oldest unchecked push.
     average_commit_wait: u64,
 }
@@ -165,7 +171,7 @@ impl Placement {
 
     pub fn get_leader_timeout(&self, index: usize) -> u64 {
         let failure_count = self.histories[index].quick_failure_count;
-        LEADER_TIMEOUT << failure_count.saturating_sub(1).min(MAX_DOUBLING_COUNT)
+        LEADER_BACKOFF.get_delay(failure_count.saturating_sub(1))
     }
 
     /// Excludes `leader`, which has failed in the lane with `index`.
@@ -176,7 +182,7 @@ impl Placement {
             history.quick_failure_count =
                 if is_quick { history.quick_failure_count + 1 } else { 0 };
         }
-        self.exclusions.entry(leader).or_default().add_fault(now, MIN_BACKOFF);
+        self.exclusions.entry(leader).or_default().add_fault(now, FAILURE_BACKOFF);
     }
 
     /// Starts the trial of the new leader of the lane with `index`.
@@ -186,7 +192,7 @@ impl Placement {
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {
-        self.abandoned_moves.add_fault(now, MIN_BACKOFF);
+        self.abandoned_moves.add_fault(now, FAILURE_BACKOFF);
     }
 
     pub fn update_candidates(&mut self, now: Uptime, replica: &Replica) {
@@ -237,7 +243,7 @@ impl Placement {
             if let Some(predecessor) = history.displaced_leader.take_if(|node| *node != leader) {
                 self.exclusions.remove(&predecessor);
                 replica.exclude_node(context, predecessor, 0);
-                history.ineffective_moves.add_fault(now, MIN_BACKOFF);
+                history.ineffective_moves.add_fault(now, FAILURE_BACKOFF);
             } else {
                 tracing::info!(%leader, delay = monitor.get_delay(), unserved_shard_count = monitor.unserved_shard_count, "a lane leader serves poorly");
                 history.displaced_leader = Some(leader);
@@ -245,7 +251,7 @@ impl Placement {
                 replica.exclude_node(
                     context,
                     leader,
-                    exclusion.add_fault(now, MIN_POOR_SERVICE_EXCLUSION),
+                    exclusion.add_fault(now, POOR_SERVICE_BACKOFF),
                 );
                 context.count("storage_poor_lane_leaders", 1);
             }

@@ -1,12 +1,12 @@
 //! Signed statements that differ from a follower's replay, and the proofs against them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Attestable, CountedCheckpoint, ExecutionResult, Hash, MessageId, NodeId, ProcessId, Registry,
-    Slot, Statement, Timer,
+    Attestable, Backoff, CountedCheckpoint, ExecutionResult, Hash, MILLISECOND, MessageId, NodeId,
+    ProcessId, Registry, SECOND, Slot, Statement, Timer,
 };
 
 use super::cache::is_retryable;
@@ -16,9 +16,8 @@ use crate::{
 
 /// Further suspects are only counted.
 const MAX_SUSPECT_COUNT: usize = 1 << 18;
-const RETRY_DELAY: Duration = Duration::from_millis(500);
-/// The wait after a proof that cannot be published doubles up to this.
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(600);
+/// The wait doubles with each proof that cannot be published.
+const RETRY_BACKOFF: Backoff = Backoff::new(500 * MILLISECOND, 600 * SECOND);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Suspect {
@@ -202,8 +201,8 @@ impl Suspects {
             }
             Resolution::Postponed | Resolution::Unpublished => {
                 group.refusal_count += u32::from(resolution == Resolution::Unpublished);
-                let delay = RETRY_DELAY.saturating_mul(2_u32.saturating_pow(group.refusal_count));
-                group.retry_time = Some(Instant::now() + delay.min(MAX_RETRY_DELAY));
+                let delay = RETRY_BACKOFF.get_duration(group.refusal_count);
+                group.retry_time = Some(Instant::now() + delay);
             }
         }
         self.remove_settled(registry);
