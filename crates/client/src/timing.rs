@@ -2,7 +2,7 @@
 
 use std::time::{Duration, SystemTime};
 
-use veract_protocol::Timestamp;
+use veract_protocol::{Timestamp, compute_moving_average};
 
 /// Scheduling delay that any exchange may take beyond its round trip.
 const SLACK: Duration = Duration::from_millis(20);
@@ -41,8 +41,8 @@ impl RoundTripEstimator {
         }
         self.minimum = self.minimum.min(sample);
         let sample = sample.min(self.minimum.max(2 * self.get_hedge_delay()));
-        self.variation = (3 * self.variation + self.smoothed.abs_diff(sample)) / 4;
-        self.smoothed = (7 * self.smoothed + sample) / 8;
+        self.variation = compute_moving_average(self.variation, self.smoothed.abs_diff(sample), 3);
+        self.smoothed = compute_moving_average(self.smoothed, sample, 7);
     }
 
     /// Returns the time after which a response is late. It grows with the node's load, and also

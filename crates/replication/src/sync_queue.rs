@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veract_protocol::SECOND;
+use veract_protocol::{SECOND, compute_moving_average};
 
 use crate::{clock::Uptime, timing::RETRY_INTERVAL};
 
@@ -95,7 +95,8 @@ impl<T> SyncQueue<T> {
     pub fn finish_sync(&mut self, offset: WriteOffset, is_disk_full: bool, now: Uptime) {
         for (_, started_at) in self.pending_syncs.extract_if(.., |(pending, _)| *pending == offset)
         {
-            self.average_latency = (self.average_latency * 7 + (now - started_at)) / 8;
+            self.average_latency =
+                compute_moving_average(self.average_latency, now - started_at, 7);
         }
         self.last_synced_at = now;
         if !is_disk_full {

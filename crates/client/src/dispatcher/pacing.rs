@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use veract_protocol::compute_moving_average;
+
 use crate::timing::RoundTripEstimator;
 
 /// A scheduler that leaves a message unassigned for this long is escalated against.
@@ -27,7 +29,7 @@ impl Default for Pacing {
 impl Pacing {
     pub fn record_assignment(&mut self, latency: Duration) {
         self.assignment_latency =
-            (self.assignment_latency * 31 + latency.min(MAX_LATENCY_SAMPLE)) / 32;
+            compute_moving_average(self.assignment_latency, latency.min(MAX_LATENCY_SAMPLE), 31);
     }
 
     /// Returns the time without an assignment after which a message is overdue, and between status

@@ -7,8 +7,8 @@ use indexmap::IndexMap;
 use veract_packets::{ChannelQuery, LaneStatus, MAX_POLLED_CHANNELS};
 use veract_protocol::{
     CurrentParameters, Delivery, Height, LaneId, MILLISECOND, Message, MessageId, NodeId, Parent,
-    Premise, ProcessId, Registry, ShardId, Slot, Timestamp, limits::MAX_BATCH_ITEMS,
-    prefetch_value,
+    Premise, ProcessId, Registry, ShardId, Slot, Timestamp, compute_moving_average,
+    limits::MAX_BATCH_ITEMS, prefetch_value,
 };
 use veract_state_machine::{Address, Instant};
 
@@ -377,7 +377,7 @@ impl Outbox {
             target.confirm_messages(context.now, &query.channels, certified, &mut confirmed)
         });
         let latency = &mut select_poller(&mut self.pollers, first_lane).confirmation_latency;
-        *latency = waits.max().map_or(*latency, |wait| (3 * *latency + wait) / 4);
+        *latency = waits.max().map_or(*latency, |wait| compute_moving_average(*latency, wait, 3));
         let latency = *latency;
         for (source, _) in answers.clone().flat_map(|(query, _)| &query.channels) {
             self.spawn_order.remove_confirmed(*source, |shard| {

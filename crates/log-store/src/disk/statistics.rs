@@ -4,6 +4,8 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 
+use veract_protocol::compute_moving_average;
+
 /// The fill rate is measured over one to two of these periods.
 const FILL_RATE_PERIOD: Duration = Duration::from_secs(30);
 /// The weight of the earlier fsyncs against the latest in their mean time.
@@ -64,7 +66,7 @@ impl WriteTimer {
         let start_time = Instant::now();
         let result = self.run_write(sync);
         let mut mean = self.sync_time.lock();
-        *mean = (*mean * SYNC_HISTORY_WEIGHT + start_time.elapsed()) / (SYNC_HISTORY_WEIGHT + 1);
+        *mean = compute_moving_average(*mean, start_time.elapsed(), SYNC_HISTORY_WEIGHT);
         result
     }
 

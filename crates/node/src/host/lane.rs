@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use veract_config::LaneReport;
-use veract_protocol::LaneId;
+use veract_protocol::{LaneId, compute_moving_average};
 use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
 use super::batch_writer::BatchWriter;
@@ -233,7 +233,8 @@ impl<R: Role> Lane<R> {
         });
         schedule.is_running = false;
         schedule.deadline = deadline.unwrap_or(Instant::MAX);
-        schedule.average_round_time = (schedule.average_round_time * 7 + round_time) / 8;
+        schedule.average_round_time =
+            compute_moving_average(schedule.average_round_time, round_time, 7);
     }
 }
 

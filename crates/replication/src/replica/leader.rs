@@ -6,7 +6,9 @@ use std::{
 };
 
 use raft::StateRole;
-use veract_protocol::{Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId};
+use veract_protocol::{
+    Block, BlockMetadata, HashedBlock, Height, LaneId, MILLISECOND, NodeId, compute_moving_average,
+};
 use veract_state_machine::{BaseLatency, Context, LatencyHistogram, define_histogram};
 
 use super::{
@@ -98,7 +100,8 @@ impl Leadership {
                 self.transfer_rate.record_transfer(byte_count, latency);
             }
             self.base_commit_latency.add_sample(now, latency.min(MAX_BASE_LATENCY));
-            self.commit_latency = (7 * self.commit_latency + latency.min(MAX_LATENCY_SAMPLE)) / 8;
+            self.commit_latency =
+                compute_moving_average(self.commit_latency, latency.min(MAX_LATENCY_SAMPLE), 7);
             context.count("replication_committed_blocks", 1);
             context.count("replication_commit_microseconds", latency);
             context.observe_latencies(&COMMIT_TIME, [context.now.saturating_sub(latency)]);

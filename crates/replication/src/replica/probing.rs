@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_packets::Packet;
-use veract_protocol::{MILLISECOND, NodeId, SiteId};
+use veract_protocol::{MILLISECOND, NodeId, SiteId, compute_moving_average};
 use veract_state_machine::{Context, Instant};
 
 use super::Replica;
@@ -134,7 +134,8 @@ impl Replica {
         self.prober.due_at = is_probing.then_some(now + HEARTBEAT_INTERVAL);
         let prober = &mut self.prober;
         let stall = stall.max(prober.application_delay);
-        prober.average_stall = (7 * prober.average_stall + stall.min(MAX_STALL_SAMPLE)) / 8;
+        prober.average_stall =
+            compute_moving_average(prober.average_stall, stall.min(MAX_STALL_SAMPLE), 7);
         while prober.unanswered.pop_front_if(|sent_at| now >= *sent_at + PROBE_TIMEOUT).is_some() {
             prober.add_sample(None);
         }

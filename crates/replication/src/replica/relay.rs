@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use raft::ProgressState;
 use veract_packets::Packet;
-use veract_protocol::{LaneId, MILLISECOND, NodeId};
+use veract_protocol::{LaneId, MILLISECOND, NodeId, compute_moving_average};
 use veract_state_machine::Context;
 
 use super::{Completion, Replica, leader::Leadership, messaging::RESPONSE_TIMEOUT, to_raft_id};
@@ -123,7 +123,7 @@ impl Replica {
             let sample = self.peers.get(&node).map_or(0, |peer| peer.header.get_latency());
             let previous =
                 plan.average_latencies.get(&node).copied().unwrap_or(initial_latency.max(sample));
-            (node, (previous * LATENCY_AVERAGE_WEIGHT + sample) / (LATENCY_AVERAGE_WEIGHT + 1))
+            (node, compute_moving_average(previous, sample, LATENCY_AVERAGE_WEIGHT))
         };
         let eligible = self.list_other_replicas().filter(|node| self.is_relay_eligible(*node));
         let mut followers: Vec<_> = eligible.map(compute_average).collect();

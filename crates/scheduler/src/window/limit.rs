@@ -1,6 +1,6 @@
 //! Adapts the number of open cascades to the rate at which the network executes their messages.
 
-use veract_protocol::MILLISECOND;
+use veract_protocol::{MILLISECOND, compute_moving_average};
 
 pub const MIN_LIMIT: usize = 512;
 pub const MAX_LIMIT: usize = 8_192;
@@ -38,7 +38,7 @@ impl Limit {
         let scale = |limit: usize| limit * hop_time as usize / TARGET_HOP_TIME as usize;
         let target = std::mem::take(&mut self.result_count) * hop_time / elapsed;
         if target > 0 {
-            self.value = (3 * self.value + target as usize) / 4;
+            self.value = compute_moving_average(self.value, target as usize, 3);
         }
         self.value = self.value.clamp(scale(MIN_LIMIT).min(MAX_LIMIT), MAX_LIMIT);
     }

@@ -7,7 +7,7 @@ use veract_log_store::LaneLog;
 use veract_packets::CutPacket;
 use veract_protocol::{
     BatchContent, BatchHeader, HashedBlock, Height, Identity, LaneId, MILLISECOND, NodeId,
-    Registry, SECOND, SignatureBatch, Signed, ValidatedBatch,
+    Registry, SECOND, SignatureBatch, Signed, ValidatedBatch, compute_moving_average,
 };
 use veract_replication::timing::HEARTBEAT_INTERVAL;
 use veract_state_machine::{Instant, LatencyHistogram, define_histogram};
@@ -160,7 +160,7 @@ impl BatchSender {
         {
             let delay = *validator.delay.insert(context.now - sent_at);
             validator.average_delay =
-                (DELAY_WEIGHT * validator.average_delay + delay) / (DELAY_WEIGHT + 1);
+                compute_moving_average(validator.average_delay, delay, DELAY_WEIGHT);
         }
         let index =
             self.batches.iter().position(|batch| batch.header.statement == answer.statement);

@@ -1,7 +1,7 @@
 //! What the cut leader knows about one lane's leader in the current generation.
 
 use veract_packets::{InstructionId, LeaderReport};
-use veract_protocol::{Height, LaneHead, LeaderInstance, SECOND, Term};
+use veract_protocol::{Height, LaneHead, LeaderInstance, SECOND, Term, compute_moving_average};
 use veract_replication::{
     TransferRate,
     timing::{HEARTBEAT_INTERVAL, RECONNECTION_TIMEOUT},
@@ -176,7 +176,7 @@ impl LeaderMonitor {
     pub fn sample_age(&mut self, now: Instant) {
         if now >= self.extended_deadline && !self.leader.is_vacant() {
             self.average_age =
-                (AVERAGE_WEIGHT * self.average_age + (now - self.known_at)) / (AVERAGE_WEIGHT + 1);
+                compute_moving_average(self.average_age, now - self.known_at, AVERAGE_WEIGHT);
         }
     }
 

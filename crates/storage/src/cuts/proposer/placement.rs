@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use veract_protocol::{
     Backoff, LaneId, LaneValidators, LeaderInstance, MILLISECOND, NodeId, Registry, SECOND, SiteId,
+    compute_moving_average,
 };
 use veract_replication::{
     Replica,
@@ -212,10 +213,11 @@ impl Placement {
         replica: &mut Replica,
         monitors: &[LeaderMonitor],
     ) {
-        self.average_commit_wait = (AVERAGE_WEIGHT * self.average_commit_wait
-            + replica.get_commit_wait()
-            + replica.get_local_delay())
-            / (AVERAGE_WEIGHT + 1);
+        self.average_commit_wait = compute_moving_average(
+            self.average_commit_wait,
+            replica.get_commit_wait() + replica.get_local_delay(),
+            AVERAGE_WEIGHT,
+        );
         let registry = &context.registry;
         let is_replaceable = |leader: NodeId| {
             let mut others = self.candidates.clone();

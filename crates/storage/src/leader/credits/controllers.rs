@@ -4,7 +4,7 @@
 use std::ops::RangeInclusive;
 
 use veract_packets::Credit;
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_protocol::{MILLISECOND, SECOND, compute_moving_average};
 use veract_state_machine::Instant;
 
 /// The time over which proposals are counted, and the longest interval between them.
@@ -190,7 +190,7 @@ impl ProposalRate {
     /// Ends a period in which the grants had the proposal `rates`, and the lane `entry_rate`.
     pub fn update_rate(&mut self, (entry_rate, budget): (u64, u64), lag: Lag, rates: Vec<u64>) {
         self.last_entry_rate = entry_rate;
-        self.recent_entry_rate = (2 * self.recent_entry_rate + entry_rate) / 3;
+        self.recent_entry_rate = compute_moving_average(self.recent_entry_rate, entry_rate, 2);
         let is_burst = self.is_burst();
         let decayed = self.burst_interval - self.burst_interval / BURST_PERIOD_COUNT;
         self.burst_interval =
