@@ -1,5 +1,7 @@
 //! Spaces batches by load: a few may follow each other at once, but not for long.
 
+use veract_protocol::policy::TokenBucket;
+
 use crate::Instant;
 
 /// Batches that may be ahead of the average rate. Without them, two messages that happen to arrive
@@ -8,21 +10,17 @@ const BURST_BATCH_COUNT: u64 = 3;
 
 /// A token bucket for batches, whose fixed cost is their packets and signatures.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Pacer {
-    /// When the bucket is full again.
-    refilled_at: Instant,
-    next_batch_at: Instant,
-}
+pub struct Pacer(TokenBucket);
 
 impl Pacer {
     pub fn next_batch_at(&self) -> Instant {
-        self.next_batch_at
+        self.0.get_ready_time()
     }
 
     /// Records a batch. On average, batches are then at least `interval` microseconds apart.
     pub fn record_batch(&mut self, now: Instant, interval: u64) {
-        self.refilled_at = self.refilled_at.max(now) + interval;
-        self.next_batch_at = self.refilled_at.saturating_sub(BURST_BATCH_COUNT * interval);
+        // A batch needs a positive balance, which the added microsecond leaves after a whole burst.
+        self.0.set_burst_period(BURST_BATCH_COUNT * interval + 1).take_time(now, interval);
     }
 }
 

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use super::{
-    OwnerPolicy, Policy, PolicyAction, PolicyCommand, Scope, UNPACED_COMMAND_COUNT_PER_OWNER,
-    UNPACED_OWNER_COMMAND_COUNT,
+    OwnerPolicy, Policy, PolicyAction, PolicyCommand, Scope, TokenBucket,
+    UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT,
 };
 use crate::{
     Assignment, Error, PublicKey, Registry, RegistryChange, Result, SECOND, Spawn, Timestamp,
@@ -46,8 +46,8 @@ impl std::fmt::Display for Bucket {
 /// Times are microseconds on any monotonic clock.
 #[derive(Default)]
 pub struct RecordLimiter {
-    /// When each bucket is full again.
-    full_times: BTreeMap<Bucket, u64>,
+    /// Full buckets are absent.
+    buckets: BTreeMap<Bucket, TokenBucket>,
 }
 
 impl RecordLimiter {
@@ -89,15 +89,14 @@ impl RecordLimiter {
             }
             _ => return Ok(()),
         };
-        self.full_times.retain(|_, full_at| now < *full_at);
-        let full_at = self.full_times.entry(bucket).or_insert(now);
+        self.buckets.retain(|_, tokens| !tokens.is_full(now));
+        let full = TokenBucket::with_burst_period(BURST_RECORD_COUNT * RECORD_INTERVAL);
         ensure!(
-            *full_at + RECORD_INTERVAL <= now + BURST_RECORD_COUNT * RECORD_INTERVAL,
+            self.buckets.entry(bucket).or_insert(full).try_take_time(now, RECORD_INTERVAL),
             RateLimited,
             "{bucket} may add one registry record per {} s",
             RECORD_INTERVAL / SECOND
         );
-        *full_at += RECORD_INTERVAL;
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use veract_packets::Credit;
-use veract_protocol::{Hash, NodeId, ProposalHeader, SECOND, ShardId};
+use veract_protocol::{Hash, NodeId, ProposalHeader, SECOND, ShardId, policy::TokenBucket};
 use veract_state_machine::Instant;
 
 /// A stalled link delivers at once what a scheduler has signed in up to 1.5 s.
@@ -15,7 +15,7 @@ struct Bucket {
     grant: Hash,
     /// The proposals of `grant` that have been charged. Their copies are free.
     charged_count: u64,
-    refilled_at: Instant,
+    tokens: TokenBucket,
 }
 
 #[derive(Default)]
@@ -50,14 +50,13 @@ impl ProposalLimiter {
             .map_or(0, |bucket| bucket.charged_count);
         let end_sequence = header.sequence.saturating_add(1);
         let new_count = end_sequence.saturating_sub(charged_count.max(next_sequence));
-        let refilled_at = bucket
-            .map_or(now, |bucket| bucket.refilled_at.max(now))
-            .saturating_add(new_count.saturating_mul(interval));
-        let is_admitted = refilled_at <= now + MAX_BURST_TIME;
+        let mut tokens =
+            bucket.map_or(TokenBucket::with_burst_period(MAX_BURST_TIME), |bucket| bucket.tokens);
+        let is_admitted = tokens.try_take_time(now, new_count.saturating_mul(interval));
         if is_admitted && new_count > 0 {
             self.buckets.insert(
                 (header.scheduler, first_shard),
-                Bucket { grant: header.grant, charged_count: end_sequence, refilled_at },
+                Bucket { grant: header.grant, charged_count: end_sequence, tokens },
             );
         }
         is_admitted
