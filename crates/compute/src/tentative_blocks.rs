@@ -60,6 +60,10 @@ impl TentativeBlocks {
     fn pop_block(&mut self, max_height: Height) -> Option<TentativeBlock> {
         let first = self.blocks.pop_front_if(|first| first.block.height() <= max_height)?;
         self.byte_count -= first.byte_count;
+        debug_assert!(
+            !self.blocks.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without blocks"
+        );
         Some(first)
     }
 

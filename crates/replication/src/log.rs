@@ -220,6 +220,7 @@ impl Log {
     pub fn append(&mut self, block: Arc<HashedBlock>) {
         let BlockMetadata { term, height, membership, .. } = block.metadata;
         let parent = self.get_last_metadata();
+        debug_assert_eq!(height, self.last.height + 1, "a block follows the last one");
         if parent.is_none_or(|parent| parent.membership != membership) {
             self.membership_height = height;
             self.previous_membership =

@@ -93,6 +93,10 @@ impl<T> SyncQueue<T> {
     }
 
     pub fn finish_sync(&mut self, offset: WriteOffset, is_disk_full: bool, now: Uptime) {
+        debug_assert!(
+            self.pending_syncs.iter().any(|(pending, _)| *pending == offset),
+            "no sync task has started at offset {offset}"
+        );
         for (_, started_at) in self.pending_syncs.extract_if(.., |(pending, _)| *pending == offset)
         {
             self.average_latency =

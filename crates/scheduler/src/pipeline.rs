@@ -130,6 +130,10 @@ impl Pipeline {
         leader: Address,
         pending: PendingProposal,
     ) {
+        debug_assert_eq!(
+            pending.proposal.header.sequence, self.next_sequence,
+            "sequences have no gap"
+        );
         if self.pending.is_empty() {
             self.schedule_resend(context.now);
         }
@@ -196,6 +200,10 @@ impl Pipeline {
     fn pop_certified(&mut self, context: &mut Context) -> Option<PendingProposal> {
         let pending = self.pending.pop_front()?;
         self.byte_count -= pending.byte_count;
+        debug_assert!(
+            !self.pending.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without proposals"
+        );
         self.account.release_charges(&pending.charges);
         let start_times = std::iter::repeat_n(pending.signed_at, pending.proposal.entries.len());
         context.observe_latencies(&RECEIPT_STAGE, start_times);

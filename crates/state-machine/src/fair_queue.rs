@@ -94,6 +94,11 @@ impl<T, K: Copy + Ord> FairQueue<T, K> {
         } else {
             self.rotation.push_back(key);
         }
+        debug_assert_eq!(self.rotation.len(), self.queues.len(), "each flow has one turn");
+        debug_assert!(
+            !self.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without items"
+        );
         Some(item)
     }
 }

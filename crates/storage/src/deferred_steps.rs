@@ -65,6 +65,10 @@ impl<T> DeferredSteps<T> {
         let peer = deferred.caller.address.peer;
         let peer_bytes = self.peer_byte_counts.remove(&peer).unwrap_or(size) - size;
         self.peer_byte_counts.extend((peer_bytes > 0).then_some((peer, peer_bytes)));
+        debug_assert!(
+            !self.steps.is_empty() || (self.byte_count == 0 && self.peer_byte_counts.is_empty()),
+            "bytes are counted without steps"
+        );
         Some((deferred, value))
     }
 

@@ -379,6 +379,10 @@ impl LaneStateMachine {
             self.committed = block.metadata;
             blocks.push(block);
         }
+        debug_assert!(
+            self.is_opaque() || !self.tail.is_empty() || self.tail_bytes == 0,
+            "tail_bytes is not 0 without blocks"
+        );
         if !blocks.is_empty() {
             self.recent_proposals.retain(|grant, _| self.state.grants().contains_key(grant));
             self.state.remove_expired(self.committed.time);

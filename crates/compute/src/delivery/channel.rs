@@ -252,6 +252,10 @@ impl Channel {
                 self.sent_bytes -= size;
             }
         }
+        debug_assert!(
+            !self.messages.is_empty() || self.spawn_count == 0,
+            "spawn_count is not 0 without messages"
+        );
         self.certified_sequence = sequence;
         let is_displaced = |first: &PendingDelivery| first.delivery.sequence <= sequence;
         self.last_sendable_sequence =

@@ -196,6 +196,7 @@ impl ResultSender {
             self.sent_bytes -= sent.byte_count;
         }
         if self.sent.is_empty() {
+            debug_assert_eq!(self.sent_bytes, 0, "no results are retained");
             self.used_routes.clear();
         }
     }

@@ -43,6 +43,10 @@ impl WithheldResults {
         if queue.is_empty() {
             self.waiting.remove(&source);
         }
+        debug_assert!(
+            !self.waiting.is_empty() || self.waiting_bytes == 0,
+            "waiting_bytes is not 0 without results"
+        );
     }
 
     pub(super) fn remove_sources(&mut self, is_source: impl Fn(ProcessId) -> bool) {

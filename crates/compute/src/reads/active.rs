@@ -92,6 +92,10 @@ impl ActiveReads {
     pub fn finish_read(&mut self, number: u64) -> (bool, Vec<Read>) {
         let read = self.reads.remove(&number).expect("a read finishes once");
         self.follower_bytes -= sum_sizes(&read.followers);
+        debug_assert!(
+            !self.reads.is_empty() || self.follower_bytes == 0,
+            "follower_bytes is not 0 without reads"
+        );
         (read.is_cancelled.load(Relaxed), read.followers)
     }
 

@@ -83,6 +83,11 @@ impl ReplayedResults {
                 self.runs.remove(&process);
             }
         }
+        debug_assert_eq!(self.order.is_empty(), self.runs.is_empty(), "`order` lists the runs");
+        debug_assert!(
+            !self.runs.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without runs"
+        );
     }
 
     pub fn remove_process(&mut self, process: ProcessId) {

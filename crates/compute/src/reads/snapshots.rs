@@ -190,6 +190,10 @@ impl SnapshotCache {
     fn remove_snapshot(&mut self, number: u64) -> Option<Snapshot> {
         let CachedSnapshot { origin, snapshot, weight, .. } = *self.snapshots.remove(&number)?;
         self.byte_count -= weight;
+        debug_assert!(
+            !self.snapshots.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without snapshots"
+        );
         let key = (snapshot.state.id(), origin);
         if let Some(numbers) = self.numbers.get_mut(&key) {
             numbers.retain(|other| *other != number);

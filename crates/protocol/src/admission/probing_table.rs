@@ -89,6 +89,7 @@ impl<K: Copy + Eq + Hash, V: Copy> ProbingTable<K, V> {
 
     /// Returns the bucket that holds `key`, or else the empty one that would take it.
     fn find_bucket(&self, key: &K) -> usize {
+        debug_assert!(self.item_count < self.buckets.len(), "a search needs an empty bucket");
         let mut index = self.find_home(key);
         while self.buckets[index].as_ref().is_some_and(|(other, _)| other != key) {
             index = self.get_next_index(index);

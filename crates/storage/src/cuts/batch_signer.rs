@@ -61,6 +61,10 @@ impl BatchSigner {
                 && let Some(request) = queue.requests.remove(index)
             {
                 queue.byte_count -= request.content.count_bytes();
+                debug_assert!(
+                    !queue.requests.is_empty() || queue.byte_count == 0,
+                    "byte_count is not 0 without requests"
+                );
                 if is_admitted(&request, cut, lane) {
                     answer_request(context, &self.identity, request, lane);
                 }

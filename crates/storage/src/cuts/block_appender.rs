@@ -54,6 +54,10 @@ impl PushBuffer {
     fn pop_first_if(&mut self, is_match: impl Fn((Term, Height)) -> bool) -> Option<LaneBlock> {
         let block = self.blocks.first_entry().filter(|first| is_match(*first.key()))?.remove();
         self.byte_count -= block.bytes().len();
+        debug_assert!(
+            !self.blocks.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without blocks"
+        );
         Some(block)
     }
 }

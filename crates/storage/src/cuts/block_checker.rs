@@ -187,6 +187,10 @@ impl BlockChecker {
             }));
         }
         self.queued_bytes -= byte_count;
+        debug_assert!(
+            !self.queue.is_empty() || self.queued_bytes == 0,
+            "queued_bytes is not 0 without packets"
+        );
         batch.into_iter().unzip()
     }
 }

@@ -404,6 +404,10 @@ impl FollowedLane {
             self.tail_bytes -= block.byte_count;
             self.committed = *block.metadata();
         }
+        debug_assert!(
+            !self.tail.is_empty() || self.tail_bytes == 0,
+            "tail_bytes is not 0 without blocks"
+        );
         LaneCommit {
             lane: self.shared.clone(),
             height: (self.leadership == Leadership::Absent).then_some(height),

@@ -48,6 +48,10 @@ impl EscalationQueue {
         let (_, (sender, message_id, message)) = self.messages.pop_first()?;
         self.positions.remove(&sender);
         self.byte_count -= message.estimate_size();
+        debug_assert!(
+            !self.is_empty() || self.byte_count == 0,
+            "byte_count is not 0 without messages"
+        );
         Some((sender, message_id, message))
     }
 
