@@ -5,7 +5,7 @@ Usage: index_ledger.py DATABASE PROCESS [OPTIONS OF `veract results`, such as --
        index_ledger.py DATABASE --owner KEY [--module MODULE] [OPTIONS]
 
 The second form follows every ledger of an owner with one feed, those that are spawned later included.
-A ledger is a process that has ever run MODULE, by default any release's build of example:ledger. All of
+A ledger is a process that has ever run MODULE, by default this release's build of example:ledger. All of
 its slots count, also those before and after an upgrade.
 
 `veract results` verifies each slot. A slot's events are stored in one transaction with its

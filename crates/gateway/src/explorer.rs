@@ -6,7 +6,7 @@ use axum::routing::{MethodRouter, get};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use veract_client::Client;
-use veract_examples::list_known_builds;
+use veract_examples::EXAMPLE_MODULES;
 use veract_protocol::{Bytes, Genesis, encode};
 
 /// The page carries its own content security policy, so that a saved copy keeps it.
@@ -17,7 +17,7 @@ const FRAME_POLICY: &str = "frame-ancestors 'none'";
 /// Returns the handler of `/`. The page embeds `genesis`, so a saved copy needs only a network id.
 pub(crate) fn create_explorer_route(genesis: &Genesis) -> MethodRouter<Client> {
     let module_names: Vec<_> =
-        list_known_builds().map(|(hash, module)| format!("{hash}={}", module.name)).collect();
+        EXAMPLE_MODULES.iter().map(|module| format!("{}={}", module.hash(), module.name)).collect();
     let page = PAGE.replacen("{{genesis}}", &STANDARD.encode(encode(genesis)), 1).replacen(
         "{{module_names}}",
         &module_names.join(","),

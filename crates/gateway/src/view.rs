@@ -254,7 +254,7 @@ pub struct FeedItemView {
     /// The module of the process after the slot, or that of a failed spawn.
     #[schema(value_type = String)]
     module: Hash,
-    /// The name of the example of which `module` is this or an earlier release's build.
+    /// The name of the example of which `module` is this release's build.
     #[serde(skip_serializing_if = "Option::is_none")]
     module_name: Option<&'static str>,
     /// In the slot of a successful upgrade, the replaced module. It ran the slot's timers.

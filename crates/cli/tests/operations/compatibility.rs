@@ -111,7 +111,7 @@ fn stored_proof_files_verify_offline() {
     for (fixture, expected) in list_fixtures() {
         assert_state(&fixture, "verify --offline --file process.bundle", &expected.states[0]);
         let evidence = &run_json(&fixture, "verify --offline --file process.bundle")["evidence"];
-        assert_eq!(evidence["module_name"], "stress");
+        assert_eq!(evidence.get("module_name"), Some(&serde_json::Value::Null));
         assert_eq!(run_json(&fixture, "verify --offline --file message.assignment")["valid"], true);
     }
 }

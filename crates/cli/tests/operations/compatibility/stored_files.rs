@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 use veract_config::{BackupRecord, read_initial_commands, read_registry};
-use veract_examples::find_module_by_hash;
 use veract_log_store::{DirectoryDisk, LaneLog, Store, StoreOptions};
 use veract_node::read_log_positions;
 use veract_protocol::{
@@ -196,10 +195,16 @@ fn released_logs_have_the_later_entry_flags_state_roots_and_registry_changes() {
 }
 
 #[test]
-fn modules_that_86597d0_uploaded_are_known_examples() {
+fn modules_that_86597d0_uploaded_are_listed() {
     let registry = read_registry(&read_fixture("v4").0.join("network.toml")).unwrap();
-    let names = registry.list_modules().map(|hash| Some(find_module_by_hash(hash)?.name));
-    let mut names = Vec::from_iter(names);
-    names.sort();
-    assert_eq!(names, ["auction", "counter", "ledger", "stress"].map(Some));
+    let mut hashes = Vec::from_iter(registry.list_modules().map(|hash| hash.to_string()));
+    hashes.sort();
+    // Its builds of the counter, auction, ledger and stress examples.
+    let expected = [
+        "0e7b8a2603066bc0c4ae9abb1f5436258a24179ad25c186d44f2b1a5f6435694",
+        "27d4792a6264bd9f5a6f86d5336cc9c52bf176d47464bc5844ce2af811bf47c3",
+        "aef29c98a1d6d64cdb76ee7b88a050d19593e38ca701df8859f53ad47c4b973e",
+        "f23cf6cb7320fde2eebf173ef8d901ed221b5932edbe9d0feff2cb92d7166ef5",
+    ];
+    assert_eq!(hashes, expected);
 }
