@@ -13,15 +13,15 @@ use veract_state_machine::{
 };
 
 use crate::{
-    ComputeOptions, Context, Event,
+    ComputeOptions, Context,
     cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
-    delivery::{Piggyback, ResultSender},
+    delivery::{Piggyback, Poll, ResultSender},
     execution::Executor,
     preload::Preloader,
-    reads::Reads,
+    reads::{FinishedRead, Reads},
     site::SiteMonitor,
     standby::Standby,
-    subscription::Subscription,
+    subscription::{GapRead, Subscription},
     tasks::{Io, Tasks},
     warm_up::WarmUp,
 };
@@ -307,28 +307,39 @@ impl LaneUnit {
 
     fn poll_tasks(&mut self, context: &mut Context) {
         for event in self.tasks.poll_tasks(context) {
-            match event {
-                Event::Execution(event) => self.executor.handle_event(context, event),
-                Event::CheckpointCounted(event) => self.executor.set_counted_parent(*event),
-                Event::Poll(poll) => {
-                    let is_throttled = self.executor.has_throttled();
-                    let confirmed = self.executor.outbox.handle_poll(context, poll, is_throttled);
-                    self.executor.confirm_deliveries(confirmed);
-                }
-                Event::ReadFinished(read) => {
-                    self.reads.finish_read(context, &mut self.executor.outbox, *read)
-                }
-                Event::GapRead(gap) => {
-                    let mut sink = build_sink(context.now, &mut self.executor, &mut self.cursors);
-                    self.subscription.handle_gap_read(gap.0, &mut sink);
-                }
-                Event::Recovered(recovery) => self.recoveries.push_back(*recovery),
-                Event::Preload(event) => self.preloader.handle_event(&mut self.executor, event),
-                Event::CursorAppended(CursorAppended) => self.cursors.finish_append(context.now),
-                Event::SiteProbed(probe) => self.site.finish_probe(context.now, probe),
-                Event::WarmUpPage(page) => self.warm_up.add_page(page),
-                Event::PeersChecked(monitor) => self.monitor = Some(monitor),
-            }
+            let result = (event.dispatch(|event| self.executor.handle_event(context, event)))
+                .or_else(|event| event.dispatch(|event| self.executor.set_counted_parent(event)))
+                .or_else(|event| {
+                    event.dispatch(|poll: Poll| {
+                        let is_throttled = self.executor.has_throttled();
+                        let confirmed =
+                            self.executor.outbox.handle_poll(context, poll, is_throttled);
+                        self.executor.confirm_deliveries(confirmed)
+                    })
+                })
+                .or_else(|event| {
+                    event.dispatch(|read: FinishedRead| {
+                        self.reads.finish_read(context, &mut self.executor.outbox, read)
+                    })
+                })
+                .or_else(|event| {
+                    event.dispatch(|GapRead(feed)| {
+                        let mut sink =
+                            build_sink(context.now, &mut self.executor, &mut self.cursors);
+                        self.subscription.handle_gap_read(feed, &mut sink)
+                    })
+                })
+                .or_else(|event| event.dispatch(|recovery| self.recoveries.push_back(recovery)))
+                .or_else(|event| {
+                    event.dispatch(|event| self.preloader.handle_event(&mut self.executor, event))
+                })
+                .or_else(|event| {
+                    event.dispatch(|CursorAppended| self.cursors.finish_append(context.now))
+                })
+                .or_else(|event| event.dispatch(|probe| self.site.finish_probe(context.now, probe)))
+                .or_else(|event| event.dispatch(|page| self.warm_up.add_page(page)))
+                .or_else(|event| event.dispatch(|monitor| self.monitor = Some(monitor)));
+            assert!(result.is_ok(), "a task emitted an event of a type that has no handler");
         }
     }
 }

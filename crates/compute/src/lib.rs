@@ -40,33 +40,3 @@ pub use tasks::Completion;
 pub use workload::{Busiest, WorkloadTracker};
 
 type Context = veract_state_machine::Context<Completion>;
-
-/// Defines [`Event`], and the conversion from the type of each variant.
-macro_rules! define_events {
-    ($($variant:ident($type:ty),)*) => {
-        /// What a task reports to its machine.
-        enum Event {
-            $($variant($type),)*
-        }
-
-        $(impl From<$type> for Event {
-            fn from(event: $type) -> Self {
-                Self::$variant(event)
-            }
-        })*
-    };
-}
-
-define_events! {
-    Execution(execution::ExecutionEvent),
-    CheckpointCounted(Box<checkpoint::CheckpointCounted>),
-    Poll(delivery::Poll),
-    ReadFinished(Box<reads::FinishedRead>),
-    GapRead(Box<subscription::GapRead>),
-    Recovered(Box<(u64, cursor::Recovery)>),
-    Preload(preload::PreloadEvent),
-    CursorAppended(cursor::CursorAppended),
-    SiteProbed(site::SiteProbed),
-    WarmUpPage(warm_up::WarmUpPage),
-    PeersChecked(cursor::PeerMonitor),
-}

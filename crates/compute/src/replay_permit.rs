@@ -158,10 +158,7 @@ mod tests {
     use veract_protocol::{LaneId, NodeId, Parameters, testing::TestNetwork};
 
     use super::*;
-    use crate::{
-        Context, cursor::CursorAppended, modules::ModuleCache, replay_gate::UnitMemory,
-        tasks::Tasks,
-    };
+    use crate::{Context, modules::ModuleCache, replay_gate::UnitMemory, tasks::Tasks};
 
     fn create_machine() -> (Io, Tasks, Context) {
         let network = TestNetwork::new(Parameters::default());
@@ -179,7 +176,7 @@ mod tests {
         let (io, mut tasks, mut context) = create_machine();
         io.start_task(async move |io| {
             ReplayPermit::default().reserve_memory(&io, kind, memory_bytes).await.unwrap();
-            io.emit_event(CursorAppended);
+            io.emit_event(());
         });
         let is_granted = |now: &u64| {
             context.now = *now;
@@ -207,7 +204,7 @@ mod tests {
             read.raise_limit(&io, TaskKind::Read).await.unwrap();
             read.reserve_memory(&io, TaskKind::ExpensiveRead, MAX_GUEST_BYTES).await.unwrap();
             message.reserve_memory(&io, TaskKind::Execution(0), MAX_GUEST_BYTES).await.unwrap();
-            io.emit_event(CursorAppended);
+            io.emit_event(());
         });
         assert_eq!(tasks.poll_tasks(&mut context).len(), 1);
     }

@@ -251,7 +251,7 @@ impl Subscription {
             if feed.is_none() {
                 io.sleep(PROBE_INTERVAL).await;
             }
-            io.emit_event(Box::new(GapRead(feed)));
+            io.emit_event(GapRead(feed));
         });
     }
 

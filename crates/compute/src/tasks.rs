@@ -4,6 +4,7 @@
 //! polled only within the machine's calls, so a seeded run is repeatable.
 
 use std::{
+    any::Any,
     collections::{BTreeMap, BTreeSet},
     ops::Deref,
     sync::{
@@ -21,7 +22,7 @@ use veract_state_machine::{Address, Effect, Instant, Peer, TaskKind};
 use veract_vm::{HostError, Vm};
 
 use crate::{
-    Context, Event,
+    Context,
     local_states::{LocalStates, StateStore},
     modules::{ModuleCache, ModuleLocks},
     replay_gate::ReplayGate,
@@ -37,6 +38,17 @@ pub struct Completion(Box<dyn FnOnce() + Send>);
 impl Completion {
     pub(crate) fn resume_task(self) {
         self.0();
+    }
+}
+
+/// What a task reports to its machine. Each module defines its own types, and so needs no import of
+/// the machine that dispatches them.
+pub struct Event(Box<dyn Any + Send>);
+
+impl Event {
+    /// Passes the event to `handle` if it is a `T`, and otherwise returns it.
+    pub fn dispatch<T: Any>(self, handle: impl FnOnce(T)) -> Result<(), Self> {
+        self.0.downcast().map(|event| handle(*event)).map_err(Self)
     }
 }
 
@@ -179,8 +191,8 @@ impl Io {
         self.mailbox.lock().new_tasks.push(task);
     }
 
-    pub fn emit_event(&self, event: impl Into<Event>) {
-        self.mailbox.lock().events.push(event.into());
+    pub fn emit_event(&self, event: impl Any + Send) {
+        self.mailbox.lock().events.push(Event(Box::new(event)));
     }
 
     /// Adds to the counter with the metric name `name`.

@@ -102,7 +102,7 @@ async fn submit_checkpoint(
         {
             io.count("compute_checkpoints_counted", 1);
             let (process, parent) = (checkpoint.process, to_parent(&checkpoint));
-            return io.emit_event(Box::new(CheckpointCounted { process, parent, restored }));
+            return io.emit_event(CheckpointCounted { process, parent, restored });
         }
         io.sleep(SUBMISSION_BACKOFF.get_delay(retry_count)).await;
         retry_count += 1;

@@ -241,7 +241,7 @@ impl LaneUnit {
             };
             if shards.iter().any(is_followed) {
                 let recovery = recover_shards(&io, &shards).await;
-                io.emit_event(Box::new((number, recovery)));
+                io.emit_event((number, recovery));
             }
         });
     }

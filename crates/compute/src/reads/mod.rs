@@ -439,7 +439,7 @@ impl Reads {
         self.io.count(counter, 1);
         self.io.start_task(async move |io| {
             let output = execute_plan(&io, plan, kind, query_fuel).await;
-            io.emit_event(Box::new(FinishedRead { number, read, class, output, revocation_count }));
+            io.emit_event(FinishedRead { number, read, class, output, revocation_count });
         });
     }
 }
