@@ -23,7 +23,7 @@ const PROCESS_ID_BYTES = 24;
 const PHASES = ["open", "closing", "closed"] as const;
 export const STATUS_QUERY = Uint8Array.of(0);
 
-/** The example modules of release 0.1.0 have no description, so their fields are read directly. */
+/** Reads fields directly, because a page shows messages before their module has arrived. */
 class VarintReader {
   constructor(
     private readonly bytes: Uint8Array,

@@ -3,7 +3,6 @@
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-
 use veract_protocol::compute_moving_average;
 
 /// The fill rate is measured over one to two of these periods.
