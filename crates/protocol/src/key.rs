@@ -205,11 +205,10 @@ impl SignatureBatch {
                 "key {key} did not sign this content for network {network_id}"
             ))
         };
-        let decode_item = |item @ (key, digest, signature, network_id): &BatchItem| {
-            let signed_bytes = build_signed_bytes(*network_id, *digest);
-            Equation::decode(*key, &signed_bytes, signature).ok_or_else(|| describe_failure(item))
+        let build_equation = |(key, digest, signature, network_id): &BatchItem| {
+            Equation::new(*key, &build_signed_bytes(*network_id, *digest), signature)
         };
-        let equations = items.iter().map(decode_item).collect::<Result<Vec<_>>>()?;
+        let equations = Vec::from_iter(items.iter().map(build_equation));
         Equation::find_unsatisfied(&equations)
             .map_or(Ok(()), |index| Err(describe_failure(&items[index])))
     }

@@ -1,159 +1,66 @@
-//! The one Ed25519 verifier: the equation of ZIP-215, `[8]([s]B - [k]A - R) = 0`.
-//!
-//! `curve25519-dalek` does all arithmetic. Unlike a signature library, this module keeps the points of
-//! recent keys, which journal/decisions/hand-written-primitives.md measures. The tests compare its verdicts
-//! with those of `ed25519-zebra`. All inputs are public, so nothing here runs in constant time.
+//! Ed25519 verification under ZIP-215, by `ed25519-zebra`. The tests pin the rules that stored logs rely on.
 
-use std::sync::{Arc, LazyLock, OnceLock};
-
-use curve25519_dalek::{
-    EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT, edwards::CompressedEdwardsY,
-    scalar::HalfWidthScalar, traits::VartimeMultiscalarMul,
-};
-use quick_cache::sync::Cache;
-use sha2::{Digest, Sha512};
+use ed25519_zebra::batch::{Item, Verifier};
 
 use crate::{PublicKey, Signature};
 
-/// Each takes 400 bytes.
-const MAX_CACHED_KEY_COUNT: usize = 4_096;
-/// Fewer signatures take less time one by one.
-const MIN_BATCH_SIZE: usize = 3;
-
-struct DecodedKey {
-    /// `-A`.
-    point: EdwardsPoint,
-    /// `[2^128]point`, which halves the doublings of a single check. It costs as much as it saves in
-    /// two checks, so the first use of a key does not compute it.
-    shifted_point: OnceLock<EdwardsPoint>,
-}
-
-/// The equation of one well-formed signature.
-pub(crate) struct Equation {
-    key: Arc<DecodedKey>,
-    was_key_cached: bool,
-    /// `-R`.
-    commitment: EdwardsPoint,
-    s: Scalar,
-    k: Scalar,
-}
-
-fn decode_negated_point(bytes: [u8; 32]) -> Option<EdwardsPoint> {
-    CompressedEdwardsY(bytes).decompress().map(|point| -point)
-}
+/// The equation `[8]([s]B - [k]A - R) = 0` of one signature.
+pub(crate) struct Equation(Item);
 
 impl Equation {
-    /// Returns `None` if `key` or `R` is no point, or `s` is not below the group order.
-    pub fn decode(key: PublicKey, signed_bytes: &[u8], signature: &Signature) -> Option<Self> {
-        static KEYS: LazyLock<Cache<PublicKey, Arc<DecodedKey>>> =
-            LazyLock::new(|| Cache::new(MAX_CACHED_KEY_COUNT));
-        let ([r_bytes, s_bytes], []) = signature.0.as_chunks() else { return None };
-        let challenge = Sha512::new_with_prefix(r_bytes).chain_update(key.0);
-        let challenge = challenge.chain_update(signed_bytes).finalize();
-        let cached_key = KEYS.get(&key);
-        let decode_key = || {
-            let point = decode_negated_point(key.0)?;
-            let decoded = Arc::new(DecodedKey { point, shifted_point: OnceLock::new() });
-            KEYS.insert(key, decoded.clone());
-            Some(decoded)
-        };
-        Some(Self {
-            was_key_cached: cached_key.is_some(),
-            key: cached_key.or_else(decode_key)?,
-            commitment: decode_negated_point(*r_bytes)?,
-            s: Scalar::from_canonical_bytes(*s_bytes).into_option()?,
-            k: Scalar::from_bytes_mod_order_wide(&challenge.into()),
-        })
+    pub fn new(key: PublicKey, signed_bytes: &[u8], signature: &Signature) -> Self {
+        Self((key.0.into(), signature.0.into(), signed_bytes).into())
     }
 
-    /// Returns the index of the first of `equations` that does not hold.
+    /// Returns the index of the first of `equations` that does not hold. One holds only if `A` and
+    /// `R` are points, and `s` is below the group order.
     pub fn find_unsatisfied(equations: &[Self]) -> Option<usize> {
-        if equations.len() >= MIN_BATCH_SIZE && Self::is_sum_satisfied(equations) {
+        if equations.len() > 1 && Self::is_sum_satisfied(equations) {
             return None;
         }
         equations.iter().position(|equation| !equation.is_satisfied())
     }
 
     fn is_satisfied(&self) -> bool {
-        let Self { key, commitment, s, k, .. } = self;
-        let sum = if self.was_key_cached {
-            let shift = Scalar::from(u128::MAX) + Scalar::ONE;
-            let shifted_point = key.shifted_point.get_or_init(|| {
-                EdwardsPoint::vartime_double_scalar_mul_basepoint(&shift, &key.point, &Scalar::ZERO)
-            });
-            let [low, high] = [0, 1].map(|index| {
-                HalfWidthScalar::from(u128::from_le_bytes(k.as_bytes().as_chunks().0[index]))
-            });
-            EdwardsPoint::vartime_triple_scalar_mul_basepoint(
-                &low,
-                &key.point,
-                &high,
-                shifted_point,
-                s,
-            )
-        } else {
-            EdwardsPoint::vartime_double_scalar_mul_basepoint(k, &key.point, s)
-        };
-        (sum + commitment).is_small_order()
+        self.0.clone().verify_single().is_ok()
     }
 
-    /// Checks a sum of `equations` with random 128-bit weights. The cofactor makes that equivalent
-    /// to checking each. Neighbours with the same key share its term.
+    /// Checks a sum of `equations` with random weights. The cofactor makes that equivalent to checking each.
     fn is_sum_satisfied(equations: &[Self]) -> bool {
-        let (mut terms, mut base_scalar) =
-            (Vec::with_capacity(2 * equations.len() + 1), Scalar::ZERO);
-        for group in equations.chunk_by(|left, right| Arc::ptr_eq(&left.key, &right.key)) {
-            let mut key_scalar = Scalar::ZERO;
-            for Self { commitment, s, k, .. } in group {
-                let weight = Scalar::from(rand::random::<u128>());
-                base_scalar += weight * s;
-                key_scalar += weight * k;
-                terms.push((weight, commitment));
-            }
-            terms.push((key_scalar, &group[0].key.point));
-        }
-        terms.push((base_scalar, &ED25519_BASEPOINT_POINT));
-        let (scalars, points) = (terms.iter().map(|term| &term.0), terms.iter().map(|term| term.1));
-        EdwardsPoint::vartime_multiscalar_mul(scalars, points).is_small_order()
+        let mut verifier = Verifier::new();
+        equations.iter().for_each(|equation| verifier.queue(equation.0.clone()));
+        verifier.verify(rand::rng()).is_ok()
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use curve25519_dalek::constants::EIGHT_TORSION;
+    use curve25519_dalek::{
+        EdwardsPoint, Scalar,
+        constants::{ED25519_BASEPOINT_POINT, EIGHT_TORSION},
+    };
     use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use sha2::{Digest, Sha512};
 
     use super::*;
     use crate::SecretKey;
 
-    fn decode_valid_equations(seeds: &[u8]) -> Vec<Equation> {
-        let (network_id, digest) = (crate::NetworkId([1; 32]), crate::Hash::ZERO);
-        let bytes = crate::build_signed_bytes(network_id, digest);
-        let keys = seeds.iter().map(|seed| SecretKey::from_seed([*seed; 32]));
-        keys.map(|key| {
-            Equation::decode(key.public_key(), &bytes, &key.sign(network_id, digest)).unwrap()
-        })
-        .collect()
+    /// Returns the equation of a valid signature after `error` is added to its `s`.
+    fn build_equation(seed: u8, error: Scalar) -> Equation {
+        let key = SecretKey::from_seed([seed; 32]);
+        let mut signature = key.sign_bytes(b"text");
+        let s = Scalar::from_bytes_mod_order(signature.0[32..].try_into().unwrap()) + error;
+        signature.0[32..].copy_from_slice(s.as_bytes());
+        Equation::new(key.public_key(), b"text", &signature)
     }
 
-    /// Returns the verdict on which `ed25519-zebra`, both single checks and a batch agree.
+    /// Returns the verdict on which a single check and a batch agree.
     fn compare_verdicts(key: PublicKey, bytes: &[u8], signature: [u8; 64]) -> bool {
-        let item = ed25519_zebra::batch::Item::from((key.0.into(), signature.into(), bytes));
-        let expected = item.verify_single().is_ok();
-        let decode = || Equation::decode(key, bytes, &Signature(signature));
-        let check_alone = |was_key_cached| {
-            decode().is_some_and(|equation| Equation { was_key_cached, ..equation }.is_satisfied())
-        };
-        let batch = decode().zip(decode()).map(|(first, second)| {
-            Vec::from_iter(decode_valid_equations(&[1]).into_iter().chain([first, second]))
-        });
-        let batch_verdict = batch.is_some_and(|batch| Equation::is_sum_satisfied(&batch));
-        assert_eq!(
-            [check_alone(false), check_alone(true), batch_verdict],
-            [expected; 3],
-            "{signature:?}"
-        );
-        expected
+        let build = || Equation::new(key, bytes, &Signature(signature));
+        let verdict = build().is_satisfied();
+        let batch = [build_equation(1, Scalar::ZERO), build(), build()];
+        assert_eq!(Equation::is_sum_satisfied(&batch), verdict, "{signature:?}");
+        verdict
     }
 
     fn sign_with_nonce(
@@ -178,7 +85,7 @@ mod tests {
     }
 
     #[test]
-    fn verdicts_equal_the_library_for_torsion_non_canonical_encodings_and_flipped_bits() {
+    fn verdicts_follow_zip215_for_torsion_non_canonical_encodings_and_flipped_bits() {
         let mut random = StdRng::seed_from_u64(1);
         for key_torsion in EIGHT_TORSION {
             let secret = Scalar::from_bytes_mod_order(random.random());
@@ -205,7 +112,7 @@ mod tests {
     }
 
     #[test]
-    fn arbitrary_key_bytes_get_the_verdict_of_the_library() {
+    fn arbitrary_key_bytes_are_refused() {
         let mut random = StdRng::seed_from_u64(2);
         let r_bytes = ED25519_BASEPOINT_POINT.compress().0;
         for _ in 0..64 {
@@ -218,12 +125,13 @@ mod tests {
     #[test]
     fn batch_names_the_first_invalid_signature_even_if_errors_cancel_in_a_plain_sum() {
         let seeds = [1, 1, 1, 2, 3, 3];
-        assert_eq!(Equation::find_unsatisfied(&decode_valid_equations(&seeds)), None);
+        let build_valid_equations = || seeds.map(|seed| build_equation(seed, Scalar::ZERO));
+        assert_eq!(Equation::find_unsatisfied(&build_valid_equations()), None);
         for first in 0..seeds.len() {
             for second in first + 1..seeds.len() {
-                let mut equations = decode_valid_equations(&seeds);
-                equations[first].s += Scalar::ONE;
-                equations[second].s -= Scalar::ONE;
+                let mut equations = build_valid_equations();
+                equations[first] = build_equation(seeds[first], Scalar::ONE);
+                equations[second] = build_equation(seeds[second], -Scalar::ONE);
                 assert_eq!(Equation::find_unsatisfied(&equations), Some(first));
             }
         }
