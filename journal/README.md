@@ -65,6 +65,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [datagrams](decisions/datagrams.md): Sparse traffic uses datagrams, which saves acknowledgements.
 - [relay-tree](decisions/relay-tree.md): Wide lanes relay blocks and votes through a tree.
 - [hand-written-primitives](decisions/hand-written-primitives.md): Which replacements of libraries pay for themselves.
+- [shared-mechanisms](decisions/shared-mechanisms.md): One backoff, moving average and token bucket; why compute has no enum of events.
 - [profile-guided-build](decisions/profile-guided-build.md): What profile-guided optimization gains, and why releases do not use it.
 
 ### Load and limits

@@ -71,3 +71,38 @@ On one machine, a profile of `bench market` at 9,000 messages/s on B gives verif
 4%, and the rest of this crate 4%. The kernel has 25%, mostly wake-ups. **150 µs per message is missed by a factor of two, and this crate cannot close that gap.** The eight encodings
 and eleven decodings of a hop are together the 4%, without their share of
 copying and allocation, which take 11% in all. No function among them exceeds 0.3%. The cost follows the number of packets and batches: at saturation the same code takes 84 µs.
+
+## After validators
+
+Only five nodes now check a lane in full, so both replacements were measured again. The rule is now 5% of all nodes' CPU time. **The loss is an estimate from two measurements on a busy host**
+(load average 90 to 140 on 32 cores, AVX-512 IFMA); no run compares whole builds.
+
+A release build of each module ran alternately with its library, 15 times, in thread CPU time. The table has the medians of three such runs.
+
+| Operation | Ours | Library | Ratio in each run |
+| --- | --- | --- | --- |
+| One signature, 240 keys in turn, µs | 20 to 28 | 28 to 36 | 1.36, 1.31, 1.38 |
+| Batch of 2 keys, µs per signature | 22 to 28 | 26 to 34 | 1.34, 1.19, 1.21 |
+| Batch of 3 keys | 19 to 20 | 23 | 1.23, 1.23, 1.15 |
+| Batch of 20 keys | 16 | 19 to 22 | 1.24, 1.25, 1.34 |
+| 20 signatures of 4 keys | 10 to 12 | 12 to 13 | 1.10, 1.10, 1.10 |
+| Read and write one of 200,000 rows, ns | 380 to 500 | 360 to 550 | 1.11, 1.05, 0.94 |
+| The same in prefetched batches of 16 | 230 to 280 | 480 to 610 | 2.16, 1.91, 2.12 |
+| One of 2 million rows | 650 to 860 | 940 to 1,230 | 1.44, 1.46, 1.44 |
+| The same in batches of 16 | 450 to 500 | 1,030 to 1,150 | 2.30, 2.53, 2.18 |
+
+The shares are those of symbols in one profile of `bench market --rate 12000 --processes 50000 --duration 15` at `6c43a3e7`, with 6,941 samples. They miss inlined code.
+A profile at 60,000 messages/s overloaded the host, and is left out.
+
+| Nodes | Verification | Loss with the library | Hash table | Loss with the library |
+| --- | --- | --- | --- | --- |
+| Schedulers | 11.3% | 1.1 to 4.3% | 2.1% | 0 to 3.2% |
+| Storage | 10.4% | 1.0 to 4.0% | 2.7% | 0 to 4.1% |
+| Compute | 3.2% | 0.3 to 1.2% | 1.0% | 0 to 1.5% |
+| All | 7.9% | 0.8 to 3.0% | 1.9% | 0 to 2.9% |
+
+Each is below 5%, but both together may lose 5.9%. So **`ed25519-zebra` is now the verifier**, since a fault in cryptography costs more, and the table stays until an idle machine has compared two builds.
+The rules of ZIP-215 are unchanged, and the same edge cases test them.
+
+What that costs elsewhere, by the same ratios and not measured: an [audit](verification.md), of which Ed25519 is 37%, takes 4 to 14% longer, and an [opaque replica](validators.md) 0.2 to 0.4 µs more per message, on 2.8.
+The black-box checker now uses the same library as the nodes, so only the TypeScript SDK is a second implementation.
