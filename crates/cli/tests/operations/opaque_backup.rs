@@ -10,10 +10,21 @@ use crate::user::{User, wait_for_checkpoint};
 
 #[test]
 fn backup_of_an_opaque_lane_has_its_checkpoints_and_restores_every_node() {
+    check_backup_of_opaque_lane(false);
+}
+
+/// A standby's lane is opaque too, but has an index.
+#[test]
+fn backup_of_a_standby_has_its_checkpoints_and_restores_every_node() {
+    check_backup_of_opaque_lane(true);
+}
+
+fn check_backup_of_opaque_lane(is_standby: bool) {
     let directory = ClusterDirectory::new();
     let path = directory.path();
-    let layout = "--schedulers 1 --compute 3 --storage 6 --validator-count 3 --checkpoint-slots 2";
-    run_json(path, &format!("cluster up --dir . {layout}"));
+    let (storage_count, standby_count) = if is_standby { (4, 1) } else { (6, 2) };
+    let layout = "--schedulers 1 --compute 3 --validator-count 3 --checkpoint-slots 2";
+    run_json(path, &format!("cluster up --dir . --storage {storage_count} {layout}"));
     let cluster = directory.open_cluster().unwrap();
     let user = User::new(&cluster);
     let process = wait_for_checkpoint(&user);
@@ -23,16 +34,15 @@ fn backup_of_an_opaque_lane_has_its_checkpoints_and_restores_every_node() {
     let client = veract_client::Client::new(cluster.registry().clone());
     let registry =
         tokio::runtime::Runtime::new().unwrap().block_on(client.refresh_registry()).unwrap();
-    // A standby's lane is opaque too, but has an index.
     let standbys = registry.get_standbys(lane).iter();
     let standby_names = Vec::from_iter(standbys.map(|id| &registry.get_node(*id).unwrap().name));
-    assert_eq!(standby_names.len(), 2);
+    assert_eq!(standby_names.len(), standby_count);
     let has_opaque_lane = |node: &veract_cluster::LocalNode| {
         let expected = format!("\"storing a lane without decoding it\",\"lane\":\"{lane}\"");
         fs::read_to_string(path.join(format!("nodes/{}/node.log", node.name)))
             .unwrap()
             .contains(&expected)
-            && !standby_names.contains(&&node.name)
+            && standby_names.contains(&&node.name) == is_standby
     };
     wait_until("a lane is opaque", || nodes.clone().any(|node| has_opaque_lane(&node)));
     let node = nodes.clone().find(has_opaque_lane).unwrap();
@@ -42,7 +52,11 @@ fn backup_of_an_opaque_lane_has_its_checkpoints_and_restores_every_node() {
         user.run_lines(&format!("send {neighbor} --data-file payload --timeout 90"));
         node.data_directory.join(format!("manifests/{lane}.manifest")).exists()
     });
-    assert!(!node.data_directory.join(format!("lane-{lane}/index")).exists());
+    let has_index = || node.data_directory.join(format!("lane-{lane}/index")).exists();
+    match is_standby {
+        true => wait_until("the standby has an index", has_index),
+        false => assert!(!has_index()),
+    }
 
     let backup =
         run_json(path, &format!("backup --config nodes/{}/node.toml --out saved", node.name));
