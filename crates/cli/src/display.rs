@@ -15,6 +15,14 @@ const MAX_EXCERPT_CHARACTERS: usize = 100;
 /// Deeper branches are not indented further, so that the output stays linear in the message count.
 const MAX_INDENT_BYTES: usize = 120;
 
+/// Returns `count` and `noun`, whose plural has the suffix `s`.
+pub fn format_count(count: impl Into<usize>, noun: &str) -> String {
+    match count.into() {
+        1 => format!("1 {noun}"),
+        count => format!("{count} {noun}s"),
+    }
+}
+
 /// Returns all of `bytes`: as text if they are, and else in hexadecimal.
 pub fn format_bytes(bytes: &[u8]) -> String {
     decode_text(bytes).map_or_else(|| format!("0x{}", hex::encode(bytes)), str::to_owned)
@@ -187,6 +195,14 @@ mod tests {
         let text = format!("panicked at {}:\ntime not implemented", "directory/".repeat(20));
         let outcome = Outcome { status: Status::Aborted, fuel_used: 0, output: text.into() };
         assert!(format_outcome(&outcome).ends_with(r":\ntime not implemented"));
+    }
+
+    #[test]
+    fn noun_is_singular_only_for_a_count_of_one() {
+        assert_eq!(
+            [0_usize, 1, 2].map(|count| format_count(count, "hop")),
+            ["0 hops", "1 hop", "2 hops"]
+        );
     }
 
     #[test]

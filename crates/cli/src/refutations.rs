@@ -7,6 +7,7 @@ use veract_client::{Client, RefutedMessages};
 use veract_protocol::{ProcessId, Registry, Slot};
 use veract_verifier::Level;
 
+use crate::display::format_count;
 use crate::output::Output;
 use crate::verification::format_nodes;
 
@@ -109,8 +110,8 @@ pub fn format_refuted(registry: &Registry, refuted: &RefutedMessages) -> String 
     }
     if let [first, ..] = disputed_slots[..] {
         text += &format!(
-            "\ndisputed    {} messages, the first in slot {first}, have no verdict until `veract verify PROCESS` replays their senders from slot 1",
-            disputed_slots.len()
+            "\ndisputed    no verdict on {}, the first in slot {first}, until `veract verify PROCESS` replays each sender from slot 1",
+            format_count(disputed_slots.len(), "message")
         );
     }
     for state in trusted_source_states.iter().take(MAX_LISTED_MESSAGES) {

@@ -12,7 +12,7 @@ use veract_client::ProofReceipt;
 use veract_protocol::{Hash, NodeId, ProcessId, Registry, Slot};
 use veract_verifier::{CascadeReport, Error, FraudVerdict, Level, MAX_FILE_BYTES};
 
-use crate::display::{format_excerpt, format_partial_bytes, format_status};
+use crate::display::{format_count, format_excerpt, format_partial_bytes, format_status};
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::output::{Output, format_table};
 use crate::output_file::protect_input;
@@ -179,9 +179,9 @@ pub fn format_cascade(report: &CascadeReport, verdict: &str) -> String {
         Level::Segment => "trusting the previous checkpoints",
     };
     format!(
-        "{table}\n{verdict}: {} messages over {} hops replayed at level {}, {trust}",
-        report.messages.len(),
-        report.depth(),
+        "{table}\n{verdict}: {} over {} replayed at level {}, {trust}",
+        format_count(report.messages.len(), "message"),
+        format_count(report.depth(), "hop"),
         report.level
     )
 }

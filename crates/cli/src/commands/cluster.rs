@@ -11,6 +11,7 @@ use veract_protocol::{NetworkId, NodeRole};
 
 use super::network::administrator::Administrator;
 use super::network::set_validator_count::{apply_count, build_count_parser};
+use crate::display::format_count;
 use crate::failure::{Classify, CommandResult};
 use crate::options::{DEFAULT_CLUSTER_DIRECTORY, GlobalOptions};
 use crate::output::{Output, format_table};
@@ -147,8 +148,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             cluster.stop_nodes(&cluster.nodes())?;
             output.print_result(&serde_json::json!({ "stopped": stopped }), || {
                 format!(
-                    "Stopped {} nodes. Their data stays in {}.",
-                    stopped.len(),
+                    "Stopped {}. The data stays in {}.",
+                    format_count(stopped.len(), "node"),
                     directory.display()
                 )
             });

@@ -23,7 +23,9 @@ use veract_verifier::{
 
 use self::auction::{explain_bid, is_bid, is_rejected_bid, read_standing};
 use self::content::Decoder;
-use crate::display::{format_bytes, format_quoted_excerpt, format_status, format_time};
+use crate::display::{
+    format_bytes, format_count, format_quoted_excerpt, format_status, format_time,
+};
 use crate::output::{escape_invisible_text, format_table};
 use crate::verification::format_nodes;
 
@@ -259,11 +261,14 @@ impl Account {
         let subject = if let Message::Delivery(_) = first.message { "this part is " } else { "" };
         account.outcomes.push(match report.is_settled() {
             true => format!(
-                "{subject}settled: {} messages, the last scheduled {} after the first",
-                messages.len(),
+                "{subject}settled: {}, the last scheduled {} after the first",
+                format_count(messages.len(), "message"),
                 format_duration(last_time.saturating_sub(first.timestamp))
             ),
-            false => format!("not settled: {} messages have no slot yet", report.pending.len()),
+            false => format!(
+                "not settled: no slot yet for {}",
+                format_count(report.pending.len(), "message")
+            ),
         });
         account.trusts = list_trusts(registry, report.level, trusted_states);
         if let (Level::Full, start_slot @ 1..) = (report.level, evidence.replayed_slots.start() - 1)

@@ -8,6 +8,7 @@ use veract_config::{ConfigError, plan_lane_addition, remove_file_durably, write_
 use veract_protocol::{LaneAddition, LaneRange, MembershipChange, Registry};
 
 use super::administrator::{Administrator, AdministratorArguments, lock_path};
+use crate::display::format_count;
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 
@@ -91,9 +92,12 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     });
     options.output.print_result(&result, || {
         format!(
-            "Added {} lanes with {} shards, and committees of {} of {}. The network has {lane_count} \
+            "Added {} with {}, and committees of {} of {}. The network has {lane_count} \
              lanes and {shard_count} shards.",
-            range.lane_count, range.shard_count, range.committee_threshold, range.committee_size
+            format_count(range.lane_count, "lane"),
+            format_count(range.shard_count, "shard"),
+            range.committee_threshold,
+            range.committee_size
         )
     });
     print_idle_nodes(&registry, options);

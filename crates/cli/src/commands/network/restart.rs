@@ -12,6 +12,7 @@ use veract_protocol::{Node, NodeStatus, Registry, RegistryVersion};
 
 use super::remove_node::find_node;
 use super::status::load_latest_registry;
+use crate::display::format_count;
 use crate::failure::{Classify, CommandResult, Failure};
 use crate::options::GlobalOptions;
 
@@ -52,7 +53,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         names.push(node.name.clone());
     }
     let result = json!({ "restarted": names });
-    options.output.print_result(&result, || format!("Restarted {} nodes.", names.len()));
+    options
+        .output
+        .print_result(&result, || format!("Restarted {}.", format_count(names.len(), "node")));
     Ok(())
 }
 
