@@ -21,7 +21,7 @@ macro_rules! expect_failure {
         }
     };
     (@check $holds:expr, $text:expr) => {
-        assert!(!$holds, "`{}` holds: remove `expect_failure!` and the README's known issue", $text);
+        assert!(!$holds, "`{}` holds: remove `expect_failure!`, and the issue from docs/known-issues.md or the README", $text);
         println!("expected failure: `{}` is false", $text);
     };
 }

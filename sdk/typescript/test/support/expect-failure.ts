@@ -13,6 +13,6 @@ export function expectFailure(runAssertion: () => void): void {
   assert.throws(
     runAssertion,
     AssertionError,
-    "expected a violated assertion; if it holds, remove expectFailure and the README's known issue",
+    "expected a violated assertion; if it holds, remove expectFailure, and the issue from docs/known-issues.md or the README",
   );
 }
