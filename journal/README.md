@@ -26,6 +26,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Where the time goes at full size](measurements/time-at-full-size.md)
 - [The promises and the targets on separate machines](measurements/separate-machines.md)
 - [Weakened tests](measurements/weakened-tests.md)
+- [Upgrades of loaded networks from the four releases](measurements/upgrades-from-releases.md)
 
 ## Decisions
 
