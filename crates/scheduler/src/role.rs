@@ -1,7 +1,7 @@
 //! Connects the scheduler's logic to its host.
 
 use veract_packets::Packet;
-use veract_protocol::{Identity, LaneId, Registry, Result, admission::CacheLimits};
+use veract_protocol::{Identity, LaneId, NodeRole, Registry, Result, admission::CacheLimits};
 use veract_state_machine::{
     Address, Instant, Machine, MachineStatus, Peer, RegistryFollower, Role,
 };
@@ -26,6 +26,10 @@ impl SchedulerRole {
 
 impl Role for SchedulerRole {
     type Machine = SchedulerMachine;
+
+    /// A new holder gets all waiting deliveries at once. Behind them, its grant and its state would
+    /// arrive after the leader's timeouts (journal/decisions/takeover-under-load.md).
+    const PRIORITY_ROLE: Option<NodeRole> = Some(NodeRole::Storage);
 
     fn list_lanes(&self, registry: &Registry) -> Vec<LaneId> {
         [LaneId::CONTROL]

@@ -27,7 +27,7 @@ pub use status::{
     ReplicaCondition, SchedulerCondition, Violation, ViolationCount,
 };
 use veract_packets::Packet;
-use veract_protocol::{LaneId, Registry};
+use veract_protocol::{LaneId, NodeRole, Registry};
 
 /// Microseconds on a clock that never goes back, from an arbitrary origin.
 pub type Instant = u64;
@@ -35,6 +35,9 @@ pub type Instant = u64;
 /// The part of a node that its machines share.
 pub trait Role: Send + Sync + 'static {
     type Machine: Machine;
+
+    /// The role of the nodes whose packets pass a machine's backlog from all other peers.
+    const PRIORITY_ROLE: Option<NodeRole> = None;
 
     /// Returns the lanes whose machines must run under `registry`. The host calls it at start and
     /// after each registry change. It also creates any other machine when its first event

@@ -6,7 +6,7 @@
 use veract_protocol::{LaneId, Registry};
 
 /// The entries per second of one lane at which the intervals reach their maximum.
-const FULL_ENTRY_RATE: u64 = 22_000;
+const FULL_ENTRY_RATE: u64 = 15_000;
 
 /// The least and the greatest microseconds per replica. Between them, an interval is proportional to the load.
 pub struct Pacing(u64, u64);
@@ -36,8 +36,9 @@ mod tests {
     #[test]
     fn intervals_grow_with_the_load_and_the_tier_up_to_a_limit() {
         for (storage_count, entry_rate, expected) in [
-            (100, 3_000, [2_000, 3_500, 20_000]),
-            (100, 15_000, [10_200, 4_700, 20_400]),
+            (100, 3_000, [3_000, 3_500, 20_000]),
+            (100, 11_000, [11_000, 5_100, 22_000]),
+            (100, 15_000, [15_000, 7_000, 30_000]),
             (100, 60_000, [15_000, 7_000, 30_000]),
             (5, 200_000, [750, 350, 1_500]),
         ] {

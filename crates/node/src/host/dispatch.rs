@@ -53,7 +53,8 @@ impl<R: Role> Handler for Dispatcher<R> {
             let peer = Peer::Node(node);
             if let Ok(envelope) = decode_envelope(peer, &frame)
                 && let Some(lane) = self.0.find_receiver(peer, &envelope)
-                && let Some(permit) = lane.capacity.try_reserve(peer, frame.len())
+                && let Some(permit) =
+                    lane.capacity.try_reserve(self.0.select_queue(peer), frame.len())
             {
                 lane.accept_envelope(peer, envelope, Some(permit));
                 pending.insert(lane);
@@ -121,12 +122,13 @@ impl<R: Role> Dispatcher<R> {
                 let reason = format!("lane {target_lane} does not exist");
                 return Err(TransportError::MalformedFrame(reason));
             };
-            let mut permit = lane.capacity.try_reserve(peer, frame.len());
+            let queue = self.0.select_queue(peer);
+            let mut permit = lane.capacity.try_reserve(queue, frame.len());
             if permit.is_none() {
                 pending.request_rounds();
                 // No budget covers a client's decoded packet while it waits.
                 let kept = Some(envelope).filter(|_| !matches!(peer, Peer::Client(_)));
-                permit = Some(lane.capacity.reserve(peer, frame.len()).await);
+                permit = Some(lane.capacity.reserve(queue, frame.len()).await);
                 envelope = match kept {
                     Some(envelope) => envelope,
                     None => decode_within_budget(peer, &frame).await?,

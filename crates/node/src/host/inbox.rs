@@ -1,7 +1,6 @@
 //! The events that wait for one machine.
 //!
-//! Nodes and clients have separate queues and limits, and every round takes from both, so neither
-//! can starve the other.
+//! Each [`Queue`] has its own limits, and every round takes from all, so none can starve another.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,11 +9,21 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use veract_protocol::MILLISECOND;
 use veract_state_machine::{Address, Instant, Machine, Peer};
 
-const NODE_CAPACITY_BYTES: usize = 64 << 20;
-const CLIENT_CAPACITY_BYTES: usize = 8 << 20;
-/// The bytes and the microseconds after which a round takes no more events of nodes and of clients,
-/// so that `flush` and timers run during a flood. A short packet can cost much time.
-const ROUND_LIMITS: [(usize, u64); 2] = [(4 << 20, 5 * MILLISECOND), (512 << 10, MILLISECOND)];
+/// The queues in the order in which a round serves them. It indexes the following limits.
+#[derive(Clone, Copy)]
+pub(super) enum Queue {
+    /// The nodes of `Role::PRIORITY_ROLE`.
+    PriorityNodes,
+    /// Also the events that no peer has caused.
+    Nodes,
+    Clients,
+}
+
+const CAPACITY_BYTES: [usize; 3] = [16 << 20, 64 << 20, 8 << 20];
+/// The bytes and the microseconds after which a round takes no more events of a queue, so that
+/// `flush` and timers run during a flood. A short packet can cost much time.
+const ROUND_LIMITS: [(usize, u64); 3] =
+    [(4 << 20, 5 * MILLISECOND), (4 << 20, 5 * MILLISECOND), (512 << 10, MILLISECOND)];
 /// What a queued packet costs beyond its encoding.
 const PACKET_OVERHEAD_BYTES: usize = 512;
 
@@ -32,6 +41,14 @@ pub(super) enum Event<M: Machine> {
 }
 
 impl<M: Machine> Event<M> {
+    /// A disconnect shares the queue of its peer's packets, and so keeps its position among them.
+    pub fn get_peer(&self) -> Option<Peer> {
+        match self {
+            Self::Input { from: Address { peer, .. }, .. } | Self::Disconnect(peer) => Some(*peer),
+            Self::Completion(_) | Self::Flush => None,
+        }
+    }
+
     fn get_size(&self) -> usize {
         match self {
             Self::Input { permit: Some(permit), .. } => permit.num_permits(),
@@ -41,8 +58,8 @@ impl<M: Machine> Event<M> {
 }
 
 pub(super) struct Inbox<M: Machine> {
-    /// The events of nodes, and those of clients, each with its time of arrival.
-    queues: [VecDeque<(Instant, Event<M>)>; 2],
+    /// The events of each [`Queue`], with their times of arrival.
+    queues: [VecDeque<(Instant, Event<M>)>; 3],
 }
 
 impl<M: Machine> Inbox<M> {
@@ -54,14 +71,8 @@ impl<M: Machine> Inbox<M> {
         self.queues.iter().all(VecDeque::is_empty)
     }
 
-    /// A disconnect shares the queue of its peer's packets, and so keeps its position among them.
-    pub fn push(&mut self, now: Instant, event: Event<M>) {
-        let is_from_client = matches!(
-            event,
-            Event::Input { from: Address { peer: Peer::Client(_), .. }, .. }
-                | Event::Disconnect(Peer::Client(_))
-        );
-        self.queues[usize::from(is_from_client)].push_back((now, event));
+    pub fn push(&mut self, queue: Queue, now: Instant, event: Event<M>) {
+        self.queues[queue as usize].push_back((now, event));
     }
 
     /// Moves all events of `later` behind those of this inbox.
@@ -69,8 +80,7 @@ impl<M: Machine> Inbox<M> {
         self.queues.iter_mut().zip(&mut later.queues).for_each(|(own, later)| own.append(later));
     }
 
-    /// Passes one round's events to `handle_event`, those of nodes first, each with the
-    /// microseconds that it has waited.
+    /// Passes one round's events to `handle_event`, each with the microseconds that it has waited.
     pub fn drain_round(
         &mut self,
         read_clock: impl Fn() -> Instant,
@@ -92,42 +102,32 @@ impl<M: Machine> Inbox<M> {
 }
 
 /// The free space of an inbox. A connection that waits for it is not read, so TCP slows its sender.
-pub(super) struct InboxCapacity {
-    for_nodes: Arc<Semaphore>,
-    for_clients: Arc<Semaphore>,
-}
+pub(super) struct InboxCapacity([Arc<Semaphore>; 3]);
 
 impl InboxCapacity {
     pub fn new() -> Self {
-        Self {
-            for_nodes: Arc::new(Semaphore::new(NODE_CAPACITY_BYTES)),
-            for_clients: Arc::new(Semaphore::new(CLIENT_CAPACITY_BYTES)),
-        }
+        Self(CAPACITY_BYTES.map(|byte_count| Arc::new(Semaphore::new(byte_count))))
     }
 
-    pub fn try_reserve(&self, peer: Peer, frame_length: usize) -> Option<OwnedSemaphorePermit> {
-        let (semaphore, byte_count) = self.select_semaphore(peer, frame_length);
+    pub fn try_reserve(&self, queue: Queue, frame_length: usize) -> Option<OwnedSemaphorePermit> {
+        let (semaphore, byte_count) = self.select_semaphore(queue, frame_length);
         semaphore.try_acquire_many_owned(byte_count).ok()
     }
 
     /// Waits in arrival order, so one busy connection cannot keep others out.
-    pub async fn reserve(&self, peer: Peer, frame_length: usize) -> OwnedSemaphorePermit {
-        let (semaphore, byte_count) = self.select_semaphore(peer, frame_length);
+    pub async fn reserve(&self, queue: Queue, frame_length: usize) -> OwnedSemaphorePermit {
+        let (semaphore, byte_count) = self.select_semaphore(queue, frame_length);
         semaphore.acquire_many_owned(byte_count).await.expect("the semaphore is never closed")
     }
 
     pub fn get_used_bytes(&self) -> usize {
-        NODE_CAPACITY_BYTES + CLIENT_CAPACITY_BYTES
-            - self.for_nodes.available_permits()
-            - self.for_clients.available_permits()
+        let queues = CAPACITY_BYTES.iter().zip(&self.0);
+        queues.map(|(capacity, semaphore)| capacity - semaphore.available_permits()).sum()
     }
 
     /// A frame larger than the capacity takes all of it.
-    fn select_semaphore(&self, peer: Peer, frame_length: usize) -> (Arc<Semaphore>, u32) {
-        let (semaphore, capacity) = match peer {
-            Peer::Client(_) => (&self.for_clients, CLIENT_CAPACITY_BYTES),
-            Peer::Node(_) | Peer::Operator => (&self.for_nodes, NODE_CAPACITY_BYTES),
-        };
-        (semaphore.clone(), (frame_length + PACKET_OVERHEAD_BYTES).min(capacity) as u32)
+    fn select_semaphore(&self, queue: Queue, frame_length: usize) -> (Arc<Semaphore>, u32) {
+        let byte_count = (frame_length + PACKET_OVERHEAD_BYTES).min(CAPACITY_BYTES[queue as usize]);
+        (self.0[queue as usize].clone(), byte_count as u32)
     }
 }

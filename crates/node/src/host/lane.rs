@@ -15,7 +15,7 @@ use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
 use super::batch_writer::BatchWriter;
 use super::event_loop::{MAX_INLINE_TIME, is_loop_thread};
-use super::inbox::{Event, Inbox, InboxCapacity};
+use super::inbox::{Event, Inbox, InboxCapacity, Queue};
 use super::round_statistics::RoundStatistics;
 use super::{Host, read_wall_clock, spawn_thread};
 
@@ -92,7 +92,8 @@ impl<R: Role> Lane<R> {
     /// Queues `event`. The caller follows with [`Self::request_round`] or [`Self::run_or_request_round`].
     pub fn push_event(&self, event: Event<R::Machine>) {
         let now = self.host.read_clock();
-        self.schedule.lock().inbox.push(now, event);
+        let queue = event.get_peer().map_or(Queue::Nodes, |peer| self.host.select_queue(peer));
+        self.schedule.lock().inbox.push(queue, now, event);
     }
 
     /// Leaves the queued events to a later round: of the event loop if that is the caller, and

@@ -30,7 +30,7 @@ use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 pub(crate) use self::certificate_queries::CertificateQuerier;
 use self::dispatch::Dispatcher;
 use self::event_loop::EventLoop;
-use self::inbox::Event;
+use self::inbox::{Event, Queue};
 use self::lane::Lane;
 use self::pool::Pools;
 
@@ -206,6 +206,16 @@ impl<R: Role> Host<R> {
         let Envelope { target_lane, packet, .. } = envelope;
         let id = self.role.route_packet(&self.registry.borrow(), peer, *target_lane, packet)?;
         Some(self.get_or_start_lane(id))
+    }
+
+    fn select_queue(&self, peer: Peer) -> Queue {
+        let has_role =
+            |id, role| self.registry.borrow().get_node(id).is_ok_and(|node| node.role == role);
+        match (peer, R::PRIORITY_ROLE) {
+            (Peer::Client(_), _) => Queue::Clients,
+            (Peer::Node(id), Some(role)) if has_role(id, role) => Queue::PriorityNodes,
+            _ => Queue::Nodes,
+        }
     }
 
     fn get_or_start_lane(self: &Arc<Self>, id: LaneId) -> Arc<Lane<R>> {

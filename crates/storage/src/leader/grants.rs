@@ -287,9 +287,18 @@ impl GrantManager {
                         || !registry.parameters().has_cuts()
                         || registry.get_site(holder) != registry.get_site(leader))
             };
+            // A return does not relieve a holder that has no other shard.
+            let can_keep = |home: NodeId, holder: NodeId| {
+                self.service.is_return_risky(context.now, home, holder)
+                    && is_in_site(&holder)
+                    && holders.values().filter(|other| **other == holder).count() == 1
+                    && registry.get_home_shards(holder).is_empty()
+            };
             let target = available_home
                 .filter(|home| {
-                    holder.is_none_or(|holder| holder == *home || is_closer(home, holder))
+                    holder.is_none_or(|holder| {
+                        holder == *home || is_closer(home, holder) && !can_keep(*home, holder)
+                    })
                 })
                 .or(holder.filter(|holder| !self.service.is_on_trial(*holder)))
                 .or_else(|| {

@@ -32,6 +32,8 @@ const TRIAL_PERIOD_COUNT: u64 = 4;
 /// After a move that gained nothing, its schedulers keep their shards for this long. After an exclusion,
 /// one excessive period suffices for this long.
 const IMMUNITY: u64 = 60 * SECOND;
+/// A busy shard returns to a slow home this long after its exclusion (journal/decisions/takeover-under-load.md).
+const BUSY_EXCLUSION: u64 = 300 * SECOND;
 /// One scheduler in this many may be excluded for being slow, and always one.
 const EXCLUSION_DIVISOR: usize = 4;
 
@@ -66,6 +68,8 @@ impl Samples {
 struct SchedulerService {
     last_heartbeat: Option<Instant>,
     samples: Samples,
+    /// The entries that it has ordered in the last period.
+    last_entry_count: u64,
     score: u8,
     is_slow: bool,
     immune_until: Instant,
@@ -135,6 +139,20 @@ impl ServiceMonitor {
         self.trials.iter().any(|trial| trial.scheduler == scheduler)
     }
 
+    /// Whether `home` has recently lost its shards for being slow, and their `holder` is busy. If `home`
+    /// is still slow, a return would build a backlog that its next successor has to load under.
+    pub fn is_return_risky(&self, now: Instant, home: NodeId, holder: NodeId) -> bool {
+        let was_slow = |service: &SchedulerService| {
+            service.excluded_until > 0
+                && now < service.excluded_until.saturating_add(BUSY_EXCLUSION)
+        };
+        let is_busy = |service: &SchedulerService| {
+            service.last_entry_count.max(service.samples.entry_count) >= MIN_HOT_ENTRY_COUNT
+        };
+        self.schedulers.get(&home).is_some_and(was_slow)
+            && self.schedulers.get(&holder).is_some_and(is_busy)
+    }
+
     /// Whether `scheduler` should get no further shards.
     pub fn is_unfit(&self, now: Instant, scheduler: NodeId) -> bool {
         let is_slow = |service: &SchedulerService| service.is_slow && now >= service.immune_until;
@@ -181,7 +199,10 @@ impl ServiceMonitor {
 
     /// Returns the number of schedulers that have sent heartbeats in the period.
     fn update_scores(&mut self, now: Instant) -> usize {
-        let take_samples = |service: &mut SchedulerService| std::mem::take(&mut service.samples);
+        let take_samples = |service: &mut SchedulerService| {
+            service.last_entry_count = service.samples.entry_count;
+            std::mem::take(&mut service.samples)
+        };
         let mut samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
         samples.iter_mut().for_each(|samples| samples.round_trips.sort_unstable());
         let (sum, count) = std::mem::take(&mut self.own_delays);
