@@ -24,7 +24,8 @@ from typing import Any
 NODE_COUNTS = {"storage": 5, "scheduler": 18, "compute": 8}
 STALL_PERIOD_S = 0.01
 HOME_STALL_PERIOD_S = 0.05
-REPORTED_COUNTERS = ("compute_delivery_retries", "scheduler_misrouted_messages", "scheduler_rejected_messages")
+MOVE_SYMBOLS = {"offering shards": ">", "a grant has timed out": "!"}
+REPORTED_COUNTERS = ("compute_delivery_retries", "scheduler_misrouted_messages", "storage_slow_scheduler_moves", "storage_schedulers_replaced_by_escalation")
 
 
 def create_network(arguments: argparse.Namespace, directory: Path) -> dict[str, int]:
@@ -72,11 +73,14 @@ def stall_processes(process_ids: list[int], share: float, period_s: float, load:
 
 
 def list_moves(directory: Path, start_time: float) -> list[str]:
-    """Returns each offer since `start_time` as second:shard>scheduler."""
-    lines = (line for path in directory.glob("storage-*.log") for line in path.read_text().splitlines())
-    offers = [json.loads(line) for line in lines if "offering shards" in line]
-    moves = sorted((datetime.fromisoformat(row["timestamp"]).timestamp() - start_time, row["shards"], row["scheduler"]) for row in offers)
-    return [f"{second:.1f}:{re.sub('[^0-9,]', '', shards)}>{node}" for second, shards, node in moves if second > 0]
+    """Returns each offer since `start_time` as second:shard>scheduler, and each timeout as second:shard!scheduler."""
+    lines = (line for path in directory.glob("storage-*.log") for line in path.read_text().splitlines() if line.startswith("{"))
+    rows = [row for row in map(json.loads, lines) if row["message"] in MOVE_SYMBOLS]
+    moves = []
+    for row in sorted(rows, key=lambda row: row["timestamp"]):
+        if (second := datetime.fromisoformat(row["timestamp"]).timestamp() - start_time) > 0:
+            moves.append(f"{second:.1f}:{re.sub('[^0-9,]', '', row['shards'])}{MOVE_SYMBOLS[row['message']]}{row['scheduler']}")
+    return moves
 
 
 def run_load(arguments: argparse.Namespace, directory: Path, stack: ExitStack) -> None:

@@ -289,7 +289,8 @@ impl Sequencer {
         list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 
-    /// Signs and sends the proposals that are due.
+    /// Signs and sends a proposal if one is due. A further one waits for the next round, because
+    /// several full ones would delay the heartbeat beyond the grant's timeout.
     pub fn propose_entries(
         &mut self,
         context: &mut Context,
@@ -303,6 +304,9 @@ impl Sequencer {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {
                 self.pipeline.send_proposal(context, view.leader, pending);
+                if veract_state_machine::read_switch!("YIELD", 1) == 1 {
+                    break;
+                }
             }
         }
         self.pool.report_forgeries(context);

@@ -302,7 +302,17 @@ impl GrantManager {
                 })
                 .or(holder.filter(|holder| !self.service.is_on_trial(*holder)))
                 .or_else(|| {
-                    let substitute = self.select_substitute(&registry, now, shard, get_exclusion);
+                    // A second shard would double the load of a scheduler that has one.
+                    let is_idle = |scheduler: &NodeId| {
+                        veract_state_machine::read_switch!("IDLE", 1) == 1
+                            && registry.get_node_lanes(*scheduler).contains(&lane)
+                            && !holders.values().any(|holder| holder == scheduler)
+                            && !self.offers.iter().any(|offer| offer.scheduler == *scheduler)
+                            && !groups.keys().any(|(target, _)| target == scheduler)
+                            && registry.get_home_shards(*scheduler).is_empty()
+                    };
+                    let substitute =
+                        self.select_substitute(&registry, now, shard, get_exclusion, is_idle);
                     substitute.filter(|other| holder.is_none() || get_exclusion(other) == 0)
                 });
             if let Some(target) = target.filter(|_| target != holder) {
@@ -392,6 +402,9 @@ impl GrantManager {
             let has_ended = deadline
                 .take_if(|deadline| !is_active || is_lost || now >= *deadline + margin)
                 .is_some();
+            if has_ended {
+                tracing::info!(%lane, %scheduler, ?shards, "a grant has timed out");
+            }
             if deadline.is_some() {
                 holders.extend(shards.iter().map(|shard| (*shard, *scheduler)));
             } else if has_ended && !self.is_live_for(now, *scheduler, 0) {
@@ -402,7 +415,7 @@ impl GrantManager {
     }
 
     /// Returns the first scheduler in the shard's ranking that is not excluded, and if possible not
-    /// suspected. If all are excluded, returns a live one whose exclusion ends first, since any scheduler
+    /// suspected, and then idle. If all are excluded, returns a live one whose exclusion ends first, since any scheduler
     /// is better than none. Only homes and holders send heartbeats, so if none is live, all are tried in turn.
     fn select_substitute(
         &self,
@@ -410,6 +423,7 @@ impl GrantManager {
         now: Uptime,
         shard: ShardId,
         get_exclusion: impl Fn(&NodeId) -> u64,
+        is_idle: impl Fn(&NodeId) -> bool,
     ) -> Option<NodeId> {
         let home = registry.get_home(shard);
         if home.is_some_and(|home| now < GRACE_PERIOD && !self.schedulers.contains_key(&home)) {
@@ -423,7 +437,7 @@ impl GrantManager {
             .iter()
             .copied()
             .filter(|scheduler| Some(*scheduler) != home && get_exclusion(scheduler) == 0)
-            .min_by_key(is_suspected);
+            .min_by_key(|scheduler| (is_suspected(scheduler), !is_idle(scheduler)));
         let live = self.list_live_schedulers(now).filter(|live| ranking.contains(live));
         substitute.or_else(|| live.min_by_key(get_exclusion)).or_else(|| {
             let faults =
