@@ -45,6 +45,8 @@ struct CommandMachine {
 impl Role for CommandRole {
     type Machine = CommandMachine;
 
+    const PRIORITY_ROLE: Option<NodeRole> = Some(NodeRole::Compute);
+
     fn list_lanes(&self, _: &Registry) -> Vec<LaneId> {
         vec![LaneId::CONTROL]
     }
@@ -308,6 +310,25 @@ async fn flooding_client_is_slowed_and_does_not_delay_nodes_or_other_lanes() {
     let overtaking_count: usize = node.receive_reply(TEST_TIMEOUT).await.unwrap().parse().unwrap();
     assert!(overtaking_count <= 1, "the node waited for {overtaking_count} client packets");
     assert_eq!(client.run_command(0, "count").await, sent_count.to_string());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn node_of_the_priority_role_passes_a_full_queue_of_other_nodes() {
+    let fixture = Fixture::start();
+    let (other, mut priority) = (fixture.connect(Some(1)).await, fixture.connect(Some(2)).await);
+    other.send_command(0, "block");
+    fixture.wait_until_blocked().await;
+    let padding = " ".repeat(1 << 20);
+    while tokio::time::timeout(Duration::from_secs(1), other.sender.wait_until_drained(0))
+        .await
+        .is_ok()
+    {
+        other.send_command(0, &padding);
+    }
+    priority.send_command(0, "count");
+    assert_eq!(priority.run_command(1, "count").await, "0");
+    fixture.release_blocked_work();
+    assert_eq!(priority.receive_reply(TEST_TIMEOUT).await.unwrap(), "0");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -119,14 +119,3 @@ pub trait Machine: Send + 'static {
         Vec::new()
     }
 }
-
-/// Reads a number of an experiment from the environment, once.
-#[macro_export]
-macro_rules! read_switch {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::OnceLock<u64> = std::sync::OnceLock::new();
-        *VALUE.get_or_init(|| {
-            std::env::var($name).map_or($default as u64, |text| text.parse().unwrap())
-        })
-    }};
-}

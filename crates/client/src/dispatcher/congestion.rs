@@ -4,11 +4,6 @@ use std::time::{Duration, Instant};
 
 /// Further messages wait in the client, so that its queue at a scheduler stays within the limit.
 const MAX_WINDOW: usize = 8_192;
-
-fn get_max_window() -> usize {
-    static VALUE: std::sync::OnceLock<usize> = std::sync::OnceLock::new();
-    *VALUE.get_or_init(|| std::env::var("WINDOW").map_or(MAX_WINDOW, |text| text.parse().unwrap()))
-}
 const MIN_WINDOW: usize = 32;
 /// Without a refusal, the window grows by an eighth after this many steps, besides one for each completion.
 const GROWTH_STEP_COUNT: u32 = 5;
@@ -30,7 +25,7 @@ pub(super) struct SendWindow {
 
 impl SendWindow {
     pub fn new(now: Instant) -> Self {
-        Self { size: get_max_window(), paused_until: now, next_growth: now }
+        Self { size: MAX_WINDOW, paused_until: now, next_growth: now }
     }
 
     pub fn size(&self) -> usize {
@@ -40,14 +35,14 @@ impl SendWindow {
     /// Lets the window grow, and returns its size at `now`.
     pub fn update_size(&mut self, now: Instant, step_time: Duration) -> usize {
         if now >= self.next_growth {
-            self.size = get_max_window().min(self.size + self.size / 8);
+            self.size = MAX_WINDOW.min(self.size + self.size / 8);
             self.next_growth = now + step_time * GROWTH_STEP_COUNT;
         }
         if now < self.paused_until { 0 } else { self.size }
     }
 
     pub fn record_completion(&mut self) {
-        self.size = get_max_window().min(self.size + 1);
+        self.size = MAX_WINDOW.min(self.size + 1);
     }
 
     /// Shrinks the window to those of the `sent_count` incomplete messages that the scheduler has kept.

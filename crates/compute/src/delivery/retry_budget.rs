@@ -34,9 +34,7 @@ pub fn allot_retries(
 ) -> impl Iterator<Item = (ChannelId, bool)> {
     let get_shards = |(source, target_shard): &ChannelId| (source.shard(), *target_shard);
     let shard_pairs = due_channels.iter().map(|channel| get_shards(&channel.id));
-    let mut budgets = BTreeMap::from_iter(shard_pairs.map(|pair| {
-        (pair, veract_state_machine::read_switch!("RETRIES", MIN_CHANNEL_COUNT) as usize)
-    }));
+    let mut budgets = BTreeMap::from_iter(shard_pairs.map(|pair| (pair, MIN_CHANNEL_COUNT)));
     for id in confirmed_channels {
         budgets.entry(get_shards(id)).and_modify(|budget| *budget += GROWTH_FACTOR);
     }

@@ -213,11 +213,7 @@ impl<R: Role> Host<R> {
             |id, role| self.registry.borrow().get_node(id).is_ok_and(|node| node.role == role);
         match (peer, R::PRIORITY_ROLE) {
             (Peer::Client(_), _) => Queue::Clients,
-            (Peer::Node(id), Some(role))
-                if veract_state_machine::read_switch!("PRIORITY", 1) == 1 && has_role(id, role) =>
-            {
-                Queue::PriorityNodes
-            }
+            (Peer::Node(id), Some(role)) if has_role(id, role) => Queue::PriorityNodes,
             _ => Queue::Nodes,
         }
     }

@@ -122,10 +122,7 @@ impl Replica {
         self.observe_context(context);
         let uncertified_count = self.get_uncertified_count();
         let (max_count, interval_per_block) = match self.lane {
-            LaneId::CUTS => (
-                MAX_UNCERTIFIED_CUTS,
-                veract_state_machine::read_switch!("CUT", INTERVAL_PER_UNCERTIFIED_CUT),
-            ),
+            LaneId::CUTS => (MAX_UNCERTIFIED_CUTS, INTERVAL_PER_UNCERTIFIED_CUT),
             _ => (MAX_UNCERTIFIED_BLOCKS, INTERVAL_PER_UNCERTIFIED_BLOCK),
         };
         let mut interval = self.get_block_interval().max(uncertified_count * interval_per_block);

@@ -304,9 +304,7 @@ impl Sequencer {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {
                 self.pipeline.send_proposal(context, view.leader, pending);
-                if veract_state_machine::read_switch!("YIELD", 1) == 1 {
-                    break;
-                }
+                break;
             }
         }
         self.pool.report_forgeries(context);

@@ -40,14 +40,10 @@ impl Limit {
         if target > 0 {
             self.value = compute_moving_average(self.value, target as usize, 3);
         }
-        self.value = self.value.clamp(
-            scale(MIN_LIMIT).min(MAX_LIMIT),
-            (veract_state_machine::read_switch!("WINDOW", 8192) as usize),
-        );
+        self.value = self.value.clamp(scale(MIN_LIMIT).min(MAX_LIMIT), MAX_LIMIT);
     }
 
     pub fn increase_value(&mut self, amount: usize) {
-        self.value =
-            (veract_state_machine::read_switch!("WINDOW", 8192) as usize).min(self.value + amount);
+        self.value = MAX_LIMIT.min(self.value + amount);
     }
 }

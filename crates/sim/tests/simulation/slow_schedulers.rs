@@ -1,6 +1,6 @@
 //! Schedulers that answer, but far more slowly than their peers.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use veract_protocol::{LaneId, MILLISECOND, NodeId, NodeRole, Record, SECOND, ShardId};
 use veract_sim::{CascadeLoad, CutKind, Fault, Layout, World};
@@ -24,8 +24,13 @@ struct Network {
 
 impl Network {
     fn new() -> Self {
+        Self::with_shard_count(8)
+    }
+
+    /// With fewer shards, the other schedulers are idle.
+    fn with_shard_count(shard_count: u16) -> Self {
         let mut layout = Layout { scheduler_count: 8, storage_count: 3, ..Layout::default() };
-        (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 8);
+        (layout.parameters.lane_count, layout.parameters.shard_count) = (1, shard_count);
         layout.parameters.checkpoint_slots = 10_000;
         let mut world = World::new(1, layout);
         world.run_for(4 * SECOND);
@@ -129,6 +134,34 @@ fn each_repeat_doubles_the_exclusion_of_a_slow_scheduler_and_moves_it_at_once() 
             "return {index} took {return_time} µs"
         );
     }
+}
+
+#[test]
+fn busy_shard_returns_to_its_slow_home_only_once_its_load_has_fallen() {
+    let mut network = Network::with_shard_count(2);
+    let home = network.home;
+    while network.get_holder() == home {
+        assert!(network.world.now() < 15 * SECOND, "the shard has not moved");
+        network.run_slowly(STARVED, STARVED.1, |_| home);
+    }
+    // The trial and the exclusion end after 14 s.
+    network.world.run_for(12 * SECOND);
+    network.load.run_load(&mut network.world, 12_000, 3 * SECOND);
+    assert_ne!(network.get_holder(), home);
+    network.world.run_for(3 * SECOND);
+    assert_eq!(network.get_holder(), home);
+}
+
+#[test]
+fn shards_of_failed_schedulers_go_to_different_idle_ones() {
+    let Network { mut world, .. } = Network::with_shard_count(5);
+    let homes = (0..3).map(|index| world.oracle.registry().get_home(ShardId(index)).unwrap());
+    let failed = Vec::from_iter(homes);
+    world.inject_fault(Fault::Kill(failed.clone()), 10 * SECOND);
+    world.run_for(2 * SECOND);
+    let holders = (0..5).map(|index| world.oracle.get_grant(ShardId(index)).unwrap().scheduler);
+    let live_holders = BTreeSet::from_iter(holders.filter(|holder| !failed.contains(holder)));
+    assert_eq!(live_holders.len(), 5, "{live_holders:?}");
 }
 
 /// As under a flood of one shard, whoever holds it is slow.

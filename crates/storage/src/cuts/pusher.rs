@@ -219,8 +219,8 @@ impl Pusher {
         }
         self.has_unpushed_blocks = false;
         let minimum = match lane.leader().is_some_and(Leader::is_busy_speculating) {
-            true => veract_state_machine::read_switch!("BUSY_PUSH", MIN_BUSY_PUSH_INTERVAL),
-            false => veract_state_machine::read_switch!("PUSH", MIN_PUSH_INTERVAL),
+            true => MIN_BUSY_PUSH_INTERVAL,
+            false => MIN_PUSH_INTERVAL,
         };
         let interval =
             Pacing::PUSHES.compute_interval(&context.registry, self.entry_rate).max(minimum);

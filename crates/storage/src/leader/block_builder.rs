@@ -108,10 +108,7 @@ impl BlockBuilder {
         let is_missing =
             |scheduler: &NodeId| self.queue.get_head(&Peer::Node(*scheduler)).is_none();
         self.is_gathering = !self.queue.is_empty()
-            && now
-                < *self.gather_deadline.get_or_insert(
-                    now + veract_state_machine::read_switch!("GATHER", MAX_GATHER_TIME),
-                )
+            && now < *self.gather_deadline.get_or_insert(now + MAX_GATHER_TIME)
             && schedulers.len() <= MAX_GATHERED_SCHEDULER_COUNT
             && schedulers.iter().any(is_missing);
     }

@@ -304,8 +304,7 @@ impl GrantManager {
                 .or_else(|| {
                     // A second shard would double the load of a scheduler that has one.
                     let is_idle = |scheduler: &NodeId| {
-                        veract_state_machine::read_switch!("IDLE", 1) == 1
-                            && registry.get_node_lanes(*scheduler).contains(&lane)
+                        registry.get_node_lanes(*scheduler).contains(&lane)
                             && !holders.values().any(|holder| holder == scheduler)
                             && !self.offers.iter().any(|offer| offer.scheduler == *scheduler)
                             && !groups.keys().any(|(target, _)| target == scheduler)

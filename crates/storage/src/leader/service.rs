@@ -149,8 +149,7 @@ impl ServiceMonitor {
         let is_busy = |service: &SchedulerService| {
             service.last_entry_count.max(service.samples.entry_count) >= MIN_HOT_ENTRY_COUNT
         };
-        veract_state_machine::read_switch!("KEEP", 1) == 1
-            && self.schedulers.get(&home).is_some_and(was_slow)
+        self.schedulers.get(&home).is_some_and(was_slow)
             && self.schedulers.get(&holder).is_some_and(is_busy)
     }
 
