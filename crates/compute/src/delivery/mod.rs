@@ -9,7 +9,6 @@ mod piggyback;
 mod poller;
 mod repairs;
 mod results;
-mod retry_budget;
 mod route;
 mod spawn_lookup;
 mod spawn_order;

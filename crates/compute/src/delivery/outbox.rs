@@ -20,7 +20,6 @@ use super::{
     poller::{
         Poll, Poller, compute_poll_interval, compute_window_scale, create_pollers, extend_pollers,
     },
-    retry_budget::{DueChannel, allot_retries},
     route::Route,
     spawn_lookup::{PolledSpawn, correct_spawns, may_be_displaced_spawn},
     spawn_order::SpawnOrder,
@@ -46,8 +45,6 @@ pub(super) struct TargetLane {
     pub channels: IndexMap<ChannelId, Channel, RandomState>,
     /// Where the next poll starts if the channels do not fit in one.
     poll_offset: usize,
-    /// The channels in which the current poll has confirmed a message.
-    confirmed_channels: Vec<ChannelId>,
     pub next_escalation: Instant,
     /// The last two distinct owners that opened a channel, latest first, and until when each counts
     /// as a user of the lane.
@@ -61,7 +58,6 @@ impl TargetLane {
             route: Route::new(lane),
             channels,
             poll_offset: 0,
-            confirmed_channels: Vec::new(),
             next_escalation: 0,
             recent_owners,
         }
@@ -94,7 +90,6 @@ impl TargetLane {
                 longest_wait = longest_wait.max(Some(now - channel.backoff.started_at));
                 channel.backoff = RetryTimer::new(now);
                 confirmed.push((channel.source, byte_count));
-                self.confirmed_channels.push(*id);
             }
             if channel.first().is_none() {
                 channels.swap_remove_index(index);
@@ -474,19 +469,9 @@ impl Outbox {
         polled: &[ChannelId],
         latency: u64,
     ) -> Vec<Leaf> {
-        let TargetLane { route, channels, recent_owners, confirmed_channels, .. } =
+        let TargetLane { route, channels, recent_owners, .. } =
             &mut self.targets[usize::from(lane.0)];
-        let (mut retry_count, mut displaced_spawns, mut due_channels) = (0, Vec::new(), Vec::new());
-        let mut send_window = |shard, channel: &mut Channel, is_retry| {
-            if is_retry {
-                retry_count += 1;
-                channel.reset_window();
-                displaced_spawns
-                    .extend(channel.iterate_displaced_spawns().map(PendingDelivery::to_leaf));
-            }
-            self.batches
-                .add_window(route.get_holder(self.parameters.get_shard_index(shard)), channel);
-        };
+        let (mut retry_count, mut displaced_spawns) = (0, Vec::new());
         for id @ (_, shard) in polled {
             let Some(channel) = channels.get_mut(id) else { continue };
             // The time for which a message waits for a spawn is no delay of its scheduler.
@@ -502,21 +487,17 @@ impl Outbox {
                 recent_owners.iter().any(is_other_user),
                 compute_window_scale(self.poll_interval),
             );
-            let Backoff { retry_at, .. } = channel.backoff;
-            if channel.backoff.is_overdue(context.now, latency) && context.now >= retry_at {
-                let height = channel.first().map_or(0, |first| first.height);
-                due_channels.push(DueChannel { retry_at, height, id: *id });
-            } else {
-                let is_retry = channel.is_speculation_overdue(context.now, latency);
-                send_window(*shard, channel, is_retry);
+            if (channel.backoff.is_overdue(context.now, latency)
+                && channel.backoff.start_retry(context.now))
+                || channel.is_speculation_overdue(context.now, latency)
+            {
+                retry_count += 1;
+                channel.reset_window();
+                displaced_spawns
+                    .extend(channel.iterate_displaced_spawns().map(PendingDelivery::to_leaf));
             }
-        }
-        let confirmed_channels = std::mem::take(confirmed_channels);
-        for (id, has_budget) in allot_retries(due_channels, &confirmed_channels) {
-            let channel = &mut channels[&id];
-            let is_retry = has_budget && channel.backoff.start_retry(context.now)
-                || channel.is_speculation_overdue(context.now, latency);
-            send_window(id.1, channel, is_retry);
+            self.batches
+                .add_window(route.get_holder(self.parameters.get_shard_index(*shard)), channel);
         }
         if retry_count > 0 {
             context.count("compute_delivery_retries", retry_count);

@@ -80,26 +80,6 @@ fn lost_delivery_is_retried() {
 }
 
 #[test]
-fn few_channels_are_resent_until_the_scheduler_confirms_some() {
-    const CHANNEL_COUNT: u64 = 400;
-    let mut harness = Harness::new();
-    let target = harness.spawn_process("owner", 1);
-    let sources = Vec::from_iter((0..CHANNEL_COUNT).map(|_| harness.spawn_process("owner", 0)));
-    harness.drop_deliveries(true);
-    for source in sources {
-        harness.send_command(source, &format!("send {target} echo"));
-    }
-    harness.run_for(500 * MILLISECOND);
-    // Each of three members has polled at most six times since the retries became due.
-    let retry_count = harness.get_counter("compute_delivery_retries");
-    assert!((1..=3 * 6 * 8).contains(&retry_count), "{retry_count} retries");
-    harness.drop_deliveries(false);
-    // Eight channels for each poll would take 2 s.
-    harness.run_until(SECOND, |harness| harness.get_head_slot(target) == 1 + CHANNEL_COUNT);
-    harness.check_exactly_once();
-}
-
-#[test]
 fn new_holder_or_epoch_gets_pending_messages_within_one_poll() {
     for scheduler in [NodeId(0), NodeId(1)] {
         let (mut harness, target) = lose_one_delivery();

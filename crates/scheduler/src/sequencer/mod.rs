@@ -289,8 +289,7 @@ impl Sequencer {
         list_times().find(|time| *time == 0).or_else(|| list_times().min())
     }
 
-    /// Signs and sends a proposal if one is due. A further one waits for the next round, because
-    /// several full ones would delay the heartbeat beyond the grant's timeout.
+    /// Signs and sends the proposals that are due.
     pub fn propose_entries(
         &mut self,
         context: &mut Context,
@@ -304,7 +303,6 @@ impl Sequencer {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {
                 self.pipeline.send_proposal(context, view.leader, pending);
-                break;
             }
         }
         self.pool.report_forgeries(context);
