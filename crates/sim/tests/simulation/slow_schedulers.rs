@@ -153,6 +153,19 @@ fn busy_shard_returns_to_its_slow_home_only_once_its_load_has_fallen() {
 }
 
 #[test]
+fn busy_shard_returns_to_a_restarted_home_but_not_to_one_that_has_timed_out() {
+    for is_restart in [true, false] {
+        let mut network = Network::with_shard_count(2);
+        let home = network.home;
+        network.load.run_load(&mut network.world, 12_000, SECOND / 2);
+        let fault = if is_restart { Fault::Kill(vec![home]) } else { Fault::Pause(home) };
+        network.world.inject_fault(fault, SECOND / 2);
+        network.load.run_load(&mut network.world, 12_000, 5 * SECOND / 2);
+        assert_eq!(network.get_holder() == home, is_restart);
+    }
+}
+
+#[test]
 fn shards_of_failed_schedulers_go_to_different_idle_ones() {
     let Network { mut world, .. } = Network::with_shard_count(5);
     let homes = (0..3).map(|index| world.oracle.registry().get_home(ShardId(index)).unwrap());

@@ -248,7 +248,7 @@ impl GrantManager {
         let (registry, lane) = (context.registry.clone(), state.metadata().lane);
         let margin = INBOUND_DELAY_FACTOR * inbound_delay;
         self.expire_offers(now, margin, state);
-        let holders = self.find_working_holders(&registry, now, margin, state);
+        let holders = self.find_working_holders(context, now, margin, state);
         self.expired_offers.retain(|offer| {
             now < offer.expires_at + GRACE_PERIOD
                 && !offer.shards.iter().any(|shard| holders.contains_key(shard))
@@ -382,11 +382,12 @@ impl GrantManager {
     /// Ends the grants that timed out `margin` ago, and returns the holders under the others.
     fn find_working_holders(
         &mut self,
-        registry: &Registry,
+        context: &Context,
         now: Uptime,
         margin: u64,
         state: &LaneState,
     ) -> BTreeMap<ShardId, NodeId> {
+        let registry = &*context.registry;
         self.deadlines.retain(|hash, _| state.grants().contains_key(hash));
         self.unconfirmed.retain(|hash| self.deadlines.get(hash).is_some_and(Option::is_some));
         let mut holders = BTreeMap::new();
@@ -401,7 +402,8 @@ impl GrantManager {
             let has_ended = deadline
                 .take_if(|deadline| !is_active || is_lost || now >= *deadline + margin)
                 .is_some();
-            if has_ended {
+            if has_ended && is_active && !is_lost {
+                self.service.record_failure(context.now, *scheduler);
                 tracing::info!(%lane, %scheduler, ?shards, "a grant has timed out");
             }
             if deadline.is_some() {

@@ -32,7 +32,7 @@ const TRIAL_PERIOD_COUNT: u64 = 4;
 /// After a move that gained nothing, its schedulers keep their shards for this long. After an exclusion,
 /// one excessive period suffices for this long.
 const IMMUNITY: u64 = 60 * SECOND;
-/// A busy shard returns to a slow home this long after its exclusion (journal/decisions/takeover-under-load.md).
+/// A busy shard returns this long after its home was slow or timed out (journal/decisions/takeover-under-load.md).
 const BUSY_EXCLUSION: u64 = 300 * SECOND;
 /// One scheduler in this many may be excluded for being slow, and always one.
 const EXCLUSION_DIVISOR: usize = 4;
@@ -75,6 +75,8 @@ struct SchedulerService {
     immune_until: Instant,
     /// The end of its trial, or of the exclusion that has followed.
     excluded_until: Instant,
+    /// When its last trial began, or a grant of it last timed out.
+    failed_at: Option<Instant>,
 }
 
 struct Trial {
@@ -139,18 +141,19 @@ impl ServiceMonitor {
         self.trials.iter().any(|trial| trial.scheduler == scheduler)
     }
 
-    /// Whether `home` has recently lost its shards for being slow, and their `holder` is busy. If `home`
-    /// is still slow, a return would build a backlog that its next successor has to load under.
+    pub fn record_failure(&mut self, now: Instant, scheduler: NodeId) {
+        self.schedulers.entry(scheduler).or_default().failed_at = Some(now);
+    }
+
+    /// Whether `home` has recently lost its shards by a trial or a timeout, and they are busy under their
+    /// `holder`. If `home` failed again, the next successor would have to load them under a backlog.
     pub fn is_return_risky(&self, now: Instant, home: NodeId, holder: NodeId) -> bool {
-        let was_slow = |service: &SchedulerService| {
-            service.excluded_until > 0
-                && now < service.excluded_until.saturating_add(BUSY_EXCLUSION)
-        };
-        let is_busy = |service: &SchedulerService| {
-            service.last_entry_count.max(service.samples.entry_count) >= MIN_HOT_ENTRY_COUNT
-        };
-        self.schedulers.get(&home).is_some_and(was_slow)
-            && self.schedulers.get(&holder).is_some_and(is_busy)
+        let services = [home, holder].map(|id| self.schedulers.get(&id));
+        let count_entries =
+            |service: &SchedulerService| service.last_entry_count + service.samples.entry_count;
+        let failed_at = services[0].and_then(|service| service.failed_at);
+        failed_at.is_some_and(|time| now < time + BUSY_EXCLUSION)
+            && services.into_iter().flatten().map(count_entries).sum::<u64>() >= MIN_HOT_ENTRY_COUNT
     }
 
     /// Whether `scheduler` should get no further shards.
@@ -191,6 +194,7 @@ impl ServiceMonitor {
                 tracing::warn!(%scheduler, ?shards, "moving the shards of a slow scheduler");
                 context.count("storage_slow_scheduler_moves", 1);
                 self.schedulers.entry(scheduler).or_default().excluded_until = Instant::MAX;
+                self.record_failure(now, scheduler);
                 let remaining_period_count = TRIAL_PERIOD_COUNT;
                 self.trials.push(Trial { scheduler, shards, remaining_period_count });
             }
