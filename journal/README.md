@@ -60,6 +60,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [unit-costs](decisions/unit-costs.md): Where a compute unit's CPU time and memory go.
 - [storage-threads](decisions/storage-threads.md): A storage node has a thread per job, so a hop does not wait behind replication.
 - [forwarders](decisions/forwarders.md): Few active workers beat forwarders that regroup packets.
+- [takeover-under-load](decisions/takeover-under-load.md): The collapse at 300,000 messages/s was one shard that kept moving, not storage.
 - [hot-scheduler](decisions/hot-scheduler.md): The scheduler of the hot process sets the p99.
 - [query-batches](decisions/query-batches.md): Queries share requests and signatures.
 - [transport](decisions/transport.md): One authenticated connection per pair of nodes, with raw public keys.

@@ -151,6 +151,6 @@ The last machines had again lost 1.2 to 2.1 cores.
 
 **The prototype carried 600,000/s, and this build did not.** The processors explain part of that: at 60,000/s, with equal numbers of events, storage's event loops and block checks took 1.3 times as long.
 But at 300,000/s storage nodes used 510 µs per message instead of 285, which is 1.8 times, and their lane threads 2.5 times as much. The rows on disk, the standbys, twice as many blocks and the retries
-are all candidates. **No run separates them, so a regression is possible.**
+are all candidates. No run separates them. [A later analysis](../decisions/takeover-under-load.md) of the counters found no regression, but a shard that kept moving.
 
 Whether machines add capacity is not settled. A quarter of the size sustained 150,000/s, and the prototype at full size 450,000/s with a p99 below 1 s, but on other processors. Half the size was not run.
