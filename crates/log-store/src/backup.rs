@@ -13,8 +13,8 @@ use crate::error::{Result, StoreError, ignore_damage, is_damage};
 use crate::files::Files;
 use crate::image::{StoreImage, capture_state};
 use crate::lane::{
-    ArchivedPrefix, Manifest, get_segment_name, get_snapshot_name, list_derived_files,
-    list_snapshot_rows,
+    ArchivedPrefix, Manifest, get_row_file_name, get_segment_name, get_snapshot_name,
+    has_accepted_loss, list_derived_files, list_snapshot_rows, verify_row_file,
 };
 use crate::objects::list_object_files;
 use crate::wal::CapturedFiles;
@@ -33,7 +33,7 @@ pub struct CopySummary {
 }
 
 /// Durably copies the store on `source` to `destination`, which holds nothing but segments.
-/// Segments are verified, and those that `destination` already has intact are kept. Every change
+/// Segments and snapshots are verified, and segments that `destination` already has intact are kept. Every change
 /// that was durable when the call began is in the copy, or the call fails. Blocking.
 pub fn copy_store(
     source: Arc<dyn Disk>,
@@ -155,29 +155,56 @@ impl<'a, 'b> Copier<'a, 'b> {
     }
 
     /// A running node may replace the snapshot and remove its row files. They are immutable, so the next
-    /// attempt copies only the new ones. A snapshot that is damaged is left out, and is rebuilt.
+    /// attempt copies only the new ones. A snapshot that is damaged is left out, and is rebuilt. After an
+    /// accepted loss no replay can do that, so the copy fails.
     fn copy_snapshot(&mut self, lane: LaneId) -> Result<()> {
-        let (name, mut copied) = (get_snapshot_name(lane), Vec::new());
+        let (name, mut copied_ids) = (get_snapshot_name(lane), Vec::new());
+        let (mut previous_bytes, mut damaged_name) = (None, None);
         for _ in 0..MAX_SNAPSHOT_ATTEMPT_COUNT {
             let bytes = self.source.disk.open_file(&name).and_then(|file| file.read_all());
             let Some(bytes) = ignore_damage(bytes)? else { continue };
-            let row_names = list_snapshot_rows(&self.source, lane, &bytes);
-            for obsolete in copied.extract_if(.., |name| !row_names.contains(name)) {
-                self.destination.disk.remove_file(&obsolete)?;
+            if previous_bytes.as_ref() == Some(&bytes) {
+                break;
             }
+            let Some(ids) = list_snapshot_rows(&self.source, lane, &bytes) else {
+                damaged_name = Some(name.clone());
+                break;
+            };
+            self.remove_row_files(lane, copied_ids.extract_if(.., |id| !ids.contains(id)))?;
             // The oldest files are the least likely to be replaced.
-            for row_name in row_names.iter().rev() {
-                if !copied.contains(row_name)
-                    && ignore_damage(self.copy_file(row_name, Placement::Primary))?.is_some()
-                {
-                    copied.push(row_name.clone());
+            for &id in ids.iter().rev() {
+                if !copied_ids.contains(&id) {
+                    match self.copy_row_file(lane, id)? {
+                        true => copied_ids.push(id),
+                        false => damaged_name = Some(get_row_file_name(lane, id)),
+                    }
                 }
             }
-            if copied.len() == row_names.len() {
+            if copied_ids.len() == ids.len() {
                 return Ok(self.write_file(&name, Placement::Primary, &bytes)?);
             }
+            previous_bytes = Some(bytes);
         }
-        Ok(())
+        self.remove_row_files(lane, copied_ids)?;
+        match damaged_name.filter(|_| !self.optional_lanes.contains(&lane)) {
+            Some(file_name) if has_accepted_loss(&self.destination, lane)? => {
+                Err(StoreError::DamagedSource { file_name })
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether the destination now has that file intact. Otherwise it lacks it.
+    fn copy_row_file(&mut self, lane: LaneId, id: u64) -> Result<bool> {
+        let result = (self.copy_file(&get_row_file_name(lane, id), Placement::Primary))
+            .and_then(|()| verify_row_file(&self.destination, lane, id));
+        let is_intact = ignore_damage(result)?.is_some();
+        self.remove_row_files(lane, (!is_intact).then_some(id)).map(|()| is_intact)
+    }
+
+    fn remove_row_files(&self, lane: LaneId, ids: impl IntoIterator<Item = u64>) -> Result<()> {
+        let remove_file = |id| self.destination.disk.remove_file(&get_row_file_name(lane, id));
+        Ok(ids.into_iter().try_for_each(remove_file)?)
     }
 
     /// Files that have been replaced since they were listed are rebuilt or recomputed.

@@ -1,10 +1,12 @@
 //! What all file formats share: the versioned envelope, and atomic, gradual file creation.
 
+use std::collections::BTreeSet;
 use std::io::{self, BufWriter, Write};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Condvar, Mutex};
 
 use crate::checksum::{append_record, compute_record_header, parse_record};
 use crate::disk::{Disk, DiskFile, Placement};
@@ -35,6 +37,23 @@ impl DamageCounter {
     }
 }
 
+/// The files that calls are replacing. Two writers of one would rename each other's temporary file.
+#[derive(Default)]
+struct NameLocks {
+    names: Mutex<BTreeSet<String>>,
+    release: Condvar,
+}
+
+impl NameLocks {
+    fn run_exclusively<T>(&self, name: &str, write: impl FnOnce() -> T) -> T {
+        self.release.wait_while(&mut self.names.lock(), |names| !names.insert(name.to_owned()));
+        let result = write();
+        self.names.lock().remove(name);
+        self.release.notify_all();
+        result
+    }
+}
+
 /// A disk, and the network whose files it holds.
 #[derive(Clone)]
 pub(crate) struct Files {
@@ -43,6 +62,7 @@ pub(crate) struct Files {
     pub pacer: Arc<Pacer>,
     pub removed: Arc<RemovedFiles>,
     pub damage_counter: DamageCounter,
+    name_locks: Arc<NameLocks>,
     /// Whether [`Self::open_file`] reads through the page cache.
     is_cached: bool,
 }
@@ -55,6 +75,7 @@ impl Files {
             pacer: Arc::default(),
             removed: Arc::default(),
             damage_counter: DamageCounter::default(),
+            name_locks: Arc::default(),
             is_cached: true,
         }
     }
@@ -108,15 +129,17 @@ impl Files {
     }
 
     /// Atomically and durably replaces file `name` with one envelope, which it encodes in parts.
-    /// Only a restart reads it, so it stays out of the page cache.
+    /// Only a restart reads it, so it stays out of the page cache. Calls with one `name` take turns.
     pub fn write_value(&self, name: &str, format: Format, body: impl BorshSerialize) -> Result<()> {
         let payload = (format, self.network_id, body);
-        let mut writer = self.create_writer(name, Placement::Primary)?;
-        writer.is_cached = false;
-        let mut writer = BufWriter::new(writer);
-        writer.write_all(&compute_record_header(0, &payload)?)?;
-        payload.serialize(&mut writer)?;
-        Ok(writer.into_inner().map_err(io::Error::from)?.commit()?)
+        self.name_locks.run_exclusively(name, || {
+            let mut writer = self.create_writer(name, Placement::Primary)?;
+            writer.is_cached = false;
+            let mut writer = BufWriter::new(writer);
+            writer.write_all(&compute_record_header(0, &payload)?)?;
+            payload.serialize(&mut writer)?;
+            Ok(writer.into_inner().map_err(io::Error::from)?.commit()?)
+        })
     }
 
     /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.

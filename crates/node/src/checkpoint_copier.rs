@@ -12,9 +12,10 @@ use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
 };
+use veract_vm::is_retired_root;
 
 use crate::retention::{
-    LATEST_CHECKPOINT_COUNT, Roots, StateObjects, list_counted_roots, visit_kept_states,
+    CheckpointListing, LATEST_CHECKPOINT_COUNT, StateObjects, fetch_listing, visit_kept_states,
 };
 
 /// About 1 MiB of memory leaves.
@@ -114,20 +115,20 @@ impl<'a> CheckpointCopier<'a> {
             let page = runtime.block_on(client.request_process_page(first, None))?;
             for processes in page.processes.chunks(MAX_CONCURRENT_LISTINGS) {
                 let listings = (processes.iter())
-                    .map(|(process, _)| list_counted_roots(client, *process, (1, Slot::MAX)));
+                    .map(|(process, _)| fetch_listing(client, *process, (1, Slot::MAX)));
                 let listings = runtime.block_on(join_all(listings));
-                for ((process, _), counted) in processes.iter().zip(listings) {
+                for ((process, _), listing) in processes.iter().zip(listings) {
                     // The records of one process may be in a lost segment.
-                    let Ok(mut counted) = counted else {
+                    let Ok(mut listing) = listing else {
                         self.record_uncertainty();
                         continue;
                     };
-                    while let Some((slot, _)) = counted.last()
+                    while let Some((slot, _)) = listing.counted.last()
                         && !has_slot(*process, *slot)?
                     {
-                        counted.pop_last();
+                        listing.counted.pop_last();
                     }
-                    let has_latest = self.copy_checkpoints(counted)?;
+                    let has_latest = self.copy_checkpoints(listing)?;
                     let unavailable_sources = self.list_unavailable_sources();
                     if has_latest || unavailable_sources.is_empty() {
                         self.required_sources.remove(process);
@@ -141,16 +142,22 @@ impl<'a> CheckpointCopier<'a> {
         Ok(self.outcome.get())
     }
 
-    /// Returns whether the destination now has the last [`LATEST_CHECKPOINT_COUNT`] of `counted`.
-    fn copy_checkpoints(&self, counted: Roots) -> Result<bool, StoreError> {
-        let latest = counted.iter().rev().take(LATEST_CHECKPOINT_COUNT);
-        let mut missing_roots = BTreeSet::from_iter(latest.map(|(_, root)| *root));
-        let mut available = Vec::new();
-        for batch in Vec::from_iter(counted).chunks(OBJECTS_PER_REQUEST) {
+    /// Returns whether the destination now has those of the last [`LATEST_CHECKPOINT_COUNT`] checkpoints
+    /// that no retirement supersedes.
+    fn copy_checkpoints(&self, mut listing: CheckpointListing) -> Result<bool, StoreError> {
+        let counted = Vec::from_iter(std::mem::take(&mut listing.counted));
+        let mut latest = &counted[counted.len().saturating_sub(LATEST_CHECKPOINT_COUNT)..];
+        for batch in counted.chunks(OBJECTS_PER_REQUEST) {
             let roots = self.read_objects(&Vec::from_iter(batch.iter().map(|(_, root)| *root)));
-            available
-                .extend(batch.iter().zip(roots).filter_map(|(item, root)| root.and(Some(*item))));
+            for (item, root) in batch.iter().zip(roots) {
+                let Some(root) = root else { continue };
+                listing.counted.insert(*item);
+                if latest.last() == Some(item) && is_retired_root(&root) {
+                    latest = std::slice::from_ref(item);
+                }
+            }
         }
+        let mut missing_roots = BTreeSet::from_iter(latest.iter().map(|(_, root)| *root));
         // The objects of the last state that the destination is known to have.
         let mut stored = BTreeSet::new();
         let copy_state = |root, state: &StateObjects| {
@@ -165,7 +172,7 @@ impl<'a> CheckpointCopier<'a> {
             }
             Ok(())
         };
-        visit_kept_states(&available, |hashes| Ok(self.read_objects(hashes)), copy_state)?;
+        visit_kept_states(&listing, |hashes| Ok(self.read_objects(hashes)), copy_state)?;
         Ok(missing_roots.is_empty())
     }
 

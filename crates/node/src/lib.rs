@@ -20,7 +20,7 @@ mod registry_cache;
 mod registry_offers;
 mod resources;
 mod restored_disk;
-mod retention;
+pub mod retention;
 mod roles;
 mod state_store;
 mod stop_signals;

@@ -1,7 +1,7 @@
 //! Frees the objects of superseded checkpoints on a storage node. See journal/decisions/object-collection.md.
 //!
-//! A state can be recomputed from any earlier one, so this costs only replay time. A holder need
-//! not replicate the lane of a process, so it asks the network which checkpoints count.
+//! A freed state can be recomputed from a kept one, so this costs only replay time. A holder need not
+//! replicate the lane of a process, so it asks the network which checkpoints count, and which slots are lost.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
@@ -18,7 +18,7 @@ use veract_vm::{is_retired_root, parse_root_position};
 
 use crate::NodeError;
 use crate::retention::{
-    LATEST_CHECKPOINT_COUNT, Roots, list_counted_roots, list_state_objects, visit_kept_states,
+    CheckpointListing, LATEST_CHECKPOINT_COUNT, Roots, fetch_listing, visit_needed_states,
 };
 
 /// An object is kept for three to four periods after a put. A state of 1 GiB uploads in 26 s.
@@ -50,9 +50,9 @@ pub(crate) fn start_object_collector(
                 continue;
             }
             let client = Client::new(registries.borrow().clone());
-            let list_counted =
-                |process, slots| runtime.block_on(list_counted_roots(&client, process, slots));
-            match collect_objects(&store, list_counted) {
+            let list_checkpoints =
+                |process, slots| runtime.block_on(fetch_listing(&client, process, slots));
+            match collect_objects(&store, list_checkpoints) {
                 Ok(CollectionSummary { freed_bytes, deferred_bytes }) => {
                     retained_bytes = stored_bytes.saturating_sub(freed_bytes + deferred_bytes);
                     if freed_bytes > 0 {
@@ -72,7 +72,7 @@ pub(crate) fn start_object_collector(
 
 fn collect_objects(
     store: &Store,
-    list_counted: impl Fn(ProcessId, (Slot, Slot)) -> veract_client::Result<Roots>,
+    list_checkpoints: impl Fn(ProcessId, (Slot, Slot)) -> veract_client::Result<CheckpointListing>,
 ) -> Result<CollectionSummary> {
     let mut roots_by_process = BTreeMap::<ProcessId, Roots>::new();
     let mut retired = BTreeSet::new();
@@ -85,26 +85,17 @@ fn collect_objects(
     let mut needed = ObjectSet::default();
     for (process, roots) in roots_by_process {
         let kept_count = if retired.contains(&process) { 1 } else { LATEST_CHECKPOINT_COUNT };
-        let counted = match (roots.first(), roots.last()) {
+        let listing = match (roots.first(), roots.last()) {
             (Some(first), Some(last)) if roots.len() > kept_count => {
-                Vec::from_iter(&roots & &list_counted(process, (first.0, last.0))?)
+                list_checkpoints(process, (first.0, last.0))?
             }
-            _ => Vec::new(),
+            _ => CheckpointListing::default(),
         };
         let read_objects = |hashes: &[Hash]| store.get_objects(hashes);
-        visit_kept_states(&counted, read_objects, |_, state| {
+        visit_needed_states(&roots, listing, read_objects, |_, state| {
             state.hashes.iter().for_each(|hash| needed.insert(hash));
             Ok(())
         })?;
-        // Checkpoints above the last counted one may yet count.
-        let last_counted_slot = counted.last().map(|(slot, _)| *slot);
-        let pending = roots.iter().filter(|(slot, _)| Some(*slot) > last_counted_slot);
-        for (_, root) in pending {
-            list_state_objects(*root, read_objects)?
-                .hashes
-                .iter()
-                .for_each(|hash| needed.insert(hash));
-        }
     }
     Ok(store.retain_objects(&needed)?)
 }

@@ -461,6 +461,9 @@ pub enum Request {
     ReportAudit(AuditorReport),
     /// Scheduler to its lane's leader. `Rows`: for each key the row, or `None` if it is absent.
     GetRows(RowQuery),
+    /// To any replica of the process's lane. `Slots` with one item: the last slot that a replay may be
+    /// unable to pass because blocks of the lane are lost, if there is one.
+    FindLostSlot(ProcessId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

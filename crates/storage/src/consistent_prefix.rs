@@ -95,17 +95,12 @@ impl<'a> Prefix<'a> {
         self.lanes.values().map(|lane| lane.log.get_last_height() - lane.height).sum()
     }
 
-    /// Returns the lanes that have an accepted loss, and end before the snapshot that bridges it. No
-    /// node could derive their state. Blocking.
+    /// Returns the lanes that have an accepted loss, and lack a snapshot that bridges it or end before it.
+    /// No node could derive their state. Blocking.
     pub fn list_unreplayable_lanes(&self) -> Result<Vec<LaneId>> {
         let mut lanes = Vec::new();
         for (lane, LanePrefix { log, height, .. }) in &self.lanes {
-            if log.get_damaged_ranges().first().is_some_and(|lost| lost.start() <= height)
-                && *height < log.get_last_height()
-                && let Some((snapshot_height, _)) =
-                    log.read_snapshot().map_err(convert_store_error)?
-                && snapshot_height > *height
-            {
+            if !log.can_replay_to(*height).map_err(convert_store_error)? {
                 lanes.push(*lane);
             }
         }
@@ -179,7 +174,9 @@ fn select_cut_copy<'a>(
 ) -> Result<LanePrefix<'a>> {
     let logs = copies.iter().map(|(image, lane, _)| (*image, image.store().open_lane(*lane)));
     let get_rank = |(image, log): &(&StoreImage, LaneLog)| {
-        (has_head(log, head), std::ptr::eq(*image, cut_image))
+        // After an accepted loss, the copy of a node that did not validate the lane may not suffice.
+        let can_replay = log.can_replay_to(log.get_last_height()) == Ok(true);
+        (has_head(log, head), can_replay, std::ptr::eq(*image, cut_image))
     };
     let (image, log) = logs.clone().max_by_key(get_rank).expect("the lane has a copy");
     let height = log.get_last_height();

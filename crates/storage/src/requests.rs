@@ -143,6 +143,13 @@ pub fn plan_request(
                 Ok(Response::Slots(slots))
             }))?
         }
+        Request::FindLostSlot(process) => {
+            let last_slot = state.read_head(process)?.slot;
+            state.defer_step(read_response(move |reader| {
+                let slot = reader.log.find_lost_slot(process, last_slot);
+                Ok(Response::Slots(vec![slot.map_err(convert_store_error)?]))
+            }))?
+        }
         Request::GetGrant(hash) => {
             read_response(move |reader| Ok(Response::Grant(reader.read_grant(hash)?.into())))
         }

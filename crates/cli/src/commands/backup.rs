@@ -32,6 +32,7 @@ use self::checkpoints::{FetchedCheckpoints, fetch_checkpoints};
 use self::completeness::Requirements;
 use self::former_lanes::list_unreplicated_lanes;
 pub(super) use self::lost_heights::LostHeights;
+use self::lost_heights::check_snapshot;
 pub(super) use self::node_files::read_node_registry;
 use self::node_files::{find_node_key, read_cached_updates};
 use crate::failure::{Classify, CommandResult, Failure};
@@ -107,6 +108,8 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let image = open_image(destination.clone(), &output_directory, network_id)?;
     let check_copy = || {
         requirements.iter().try_for_each(|requirements| requirements.check_image(&image))?;
+        let lanes = heights.keys().filter(|lane| !unreplicated_lanes.contains(lane));
+        lanes.filter(|_| !allow_incomplete).try_for_each(|lane| check_snapshot(&image, *lane))?;
         base_ends.iter().flatten().try_for_each(|end| end.check_image(&image))
     };
     check_copy().map_err(|Failure { kind, error }| {

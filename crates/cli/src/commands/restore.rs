@@ -130,9 +130,10 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     let unreplayable_lanes = prefix.list_unreplayable_lanes().or_check_failed()?;
     if !unreplayable_lanes.is_empty() && !arguments.allow_incomplete {
         return Err(Failure::check_failed(anyhow!(
-            "lanes {} have lost segments, and would end before the snapshots that they need. Add \
-             later backups of the other lanes, or use earlier ones of these. With \
-             --allow-incomplete, only the other lanes will start",
+            "lanes {} have lost segments, and would end before the snapshots that they need, or \
+             lack them. Add later backups of the other lanes, or use earlier ones of these. The latest \
+             copy of each must be from one of its validators. With --allow-incomplete, only the \
+             other lanes will start",
             format_lanes(&unreplayable_lanes)
         )));
     }

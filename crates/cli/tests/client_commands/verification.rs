@@ -138,11 +138,11 @@ async fn count_checkpoint(fixture: &Fixture, state: &Process, parent: Option<Par
     .await;
 }
 
-/// Returns the states at the checkpoint slots of a replay that executes another payload at `wrong_slot`.
+/// Returns the states at the checkpoint slots of a replay that executes `wrong_body` at `wrong_slot`.
 async fn replay_dishonestly(
     fixture: &Fixture,
     process: ProcessId,
-    wrong_slot: Slot,
+    (wrong_slot, wrong_body): (Slot, Body),
 ) -> Vec<Process> {
     let registry = fixture.client.registry();
     let vm = Vm::new(registry.parameters()).unwrap();
@@ -154,7 +154,7 @@ async fn replay_dishonestly(
             let (message_id, mut entry) = (entry.message_id(), entry.into_entry());
             if let (true, Message::Client(message)) = (entry.slot == wrong_slot, &mut entry.message)
             {
-                message.body = Body::from_payload("grow 1");
+                message.body = wrong_body.clone();
             }
             if vm
                 .apply(&mut state, &HashedEntry::with_message_id(entry, message_id))
@@ -188,9 +188,14 @@ async fn build_colluded_log(
         fixture.cluster.kill_node(&node.name).unwrap();
     }
     send_messages(fixture, process, 3 * interval + interval / 4).await;
-    for [parent, state] in
-        replay_dishonestly(fixture, process, 2 * interval + interval / 2).await[1..].array_windows()
-    {
+    let lie = (2 * interval + interval / 2, Body::from_payload("grow 1"));
+    count_false_checkpoints(fixture, process, lie).await;
+    (process, interval)
+}
+
+/// Gets the checkpoints from the third on counted as `lie` makes them, and starts the stopped units.
+async fn count_false_checkpoints(fixture: &Fixture, process: ProcessId, lie: (Slot, Body)) {
+    for [parent, state] in replay_dishonestly(fixture, process, lie).await[1..].array_windows() {
         count_checkpoint(
             fixture,
             state,
@@ -200,7 +205,6 @@ async fn build_colluded_log(
     }
     fixture.cluster.start_all_nodes().unwrap();
     fixture.cluster.wait_until_ready(TIMEOUT).unwrap();
-    (process, interval)
 }
 
 /// Waits for the revocation and the new checkpoints. Every level must then give `state_root`.
@@ -278,6 +282,39 @@ async fn outsider_convicts_colluders_and_the_network_rebuilds_their_checkpoints(
         (&verdict["culprits"], &verdict["revokes_checkpoint"]),
         (&false_checkpoint["signers"], &json!(true))
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn false_retirement_is_revoked_after_the_earlier_checkpoints_are_freed() {
+    let fixture = Fixture::start_with_checkpoint_slots(Some(FIXED_CHECKPOINT_SLOTS));
+    let (client, key, interval) =
+        (&fixture.client, fixture.key.public_key(), FIXED_CHECKPOINT_SLOTS);
+    let spawn = Spawn::new(client.upload_module(STRESS.bytes).await.unwrap(), key);
+    let spawn = Spawn { controller: Some(Controller::Key(key)), ..spawn };
+    let assignment = client.submit(client.sign_spawn(&fixture.key, ShardId(0), spawn, "")).await;
+    let process = assignment.unwrap().entry().process();
+    send_messages(&fixture, process, 2 * interval).await;
+    wait_for_checkpoint(&fixture, process, 2 * interval).await;
+    fixture.cluster.kill_all_nodes().unwrap();
+    // As after a collection, no node has a state with memory.
+    for node in fixture.cluster.nodes() {
+        if node.role == NodeRole::Compute {
+            std::fs::remove_dir_all(node.data_directory).unwrap();
+        } else {
+            _ = std::fs::remove_dir_all(node.data_directory.join("objects"));
+            fixture.cluster.start_node(&node.name).unwrap();
+        }
+    }
+    send_messages(&fixture, process, 3 * interval + interval / 4).await;
+    count_false_checkpoints(&fixture, process, (3 * interval, Body::new(Action::Retire, ""))).await;
+
+    let process_text = &process.to_string();
+    assert_eq!(fixture.run_json(&["verify", process_text, "--level", "segment"])["retired"], true);
+    let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
+    run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
+    fixture.run_json(&["dispute", "submit", "fraud.proof"]);
+    assert_rebuilt(&fixture, process, interval, &report["state_root"]).await;
+    assert_eq!(fixture.run_json(&["send", process_text, "--wait"])["status"], "success");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -3,8 +3,11 @@
 use std::fs;
 use std::sync::Arc;
 
+use tokio::runtime::Runtime;
+use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
 use veract_log_store::{DirectoryDisk, ObjectRepository, OfflineObjects};
+use veract_node::{CheckpointCopier, CopySources};
 use veract_protocol::{LaneId, ProcessId};
 
 use crate::rollbacks::list_unready_reasons;
@@ -57,6 +60,53 @@ fn backup_keeps_a_checkpoint_whose_slot_is_in_an_accepted_loss() {
 }
 
 #[test]
+fn only_start_of_the_slots_after_an_accepted_loss_outlives_a_retirement() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT });
+    let user = User::new(&cluster);
+    let (path, process) = (user.directory, user.spawn_process("example:counter --controller self"));
+    seal_first_segment(&cluster, &user, &process);
+    (0..4).for_each(|_| drop(user.run_lines(&format!("send {process} --wait --timeout 90"))));
+    assert_eq!(user.run_lines(&format!("retire {process}"))[0]["slot"], 46);
+    user.run_lines(&format!("send {process}"));
+    let verify = |options: &str| {
+        user.run_lines(&format!("verify {process} --level segment{options}")).remove(0)
+    };
+    wait_until("the retirement counts", || verify("")["start_slot"] == 46);
+    let expected_root = verify(" --slot 45")["state_root"].clone();
+    run_json(path, "cluster down --dir .");
+    accept_loss_of_first_segment(&cluster, &user, get_lane(&cluster, &process));
+    wait_until("the lanes are ready", || {
+        list_unready_reasons(&cluster, "storage-0").is_some_and(|reasons| reasons.is_empty())
+    });
+
+    // A copy takes exactly the states that a collection keeps.
+    let network_id = cluster.registry().network_id();
+    let disk = Arc::new(DirectoryDisk::open(&path.join("kept"), &[]).unwrap());
+    let (objects, runtime) =
+        (OfflineObjects::open(disk, network_id).unwrap(), Runtime::new().unwrap());
+    let _runtime_guard = runtime.enter();
+    let (client, shard) =
+        (Client::new(cluster.registry().clone()), process.parse::<ProcessId>().unwrap().shard());
+    CheckpointCopier::new(&client, &objects)
+        .copy_shard(shard, CopySources::AllNodes, |_, _| Ok(true))
+        .unwrap();
+    drop(objects);
+    cluster.kill_node("storage-0").unwrap();
+    fs::remove_dir_all(path.join("data/storage-0/objects")).unwrap();
+    fs::rename(path.join("kept/objects"), path.join("data/storage-0/objects")).unwrap();
+    cluster.start_node("storage-0").unwrap();
+    let report = verify(" --slot 45");
+    assert_eq!(report["state_root"], expected_root);
+    assert!(report["start_slot"].as_u64() < Some(44), "{report}");
+
+    // A known issue: compute units do not find that checkpoint.
+    run_json(path, "cluster up --dir . --timeout 90");
+    let mut read_state = user.build_command(&format!("state {process} --slot 45 --timeout 2"));
+    let output = read_state.output().unwrap();
+    expect_failure!(assert!(output.status.success()));
+}
+
+#[test]
 fn backup_and_restore_report_the_heights_of_an_accepted_loss() {
     let cluster = start_cluster(MINIMAL_LAYOUT);
     let user = User::new(&cluster);
@@ -72,6 +122,8 @@ fn backup_and_restore_report_the_heights_of_an_accepted_loss() {
     assert_eq!(intact["lost_heights"], serde_json::json!({}));
 
     run_json(path, "cluster down --dir .");
+    fs::remove_file(path.join(format!("data/storage-0/lane-{lane}/snapshot"))).unwrap();
+    assert_failure(path, &format!("backup {config} --out wednesday"), 1, "has no snapshot after");
     let arguments = format!("restore monday tuesday {config}");
     assert_failure(path, &arguments, 1, "which the backup monday holds");
     let incomplete_arguments = format!("{arguments} --allow-incomplete");

@@ -93,6 +93,47 @@ fn refilling_node_is_not_ready_until_the_only_source_of_a_checkpoint_is_removed(
     });
 }
 
+#[test]
+fn refilling_node_does_not_wait_for_the_freed_checkpoint_of_a_retired_process() {
+    let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let (user, registry) = (User::new(&cluster), cluster.registry());
+    let process = user.spawn_process("example:counter --controller self");
+    (0..2).for_each(|_| drop(user.run_lines(&format!("send {process} --wait"))));
+    let wait_for_start = |slot: u64| {
+        let arguments = format!("verify {process} --level segment");
+        wait_until("the checkpoint counts", || user.run_lines(&arguments)[0]["start_slot"] == slot);
+    };
+    wait_for_start(2);
+    let names = list_names(&cluster, &[NodeRole::Storage]);
+    let get_directory = |name: &str| user.directory.join("data").join(name);
+    // The nodes lose that checkpoint, as in a collection, and the units keep their states.
+    names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+    for name in &names {
+        _ = fs::remove_dir_all(get_directory(name).join("objects"));
+        cluster.start_node(name).unwrap();
+    }
+    wait_for_storage_nodes(&user, 5);
+    user.run_lines(&format!("retire {process} --timeout 90"));
+    user.run_lines(&format!("send {process}"));
+    wait_for_start(4);
+    (0..3).for_each(|index| cluster.kill_node(&format!("compute-{index}")).unwrap());
+
+    let holders = registry.get_object_holders(process.parse().unwrap());
+    let mut holders =
+        Vec::from_iter(holders.iter().map(|id| &registry.get_node(*id).unwrap().name));
+    holders.sort_by_key(|name| get_pack_size(&user, name));
+    let (emptied, stopped) = (holders[0], holders[1]);
+    [emptied, stopped].iter().for_each(|name| cluster.kill_node(name).unwrap());
+    fs::remove_dir_all(get_directory(emptied)).unwrap();
+    cluster.start_node(emptied).unwrap();
+    let url = cluster.find_node(emptied).unwrap().http_url;
+    wait_until("the emptied holder is ready", || {
+        veract_cluster::fetch_report(&url, registry.network_id()).is_ok_and(|report| report.ready)
+    });
+    assert!(get_pack_size(&user, emptied) > 0);
+}
+
 /// `end_outage` gets the source's name, and returns whether the checkpoint is available afterwards.
 fn refill_while_only_source_is_down(end_outage: impl Fn(&Cluster, &User, &str) -> bool) {
     let layout = Layout { storage_count: 5, checkpoint_slots: Some(2), ..SMALL_LAYOUT };

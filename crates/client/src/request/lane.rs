@@ -202,6 +202,15 @@ impl Requester {
         Ok(checkpoints.pop().filter(|counted| !registry.is_revoked(counted)))
     }
 
+    /// Returns the last slot of `process` that a replay may be unable to pass because blocks of its lane
+    /// are lost. No proof covers the answer.
+    pub async fn find_lost_slot(&self, process: ProcessId) -> Result<Option<Slot>> {
+        let verify =
+            |_: &Registry, response| Ok(expect_response!(response, Slots)?.pop().flatten());
+        let lane = self.resolve_process_lane(process).await?;
+        self.request_leader_first(lane, Request::FindLostSlot(process), verify).await
+    }
+
     async fn request_checkpoints(
         &self,
         process: ProcessId,

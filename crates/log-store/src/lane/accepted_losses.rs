@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use veract_protocol::{Hash, Height, LaneId};
+use veract_protocol::{Hash, Height, LaneId, ProcessId, Slot};
 
 use super::manifest::{Manifest, get_lane_path};
 use super::tree::{NodePosition, list_peak_positions, locate_node};
@@ -41,6 +41,10 @@ impl LossRecord {
         files.write_value(&get_lane_path(lane, NODES_FILE_NAME), RETAINED_NODES_FORMAT, nodes)?;
         files.write_value(&get_lane_path(lane, FILE_NAME), ACCEPTED_LOSSES_FORMAT, segments)
     }
+}
+
+pub(crate) fn has_accepted_loss(files: &Files, lane: LaneId) -> Result<bool> {
+    Ok(!LossRecord::read(files, lane)?.segments.is_empty())
 }
 
 impl Manifest {
@@ -90,6 +94,33 @@ impl LaneLog {
             height = locate_node(level, index + 1).0;
         }
         height
+    }
+
+    /// Whether the state after the block at `height` can be derived: no lost block precedes it, or the
+    /// snapshot is between the last one and `height`. The log of cuts needs none. Blocking.
+    pub fn can_replay_to(&self, height: Height) -> Result<bool> {
+        let lost = self.get_damaged_ranges().into_iter().rfind(|lost| *lost.start() <= height);
+        let Some(lost) = lost.filter(|_| self.0.id != LaneId::CUTS) else { return Ok(true) };
+        let snapshot = self.read_stored_snapshot()?;
+        Ok(snapshot.is_some_and(|snapshot| (*lost.end()..=height).contains(&snapshot.height)))
+    }
+
+    /// Returns the last slot of `process`, whose log ends at `last_slot`, that does not follow all lost
+    /// and damaged blocks. Blocking.
+    pub fn find_lost_slot(&self, process: ProcessId, last_slot: Slot) -> Result<Option<Slot>> {
+        let damaged_height = self.get_damaged_ranges().pop().map_or(0, |heights| *heights.end());
+        let horizon = self.get_loss_horizon().max(damaged_height);
+        // The slots up to `low` do not follow `horizon`, and those above `high` do.
+        let (mut low, mut high) = (0, if horizon > 0 { last_slot } else { 0 });
+        while low < high {
+            let slot = high - (high - low) / 2;
+            match self.find_heights(process, slot, slot, 1) {
+                Ok(heights) if heights.first() > Some(&horizon) => high = slot - 1,
+                Ok(_) | Err(StoreError::Corrupt { .. }) => low = slot,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((low > 0).then_some(low))
     }
 
     /// Excludes the segments that are lost now from [`Self::count_lost_segments`]. They are still

@@ -38,6 +38,7 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId, Term};
 
 use self::accepted_losses::LossRecord;
+pub(crate) use self::accepted_losses::has_accepted_loss;
 pub(crate) use self::archived::ArchivedPrefix;
 use self::archived::ArchivedState;
 pub use self::base::{LogBase, SkippedBlocks};
@@ -49,6 +50,7 @@ pub use self::outline::LaneOutline;
 use self::repair::SegmentDamage;
 use self::row_files::RowFileState;
 pub use self::row_files::{RowFileReceiver, RowFileWriter};
+pub(crate) use self::row_files::{get_row_file_name, verify_row_file};
 use self::scrub::ScrubCursor;
 pub(crate) use self::sealing::compute_nodes;
 pub use self::snapshot::StoredSnapshot;

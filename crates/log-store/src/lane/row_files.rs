@@ -30,6 +30,25 @@ pub(crate) fn get_row_file_name(lane: LaneId, id: u64) -> String {
     get_lane_path(lane, &format!("{ROW_DIRECTORY}/{id:016x}.rows"))
 }
 
+fn open_named_file(
+    files: &Files,
+    name: &str,
+    id: u64,
+    damaged: &DamagedIds,
+) -> io::Result<RowFile> {
+    let file = RowFile::open(files, files.open_file(name)?, damaged)?;
+    match file.id == id {
+        true => Ok(file),
+        false => Err(create_damage_error(format!("file {name} has id {}", file.id))),
+    }
+}
+
+/// Checks every page of a row file. Blocking.
+pub(crate) fn verify_row_file(files: &Files, lane: LaneId, id: u64) -> io::Result<()> {
+    let file = open_named_file(files, &get_row_file_name(lane, id), id, &DamagedIds::default())?;
+    file.verify_pages(files, file.file.clone(), (0, usize::MAX)).map(drop)
+}
+
 fn generate_id(files: &Files) -> u64 {
     u128::from_le_bytes(files.disk.generate_nonce()) as u64
 }
@@ -137,14 +156,11 @@ impl LaneLog {
     pub(super) fn open_row_file(&self, id: u64) -> io::Result<Arc<RowFile>> {
         let (files, state) = (&self.0.shared.files, &self.0.row_files);
         let name = get_row_file_name(self.0.id, id);
-        let handle = files.open_file(&name)?;
         let file = match self.list_open_row_files().into_iter().find(|file| file.id == id) {
-            Some(file) => file,
+            // Its name must exist too, or a restart would lack it.
+            Some(file) => files.open_file(&name).map(|_| file)?,
             None => {
-                let file = Arc::new(RowFile::open(files, handle, &state.damaged_ids)?);
-                if file.id != id {
-                    return Err(create_damage_error(format!("file {name} has id {}", file.id)));
-                }
+                let file = Arc::new(open_named_file(files, &name, id, &state.damaged_ids)?);
                 state.open_files.lock().push(Arc::downgrade(&file));
                 file
             }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use veract_protocol::{Hash, Height, LaneId, get_encoded_size};
 
 use super::manifest::get_lane_path;
-use super::row_files::{RowFileWriter, get_row_file_name};
+use super::row_files::RowFileWriter;
 use super::{LaneLog, SharedResources};
 use crate::error::{Result, StoreError, ignore_unreadable};
 use crate::files::{Files, Format};
@@ -44,10 +44,9 @@ fn parse_snapshot(files: &Files, lane: LaneId, bytes: &[u8]) -> Result<Option<Sn
     }
 }
 
-/// Returns the names of the row files that the snapshot file with `bytes` needs.
-pub(crate) fn list_snapshot_rows(files: &Files, lane: LaneId, bytes: &[u8]) -> Vec<String> {
-    let ids = parse_snapshot(files, lane, bytes).into_iter().flatten().flat_map(|body| body.3);
-    ids.map(|id| get_row_file_name(lane, id)).collect()
+/// Returns the ids of the row files that the snapshot file with `bytes` needs, unless it is damaged.
+pub(crate) fn list_snapshot_rows(files: &Files, lane: LaneId, bytes: &[u8]) -> Option<Vec<u64>> {
+    parse_snapshot(files, lane, bytes).ok().flatten().map(|body| body.3)
 }
 
 impl LaneLog {

@@ -1,11 +1,28 @@
 //! Appends, syncs, reads and maintenance on separate threads.
 
-use std::thread;
+use std::{sync::Arc, thread};
 
-use veract_log_store::{LaneLog, MemoryDisk, Store};
+use veract_log_store::{DirectoryDisk, Format, LaneLog, MemoryDisk, Store, StoreOptions};
 use veract_protocol::{Entry, LaneId};
 
 use crate::model::{LaneModel, open_store};
+use crate::workload::NETWORK_ID;
+
+#[test]
+fn concurrent_writers_of_one_name_each_leave_a_whole_file() {
+    const FORMAT: Format = Format { magic: *b"VRCT-TST", version: 1 };
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(DirectoryDisk::open(directory.path(), &[]).unwrap());
+    let store = Store::open(disk, NETWORK_ID, StoreOptions::for_simulation()).unwrap();
+    let write_values = || {
+        let disk = store.get_archive_disk();
+        for value in 0..20_u8 {
+            disk.write_value("marker", FORMAT, value).unwrap();
+            assert!(disk.read_value::<u8>("marker", FORMAT).unwrap().is_some());
+        }
+    };
+    thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(write_values))));
+}
 
 #[test]
 fn readers_see_complete_prefixes_while_lanes_are_written_and_sealed() {

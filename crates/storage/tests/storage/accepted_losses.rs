@@ -47,7 +47,7 @@ fn write_snapshot(store: &Store, registry: &Registry) {
 }
 
 /// Removes the segment `number` of `lane`, and unless it `has_index` all runs, and accepts that loss.
-fn accept_loss(
+pub fn accept_loss(
     disk: &Arc<MemoryDisk>,
     registry: &Registry,
     lane: LaneId,
@@ -134,6 +134,15 @@ fn lookup_answers_found_absent_or_unknown() {
         assert_eq!(page.entries.len(), 2);
         assert!(matches!(fetch(read_log(old, 100)), Ok(Response::Log(_))));
         assert!(matches!(fetch(read_log(old, 1)), Err(Error::Unavailable(_))));
+        let [new_slot, old_slot] =
+            [new, old].map(|process| match fetch(Request::FindLostSlot(process)) {
+                Ok(Response::Slots(slots)) => slots[0],
+                answer => panic!("{answer:?}"),
+            });
+        let lost_slot =
+            old_slot.filter(|slot| (2..=61).contains(slot) && new_slot.is_none()).unwrap();
+        assert!(matches!(fetch(read_log(old, lost_slot)), Err(Error::Unavailable(_))));
+        assert!(matches!(fetch(read_log(old, lost_slot + 1)), Ok(Response::Log(_))));
         let found = fetch(Request::FindCheckpoint { process: new, slot: 2 });
         assert!(matches!(found, Ok(Response::Checkpoints(found)) if found.len() == 1));
         let found = fetch(Request::FindCheckpoint { process: old, slot: 2 });

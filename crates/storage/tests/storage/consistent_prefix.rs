@@ -157,6 +157,28 @@ fn lane_with_an_accepted_loss_continues_an_earlier_copy_and_needs_its_snapshot()
 }
 
 #[test]
+fn lane_with_an_accepted_loss_comes_from_a_copy_that_has_its_snapshot() {
+    let parameters = Parameters { lane_count: 1, shard_count: 1, ..Parameters::default() };
+    let mut network = TestNetwork::new(parameters);
+    network.generation = GenerationNumber::MIN;
+    append_spawns(&mut network);
+    network.append_cut();
+    let [validator, other] = [true, false].map(|has_snapshot| {
+        let disk = build_disk_with_loss(&network, true);
+        if !has_snapshot {
+            disk.remove_file("lane-0/snapshot").unwrap();
+        }
+        StoreImage::open(disk, network.registry.network_id()).unwrap()
+    });
+    let mut copies = vec![(&other, LaneId::CUTS, None), (&other, LaneId(0), None)];
+    for expected in [vec![LaneId(0)], Vec::new()] {
+        let prefix = Prefix::select(&copies, &network.registry).unwrap();
+        assert_eq!(prefix.list_unreplayable_lanes(), Ok(expected));
+        copies.push((&validator, LaneId(0), None));
+    }
+}
+
+#[test]
 fn accepted_loss_may_hold_an_orphan_if_the_lane_of_a_source_ends_before_it() {
     for (has_delivery, is_source_current) in [(true, false), (true, true), (false, false)] {
         let mut network = build_delivery(1, false);

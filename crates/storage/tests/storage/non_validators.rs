@@ -295,6 +295,62 @@ fn new_validator_uses_no_snapshot_that_omits_a_message_and_denies_none_while_it_
     }
 }
 
+/// Returns the height and the bytes of a new snapshot of the validator with `index`.
+fn write_snapshot(tier: &Tier, index: usize) -> (Height, Vec<u8>) {
+    let log = tier.stores[index].open_lane(LANE);
+    let mut state_machine =
+        LaneStateMachine::open(log.clone(), &tier.network.registry, LANE, NodeId(0)).unwrap();
+    state_machine.replay_log().unwrap();
+    state_machine.begin_snapshot();
+    (0..100).find_map(|_| state_machine.take_snapshot_task()).unwrap()().unwrap();
+    log.read_snapshot().unwrap().map(|(height, bytes)| (height, bytes.to_vec())).unwrap()
+}
+
+/// Adds a validator, and returns the height of its snapshot before it has written one itself.
+fn add_validator(tier: &mut Tier) -> Option<Height> {
+    tier.set_validator_count(4);
+    let index = (0..1_000).find_map(|_| {
+        tier.run_for(MILLISECOND, |_| true);
+        tier.list_indexes(LaneReadiness::Indexing).pop()
+    });
+    tier.stores[index.unwrap()].open_lane(LANE).read_snapshot().unwrap().map(|(height, _)| height)
+}
+
+#[test]
+fn new_validator_stores_no_snapshot_of_another_history_or_of_one_source() {
+    for (abandoned_count, is_stored) in [(1, true), (2, false), (3, false)] {
+        let (mut tier, mut offered_height) = (Tier::start(), None);
+        tier.store_message();
+        for (rank, index) in tier.list_indexes(LaneReadiness::Ready).into_iter().enumerate() {
+            let (height, mut bytes) = write_snapshot(&tier, index);
+            // The root follows the version.
+            bytes[1] ^= u8::from(rank < abandoned_count);
+            tier.stores[index].open_lane(LANE).write_snapshot(height, &bytes).unwrap();
+            offered_height = Some(height);
+        }
+        tier.store_message();
+        assert_eq!(add_validator(&mut tier) == offered_height, is_stored);
+    }
+}
+
+#[test]
+fn new_validator_keeps_its_own_later_snapshot() {
+    let mut tier = Tier::start();
+    let validators = tier.list_indexes(LaneReadiness::Ready);
+    validators.iter().for_each(|index| _ = write_snapshot(&tier, *index));
+    tier.store_message();
+    let log = tier.stores[validators[0]].open_lane(LANE);
+    let (earlier_height, earlier_bytes) = log.read_snapshot().unwrap().unwrap();
+    let (height, bytes) = write_snapshot(&tier, validators[0]);
+    log.write_snapshot(earlier_height, &earlier_bytes).unwrap();
+    for index in tier.list_indexes(LaneReadiness::Opaque) {
+        tier.stores[index].open_lane(LANE).write_snapshot(height, &bytes).unwrap();
+    }
+    assert!(height > earlier_height);
+    tier.store_message();
+    assert_eq!(add_validator(&mut tier), Some(height));
+}
+
 #[test]
 fn former_validators_stay_until_their_successors_are_ready() {
     let mut tier = Tier::start();

@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
-use veract_log_store::{Disk, MemoryDisk, RESTORE_MARKER_NAME, Store, StoreOptions, copy_store};
+use veract_log_store::{
+    Disk, MemoryDisk, RESTORE_MARKER_NAME, Store, StoreError, StoreOptions, copy_store,
+};
 use veract_packets::{ChannelQuery, PROCESS_PAGE_SIZE, Packet, Request, Response, RowQuery};
 use veract_protocol::{
     admission::{CacheLimits, LaneSnapshot, LaneState, Row, RowKey, StoredRows},
@@ -14,6 +16,7 @@ use veract_state_machine::Machine;
 use veract_storage::{LaneStateMachine, StorageRole};
 
 use crate::{
+    accepted_losses::accept_loss,
     harness::{CLIENT, Harness, LANE, SCHEDULER, build_network_with},
     node::Node,
 };
@@ -200,6 +203,62 @@ fn evictions_rollbacks_and_restarts_change_no_row() {
         }
         assert!((2..=6).contains(&max_file_count), "seed {seed}: {max_file_count} files");
     }
+}
+
+/// Appends and commits a delivery from `source`, and returns the task that writes the next snapshot.
+fn prepare_snapshot(
+    state_machine: &mut LaneStateMachine,
+    network: &mut TestNetwork,
+    source: ProcessId,
+) -> impl FnOnce() -> veract_log_store::Result<()> + use<> {
+    network.append_messages(vec![build_delivery(source, source, 2, Body::from_payload(""))]);
+    state_machine.append_block(network.lanes[&LANE].last().unwrap().clone()).unwrap();
+    state_machine.log.set_committed_height(network.get_height(LANE));
+    state_machine.commit_blocks(network.get_height(LANE)).unwrap();
+    state_machine.advance_time(network.time + SECOND);
+    state_machine.begin_snapshot();
+    (0..100).find_map(|_| state_machine.take_snapshot_task()).unwrap()
+}
+
+fn assert_start_uses_snapshot(disk: &MemoryDisk, network: &TestNetwork, processes: &[ProcessId]) {
+    disk.simulate_power_loss();
+    let store = open_store(disk, network);
+    assert!(store.open_lane(LANE).read_snapshot().unwrap().is_some());
+    let state = open_state_machine(&store, network).state;
+    assert_equal_states(&state, &replay_blocks(network), processes);
+}
+
+#[test]
+fn power_loss_at_any_step_of_a_merge_leaves_a_snapshot_with_its_files() {
+    for operation_count in 0.. {
+        let (mut network, processes) = build_processes(None, 1);
+        let disk = build_disk(&network);
+        let (store, old_names) =
+            (open_store(&disk, &network), disk.list_files("lane-0/rows").unwrap());
+        let task =
+            prepare_snapshot(&mut open_state_machine(&store, &network), &mut network, processes[0]);
+        store.sync().unwrap();
+        disk.fail_after_operations(operation_count);
+        let is_finished = task().is_ok();
+        assert_start_uses_snapshot(&disk, &network, &processes);
+        if is_finished {
+            assert!(!disk.list_files("lane-0/rows").unwrap().contains(&old_names[0]));
+            return;
+        }
+    }
+}
+
+#[test]
+fn snapshot_absorbs_the_open_files_that_another_has_removed() {
+    let (mut network, processes) = build_processes(None, 200);
+    let disk = build_disk(&network);
+    let store = open_store(&disk, &network);
+    let mut state_machine = open_state_machine(&store, &network);
+    store.open_lane(LANE).write_snapshot(network.get_height(LANE), b"of a peer").unwrap();
+    let task = prepare_snapshot(&mut state_machine, &mut network, processes[0]);
+    store.sync().unwrap();
+    task().unwrap();
+    assert_start_uses_snapshot(&disk, &network, &processes);
 }
 
 #[test]
@@ -399,6 +458,32 @@ fn backup_and_outline_carry_the_stored_rows() {
     for store in [open_store(&backup, &network), follower] {
         let state = open_state_machine(&store, &network).state;
         assert_eq!(state.shards()[0].resident_counts(), [0, 0]);
+        assert_equal_states(&state, &replay_blocks(&network), &processes);
+    }
+}
+
+#[test]
+fn backup_omits_a_damaged_snapshot_and_fails_if_no_replay_can_replace_it() {
+    let (network, processes) = build_processes(None, 200);
+    for (is_row_file, has_loss) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (disk, backup) = (Arc::new(build_disk(&network)), MemoryDisk::new(1));
+        if has_loss {
+            accept_loss(&disk, &network.registry, LANE, 0, true);
+        }
+        let file_name = match is_row_file {
+            true => format!("lane-0/rows/{}", disk.list_files("lane-0/rows").unwrap()[0]),
+            false => "lane-0/snapshot".to_owned(),
+        };
+        disk.open_file(&file_name).unwrap().write_at(20, b"damage").unwrap();
+        let result = copy_store(disk, Arc::new(backup.clone()), network.registry.network_id());
+        if has_loss {
+            assert_eq!(result, Err(StoreError::DamagedSource { file_name }));
+            continue;
+        }
+        result.unwrap();
+        assert!(backup.open_file(&file_name).is_err());
+        backup.remove_file(RESTORE_MARKER_NAME).unwrap();
+        let state = open_state_machine(&open_store(&backup, &network), &network).state;
         assert_equal_states(&state, &replay_blocks(&network), &processes);
     }
 }

@@ -3,9 +3,26 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use anyhow::anyhow;
 use veract_config::format_lane;
-use veract_log_store::LaneLog;
+use veract_log_store::{LaneLog, StoreImage};
 use veract_protocol::{Height, LaneId};
+
+use crate::failure::{Classify, CommandResult, Failure};
+
+/// Fails if `lane` could not start from `image`, because no snapshot follows its lost blocks.
+pub fn check_snapshot(image: &StoreImage, lane: LaneId) -> CommandResult {
+    let log = image.store().open_lane(lane);
+    if log.can_replay_to(log.get_last_height()).or_unavailable()? {
+        return Ok(());
+    }
+    Err(Failure::check_failed(anyhow!(
+        "lane {} has lost segments, and this node has no snapshot after them. Back up one of the \
+         lane's validators. If no node validates all such lanes, stop the network and back up every \
+         node with --allow-incomplete",
+        format_lane(lane)
+    )))
+}
 
 /// The first and last height of each lost range, by the name of its lane.
 #[derive(serde::Serialize)]
