@@ -97,6 +97,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [standbys](decisions/standbys.md): Standbys keep a lane's state, for the loss of most of its validators.
 - [bases](decisions/bases.md): An empty node starts from a base instead of replaying the history.
 - [admission-on-disk](decisions/admission-on-disk.md): Idle processes and channels are rows in sorted files, with memory as a cache.
+- [deletion-models](decisions/deletion-models.md): Models and loss tests of freed checkpoints, row files, standbys and bases.
 - [channels-never-freed](decisions/channels-never-freed.md): What a channel cost in memory before rows moved to disk.
 - [object-collection](decisions/object-collection.md): When checkpoint objects are freed.
 - [backup](decisions/backup.md): How backups are taken from running nodes, and what restoring costs.

@@ -15,7 +15,7 @@ A lane that lost four or five validators had no [two snapshots](new-validators.m
 | Two nodes keep an index and an old snapshot | Four and five | Chosen. Only this one was built. |
 
 A **standby** runs a new validator's first steps now and then: it downloads two snapshots, joins them by a replay, and stores the result. It also decodes each segment that it seals, for the index.
-A new validator without two sources already started from its own last snapshot. So no packet, file or rule of safety is new, and the model of validators is unchanged.
+A new validator without two sources already started from its own last snapshot. So no packet, file or rule of safety is new, and the model of validators is unchanged. The snapshots got [their own model](deletion-models.md) later.
 The registry picks the standbys as substitutes once fewer than two validators are left. The other substitutes take their snapshots as sources, which makes a standby one of the nodes of which at most one may lie.
 
 A refresh is due after blocks of four times the snapshot's size. The replay after a loss therefore follows the size of the state, and not the age. With row files of a gigabyte, that is up to 4 GB of blocks, and no longer seconds.

@@ -1,7 +1,8 @@
 //! An empty member that starts from a base: a certified cut, and a lane without its archived blocks.
 //!
 //! Cut `h` covers block `h`, which is also one file. [`crate::cuts`] shows that certified cuts are final,
-//! so a log is a height here. [`crate::archive`] covers the versions of a file.
+//! so a log is a height here. [`crate::archive`] covers the versions of a file, which a larger or smaller
+//! tier needs. A member that replaces another equals a lost disk.
 
 use stateright::{Model, Property};
 
@@ -25,7 +26,7 @@ pub enum Mutation {
     LaggingMemberTakesBase,
 }
 
-/// The bounds of one check. Disks are lost any number of times.
+/// The bounds of one check. Disks are lost, rolled back and restored any number of times.
 #[derive(Clone, Copy, Debug)]
 pub struct BaseModel {
     /// An odd number, so that a file needs the fragments of a majority, and is complete with all.
@@ -69,7 +70,16 @@ pub enum Action {
     CompleteFile,
     DeleteBlock(usize),
     LoseDisk(usize),
-    TakeBase { member: usize, lane_height: u8 },
+    RollBackDisk {
+        member: usize,
+        height: u8,
+    },
+    /// Every member gets a backup of that many cuts, which has all their blocks and no fragment.
+    RestoreTier(u8),
+    TakeBase {
+        member: usize,
+        lane_height: u8,
+    },
     FetchBlock(usize),
     BackfillCut(usize),
     BecomeReady(usize),
@@ -158,6 +168,14 @@ impl BaseModel {
                     (member.blocks & !bit, member.deleted_height + 1);
             }
             Action::LoseDisk(_) => member = Member { is_refilling: true, ..Member::default() },
+            Action::RollBackDisk { height, .. } => {
+                (height < member.last_height).then_some(())?;
+                let kept = build_prefix(height);
+                (member.cuts, member.blocks) = (member.cuts & kept, member.blocks & kept);
+                (member.last_height, member.fragments) = (height, member.fragments & kept);
+                member.deleted_height = member.deleted_height.min(height);
+                member.is_refilling = true;
+            }
             Action::TakeBase { lane_height, .. } => {
                 let is_lagging = member.last_height < state.certified_height;
                 let may_replace = self.has_mutation(Mutation::LaggingMemberTakesBase);
@@ -175,7 +193,7 @@ impl BaseModel {
                 member.cuts |= Some(bit).filter(|bit| state.can_read_cut(*bit))?;
             }
             Action::BecomeReady(_) => member.is_refilling &= !self.can_become_ready(state, &member),
-            Action::Certify | Action::CompleteFile => return None,
+            Action::Certify | Action::CompleteFile | Action::RestoreTier(_) => return None,
         }
         Some(member)
     }
@@ -193,6 +211,7 @@ impl Model for BaseModel {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([Certify, CompleteFile]);
+        actions.extend((1..=state.certified_height).map(RestoreTier));
         let max_lane_height = match self.has_mutation(Mutation::BaseAboveArchive) {
             true => state.certified_height,
             false => state.archived_height,
@@ -208,6 +227,7 @@ impl Model for BaseModel {
                 BecomeReady,
             ];
             actions.extend(steps.map(|step| step(member)));
+            actions.extend((1..self.max_height).map(|height| RollBackDisk { member, height }));
             actions
                 .extend((0..=max_lane_height).map(|lane_height| TakeBase { member, lane_height }));
         }
@@ -231,10 +251,17 @@ impl Model for BaseModel {
                 state.is_redundant(1 << state.archived_height).then_some(())?;
                 state.archived_height += 1;
             }
+            RestoreTier(last_height) => {
+                let cuts = build_prefix(last_height);
+                state.members.fill(Member { last_height, cuts, blocks: cuts, ..Member::default() });
+                state.certified_height = last_height;
+                state.archived_height = state.archived_height.min(last_height);
+            }
             AppendCut(index)
             | StoreFragment(index)
             | DeleteBlock(index)
             | LoseDisk(index)
+            | RollBackDisk { member: index, .. }
             | TakeBase { member: index, .. }
             | FetchBlock(index)
             | BackfillCut(index)

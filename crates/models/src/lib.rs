@@ -11,7 +11,10 @@ pub mod denials;
 pub mod gate;
 pub mod grants;
 pub mod premises;
+pub mod retention;
+pub mod row_files;
 pub mod rows;
+pub mod standbys;
 pub mod validators;
 
 use std::{fmt::Debug, hash::Hash, process::ExitCode};
