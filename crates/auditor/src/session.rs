@@ -23,7 +23,7 @@ fn join_task<T>(task: ScopedJoinHandle<T>) -> T {
 }
 
 impl Service<'_> {
-    /// Probes, slow processes and investigations run beside the polls, so a silent unit delays no replay.
+    /// Probes, slow processes, late checkpoints and investigations run beside the polls, so a silent unit delays no replay.
     pub fn run_session(
         &self,
         client: &Client,
@@ -39,6 +39,7 @@ impl Service<'_> {
         thread::scope(|scope| {
             let mut investigations = Vec::<(Suspect, ScopedJoinHandle<Resolution>)>::new();
             let (mut slow_batch, mut probe, mut next_probe) = (None, None, Instant::now());
+            let mut checkpoint_batch = None::<ScopedJoinHandle<_>>;
             loop {
                 let start_time = Instant::now();
                 let outcome = follower.poll(verifier, client.get_network_time());
@@ -71,6 +72,14 @@ impl Service<'_> {
                         }
                         false => slow_batch = Some(scope.spawn(|| verifier.run_slow_batch(batch))),
                     }
+                }
+                if checkpoint_batch.is_none()
+                    && let Some(batch) = follower.plan_checkpoint_batch()
+                {
+                    checkpoint_batch = Some(scope.spawn(|| verifier.run_checkpoint_batch(batch)));
+                }
+                if let Some(task) = checkpoint_batch.take_if(|task| is_last || task.is_finished()) {
+                    follower.apply_checkpoint_batch(join_task(task));
                 }
                 for suspect in follower.suspects.select_due().take(MAX_INVESTIGATION_COUNT) {
                     if investigations.len() < MAX_INVESTIGATION_COUNT

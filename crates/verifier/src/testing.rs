@@ -52,6 +52,11 @@ pub struct MemorySource {
 }
 
 impl MemorySource {
+    /// Leaves the blocks of the lanes as the only source of the entries of `process`.
+    pub fn remove_process_log(&mut self, process: ProcessId) {
+        self.process_blocks.remove(&process);
+    }
+
     /// Adds or replaces a lane: its `blocks` from height 1, of which `certificate` covers a prefix.
     pub fn add_lane(
         &mut self,

@@ -71,6 +71,15 @@ fn open_follower(
 fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) {
     network.chain.time += seconds * SECOND;
     assert!(network.with_verifier(|verifier| follower.poll(verifier, network.chain.time)).unwrap());
+    check_late_checkpoints(network, follower);
+}
+
+fn check_late_checkpoints(network: &Network, follower: &mut Follower) {
+    while let Some(batch) = follower.plan_checkpoint_batch() {
+        follower.apply_checkpoint_batch(
+            network.with_verifier(|verifier| verifier.run_checkpoint_batch(batch)),
+        );
+    }
 }
 
 fn replay_slow_processes(network: &mut Network, follower: &mut Follower) {
@@ -216,6 +225,37 @@ fn message_from_a_slot_that_does_not_exist_is_a_suspect_once_it_is_overdue() {
     poll_after(&mut network, &mut follower, 3);
     let source = network.build_source();
     assert_eq!(convict_suspects(&mut network, &source, &mut follower)[0].fraud, "false_slot");
+}
+
+/// Colluders record checkpoints of old slots, which are no checkpoint slots, before a forged message.
+#[test]
+fn late_checkpoints_delay_no_poll_and_are_checked_after_a_restart() {
+    for is_last_false in [false, true] {
+        let ((mut network, delivery), store) = (build_network(), Arc::default());
+        let (process, mut follower) = (delivery.source, open_follower(&network, &store, OPTIONS));
+        poll_after(&mut network, &mut follower, 0);
+        let last_state = match is_last_false {
+            true => network.build_false_state(process, CHECKPOINT_SLOTS + 2),
+            false => network.get_state(process, CHECKPOINT_SLOTS + 2).fork(),
+        };
+        for state in [network.get_state(process, 3).fork(), last_state] {
+            network.record_checkpoint(&state);
+        }
+        network.schedule_message(forge_payload(&delivery));
+        let mut source = network.build_source();
+        source.remove_process_log(process);
+        assert!(follower.poll(&network.open_verifier(&source), network.chain.time).unwrap());
+        assert_eq!((follower.suspects.count(), follower.take_warnings()), (1, vec![]));
+        follower.save().unwrap();
+
+        let mut follower = open_follower(&network, &store, OPTIONS);
+        assert_eq!(follower.get_progress().late_checkpoint_count, 2);
+        check_late_checkpoints(&network, &mut follower);
+        assert_eq!(follower.suspects.count(), 1 + usize::from(is_last_false));
+        let suspect = follower.suspects.select_due().next().unwrap();
+        let outcomes = network.with_verifier(|verifier| verifier.investigate_suspect(suspect));
+        assert_eq!(outcomes[0].as_ref().unwrap().verdict.revokes_checkpoint, is_last_false);
+    }
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! A partition whose states are loaded from the store on demand.
 
-use std::collections::btree_map::Entry;
+use std::collections::{VecDeque, btree_map::Entry};
 use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use veract_protocol::{
-    CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, Registry, Slot, Timestamp,
+    Checkpoint, CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, Registry, Slot, Timestamp,
 };
 
 use super::{
@@ -61,6 +61,8 @@ pub(super) struct CachedPartition {
     samples: Vec<Sample>,
     sampled_count: u64,
     pub backlogs: HashMap<ProcessId, Backlog>,
+    /// The checkpoints whose roots were not kept, in the order of their records.
+    pub late_checkpoints: VecDeque<CountedCheckpoint>,
     pub suspects: Vec<Suspect>,
     pub skipped_slot_count: u64,
     pub warnings: Vec<String>,
@@ -78,6 +80,7 @@ impl CachedPartition {
             samples,
             sampled_count,
             backlogs,
+            late_checkpoints: VecDeque::new(),
             suspects,
             skipped_slot_count,
             warnings,
@@ -186,12 +189,18 @@ impl CachedPartition {
         verifier: &Verifier,
         counted: &CountedCheckpoint,
     ) -> Result<(), Error> {
-        if self.partition.apply_item(verifier, WorkItem::Compare(counted))?.is_some() {
+        let Checkpoint { process, slot, .. } = counted.checkpoint;
+        let is_late = self.partition.processes.get(&process).is_some_and(|audited| {
+            slot <= audited.state.slot() && !audited.checkpoint_roots.contains_key(&slot)
+        });
+        if is_late {
+            self.late_checkpoints.push_back(counted.clone());
+        } else if self.partition.apply_item(verifier, WorkItem::Compare(counted))?.is_some() {
             self.suspects.push(Suspect::Checkpoint(counted.clone()));
-        } else if let Some(audited) = self.partition.processes.get_mut(&counted.checkpoint.process)
+        } else if let Some(audited) = self.partition.processes.get_mut(&process)
             && !self.partition.registry.is_revoked(counted)
         {
-            audited.checkpoint_roots.retain(|slot, _| *slot >= counted.checkpoint.slot);
+            audited.checkpoint_roots.retain(|other, _| *other >= slot);
         }
         Ok(())
     }

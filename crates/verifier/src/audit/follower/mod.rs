@@ -1,10 +1,11 @@
 //! The audit that never ends: it replays the lanes as they grow, and finds what compute units have
 //! signed falsely. It trusts the certificates, so it checks no other signature and no admission rule.
 //!
-//! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes and slow batches, and investigates
-//! its [`Suspects`], which stay in the store until they are resolved.
+//! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes, slow batches and checkpoint
+//! batches, and investigates its [`Suspects`], which stay in the store until they are resolved.
 
 mod cache;
+mod late_checkpoints;
 mod position;
 mod probe;
 mod saving;
@@ -21,8 +22,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use serde::Serialize;
 use veract_protocol::{
-    Hash, HashedBlock, Height, LaneId, LaneShare, MessageId, NetworkId, NodeId, ProcessId,
-    Registry, Timestamp,
+    CountedCheckpoint, Hash, HashedBlock, Height, LaneId, LaneShare, MessageId, NetworkId, NodeId,
+    ProcessId, Registry, Timestamp,
 };
 
 use self::{
@@ -33,6 +34,7 @@ use self::{
     store::{MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
 };
 pub use self::{
+    late_checkpoints::CheckpointBatch,
     probe::{Probe, ProbeOutcome},
     slow::SlowBatch,
     store::{AuditStore, StoreChange, StoreError, Undelivered},
@@ -79,6 +81,7 @@ struct SavedFollower {
     unmatched: Vec<(MessageId, Unmatched)>,
     suspects: Vec<Suspect>,
     backlogs: Vec<(ProcessId, Backlog)>,
+    late_checkpoints: Vec<CountedCheckpoint>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
@@ -89,6 +92,8 @@ pub struct FollowerProgress {
     pub read_time: Timestamp,
     /// The processes that are replayed apart, because they are expensive or their state was lost.
     pub slow_process_count: usize,
+    /// The checkpoints of earlier slots that wait for a replay of their own.
+    pub late_checkpoint_count: usize,
     /// The last replayed block of each lane.
     pub heights: BTreeMap<LaneId, Height>,
     pub slot_count: u64,
@@ -130,7 +135,7 @@ impl Follower {
         options: FollowerOptions,
     ) -> Result<Self, FollowError> {
         let (network_id, share) = (registry.network_id(), options.share);
-        let SavedFollower { position, unmatched, suspects, backlogs } =
+        let SavedFollower { position, unmatched, suspects, backlogs, late_checkpoints } =
             match store.get_value(POSITION_KEY)?.as_deref() {
                 Some([SAVE_FORMAT_VERSION, bytes @ ..]) => decode_value(bytes)?,
                 Some(_) => return Err(StoreError::Damaged("unknown format version".into()).into()),
@@ -145,7 +150,13 @@ impl Follower {
                         skipped_slot_count,
                         batch_count: 0,
                     };
-                    SavedFollower { position, unmatched, suspects, backlogs }
+                    SavedFollower {
+                        position,
+                        unmatched,
+                        suspects,
+                        backlogs,
+                        late_checkpoints: Vec::new(),
+                    }
                 }
             };
         if (position.network_id, position.share) != (network_id, share) {
@@ -178,6 +189,9 @@ impl Follower {
         for (process, backlog) in backlogs {
             follower.get_partition(process).backlogs.insert(process, backlog);
         }
+        for counted in late_checkpoints {
+            follower.get_partition(counted.checkpoint.process).late_checkpoints.push_back(counted);
+        }
         suspects.into_iter().for_each(|suspect| follower.suspects.insert_suspect(suspect));
         Ok(follower)
     }
@@ -193,6 +207,11 @@ impl Follower {
                 .fold(read_time, u64::min),
             read_time,
             slow_process_count: backlogs.count(),
+            late_checkpoint_count: self
+                .partitions
+                .iter()
+                .map(|cached| cached.late_checkpoints.len())
+                .sum(),
             heights: lanes.iter().map(|(lane, position)| (*lane, position.height)).collect(),
             slot_count: *slot_count,
             skipped_slot_count: *skipped_slot_count,

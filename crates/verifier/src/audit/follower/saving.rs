@@ -100,8 +100,12 @@ impl Follower {
         removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
         let (position, suspects) = (self.position.clone(), self.suspects.list_all());
         let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.clone()).collect();
-        let saved =
-            (SAVE_FORMAT_VERSION, SavedFollower { position, unmatched, suspects, backlogs });
+        let late_checkpoints =
+            self.partitions.iter().flat_map(|cached| cached.late_checkpoints.clone()).collect();
+        let saved = (
+            SAVE_FORMAT_VERSION,
+            SavedFollower { position, unmatched, suspects, backlogs, late_checkpoints },
+        );
         let (store, start_time) = (self.store.clone(), Instant::now());
         let task = thread::spawn(move || {
             let position = (POSITION_KEY.to_vec(), Some(encode(&saved)));
