@@ -17,6 +17,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Costs of single components](measurements/components.md)
 - [What the fixes after `18840e1` cost on the message path](measurements/cost-of-correctness-fixes.md)
 - [Figures of earlier builds](measurements/earlier-figures.md)
+- [An independent test of the repair of fraud](measurements/fraud-repair-test.md)
 - [Independent check of the promises](measurements/independent-check.md)
 - [Speed of the other operations](measurements/interface-performance.md)
 - [Runs on one machine](measurements/one-machine.md)

@@ -154,3 +154,20 @@ its p99 by second is 40 to 653 ms, and the limit is 103 ms. Its reference has a 
 
 Two more followed from the first full run of all checks. `backup_of_an_opaque_lane_…` had four storage nodes, so its opaque node had become a standby, which keeps an index. It now has six, and takes the
 node that is no standby; its assertions are unchanged. The mutation `snapshots-agree` had come to remove only the comparison of rows, which `row-comparison` covers. It removes that of messages again.
+
+## A review of those restorations
+
+Another model read `dcca3e3c`, `6b0553f0`, `f4904028`, `65e440c7` and `e4beae85`, and three files that the earlier review had skipped.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `backup_of_an_opaque_lane_…` moved to a node that is no standby. | Weaker: no test backed up an opaque lane that has an index, which is what its first layout has become. | `backup_of_a_standby_…` runs that layout with the same assertions, and requires the index. It passes. |
+| The exemption of nodes that have rebuilt a state | As strict for each seed's first run, which damages no rows. In the second it still covers all lanes of such a node until the end. | Unchanged |
+| The latency reference of a grown network has less memory. | It bounds only speed, and `empty_added_lanes_do_not_slow_…` is the expected failure with the whole budget. The seeds' added lanes are back. | Unchanged |
+| 15 tests run with and without local states. | Stricter: the first variant has the earlier layout, seed and limits. | Unchanged |
+| `archive-smaller-pages` has a new test. | Stricter: it removes one rule instead of two. The earlier test remains, and the lease has its own mutation. | Unchanged |
+| Three mutations follow fallible lookups. | They remove the same conditions. | Unchanged |
+| `snapshots-agree` | As strict: it and `row-comparison` each remove one half of the earlier comparison. | Unchanged |
+| Compute's mock `backend.rs` | As strict: `min_threshold` is the earlier threshold without added lanes, a failed lookup panics, and `FindSlots` is new. | Unchanged |
+| The black box's `plan.rs` | As strict: growth is optional, has its own generator, and is in no earlier test. | Unchanged |
+| The node's `host.rs` | Stricter: one more test. A client's packet for an unknown lane must still close its connection. | Unchanged |
