@@ -67,6 +67,7 @@ The second row had the rule against returns too. It never applied, because the f
 | All but the retry budget | 0, 2.7 |
 
 In these runs the rule against returns covered only slow homes, and each remaining peak is a return to the home. So it now covers timeouts too.
+Only the simulator has run that extension, and the final combination of three changes.
 
 ## Changes
 
