@@ -19,6 +19,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Figures of earlier builds](measurements/earlier-figures.md)
 - [An independent test of the repair of fraud](measurements/fraud-repair-test.md)
 - [Independent check of the promises](measurements/independent-check.md)
+- [An independent reading of the manual](measurements/manual-review.md)
 - [Speed of the other operations](measurements/interface-performance.md)
 - [Runs on one machine](measurements/one-machine.md)
 - [Robustness checks](measurements/robustness-checks.md)
