@@ -244,7 +244,14 @@ impl Reader {
             let first_key = *keys.start();
             let records = self.find_records(keys.clone(), MAX_LISTED_CHECKPOINTS)?;
             let is_last_page = records.len() < MAX_LISTED_CHECKPOINTS;
-            for (key, height) in records {
+            let mut records = records.into_iter();
+            while let Some((key, height)) = records.next() {
+                if height <= self.log.get_deleted_height()
+                    && matches!(self.log.read_block(height), Err(StoreError::Fetching))
+                {
+                    self.prefetch_blocks(records.map(|(_, height)| height));
+                    return Err(convert_store_error(StoreError::Fetching));
+                }
                 match self.read_checkpoints(key, height) {
                     Err(_) if self.log.is_block_lost(height) => keys = key..=*keys.end(),
                     found => checkpoints.extend(found?),
@@ -431,9 +438,7 @@ impl Reader {
             let block = match self.log.read_block(height) {
                 Err(StoreError::Fetching) if scanned_bytes >= TARGET_BATCH_BYTES => break,
                 Err(StoreError::Fetching) => {
-                    heights
-                        .take(PREFETCHED_BLOCK_COUNT)
-                        .for_each(|height| _ = self.log.read_block_bytes(height));
+                    self.prefetch_blocks(heights);
                     return Err(StoreError::Fetching);
                 }
                 block => block?,
@@ -445,6 +450,12 @@ impl Reader {
             }
         }
         Ok(())
+    }
+
+    /// Has the archive fetch the first of `heights`, so that they do not each take a round trip.
+    fn prefetch_blocks(&self, heights: impl Iterator<Item = Height>) {
+        let heights = heights.take(PREFETCHED_BLOCK_COUNT);
+        heights.for_each(|height| _ = self.log.read_block_bytes(height));
     }
 
     fn limit_heights(

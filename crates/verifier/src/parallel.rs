@@ -16,7 +16,8 @@ use parking_lot::Mutex;
 
 use crate::{Error, Result};
 
-const INITIAL_STRIDE: u64 = 256;
+/// A range gets a thread for each this many items.
+const MIN_ITEMS_PER_THREAD: u64 = 256;
 const MAX_STRIDE: u64 = 8_192;
 
 /// Applies `function` to `items`, which are claimed in order, and returns the results in order.
@@ -72,14 +73,14 @@ pub(crate) fn stream_pages<'scope, T: Send + 'scope>(
     fetch_page: impl Fn(Range<u64>) -> Result<Vec<T>> + Copy + Send + 'scope,
 ) -> Pages<'scope, T> {
     let item_count = range.end.saturating_sub(range.start);
-    let thread_count = (thread_count as u64).min(item_count.div_ceil(INITIAL_STRIDE));
+    let thread_count = (thread_count as u64).min(item_count.div_ceil(MIN_ITEMS_PER_THREAD));
     if thread_count <= 1 {
         return Box::new(fetch_pages(range, fetch_page));
     }
-    let max_stride = (item_count / thread_count).clamp(INITIAL_STRIDE, MAX_STRIDE);
+    let max_stride = (item_count / thread_count).clamp(MIN_ITEMS_PER_THREAD, MAX_STRIDE);
     let (claim_sender, claim_receiver) = sync_channel(thread_count as usize);
     let unclaimed = Arc::new(Mutex::new((range, claim_sender)));
-    let stride = Arc::new(AtomicU64::new(INITIAL_STRIDE));
+    let stride = Arc::new(AtomicU64::new(0));
     for _ in 0..thread_count {
         let (unclaimed, stride) = (unclaimed.clone(), stride.clone());
         // A failed send means that the consumer has stopped.
@@ -88,8 +89,21 @@ pub(crate) fn stream_pages<'scope, T: Send + 'scope>(
                 let (page_sender, page_receiver) = sync_channel(2);
                 let claim = {
                     let (range, claim_sender) = &mut *unclaimed.lock();
-                    let claim = split_prefix(range, stride.load(Relaxed))?;
+                    let is_first = stride.load(Relaxed) == 0;
+                    let claim = split_prefix(
+                        range,
+                        if is_first { max_stride } else { stride.load(Relaxed) },
+                    )?;
                     claim_sender.send(page_receiver).ok()?;
+                    // The others wait for the length of the first page. Claims of many pages would be read in turn.
+                    if is_first {
+                        let page = fetch_pages(claim.clone(), fetch_page).next()?;
+                        let length = page.as_ref().map(|page| page.len() as u64);
+                        range.start = length.map_or(range.end, |length| claim.start + length);
+                        stride.store(range.start - claim.start, Relaxed);
+                        page_sender.send(page).ok()?;
+                        continue;
+                    }
                     claim
                 };
                 let mut page_count = 0;
@@ -146,6 +160,20 @@ mod tests {
             });
             assert!(items.into_iter().eq(5..90_000));
         }
+    }
+
+    #[test]
+    fn short_pages_are_fetched_concurrently_from_the_start() {
+        let last_start = AtomicU64::new(0);
+        let fetch_page = |range: Range<u64>| {
+            last_start.fetch_max(range.start, Relaxed);
+            Ok(range.take(2).collect())
+        };
+        thread::scope(|scope| {
+            assert_eq!(stream_pages(scope, 4, 0..9_000, fetch_page).take(4).count(), 4)
+        });
+        let last_start = last_start.into_inner();
+        assert!(last_start < 100, "item {last_start} was fetched instead of the next pages");
     }
 
     #[test]

@@ -169,6 +169,8 @@ impl DataSource for MemorySource {
     ) -> Result<BlockRange> {
         let last_height =
             last_height.min(first_height + PAGE_LENGTH as u64 - 1).min(self.get_height(lane)?);
+        let last_height =
+            last_height.min(self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height));
         ensure!(
             (1..=last_height).contains(&first_height),
             NotFound,

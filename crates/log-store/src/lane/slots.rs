@@ -9,11 +9,14 @@ use std::io;
 use veract_protocol::{Entry, Height, MessageId, ProcessId, Slot};
 
 use super::LaneLog;
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::segment::Segment;
 use crate::segment::tables::{
     MESSAGE_PREFIX_BYTES, MESSAGE_TABLE, PROCESS_TABLE, SlotRangeRow, decode_message_height,
 };
+
+/// A call requests the bytes of this many lookups from the archive before it waits for them.
+const PREFETCHED_LOOKUP_COUNT: usize = 256;
 
 type Locations = BTreeMap<(ProcessId, MessageId), Option<(Height, Slot)>>;
 
@@ -37,10 +40,19 @@ impl LaneLog {
             let heights = self.find_sealed_heights(*message_id)?;
             candidates.extend(heights.into_iter().map(|height| (height, *process)));
         }
+        let mut miss_count = 0;
         for (height, process) in candidates {
-            for entry in self.read_entries_at(process, height)? {
-                record_location(&mut locations, height, &entry);
+            match self.read_entries_at(process, height) {
+                Err(StoreError::Fetching) if miss_count < PREFETCHED_LOOKUP_COUNT => {
+                    miss_count += 1
+                }
+                entries => {
+                    entries?.iter().for_each(|entry| record_location(&mut locations, height, entry))
+                }
             }
+        }
+        if miss_count > 0 {
+            return Err(StoreError::Fetching);
         }
         Ok(messages.iter().map(|key| locations[key]).collect())
     }

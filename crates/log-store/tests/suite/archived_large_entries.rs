@@ -51,12 +51,33 @@ impl ArchivedBytes for RemoteFile {
     }
 }
 
+impl RemoteFile {
+    fn fetch_requests(&self) {
+        for range in self.requests.lock().drain(..) {
+            self.are_resident.lock()[range].fill(true);
+        }
+    }
+}
+
 struct RemoteArchive(Arc<RemoteFile>);
 
 impl ArchiveReader for RemoteArchive {
     fn find_file(&self, _: LaneId, _: Height) -> Result<Option<Arc<dyn ArchivedBytes>>> {
         Ok(Some(self.0.clone()))
     }
+}
+
+fn delete_first_file(store: &Store) -> Arc<RemoteArchive> {
+    let log = store.open_lane(LANE);
+    let file = log.find_archive_file(1, 900_000).unwrap().unwrap();
+    let bytes = log.build_archive_file(&file).unwrap();
+    let (are_resident, requests) = (vec![false; bytes.len()].into(), Mutex::default());
+    let remote =
+        Arc::new(RemoteFile { file, bytes, are_resident, requests, is_busy: false.into() });
+    let archive = Arc::new(RemoteArchive(remote));
+    store.set_archive_reader(Arc::<RemoteArchive>::downgrade(&archive));
+    assert!(log.delete_segments(file.last_height).unwrap() > 0);
+    archive
 }
 
 #[test]
@@ -74,20 +95,12 @@ fn page_of_large_entries_takes_few_fetches_and_is_shorter_in_a_busy_cache() {
     let expected = log.read_entries(process, 1, 20, 2 << 20).unwrap();
     assert_eq!(expected.len(), 20);
 
-    let file = log.find_archive_file(1, 900_000).unwrap().unwrap();
-    let bytes = log.build_archive_file(&file).unwrap();
-    let (are_resident, requests) = (vec![false; bytes.len()].into(), Mutex::default());
-    let remote =
-        Arc::new(RemoteFile { file, bytes, are_resident, requests, is_busy: false.into() });
-    let archive = Arc::new(RemoteArchive(remote.clone()));
-    store.set_archive_reader(Arc::<RemoteArchive>::downgrade(&archive));
-    assert!(log.delete_segments(file.last_height).unwrap() > 0);
+    let archive = delete_first_file(&store);
+    let remote = &archive.0;
 
     let mut fetch_count = 0;
     while log.read_entries(process, 1, 20, 2 << 20) == Err(StoreError::Fetching) {
-        for range in remote.requests.lock().drain(..) {
-            remote.are_resident.lock()[range].fill(true);
-        }
+        remote.fetch_requests();
         fetch_count += 1;
     }
     let entries = log.read_entries(process, 1, 20, 2 << 20).unwrap();
@@ -97,4 +110,23 @@ fn page_of_large_entries_takes_few_fetches_and_is_shorter_in_a_busy_cache() {
     remote.is_busy.store(true, Ordering::Relaxed);
     let prefix = log.read_entries(process, 1, 20, 2 << 20).unwrap();
     assert!((1..entries.len()).contains(&prefix.len()) && entries.starts_with(&prefix));
+}
+
+#[test]
+fn nodes_of_a_proof_arrive_with_its_blocks() {
+    let (disk, mut workload) = (MemoryDisk::new(1), Workload::new(LANE, 4));
+    let store = open_store(&disk);
+    let log = store.open_lane(LANE);
+    (0..400).for_each(|_| log.append(workload.build_block(Term(1), 1, Vec::new())));
+    log.set_committed_height(400);
+    store.sync().unwrap();
+    finish_maintenance(&store);
+    log.write_snapshot(400, b"state").unwrap();
+    let (expected, archive) = (log.prove_blocks(2..=3, 400), delete_first_file(&store));
+    assert_eq!(log.prove_blocks(2..=3, 400), Err(StoreError::Fetching));
+
+    while log.read_block_run(2..=3, usize::MAX) == Err(StoreError::Fetching) {
+        archive.0.fetch_requests();
+    }
+    assert_eq!(log.prove_blocks(2..=3, 400), expected);
 }

@@ -10,7 +10,7 @@ use veract_state_machine::Address;
 use crate::{archive::send_messages_until, support::Simulation};
 
 const PROCESS_COUNT: u64 = 128;
-const SLOT_COUNT: u64 = 8;
+pub const SLOT_COUNT: u64 = 8;
 
 fn send_to_each(simulation: &mut Simulation, processes: &[ProcessId]) {
     let Simulation { world, workload, .. } = simulation;
@@ -23,6 +23,10 @@ fn send_to_each(simulation: &mut Simulation, processes: &[ProcessId]) {
 fn create_processes(change_options: fn(&mut ArchiveOptions)) -> (Simulation, Vec<ProcessId>) {
     let mut layout = Layout::default().with_deletion(SECOND);
     change_options(layout.archive.as_mut().unwrap());
+    create_processes_in(layout)
+}
+
+pub fn create_processes_in(layout: Layout) -> (Simulation, Vec<ProcessId>) {
     let mut simulation = Simulation::with_layout(8, layout);
     let (key, shard, lane) = (derive_key("owner"), simulation.process.shard(), simulation.lane);
     let plan_spawn = |nonce| PlannedSpawn::new(&STRESS, key.public_key(), shard, nonce, Vec::new());

@@ -92,7 +92,11 @@ struct LaneReader<'scope> {
 }
 
 /// Reads all lanes concurrently, and yields their blocks in order of block time.
-pub(super) struct BlockMerger<'scope>(Vec<LaneReader<'scope>>);
+pub(super) struct BlockMerger<'scope> {
+    readers: Vec<LaneReader<'scope>>,
+    /// What has cut the last round short. The next one fails with it.
+    failure: Option<Error>,
+}
 
 impl<'scope> BlockMerger<'scope> {
     pub fn start(
@@ -112,15 +116,17 @@ impl<'scope> BlockMerger<'scope> {
             let pages = stream_pages(scope, thread_count, range, read_page);
             LaneReader { lane, pages, buffer: VecDeque::new(), next_height }
         };
-        Self(ranges.map(start_reader).collect())
+        Self { readers: ranges.map(start_reader).collect(), failure: None }
     }
 
-    /// Returns the next blocks of each lane. All lists are empty at the end.
+    /// Returns the next blocks of each lane. All lists are empty at the end. A failure of the data
+    /// source follows the blocks before it, so a caller on a slow network progresses.
     pub fn read_round(&mut self) -> Result<Result<Vec<Vec<CheckedBlock>>, Violation>> {
-        let mut round: Vec<_> = self.0.iter().map(|_| Vec::new()).collect();
+        self.failure.take().map_or(Ok(()), Err)?;
+        let mut round: Vec<_> = self.readers.iter().map(|_| Vec::new()).collect();
         let mut round_bytes = 0;
         while round_bytes < ROUND_BYTES {
-            for reader in self.0.iter_mut().filter(|reader| reader.buffer.is_empty()) {
+            for reader in self.readers.iter_mut().filter(|reader| reader.buffer.is_empty()) {
                 reader.buffer = match reader.pages.next().transpose() {
                     Err(Error::Invalid(error)) => {
                         return Ok(Err(Violation::at_block(
@@ -130,19 +136,24 @@ impl<'scope> BlockMerger<'scope> {
                             error,
                         )));
                     }
+                    Err(error @ Error::Source(_)) if round_bytes > 0 => {
+                        self.failure = Some(error);
+                        return Ok(Ok(round));
+                    }
                     page => page?.unwrap_or_default().into(),
                 };
                 reader.next_height += reader.buffer.len() as Height;
             }
-            let heads = self.0.iter().enumerate();
+            let heads = self.readers.iter().enumerate();
             let earliest = heads
                 .filter_map(|(index, reader)| {
                     Some((reader.buffer.front()?.block.metadata.time, index))
                 })
                 .min();
             let Some((_, index)) = earliest else { break };
-            round_bytes += self.0[index].buffer[0].block.bytes().len() + size_of::<CheckedBlock>();
-            round[index].extend(self.0[index].buffer.pop_front());
+            round_bytes +=
+                self.readers[index].buffer[0].block.bytes().len() + size_of::<CheckedBlock>();
+            round[index].extend(self.readers[index].buffer.pop_front());
         }
         Ok(Ok(round))
     }

@@ -335,6 +335,34 @@ fn missing_message_is_forgotten_only_after_a_proof_of_its_slot() {
 }
 
 #[test]
+fn follower_that_lags_reports_no_missing_message_and_repairs_only_old_ones() {
+    for (delay, needs_repair) in [(5, false), (60, true)] {
+        let (mut network, delivery) = build_network();
+        let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+        poll_after(&mut network, &mut follower, delay);
+        let stale_source = network.build_source();
+        network.deliver_all();
+        network.chain.time += 60 * SECOND;
+        let outcome = run_probe(&network, &stale_source, &mut follower);
+        let expected = needs_repair.then_some((delivery.source, delivery.source_slot));
+        assert_eq!((outcome.missing, &outcome.overdue_slots[..]), (vec![], expected.as_slice()));
+    }
+}
+
+#[test]
+fn poll_that_fails_keeps_the_blocks_before_the_failure() {
+    let (network, _) = Network::with_log(8);
+    let (mut follower, mut source) =
+        (open_follower(&network, &Arc::default(), OPTIONS), network.build_source());
+    source.reported_heights.insert(LaneId(0), 200);
+    let outcome = follower.poll(&network.open_verifier(&source), network.chain.time + SECOND);
+    assert!(matches!(outcome, Err(FollowError::Network(_))));
+    let progress = follower.get_progress();
+    assert_eq!(progress.slot_count, network.results.len() as u64);
+    assert!(progress.audited_time <= network.chain.time);
+}
+
+#[test]
 fn false_result_of_a_recent_slot_is_found_by_the_sample() {
     let (mut network, delivery) = build_network();
     network.deliver_all();

@@ -33,7 +33,14 @@ impl LaneLog {
                 .find(|height| get_length(*height) >= max_bytes.min(MAX_RUN_BYTES))
                 .unwrap_or(max_height.max(first_height));
             // Only a read of the first absent chunk tells a running fetch from one that has failed.
-            file.request_stream(segment.locate_blocks(first_height..=last_height));
+            if !file.request_stream(segment.locate_blocks(first_height..=last_height)) {
+                // Their proof would otherwise take further round trips.
+                let first_node = count_nodes(file.bytes.file().first_height - 1);
+                for height in [first_height, last_height] {
+                    let node_index = count_nodes(height - 1) - first_node;
+                    file.request_stream(segment.locate_nearby_nodes(node_index));
+                }
+            }
             let mut cursor = segment.create_cursor();
             (first_height..=last_height).map(|height| cursor.read_block(height)).collect()
         })

@@ -41,8 +41,12 @@ pub(super) struct Position {
 impl Position {
     /// Whether the lane of `process` has been read to well after `time`.
     pub fn is_overdue(&self, registry: &Registry, process: ProcessId, time: Timestamp) -> bool {
-        let lane = self.lanes.get(&registry.get_lane(process.shard()));
-        lane.is_some_and(|lane| time.saturating_add(OVERDUE_DELAY) <= lane.audited_time)
+        time.saturating_add(OVERDUE_DELAY) <= self.get_audited_time(registry, process)
+    }
+
+    /// Returns the time up to which the lane of `process` has been read.
+    pub fn get_audited_time(&self, registry: &Registry, process: ProcessId) -> Timestamp {
+        self.lanes.get(&registry.get_lane(process.shard())).map_or(0, |lane| lane.audited_time)
     }
 }
 

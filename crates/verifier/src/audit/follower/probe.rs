@@ -1,6 +1,7 @@
 //! Asks the committees for what no log holds: results, which may be false or hide an outbox.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
 
 use veract_protocol::{
     Attestable, ExecutionResult, Hash, LaneId, MessageId, NodeId, ProcessId, Registry, SECOND,
@@ -31,6 +32,10 @@ const REPAIR_AGE: u64 = 5 * SECOND;
 const LOOKUP_AGE: u64 = 10 * SECOND;
 /// Each such slot costs a request for its proof.
 const MAX_PROVED_SLOT_COUNT: usize = 256;
+/// A probe requests no further proof after this time, because a poll that fails waits for it.
+const MAX_PROVING_TIME: Duration = Duration::from_secs(2);
+/// A lane that has been read to less than this before now lags. Its unread blocks may hold any delivery.
+const MAX_LANE_LAG: u64 = 10 * SECOND;
 /// The overdue slots of one source whose outboxes one probe compares, and those of all sources.
 const MAX_SLOTS_PER_SOURCE: usize = 4;
 const MAX_OUTBOX_COUNT: usize = 256;
@@ -44,6 +49,7 @@ pub struct Probe {
     samples: Vec<Sample>,
     /// In ascending order. Their sources are not paused.
     overdue: Vec<Undelivered>,
+    lagging_lanes: BTreeSet<LaneId>,
 }
 
 #[derive(Default)]
@@ -54,7 +60,7 @@ pub struct ProbeOutcome {
     delivered: Vec<Undelivered>,
     /// The slots whose overdue message or timer needs a repair, in ascending order.
     pub overdue_slots: Vec<(ProcessId, Slot)>,
-    /// Those of the overdue messages and timers that have waited for the delivery timeout.
+    /// Those of the overdue messages and timers that have waited for the delivery timeout, unless their lane lags.
     pub missing: Vec<Undelivered>,
     /// The overdue messages and timers that no rule may hold.
     pub overdue_count: usize,
@@ -149,9 +155,19 @@ impl Follower {
             let cached = &self.partitions[get_partition_index(item.source, self.partitions.len())];
             item.message.is_some() || !cached.backlogs.contains_key(&item.source)
         });
+        let lanes = self.position.lanes.iter();
+        let lanes = lanes.filter(|(_, position)| position.audited_time + MAX_LANE_LAG < now);
+        let lagging_lanes = BTreeSet::from_iter(lanes.map(|(lane, _)| *lane));
+        // Most late messages of the past have arrived, and their lookups and repairs would read old blocks.
+        let delivery_timeout = AuditOptions::new(now).delivery_timeout;
+        overdue.retain(|item| {
+            !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
+                || item.due_time + delivery_timeout
+                    <= self.position.get_audited_time(registry, item.target())
+        });
         overdue.sort_unstable();
         overdue.dedup();
-        Ok(Probe { time: now, samples, overdue })
+        Ok(Probe { time: now, samples, overdue, lagging_lanes })
     }
 
     /// Continues the cyclic scan of the messages that have left the memory.
@@ -209,7 +225,10 @@ impl Follower {
 
 impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
-    pub fn run_probe(&self, Probe { time, samples, mut overdue }: Probe) -> ProbeOutcome {
+    pub fn run_probe(
+        &self,
+        Probe { time, samples, mut overdue, lagging_lanes }: Probe,
+    ) -> ProbeOutcome {
         let (delivered, registry) = (self.take_delivered(&mut overdue, time), self.get_registry());
         let has_disputes = registry.has_disputes();
         let repairs = overdue.iter().filter(|item| {
@@ -249,7 +268,10 @@ impl Verifier<'_> {
             });
         let delivery_timeout = AuditOptions::new(time).delivery_timeout;
         let overdue_count = overdue.len();
-        overdue.retain(|item| item.due_time + delivery_timeout <= time);
+        overdue.retain(|item| {
+            item.due_time + delivery_timeout <= time
+                && !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
+        });
         ProbeOutcome {
             time,
             overdue_count,
@@ -268,7 +290,9 @@ impl Verifier<'_> {
         let slots = self.source.find_slots(&messages).unwrap_or_default();
         let found = messages.into_iter().zip(slots).filter(|(_, slot)| slot.is_some());
         // Nothing lists a forgotten message again, so one replica's answer does not suffice.
+        let deadline = Instant::now() + MAX_PROVING_TIME;
         let prove_slot = |((target, message_id), _)| {
+            (Instant::now() < deadline).then_some(())?;
             self.find_message(message_id, Some(target)).ok()?.map(|_| (target, message_id))
         };
         let found = Vec::from_iter(found.take(MAX_PROVED_SLOT_COUNT));
