@@ -3,11 +3,14 @@
 use std::cmp::Reverse;
 use std::fs;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use veract_client::Client;
 use veract_cluster::{Cluster, Layout};
-use veract_protocol::NodeRole;
+use veract_log_store::{MemoryDisk, OfflineObjects};
+use veract_node::{CheckpointCopier, CopySources};
+use veract_protocol::{NodeRole, ShardId};
 
 use crate::proxy::start_proxy;
 use crate::rollbacks::{list_names, list_unready_reasons};
@@ -52,10 +55,8 @@ fn checkpoint_survives_the_replacement_of_each_disk_in_turn() {
     assert_checkpoint_is_used(&user, &process);
 }
 
-/// The answers of a busy node are as late as these. One round trip per shard would take 51 s.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
-    const ROUND_TRIP: Duration = Duration::from_millis(200);
+/// Starts a network whose only storage node answers after `round_trip`.
+fn start_behind_proxy(parameters: &str, round_trip: Duration) -> ClusterDirectory {
     let directory = ClusterDirectory::new();
     let path = directory.path();
     let roles = ["storage", "scheduler", "compute", "compute", "compute"];
@@ -63,7 +64,7 @@ async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
     let groups = roles.iter().zip(&ports).map(|(role, port)| {
         format!("[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\n")
     });
-    let inventory = "[parameters]\nshard_count = 256\n".to_owned() + &String::from_iter(groups);
+    let inventory = format!("[parameters]\n{parameters}\n") + &String::from_iter(groups);
     fs::write(path.join("inventory.toml"), inventory).unwrap();
     run_json(path, "network init inventory.toml --out .");
     let [registered, hidden] =
@@ -72,8 +73,16 @@ async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
     let config = fs::read_to_string(&config_file).unwrap();
     assert!(config.contains(&registered.to_string()), "{config}");
     fs::write(config_file, config.replace(&registered.to_string(), &hidden.to_string())).unwrap();
-    start_proxy(registered.port(), hidden, ROUND_TRIP, Default::default(), Default::default());
+    start_proxy(registered.port(), hidden, round_trip, Default::default(), Default::default());
     run_json(path, "cluster up --dir . --timeout 30");
+    directory
+}
+
+/// The answers of a busy node are as late as these. One round trip per shard would take 51 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
+    const ROUND_TRIP: Duration = Duration::from_millis(200);
+    start_behind_proxy("shard_count = 256", ROUND_TRIP);
 }
 
 #[test]
@@ -288,4 +297,34 @@ fn backup_of_one_node_of_a_stopped_network_keeps_every_checkpoint() {
     cluster.kill_all_nodes().unwrap();
     run_json(user.directory, &format!("backup --config nodes/{source}/node.toml --out saved"));
     expect_failure!(assert!(user.directory.join("saved/objects/packs").exists()));
+}
+
+/// An issue in `docs/known-issues.md` or the README.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn checkpoints_are_copied_in_fewer_round_trips_than_there_are_processes() {
+    const ROUND_TRIP: Duration = Duration::from_millis(20);
+    const PROCESS_COUNT: u32 = 16;
+    let directory =
+        start_behind_proxy("lane_count = 1\nshard_count = 1\ncheckpoint_slots = 2", ROUND_TRIP);
+    let user = User { directory: directory.path() };
+    run_json(user.directory, "key generate --out user.key");
+    std::thread::scope(|scope| {
+        (0..PROCESS_COUNT).for_each(|_| _ = scope.spawn(|| wait_for_checkpoint(&user)));
+    });
+    let registry = veract_config::read_registry(&user.directory.join("network.toml")).unwrap();
+    let objects =
+        OfflineObjects::open(Arc::new(MemoryDisk::new(1)), registry.network_id()).unwrap();
+    let client = Client::new(registry);
+    client.refresh_registry().await.unwrap();
+    let started_at = Instant::now();
+    let outcome = tokio::task::block_in_place(|| {
+        CheckpointCopier::new(&client, &objects).copy_shard(
+            ShardId(0),
+            CopySources::Holders,
+            |_, _| Ok(true),
+        )
+    });
+    let duration = started_at.elapsed();
+    assert!(outcome.unwrap().copied_bytes > 0);
+    expect_failure!(assert!(duration < ROUND_TRIP * PROCESS_COUNT, "{duration:?}"));
 }

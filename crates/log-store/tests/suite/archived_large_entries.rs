@@ -67,9 +67,9 @@ impl ArchiveReader for RemoteArchive {
     }
 }
 
-fn delete_first_file(store: &Store) -> Arc<RemoteArchive> {
+fn delete_first_file(store: &Store, file_bytes: usize) -> Arc<RemoteArchive> {
     let log = store.open_lane(LANE);
-    let file = log.find_archive_file(1, 900_000).unwrap().unwrap();
+    let file = log.find_archive_file(1, file_bytes).unwrap().unwrap();
     let bytes = log.build_archive_file(&file).unwrap();
     let (are_resident, requests) = (vec![false; bytes.len()].into(), Mutex::default());
     let remote =
@@ -95,7 +95,7 @@ fn page_of_large_entries_takes_few_fetches_and_is_shorter_in_a_busy_cache() {
     let expected = log.read_entries(process, 1, 20, 2 << 20).unwrap();
     assert_eq!(expected.len(), 20);
 
-    let archive = delete_first_file(&store);
+    let archive = delete_first_file(&store, 900_000);
     let remote = &archive.0;
 
     let mut fetch_count = 0;
@@ -122,7 +122,7 @@ fn nodes_of_a_proof_arrive_with_its_blocks() {
     store.sync().unwrap();
     finish_maintenance(&store);
     log.write_snapshot(400, b"state").unwrap();
-    let (expected, archive) = (log.prove_blocks(2..=3, 400), delete_first_file(&store));
+    let (expected, archive) = (log.prove_blocks(2..=3, 400), delete_first_file(&store, 40_000));
     assert_eq!(log.prove_blocks(2..=3, 400), Err(StoreError::Fetching));
 
     while log.read_block_run(2..=3, usize::MAX) == Err(StoreError::Fetching) {
