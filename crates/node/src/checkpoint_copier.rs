@@ -15,13 +15,16 @@ use veract_protocol::{
 use veract_vm::is_retired_root;
 
 use crate::retention::{
-    CheckpointListing, LATEST_CHECKPOINT_COUNT, StateObjects, fetch_listing, visit_kept_states,
+    CheckpointListing, INNER_LEVEL_COUNT, LATEST_CHECKPOINT_COUNT, StateObjects, fetch_listing,
+    list_state_objects, visit_kept_states,
 };
 
 /// About 1 MiB of memory leaves.
 const OBJECTS_PER_REQUEST: usize = 64;
-/// Processes whose checkpoints are listed concurrently.
-const MAX_CONCURRENT_LISTINGS: usize = 8;
+/// Processes whose checkpoints are listed concurrently, and whose objects are prefetched together.
+const MAX_CONCURRENT_LISTINGS: usize = 64;
+/// The objects that are prefetched of each level of those processes' states.
+const MAX_PREFETCHED_COUNT: usize = 512;
 /// A node that has failed is not asked for this many times the duration of its failure.
 const AVOIDANCE_FACTOR: u32 = 4;
 
@@ -48,6 +51,9 @@ pub struct CopyOutcome {
     pub is_uncertain: bool,
 }
 
+/// An object, or else the sources that have not answered for it.
+type Lookup = Result<Bytes, Vec<NodeId>>;
+
 /// Its calls block, and need the context of a runtime that other threads drive.
 pub struct CheckpointCopier<'a> {
     client: &'a Client,
@@ -56,6 +62,8 @@ pub struct CheckpointCopier<'a> {
     /// Those of the current shard.
     sources: Vec<NodeId>,
     outcome: Cell<CopyOutcome>,
+    /// The lookups that have followed the current listings.
+    prefetched: BTreeMap<Hash, Lookup>,
     unavailable_sources: RefCell<BTreeSet<NodeId>>,
     /// The processes that lacked one of their latest checkpoints at their last listing, each with the
     /// nodes that did not answer then.
@@ -72,6 +80,7 @@ impl<'a> CheckpointCopier<'a> {
             avoided_until,
             sources,
             outcome,
+            prefetched: BTreeMap::new(),
             unavailable_sources,
             required_sources,
         }
@@ -117,6 +126,7 @@ impl<'a> CheckpointCopier<'a> {
                 let listings = (processes.iter())
                     .map(|(process, _)| fetch_listing(client, *process, (1, Slot::MAX)));
                 let listings = runtime.block_on(join_all(listings));
+                self.prefetch_objects(&Vec::from_iter(listings.iter().flatten()))?;
                 for ((process, _), listing) in processes.iter().zip(listings) {
                     // The records of one process may be in a lost segment.
                     let Ok(mut listing) = listing else {
@@ -136,10 +146,60 @@ impl<'a> CheckpointCopier<'a> {
                         self.required_sources.insert(*process, unavailable_sources);
                     }
                 }
+                self.prefetched.clear();
             }
             next = page.next;
         }
         Ok(self.outcome.get())
+    }
+
+    /// Looks up the roots of `listings` and their latest states by level. Each process would otherwise
+    /// take several round trips.
+    fn prefetch_objects(&mut self, listings: &[&CheckpointListing]) -> Result<(), StoreError> {
+        self.prefetched.clear();
+        let list_roots = |count| {
+            let counted =
+                listings.iter().flat_map(|listing| listing.counted.iter().rev().take(count));
+            Vec::from_iter(counted.map(|(_, root)| *root))
+        };
+        let mut roots = list_roots(LATEST_CHECKPOINT_COUNT);
+        self.prefetch_level([&roots[..], &list_roots(usize::MAX)].concat());
+        roots.retain(|root| self.prefetched.get(root).is_some_and(Result::is_ok));
+        let read_known = |copier: &Self, hashes: &[Hash]| {
+            let objects = hashes.iter().zip(copier.read_local_objects(hashes));
+            let get_prefetched = |hash| copier.prefetched.get(hash)?.clone().ok();
+            Ok(objects.map(|(hash, object)| object.or_else(|| get_prefetched(hash))).collect())
+        };
+        for _ in 0..INNER_LEVEL_COUNT {
+            let mut hashes = Vec::new();
+            for root in &roots {
+                let state = list_state_objects(*root, |hashes| read_known(self, hashes))?;
+                // A large state fills its own requests.
+                if state.hashes.len() <= MAX_PREFETCHED_COUNT {
+                    hashes.extend(state.hashes);
+                }
+            }
+            self.prefetch_level(hashes);
+        }
+        Ok(())
+    }
+
+    /// Looks up the first of `hashes` that the destination lacks.
+    fn prefetch_level(&mut self, mut hashes: Vec<Hash>) {
+        let mut listed = BTreeSet::new();
+        hashes.retain(|hash| !self.prefetched.contains_key(hash) && listed.insert(*hash));
+        let missing = Vec::from_iter(self.find_missing_objects(&hashes).take(MAX_PREFETCHED_COUNT));
+        for batch in missing.chunks(OBJECTS_PER_REQUEST) {
+            let lookups = self.look_up_objects(batch);
+            self.prefetched.extend(batch.iter().copied().zip(lookups));
+        }
+    }
+
+    /// Iterates over those of `hashes` that the destination lacks.
+    fn find_missing_objects(&self, hashes: &[Hash]) -> impl Iterator<Item = Hash> {
+        let batches = hashes.chunks(OBJECTS_PER_REQUEST);
+        let objects = batches.flat_map(|batch| batch.iter().zip(self.read_local_objects(batch)));
+        objects.filter(|(_, object)| object.is_none()).map(|(hash, _)| *hash)
     }
 
     /// Returns whether the destination now has those of the last [`LATEST_CHECKPOINT_COUNT`] checkpoints
@@ -178,11 +238,7 @@ impl<'a> CheckpointCopier<'a> {
 
     /// Returns whether the destination now has all of `hashes`.
     fn copy_objects(&self, hashes: &[Hash]) -> Result<bool, StoreError> {
-        let mut missing = Vec::new();
-        for batch in hashes.chunks(OBJECTS_PER_REQUEST) {
-            let objects = batch.iter().zip(self.read_local_objects(batch));
-            missing.extend(objects.filter(|(_, object)| object.is_none()).map(|(hash, _)| *hash));
-        }
+        let missing = Vec::from_iter(self.find_missing_objects(hashes));
         for batch in missing.chunks(OBJECTS_PER_REQUEST) {
             let mut objects = vec![None; batch.len()];
             self.fetch_missing_objects(batch, &mut objects);
@@ -215,9 +271,29 @@ impl<'a> CheckpointCopier<'a> {
         self.destination.get_objects(hashes).unwrap_or_else(|_| vec![None; hashes.len()])
     }
 
-    /// Asks the sources in turn for those of `hashes` that are `None` in `objects`.
+    /// Fills those of `hashes` that are `None` in `objects`, as far as a source has them.
     fn fetch_missing_objects(&self, hashes: &[Hash], objects: &mut [Option<Bytes>]) {
-        let mut failed_sources = Vec::new();
+        let missing =
+            Vec::from_iter(hashes.iter().zip(objects).filter(|(_, object)| object.is_none()));
+        let unknown = missing.iter().map(|(hash, _)| **hash);
+        let unknown = Vec::from_iter(unknown.filter(|hash| !self.prefetched.contains_key(hash)));
+        let mut lookups = self.look_up_objects(&unknown).into_iter();
+        for (hash, object) in missing {
+            let lookup = self.prefetched.get(hash).cloned().or_else(|| lookups.next());
+            match lookup.expect("each unknown hash has a lookup") {
+                Ok(bytes) => *object = Some(bytes),
+                Err(failed_sources) if failed_sources.is_empty() => {}
+                Err(failed_sources) => {
+                    self.unavailable_sources.borrow_mut().extend(failed_sources);
+                    self.record_uncertainty();
+                }
+            }
+        }
+    }
+
+    /// Asks the sources in turn for `hashes`.
+    fn look_up_objects(&self, hashes: &[Hash]) -> Vec<Lookup> {
+        let (mut objects, mut failed_sources) = (vec![None; hashes.len()], Vec::new());
         for &source in &self.sources {
             let mut indexes =
                 Vec::from_iter((0..hashes.len()).filter(|index| objects[*index].is_none()));
@@ -233,10 +309,7 @@ impl<'a> CheckpointCopier<'a> {
                 }
             }
         }
-        if !failed_sources.is_empty() && objects.contains(&None) {
-            self.unavailable_sources.borrow_mut().extend(failed_sources);
-            self.record_uncertainty();
-        }
+        objects.into_iter().map(|object| object.ok_or_else(|| failed_sources.clone())).collect()
     }
 
     fn record_uncertainty(&self) {

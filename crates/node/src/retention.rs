@@ -13,7 +13,7 @@ pub const LATEST_CHECKPOINT_COUNT: usize = 2;
 /// An older checkpoint is kept if it adds at most one object, of up to 16 KiB, per this many slots.
 const SLOTS_PER_KEPT_OBJECT: u64 = 64;
 /// The root and its children.
-const INNER_LEVEL_COUNT: usize = 2;
+pub const INNER_LEVEL_COUNT: usize = 2;
 
 /// The slots and state roots of one process.
 pub type Roots = BTreeSet<(Slot, Hash)>;
@@ -100,7 +100,7 @@ pub fn visit_kept_states(
     Ok(())
 }
 
-fn list_state_objects(
+pub fn list_state_objects(
     root: Hash,
     read_objects: impl Fn(&[Hash]) -> Result<Vec<Option<Bytes>>>,
 ) -> Result<StateObjects> {
