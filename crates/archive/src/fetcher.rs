@@ -27,11 +27,10 @@ const HEDGE_DELAY: u64 = 250 * MILLISECOND;
 #[derive(Default)]
 pub struct Fetcher {
     queue: VecDeque<ChunkRun>,
-    /// Each has the time of its start.
-    active: BTreeMap<u64, (ChunkRun, Instant)>,
+    active: BTreeMap<u64, ChunkRun>,
     started_count: u64,
-    /// The local copies that are not readable yet, each with whether reads wait for it.
-    active_copies: BTreeMap<u64, (Arc<Version>, bool)>,
+    /// The local copies that are not readable yet.
+    active_copies: BTreeMap<u64, Arc<Version>>,
     started_copy_count: u64,
     /// The machines that have asked for a notice, since the last round.
     new_waiters: Vec<(LaneId, Ticket)>,
@@ -56,8 +55,7 @@ impl Fetcher {
                 (Purpose::LocalCopy(self.started_copy_count), 0..version.chunk_count());
             let copy = Download::new(round, peers, purpose, (*version).clone(), chunks, None);
             downloads.start(copy.with_hedge_delay(HEDGE_DELAY));
-            let is_awaited = round.archive.local_copies.get_copy(&version).is_some();
-            self.active_copies.insert(self.started_copy_count, (version, is_awaited));
+            self.active_copies.insert(self.started_copy_count, version);
             self.started_copy_count += 1;
         }
         let end_numbers = [self.started_count + self.queue.len() as u64, self.started_copy_count];
@@ -74,7 +72,7 @@ impl Fetcher {
             let download =
                 Download::new(round, peers, purpose, version, run.chunks.clone(), Some(run.index));
             downloads.start(download.with_hedge_delay(HEDGE_DELAY));
-            self.active.insert(self.started_count, (run, round.now));
+            self.active.insert(self.started_count, run);
             self.started_count += 1;
         }
     }
@@ -90,8 +88,7 @@ impl Fetcher {
     }
 
     pub fn finish_run(&mut self, round: &mut Round, number: u64, bytes: Option<Bytes>) {
-        let (run, started_at) = self.active.remove(&number).expect("a run ends once");
-        round.archive.local_copies.record_fetch_time(round.now.saturating_sub(started_at));
+        let run = self.active.remove(&number).expect("a run ends once");
         round.count(if bytes.is_some() { "archive_reads" } else { "archive_failed_reads" }, 1);
         if bytes.is_none() {
             // The version may have been replaced.
@@ -112,7 +109,7 @@ impl Fetcher {
 
     /// Without `bytes`, reads request the file's chunks again, and so learn why it is unreadable.
     pub fn finish_copy(&mut self, round: &mut Round, number: u64, bytes: Option<Bytes>) {
-        let (version, _) = self.active_copies.remove(&number).expect("a copy ends once");
+        let version = self.active_copies.remove(&number).expect("a copy ends once");
         round.archive.local_copies.finish_request(&version, bytes.clone());
         let (Some(bytes), now) = (bytes, round.now) else { return };
         round.count("archive_local_copies", 1);
@@ -129,8 +126,7 @@ impl Fetcher {
     /// Returns the last ticket of each machine whose runs and copies have all ended.
     pub fn take_due_waiters(&mut self) -> BTreeMap<LaneId, Ticket> {
         let first_open = self.active.keys().next().copied().unwrap_or(self.started_count);
-        let awaited = self.active_copies.iter().find(|(_, (_, is_awaited))| *is_awaited);
-        let first_copy = awaited.map_or(self.started_copy_count, |(number, _)| *number);
+        let first_copy = *self.active_copies.keys().next().unwrap_or(&self.started_copy_count);
         let due = std::iter::from_fn(|| {
             self.waiters
                 .pop_front_if(|([end, copy_end], _)| *end <= first_open && *copy_end <= first_copy)

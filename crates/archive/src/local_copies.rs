@@ -2,15 +2,12 @@
 //!
 //! An entry is a small part of its chunk, and the loads after the loss of a committee need entries of every
 //! chunk, in random order. A copy transfers and decodes each byte once (journal/decisions/archived-loads.md).
-//!
-//! Across regions, each miss also costs a round trip. A few misses then start a copy in the background, for
-//! which no read waits (journal/decisions/remote-archive-reads.md).
 
 use std::{collections::BTreeMap, io, sync::Arc};
 
 use parking_lot::RwLock;
 use veract_log_store::{ArchiveDisk, DiskFile};
-use veract_protocol::{Bytes, Hash, MILLISECOND, SECOND, compute_moving_average};
+use veract_protocol::{Bytes, Hash, SECOND};
 use veract_state_machine::Instant;
 
 use crate::{error::Result, options::ArchiveOptions, version::Version};
@@ -21,12 +18,6 @@ const COUNTING_INTERVAL: u64 = 10 * SECOND;
 const COPY_LIFETIME: u64 = 300 * SECOND;
 /// The copies that are being fetched or written. Each takes the size of its file in memory.
 const MAX_PENDING_COUNT: usize = 12;
-/// From this mean duration of a fetch on, [`BACKGROUND_MISS_COUNT`] misses start a copy in the background.
-const MIN_REMOTE_FETCH_TIME: u64 = 20 * MILLISECOND;
-/// About those of two lookups.
-const BACKGROUND_MISS_COUNT: u32 = 8;
-/// Only a miss starts the next copy, so this bounds the bytes that are copied per second of waiting.
-const MAX_BACKGROUND_COUNT: usize = 2;
 
 #[derive(Clone)]
 pub enum LocalCopy {
@@ -44,7 +35,7 @@ impl LocalCopy {
 }
 
 struct CopyState {
-    /// `None` during a copy in the background, and after an error of the disk. The file is then read by chunks.
+    /// `None` after an error of the disk. The file is then read by chunks until `expires_at`.
     copy: Option<LocalCopy>,
     byte_count: u64,
     /// `None` while it is pending.
@@ -59,7 +50,6 @@ struct State {
     /// The requests that the machine has not taken yet.
     queue: Vec<Arc<Version>>,
     next_reset: Instant,
-    mean_fetch_time: u64,
 }
 
 impl State {
@@ -106,27 +96,13 @@ impl LocalCopies {
         }
     }
 
-    /// Notes the `duration` of a fetch of chunks, in microseconds.
-    pub fn record_fetch_time(&self, duration: u64) {
-        let mean = &mut self.state.write().mean_fetch_time;
-        *mean = compute_moving_average(*mean, duration, 7);
-    }
-
     /// Adds `count` to the lookups that have lacked bytes of `version`, and requests a copy after enough. Blocking.
     pub fn record_misses(&self, version: &Arc<Version>, count: u32) {
         let (root, byte_count) = (version.fragments_root, u64::from(version.file_bytes));
         let mut state = self.state.write();
-        let is_remote = state.mean_fetch_time >= MIN_REMOTE_FETCH_TIME;
         let miss_count = state.miss_counts.entry(root).or_default();
         *miss_count = miss_count.saturating_add(count);
-        let (copy, max_pending_count) = if *miss_count >= self.min_miss_count {
-            (Some(LocalCopy::Requested), MAX_PENDING_COUNT)
-        } else if is_remote && *miss_count >= BACKGROUND_MISS_COUNT {
-            (None, MAX_BACKGROUND_COUNT)
-        } else {
-            return;
-        };
-        if !self.can_add_copy(&state, version, max_pending_count) {
+        if *miss_count < self.min_miss_count || !self.can_add_copy(&state, version) {
             return;
         }
         state.miss_counts.remove(&root);
@@ -137,17 +113,18 @@ impl LocalCopies {
             return;
         }
         let mut state = self.state.write();
-        if self.can_add_copy(&state, version, max_pending_count) {
+        if self.can_add_copy(&state, version) {
+            let copy = Some(LocalCopy::Requested);
             state.copies.insert(root, CopyState { copy, byte_count, expires_at: None });
             state.queue.push(version.clone());
         }
     }
 
-    fn can_add_copy(&self, state: &State, version: &Version, max_pending_count: usize) -> bool {
+    fn can_add_copy(&self, state: &State, version: &Version) -> bool {
         let copies = &state.copies;
         !copies.contains_key(&version.fragments_root)
             && copies.values().filter(|state| state.expires_at.is_none()).count()
-                < max_pending_count
+                < MAX_PENDING_COUNT
             && state.count_bytes() + u64::from(version.file_bytes) <= self.max_bytes
     }
 

@@ -10,7 +10,7 @@ use veract_state_machine::Address;
 use crate::{archive::send_messages_until, support::Simulation};
 
 const PROCESS_COUNT: u64 = 128;
-pub const SLOT_COUNT: u64 = 8;
+const SLOT_COUNT: u64 = 8;
 
 fn send_to_each(simulation: &mut Simulation, processes: &[ProcessId]) {
     let Simulation { world, workload, .. } = simulation;

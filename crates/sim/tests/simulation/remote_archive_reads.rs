@@ -1,12 +1,12 @@
 //! Reads of deleted blocks across regions, where each fetch costs a round trip.
 
 use veract_packets::{Packet, Request, Response};
-use veract_protocol::{MILLISECOND, NodeRole, ProcessId, SECOND};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::Layout;
 
 use crate::{
     archive::send_messages_until,
-    archived_loads::{SLOT_COUNT, create_processes_in},
+    archived_loads::create_processes_in,
     support::Simulation,
 };
 
@@ -34,32 +34,6 @@ fn time_request(simulation: &mut Simulation, request: Request) -> (Response, u64
         }
     }
     panic!("progress: no response within 20 s");
-}
-
-fn time_log_read(simulation: &mut Simulation, process: ProcessId) -> u64 {
-    let request =
-        Request::ReadLog { process, first_slot: 1, last_slot: SLOT_COUNT, with_provenance: false };
-    let (Response::Log(page), time) = time_request(simulation, request) else {
-        panic!("expected a log")
-    };
-    assert!(!page.entries.is_empty());
-    for entry in &page.entries {
-        assert_eq!(entry, &**simulation.world.oracle.get_entry(process, entry.slot).unwrap());
-    }
-    time
-}
-
-#[test]
-fn successive_reads_of_logs_copy_their_files_two_at_a_time() {
-    let mut layout = build_layout();
-    layout.archive.as_mut().unwrap().read_cache_bytes = 24 << 10;
-    let (mut simulation, processes) = create_processes_in(layout);
-    let first_count = simulation.world.get_count("archive_local_copies");
-    time_log_read(&mut simulation, processes[0]);
-    assert!(simulation.world.get_count("archive_local_copies") <= first_count + 2);
-    let time: u64 = processes.iter().map(|process| time_log_read(&mut simulation, *process)).sum();
-    println!("{} logs in {} ms", processes.len(), time / MILLISECOND);
-    assert!(time <= 30 * SECOND, "progress: the logs have taken {} ms", time / MILLISECOND);
 }
 
 #[test]
