@@ -117,16 +117,16 @@ fn nodes_of_a_proof_arrive_with_its_blocks() {
     let (disk, mut workload) = (MemoryDisk::new(1), Workload::new(LANE, 4));
     let store = open_store(&disk);
     let log = store.open_lane(LANE);
-    (0..400).for_each(|_| log.append(workload.build_block(Term(1), 1, Vec::new())));
-    log.set_committed_height(400);
+    (0..1_000).for_each(|_| log.append(workload.build_block(Term(1), 2, Vec::new())));
+    log.set_committed_height(1_000);
     store.sync().unwrap();
     finish_maintenance(&store);
-    log.write_snapshot(400, b"state").unwrap();
-    let (expected, archive) = (log.prove_blocks(2..=3, 400), delete_first_file(&store, 40_000));
-    assert_eq!(log.prove_blocks(2..=3, 400), Err(StoreError::Fetching));
+    log.write_snapshot(1_000, b"state").unwrap();
+    let (expected, archive) = (log.prove_blocks(2..=3, 1_000), delete_first_file(&store, 32_000));
+    assert_eq!(log.prove_blocks(2..=3, 1_000), Err(StoreError::Fetching));
 
     while log.read_block_run(2..=3, usize::MAX) == Err(StoreError::Fetching) {
         archive.0.fetch_requests();
     }
-    assert_eq!(log.prove_blocks(2..=3, 400), expected);
+    assert_eq!(log.prove_blocks(2..=3, 1_000), expected);
 }

@@ -5,9 +5,7 @@ use veract_protocol::{MILLISECOND, NodeRole, SECOND};
 use veract_sim::Layout;
 
 use crate::{
-    archive::send_messages_until,
-    archived_loads::create_processes_in,
-    support::Simulation,
+    archive::send_messages_until, archived_loads::create_processes_in, support::Simulation,
 };
 
 fn build_layout() -> Layout {
