@@ -122,7 +122,7 @@ fn nodes_of_a_proof_arrive_with_its_blocks() {
     store.sync().unwrap();
     finish_maintenance(&store);
     log.write_snapshot(1_000, b"state").unwrap();
-    let (expected, archive) = (log.prove_blocks(2..=3, 1_000), delete_first_file(&store, 32_000));
+    let (expected, archive) = (log.prove_blocks(2..=3, 1_000), delete_first_file(&store, 150_000));
     assert_eq!(log.prove_blocks(2..=3, 1_000), Err(StoreError::Fetching));
 
     while log.read_block_run(2..=3, usize::MAX) == Err(StoreError::Fetching) {
