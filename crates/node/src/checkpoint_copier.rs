@@ -24,7 +24,7 @@ const OBJECTS_PER_REQUEST: usize = 64;
 /// Processes whose checkpoints are listed concurrently, and whose objects are prefetched together.
 const MAX_CONCURRENT_LISTINGS: usize = 64;
 /// The objects that are prefetched of each level of those processes' states.
-const MAX_PREFETCHED_COUNT: usize = 512;
+const MAX_PREFETCHED_COUNT: usize = 1_024;
 /// A node that has failed is not asked for this many times the duration of its failure.
 const AVOIDANCE_FACTOR: u32 = 4;
 
@@ -153,7 +153,7 @@ impl<'a> CheckpointCopier<'a> {
         Ok(self.outcome.get())
     }
 
-    /// Looks up the roots of `listings` and their latest states by level. Each process would otherwise
+    /// Looks up the roots of `listings` and their states by level, the latest first. Each process would otherwise
     /// take several round trips.
     fn prefetch_objects(&mut self, listings: &[&CheckpointListing]) -> Result<(), StoreError> {
         self.prefetched.clear();
@@ -162,8 +162,8 @@ impl<'a> CheckpointCopier<'a> {
                 listings.iter().flat_map(|listing| listing.counted.iter().rev().take(count));
             Vec::from_iter(counted.map(|(_, root)| *root))
         };
-        let mut roots = list_roots(LATEST_CHECKPOINT_COUNT);
-        self.prefetch_level([&roots[..], &list_roots(usize::MAX)].concat());
+        let mut roots = [LATEST_CHECKPOINT_COUNT, usize::MAX].map(list_roots).concat();
+        self.prefetch_level(roots.clone());
         roots.retain(|root| self.prefetched.get(root).is_some_and(Result::is_ok));
         let read_known = |copier: &Self, hashes: &[Hash]| {
             let objects = hashes.iter().zip(copier.read_local_objects(hashes));

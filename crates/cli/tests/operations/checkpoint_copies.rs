@@ -64,7 +64,8 @@ fn start_behind_proxy(parameters: &str, round_trip: Duration) -> ClusterDirector
     let groups = roles.iter().zip(&ports).map(|(role, port)| {
         format!("[[nodes]]\nrole = '{role}'\nhosts = ['127.0.0.1']\nport = {port}\n")
     });
-    let inventory = format!("[parameters]\n{parameters}\n") + &String::from_iter(groups);
+    let inventory =
+        format!("admission = 'open'\n[parameters]\n{parameters}\n") + &String::from_iter(groups);
     fs::write(path.join("inventory.toml"), inventory).unwrap();
     run_json(path, "network init inventory.toml --out .");
     let [registered, hidden] =
