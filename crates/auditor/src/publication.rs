@@ -27,8 +27,14 @@ impl Service<'_> {
         let resolutions = outcomes.into_iter().map(|outcome| match outcome {
             Ok(refutation) => self.publish_proof(client, refutation),
             Err(error) => {
-                self.warn(format_args!("no proof against {suspect}: {error}"));
-                Resolution::from(&error)
+                let resolution = Resolution::from(&error);
+                self.warn(match resolution {
+                    Resolution::Postponed => {
+                        format!("cannot check {suspect} yet: {error}; retrying")
+                    }
+                    _ => format!("no proof against {suspect}: {error}"),
+                });
+                resolution
             }
         });
         resolutions.max().unwrap_or(Resolution::Settled)

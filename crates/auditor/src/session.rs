@@ -130,12 +130,13 @@ impl Service<'_> {
             let members = registry.get_committee(first.source.shard()).iter();
             let members = members.filter_map(|unit| Some(&*registry.get_node(*unit).ok()?.name));
             self.warn(format_args!(
-                "{} messages or timers are missing, the first of process {} slot {}; if the network is \
-                 healthy, {} may withhold it, and `veract network drain-node` replaces them",
+                "{} messages or timers are missing, the first of process {} slot {}, whose committee is {}; \
+                 an outage or overload delays deliveries, so run `veract network status`; if they stay \
+                 missing on a healthy network, replace that committee with `veract network drain-node`",
                 outcome.missing.len(),
                 first.source,
                 first.source_slot,
- Vec::from_iter(members).join(", "),
+                Vec::from_iter(members).join(", "),
             ));
         }
         outcome

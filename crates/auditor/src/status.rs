@@ -131,7 +131,7 @@ impl Status {
                 self.submitted_proof_count as f64,
             ),
             ("unprovable_total", "False statements without a proof.", self.unprovable_count as f64),
-            ("suspects", "False statements that are not settled yet.", self.suspect_count as f64),
+            ("suspects", "Statements that are being investigated.", self.suspect_count as f64),
             (
                 "unpublished_proofs",
                 "Frauds whose proof exceeds a limit or was refused.",

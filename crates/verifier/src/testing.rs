@@ -1,5 +1,6 @@
 //! A data source over blocks in memory, for tests and simulations.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use veract_protocol::{
@@ -42,6 +43,8 @@ pub struct MemorySource {
     pub has_stale_leader: bool,
     /// Whether [`DataSource::find_slots`] claims a slot for every message, as a dishonest replica can.
     pub invents_slots: bool,
+    /// Bit `i` makes the `i`-th next call of [`DataSource::get_last_slot`] fail, as in a failover.
+    pub head_failure_mask: AtomicU64,
     /// The storage nodes that sign denials.
     pub replicas: Vec<Identity>,
     /// Checkpoint objects by hash.
@@ -197,6 +200,9 @@ impl DataSource for MemorySource {
     }
 
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {
+        let mask = self.head_failure_mask.load(Relaxed);
+        self.head_failure_mask.store(mask >> 1, Relaxed);
+        ensure!(mask & 1 == 0, Unavailable, "the lane has no leader");
         let entries =
             self.get_process_blocks(process).last().into_iter().flat_map(|block| block.entries());
         Ok(entries

@@ -11,8 +11,8 @@ use veract_protocol::{
     *,
 };
 use veract_verifier::{
-    AuditStore, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome, Resolution,
-    StoreChange, StoreError, Suspect, testing::MemorySource,
+    AuditStore, DataSource, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome,
+    Resolution, StoreChange, StoreError, Suspect, testing::MemorySource,
 };
 
 use crate::network::{CHECKPOINT_SLOTS, Network};
@@ -225,6 +225,51 @@ fn message_from_a_slot_that_does_not_exist_is_a_suspect_once_it_is_overdue() {
     poll_after(&mut network, &mut follower, 3);
     let source = network.build_source();
     assert_eq!(convict_suspects(&mut network, &source, &mut follower)[0].fraud, "false_slot");
+}
+
+/// Returns a follower that has read a true delivery, while a lagging replica omits the block of its source's slot.
+fn follow_lagging_replica(options: FollowerOptions) -> (Network, Follower) {
+    let (mut network, delivery) = build_network();
+    let lane = network.registry().get_lane(delivery.source.shard());
+    let height = network.build_source().get_height(lane).unwrap();
+    network.deliver_all();
+    network.chain.time += 3 * SECOND;
+    let mut source = network.build_source();
+    source.reported_heights.insert(lane, height - 1);
+    let mut follower = open_follower(&network, &Arc::default(), options);
+    assert!(follower.poll(&network.open_verifier(&source), network.chain.time).unwrap());
+    assert_eq!(follower.suspects.count(), 1);
+    (network, follower)
+}
+
+#[test]
+fn true_message_of_a_lagging_lane_is_neither_suspect_nor_overdue_after_its_replay() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        for is_investigated in [false, true] {
+            let (mut network, mut follower) = follow_lagging_replica(options);
+            let source = network.build_source();
+            if is_investigated {
+                assert_eq!(convict_suspects(&mut network, &source, &mut follower), []);
+            }
+            poll_after(&mut network, &mut follower, 3);
+            let overdue_count = run_probe(&network, &source, &mut follower).overdue_count;
+            assert_eq!((follower.suspects.count(), overdue_count), (0, 0));
+        }
+    }
+}
+
+#[test]
+fn true_message_is_settled_or_postponed_whichever_requests_fail() {
+    let (network, follower) = follow_lagging_replica(OPTIONS);
+    let (suspect, source) =
+        (follower.suspects.select_due().next().unwrap(), network.build_source());
+    for mask in 0..64 {
+        source.head_failure_mask.store(mask, Relaxed);
+        for outcome in network.open_verifier(&source).investigate_suspect(suspect) {
+            let error = outcome.map(|refutation| refutation.verdict).unwrap_err();
+            assert_eq!(Resolution::from(&error), Resolution::Postponed, "mask {mask:b}: {error}");
+        }
+    }
 }
 
 /// Colluders record checkpoints of old slots, which are no checkpoint slots, before a forged message.

@@ -378,6 +378,7 @@ impl Follower {
             self.suspects.insert_suspect(suspect);
         }
         self.signers = signers;
+        self.suspects.remove_replayed(registry, &mut self.partitions);
         self.suspects.remove_settled(registry);
         self.apply_confirmations(registry);
         Ok(())

@@ -9,9 +9,10 @@ use veract_protocol::{
     ProcessId, Registry, SECOND, Slot, Statement, Timer,
 };
 
-use super::cache::is_retryable;
+use super::cache::{CachedPartition, is_retryable};
 use crate::{
     ComputeStatement, Cosigned, Error, Level, Refutation, Result, Verifier, are_all_convicted,
+    audit::partition::{Side, get_partition_index},
 };
 
 /// Further suspects are only counted.
@@ -121,6 +122,8 @@ struct Group {
 pub struct Suspects {
     groups: BTreeMap<GroupKey, Group>,
     count: usize,
+    /// The suspected messages, resolved or not, whose source's slot the replay may still reach.
+    early_messages: Vec<Suspect>,
     /// The messages that have found the queue full since the last warning.
     pub(super) dropped_count: u64,
 }
@@ -130,6 +133,11 @@ impl Suspects {
         if self.count >= MAX_SUSPECT_COUNT && matches!(suspect, Suspect::Message { .. }) {
             self.dropped_count += 1;
             return;
+        }
+        if matches!(suspect, Suspect::Message { .. })
+            && self.early_messages.len() < MAX_SUSPECT_COUNT
+        {
+            self.early_messages.push(suspect.clone());
         }
         let (group_key, key) = suspect.get_keys();
         let replaced = self.groups.entry(group_key).or_default().suspects.insert(key, suspect);
@@ -146,6 +154,33 @@ impl Suspects {
 
     pub(super) fn list_all(&self) -> Vec<Suspect> {
         self.groups.values().flat_map(|group| group.suspects.values().cloned()).collect()
+    }
+
+    /// Drops the suspected messages that the replay of their source has now sent, and matches them with
+    /// their deliveries. A lane's height is unproven, so a lagging replica can make a true message a suspect.
+    pub(super) fn remove_replayed(
+        &mut self,
+        registry: &Registry,
+        partitions: &mut [CachedPartition],
+    ) {
+        self.early_messages.retain(|suspect| {
+            let Suspect::Message { message_id, source, source_slot, signers, .. } = suspect else {
+                return false;
+            };
+            let partition =
+                &mut partitions[get_partition_index(*source, partitions.len())].partition;
+            if partition.unmatched.get(message_id).is_some_and(|found| found.side == Side::Sent) {
+                partition.unmatched.remove(message_id);
+                let (group_key, key) = suspect.get_keys();
+                self.groups.entry(group_key).and_modify(|group| _ = group.suspects.remove(&key));
+                return false;
+            }
+            !are_all_convicted(registry, signers)
+                && partition
+                    .processes
+                    .get(source)
+                    .is_none_or(|found| found.state.slot() < *source_slot)
+        });
     }
 
     /// Drops the suspects whose proofs would change nothing in `registry`.
@@ -218,10 +253,22 @@ impl Verifier<'_> {
             self.with_registry(|registry| statement.verify_signatures(registry))?;
             self.refute_statement(statement)
         };
-        match self.list_statements(suspect) {
-            Ok(statements) => statements.into_iter().map(refute_statement).collect(),
-            Err(error) => vec![Err(error)],
+        let outcomes = match self.list_statements(suspect) {
+            Ok(statements) => Vec::from_iter(statements.into_iter().map(refute_statement)),
+            Err(error) => return vec![Err(error)],
+        };
+        // The first replay may have failed, and a true message has no proof against it either.
+        if let Suspect::Message { message_id, source, source_slot, target, .. } = suspect
+            && outcomes.iter().any(|outcome| matches!(outcome, Err(Error::Invalid(_))))
+            && outcomes.iter().all(Result::is_err)
+        {
+            match self.replay_slot(*source, *source_slot) {
+                Ok(result) if result.outbox.contains(&(*target, *message_id)) => return Vec::new(),
+                Err(error) if is_retryable(&error) => return vec![Err(error)],
+                _ => {}
+            }
         }
+        outcomes
     }
 
     /// The log holds only a threshold of a message's attestations, so this also asks the committee
