@@ -63,11 +63,6 @@ impl Fetcher {
         while self.active.len() < MAX_CONCURRENT_RUNS
             && let Some(run) = self.queue.pop_front()
         {
-            if round.archive.local_copies.get_copy(&run.version).is_some() {
-                round.archive.read_cache.cancel_request(&run);
-                self.started_count += 1;
-                continue;
-            }
             let (purpose, version) = (Purpose::Read(self.started_count), (*run.version).clone());
             let download =
                 Download::new(round, peers, purpose, version, run.chunks.clone(), Some(run.index));

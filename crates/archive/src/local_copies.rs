@@ -96,12 +96,12 @@ impl LocalCopies {
         }
     }
 
-    /// Adds `count` to the lookups that have lacked bytes of `version`, and requests a copy after enough. Blocking.
-    pub fn record_misses(&self, version: &Arc<Version>, count: u32) {
+    /// Counts a lookup that has lacked bytes of `version`, and requests a copy after enough. Blocking.
+    pub fn record_miss(&self, version: &Arc<Version>) {
         let (root, byte_count) = (version.fragments_root, u64::from(version.file_bytes));
         let mut state = self.state.write();
         let miss_count = state.miss_counts.entry(root).or_default();
-        *miss_count = miss_count.saturating_add(count);
+        *miss_count = miss_count.saturating_add(1);
         if *miss_count < self.min_miss_count || !self.can_add_copy(&state, version) {
             return;
         }

@@ -193,13 +193,6 @@ impl ReadCache {
         }
     }
 
-    /// Ends the request `run` without a fetch, because a local copy of its file replaces it.
-    pub fn cancel_request(&self, run: &ChunkRun) {
-        let state = &mut *self.state.lock();
-        state.requested_bytes -= run.byte_count();
-        run.list_ids().for_each(|id| _ = state.chunks.remove(&id));
-    }
-
     /// Lets reads request the chunks of failed requests again.
     pub fn clear_failures(&self) {
         let state = &mut *self.state.lock();
@@ -303,8 +296,8 @@ impl ArchivedBytes for CachedFile {
         self.copies.get_copy(&self.version).is_some_and(|copy| copy.is_readable())
     }
 
-    fn record_lookup_misses(&self, count: u32) {
-        self.copies.record_misses(&self.version, count);
+    fn record_lookup_miss(&self) {
+        self.copies.record_miss(&self.version);
     }
 
     fn request_range(&self, range: Range<u64>) -> bool {

@@ -54,9 +54,8 @@ pub trait ArchivedBytes: Send + Sync {
         false
     }
 
-    /// Notes that a lookup of one process's entries has lacked bytes of this file, and has requested as
-    /// many as `count` lookups of one entry would. Blocking.
-    fn record_lookup_misses(&self, _count: u32) {}
+    /// Notes that a lookup of one process's entries has lacked bytes of this file. Blocking.
+    fn record_lookup_miss(&self) {}
 
     /// Fills `buffer` from `offset`. Absent bytes are requested, and fail it with `WouldBlock`.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()>;

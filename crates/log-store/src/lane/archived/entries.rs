@@ -112,12 +112,10 @@ impl LaneLog {
             if !is_local {
                 scan.charge_file(&*bytes);
             }
-            let frame_count = scan.remaining_frame_count;
             match self.read_archive_file(height, |file| scan.scan_file(file, &slots, is_local)) {
                 Ok(true) => height = bytes.file().last_height + 1,
                 Err(StoreError::Fetching) => {
-                    let frame_count = frame_count - scan.remaining_frame_count;
-                    bytes.record_lookup_misses(1 + (frame_count / FRAMES_PER_FILE) as u32);
+                    bytes.record_lookup_miss();
                     scan.has_missed = true;
                     break;
                 }
