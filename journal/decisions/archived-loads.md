@@ -38,7 +38,7 @@ Sequential reads of blocks count no misses, so feeds and refills copy nothing.
 Eleven storage nodes and six units, with 100,000 processes, 20,000 messages/s and an archive delay of 5 s. After 150 s, three units and three storage nodes are killed. `scripts/measure-loads.py --rate 20000 --age 150` does that;
 these runs used an earlier form of it, which counts for 25 s instead of 20. Temporary switches turned the changes off.
 
-**The 32-core host was overloaded by other work, so these are counts and CPU times, and no latency is valid.** In half of the runs p99 exceeded 10 s before the fault, also in the control.
+**The 32-core host was overloaded by other work, so these are counts and CPU times, and no latency is valid.** In seven of the twelve runs p99 exceeded 10 s before the fault, also in the control.
 
 | Build | Loads in 25 s | Read threads' CPU time per replayed slot, µs | Host's load average |
 | --- | --- | --- | --- |
@@ -58,7 +58,7 @@ Normal operation makes no copy: the counter was 0 before the fault in the one ru
 
 ### A wrong guess
 
-The first loads are those of busy processes, whose lookups request hundreds of chunks each and count as one miss. I expected weighted misses to start the copies sooner. They arrived later: over 11 to 20 s instead of 7 to 11.
+The first loads are those of busy processes, whose lookups request hundreds of chunks each and count as one miss. I expected weighted misses to start the copies sooner. They arrived later: over 13 to 23 s instead of 7 to 11.
 Probably single files were copied early, and since a read waits for every earlier fetch, the small lookups that find the other files stood still meanwhile. The host's noise could explain it too. Nothing showed a gain, so it was removed.
 
 ## What remains
