@@ -6,7 +6,8 @@ Usage: index_ledger.py DATABASE PROCESS [OPTIONS OF `veract results`, such as --
 
 The second form follows every ledger of an owner with one feed, those that are spawned later included.
 A ledger is a process that has ever run MODULE, by default this release's build of example:ledger. All of
-its slots count, also those before and after an upgrade.
+its slots count, also those before and after an upgrade. A warning names each other module whose `credit` or
+`debit` events are skipped, such as an earlier release's build.
 
 `veract results` verifies each slot. A slot's events are stored in one transaction with its
 cursor, so the index can be stopped at any time, and resumes without a gap or a repetition. If the
@@ -141,6 +142,16 @@ def index_process(database: sqlite3.Connection, process: str, options: list[str]
 
 def index_owner(database: sqlite3.Connection, owner: str, module: str, options: list[str]) -> None:
     feed_name = f"{owner} {module}"
+    skipped_modules: set[str] = set()
+
+    def report_skipped_slot(result: Result) -> None:
+        if result["module"] not in skipped_modules and any(event["tag"] in SIGNS for event in result["events"]):
+            skipped_modules.add(result["module"])
+            print(
+                f"warning: skipping the `credit` and `debit` events of {result['process']} and of other processes "
+                f"that do not run {module}. To index them, run again with --module {result['module']}",
+                file=sys.stderr,
+            )
 
     def store_result(result: Result) -> None:
         process = result["process"]
@@ -148,6 +159,7 @@ def index_owner(database: sqlite3.Connection, owner: str, module: str, options: 
         if not database.execute("SELECT 1 FROM ledgers WHERE feed = ? AND process = ?", key).fetchone():
             is_example = module == EXAMPLE_LEDGER and result.get("module_name") == "ledger"
             if not is_example and module != result["module"]:
+                report_skipped_slot(result)
                 return
             if "previous_module" in result:
                 # The upgrade has kept the balances of the slots that this feed has skipped.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use veract_examples::LEDGER;
+use veract_examples::{LEDGER, STRESS};
 
 use crate::cursors::restore_network;
 use crate::results::build_indexer;
@@ -37,7 +37,11 @@ fn indexer_counts_only_the_ledgers_of_an_owner() {
     send_text(&fixture, &other, "event credit alice 1000");
     send_text(&fixture, &other, "event credit thanks");
     let expected = format!("{ledger} alice 5\n");
-    assert_eq!(read_index(&fixture, &["--owner", &owner]), expected);
+    let output = build_indexer(&fixture, &["--owner", &owner]).output().unwrap();
+    let warnings = String::from_utf8(output.stderr.clone()).unwrap();
+    assert_eq!(get_stdout(output), expected);
+    let hint = format!("--module {}", STRESS.hash());
+    assert!(warnings.contains(&other) && warnings.matches(&hint).count() == 1, "{warnings}");
 
     // A database of version 1 loses the balance that it has invented.
     let run_python = |statement: &str| {
