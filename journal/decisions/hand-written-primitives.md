@@ -105,4 +105,4 @@ Each is below 5%, but both together may lose 5.9%. So **`ed25519-zebra` is now t
 The rules of ZIP-215 are unchanged, and the same edge cases test them.
 
 What that costs elsewhere, by the same ratios and not measured: an [audit](verification.md), of which Ed25519 is 37%, takes 4 to 14% longer, and an [opaque replica](validators.md) 0.2 to 0.4 µs more per message, on 2.8.
-The black-box checker now uses the same library as the nodes, so only the TypeScript SDK is a second implementation.
+The black-box checker verifies with AWS-LC instead, so that it stays a second implementation.

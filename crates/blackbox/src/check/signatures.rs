@@ -1,6 +1,7 @@
-//! Verifies signatures as `docs/spec/protocol.md` defines them, one at a time and without the
-//! protocol crate's verifier.
+//! Verifies signatures one at a time, and with another library than the protocol crate's verifier. It accepts
+//! a subset of what `docs/spec/protocol.md` allows, which includes every signature of a `SecretKey`.
 
+use aws_lc_rs::signature::{ED25519, UnparsedPublicKey};
 use foldhash::HashSet;
 use rayon::prelude::*;
 use veract_protocol::{Message, NetworkId, PublicKey, Signature};
@@ -79,6 +80,5 @@ fn is_signed(
     signature: Signature,
 ) -> bool {
     let signed_bytes = [SIGNATURE_PREFIX, &network_id.0, &digest].concat();
-    ed25519_zebra::VerificationKey::try_from(key.0)
-        .is_ok_and(|key| key.verify(&signature.0.into(), &signed_bytes).is_ok())
+    UnparsedPublicKey::new(&ED25519, key.0).verify(&signed_bytes, &signature.0).is_ok()
 }
