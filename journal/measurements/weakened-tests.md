@@ -171,3 +171,31 @@ Another model read `dcca3e3c`, `6b0553f0`, `f4904028`, `65e440c7` and `e4beae85`
 | Compute's mock `backend.rs` | As strict: `min_threshold` is the earlier threshold without added lanes, a failed lookup panics, and `FindSlots` is new. | Unchanged |
 | The black box's `plan.rs` | As strict: growth is optional, has its own generator, and is in no earlier test. | Unchanged |
 | The node's `host.rs` | Stricter: one more test. A client's packet for an unknown lane must still close its connection. | Unchanged |
+
+## Changes after `6c43a3e7`
+
+A model that wrote none of them read the changes. It ran only the tests that it changed.
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| The black-box checker's library, `ed25519-zebra`, became the nodes' verifier too. | Weaker: it could not find a signature that this library wrongly accepts. | It verifies with AWS-LC, which accepts a subset of ZIP-215. |
+| The tests of `zip215.rs` lost their comparison with that library. | As strict: the seeds and cases are the same, each has a fixed verdict, and a single check must still agree with a batch. | Unchanged |
+| `stored_proof_files_verify_offline` expects no `module_name`. | Right: earlier builds of the examples have no name any more. The verified state is still compared. | Unchanged |
+| `modules_that_86597d0_uploaded_…` | As strict: the four hashes replace their names. | Unchanged |
+| The mutation `leader-backoff` | It removes the same doubling, which the schedulers' exclusions now share. The test and the required violation are the same. | Unchanged |
+| The table of pacing intervals | It follows the new `FULL_ENTRY_RATE`, and has one more row below it. | Unchanged |
+| The followers' `poll_after` also runs the late checkpoints. | As strict: the auditor does the same, and no assertion changed. | Unchanged |
+| `retired_state_supersedes_…` moved to `crates/node/tests`. | As strict: the same six states and expected slots | Unchanged |
+| The power-loss test of an upgrade expects directory version 5. | As strict. A new test opens a directory of version 4. | Unchanged |
+| The model of bases | Stricter: two more faults, and the same properties | Unchanged |
+
+The product's changes were read for lost data and wrong answers:
+
+| Change | Result |
+| --- | --- |
+| Signatures | Both of the library's checks decode `A` and `R` with the same function as before, require a canonical `s`, and multiply by the cofactor. So they accept the same signatures. |
+| Local copies of archive files | They are decoded from chunks whose proofs were checked, and later reads check the frames' checksums. They have no file name, and only reads use them, so no holder counts one. |
+| Checkpoints after an accepted loss, and the checks of backups | Only more is kept or refused. A failed lookup of the lost slot ends the collection. |
+| Shared backoffs and token buckets | The same delays and limits. An exclusion's end now never moves earlier with a further fault. |
+| Debug assertions | Each compares a node's own counters. None was found that input can falsify. |
+| `index_ledger.py --owner` | **It omitted the ledgers of earlier builds without a message.** A warning now names each skipped module that has ledger events. |
