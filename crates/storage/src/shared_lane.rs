@@ -81,13 +81,13 @@ impl SharedNode {
         replica: Arc<Mutex<ReplicaState>>,
     ) -> Result<Arc<SharedLane>> {
         let (log, node_id) = (self.store.open_lane(id), self.identity.node_id);
-        let record = LaneRecord::load(&log);
-        let mut state_machine = match record.as_ref().is_some_and(|record| record.is_opaque) {
+        let mut state_machine = match LaneRecord::load(&log).is_some_and(|record| record.is_opaque)
+        {
             true => LaneStateMachine::open_opaque(log.clone(), registry, id, node_id)?,
             false => LaneStateMachine::open(log.clone(), registry, id, node_id)?,
         };
-        // A replay of deleted blocks needs the archive, and a vote need not wait for that.
-        if record.is_some() && state_machine.last_height() < log.get_deleted_height() {
+        // A replay of deleted blocks needs the archive, whose catalog may need cuts that wait for this lane.
+        if state_machine.last_height() < log.get_deleted_height() {
             state_machine.make_opaque();
         }
         self.apply_snapshot_options(&mut state_machine);

@@ -174,6 +174,20 @@ fn blocks_after_the_snapshot_are_not_deleted() {
     assert!((20..=40).contains(&log.get_deleted_height()));
 }
 
+/// A start that has lost the write-ahead log cannot use the snapshot, and has no catalog of the archive.
+#[test]
+fn last_sealed_block_is_readable_without_the_archive() {
+    let scenario = Scenario::new(30 << 10);
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    let sealed_height = log.get_sealed_height();
+    while log.delete_segments(sealed_height).unwrap() > 0 {}
+    assert_eq!(count_segment_files(&scenario.disk), 1);
+
+    let log = open_store(&scenario.disk).open_lane(LANE);
+    assert_eq!(log.read_block(sealed_height).unwrap().height(), sealed_height);
+}
+
 #[test]
 fn any_call_of_a_deletion_can_fail() {
     let scenario = Scenario::new(30 << 10);

@@ -86,6 +86,8 @@ pub enum DiskDamage {
     Rollback,
     FlippedBits,
     TruncatedFile,
+    /// The oldest records of the write-ahead log are lost, so a start drops the later ones too.
+    TruncatedWal,
 }
 
 impl Fault {
@@ -324,6 +326,12 @@ impl World {
                 (0..bit_count).for_each(|_| _ = node.disk.flip_random_bit(""))
             }
             DiskDamage::TruncatedFile => _ = node.disk.truncate_random_file(""),
+            DiskDamage::TruncatedWal => {
+                let mut names = node.disk.list_files("wal").expect("the disk works");
+                names.sort_unstable();
+                // The first file holds only the version of the data directory.
+                node.disk.truncate_random_file(&format!("wal/{}", names[1]));
+            }
         }
     }
 }

@@ -72,6 +72,31 @@ fn any_majority_reads_all_deleted_blocks() {
     }
 }
 
+/// Large blocks fill segments, while their cuts stay in the write-ahead log.
+#[test]
+fn node_that_loses_the_cuts_of_its_deleted_blocks_catches_up() {
+    for layout in [Layout::default(), Layout::default().with_validators(3)] {
+        let mut layout = layout.with_deletion(SECOND);
+        let options = &mut layout.store_options;
+        (options.segment_bytes, options.max_wal_bytes) = (512 << 10, 16 << 20);
+        let mut simulation = Simulation::with_layout(9, layout);
+        let command = format!("echo {}", "x".repeat(8_000));
+        for _ in 0..200 {
+            simulation.send_command(&command);
+            simulation.world.run_for(20 * MILLISECOND);
+        }
+        let (lane, world) = (simulation.lane, &mut simulation.world);
+        let node = find_follower(world);
+        world.wait_until("a deletion", 30 * SECOND, |world| {
+            world.get_deleted_height(node, lane) > 0
+        });
+        world.run_for(3 * SECOND);
+        world.inject_fault(Fault::DiskDamage(node, DiskDamage::TruncatedWal), MILLISECOND);
+        world.wait_until("the catch-up", 10 * SECOND, |world| world.is_node_ready(node));
+        simulation.heal_and_verify();
+    }
+}
+
 #[test]
 fn read_decodes_around_a_silent_holder() {
     let (mut simulation, nodes) = create_simulation_after_deletion(2, 5);

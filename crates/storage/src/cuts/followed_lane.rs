@@ -65,9 +65,12 @@ pub struct FollowedLane {
 }
 
 /// Whether a hash that was read from a lane's log is `expected`. One in a lost or damaged segment
-/// counts as equal: sealed blocks are committed, and the root of any later block covers them.
+/// counts as equal: sealed blocks are committed, and the root of any later block covers them. So does
+/// one in a deleted segment that the catalog lacks, because the catalog follows only from later cuts.
 pub fn matches_stored_hash(stored: veract_log_store::Result<Hash>, expected: Hash) -> bool {
-    stored == Ok(expected) || matches!(stored, Err(StoreError::Corrupt { .. }))
+    stored == Ok(expected)
+        || matches!(stored, Err(StoreError::Corrupt { .. }))
+        || matches!(stored, Err(StoreError::Archived { .. }))
 }
 
 impl FollowedLane {

@@ -17,11 +17,12 @@ impl LaneLog {
     /// or the deleted height. A start replays the blocks after its snapshot, so those stay. Does no I/O.
     pub fn find_deletable_height(&self, height: Height) -> Height {
         let (manifest, first_number) = (self.get_manifest(), self.count_deleted_segments());
-        let height = height.min(match self.is_indexed() {
-            true => self.0.archived.snapshot_height.load(Ordering::Relaxed),
-            // A start of an opaque lane reads only its last committed block.
-            false => manifest.get_last_height().saturating_sub(1),
-        });
+        // A start without a usable snapshot reads the last committed block, which after damage to the
+        // write-ahead log is the last sealed one. The archive's catalog may follow only from later cuts.
+        let mut height = height.min(manifest.get_last_height().saturating_sub(1));
+        if self.is_indexed() {
+            height = height.min(self.0.archived.snapshot_height.load(Ordering::Relaxed));
+        }
         let page_end = (first_number + 1).next_multiple_of(SEGMENTS_PER_PAGE);
         let damaged = self.0.damaged_segments.lock().keys().next().copied();
         let end_number =
