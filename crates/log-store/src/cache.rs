@@ -32,6 +32,10 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         Self(quick_cache::sync::Cache::with_options(options, StoredWeight, hasher, lifecycle))
     }
 
+    pub fn retain(&self, is_kept: impl Fn(&K) -> bool) {
+        self.0.retain(|key, _| is_kept(key));
+    }
+
     /// Returns the cached value, or caches the value and weight that `load_value` returns.
     pub fn get_or_load<E>(
         &self,

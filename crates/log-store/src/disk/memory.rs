@@ -142,6 +142,11 @@ impl MemoryDisk {
         self.0.lock().remaining_operation_count = Some(operation_count);
     }
 
+    /// Returns the number of open file handles, plus that of this disk's clones.
+    pub fn count_handles(&self) -> usize {
+        Arc::strong_count(&self.0)
+    }
+
     fn open_handle(&self, name: &str, is_cached: bool) -> io::Result<Arc<dyn DiskFile>> {
         let disk = self.0.lock();
         let state = disk.files.get(name).ok_or(ErrorKind::NotFound)?.clone();

@@ -102,6 +102,15 @@ impl LaneLog {
         self.0.shared.open_segments.get_or_load(key, open_segment)
     }
 
+    /// Closes the files of deleted and replaced segments, which would keep their disk space.
+    pub(super) fn close_stale_segments(&self) {
+        let deleted_count = self.count_deleted_segments();
+        let current_generation = self.0.segment_generation.load(Ordering::Acquire);
+        self.0.shared.open_segments.retain(|&(lane, number, generation)| {
+            lane != self.0.id || (number >= deleted_count && generation == current_generation)
+        });
+    }
+
     /// Opens a segment's file anew, so that a deleted or replaced file is noticed.
     pub(super) fn open_segment(&self, segment_number: u32) -> io::Result<Segment> {
         self.get_manifest().open_segment(&self.0.shared.files, self.0.id, segment_number)

@@ -151,6 +151,19 @@ fn absent_bytes_fail_a_read_and_never_answer_that_a_slot_is_absent() {
 
 /// Concurrent reads would otherwise evict each other's chunks, however small their pages become.
 #[test]
+fn deletion_closes_the_segments_that_reads_have_opened() {
+    let scenario = Scenario::new(9 << 10);
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    scenario.model.assert_equal(&log);
+    let handle_count = scenario.disk.count_handles();
+    let deleted_count = log.delete_segments(scenario.archived_height).unwrap() as usize;
+    assert!(deleted_count > 4);
+    let closed_count = handle_count.saturating_sub(scenario.disk.count_handles());
+    assert!(closed_count >= deleted_count, "{closed_count} of {deleted_count} segments are closed");
+}
+
+#[test]
 fn smallest_read_prefetches_no_entry() {
     let scenario = Scenario::new(50 << 10);
     let (_store, log) = scenario.delete_segments();

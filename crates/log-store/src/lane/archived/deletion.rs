@@ -48,6 +48,7 @@ impl LaneLog {
             damaged_segments.retain(|number, _| *number >= prefix.segment_count);
             *self.0.archived.prefix.write() = Arc::new(prefix);
         }
+        self.close_stale_segments();
         while *removed_count < self.count_deleted_segments() {
             let name = get_segment_name(self.0.id, *removed_count);
             let file = files.disk.open_file(&name);
