@@ -149,7 +149,6 @@ fn absent_bytes_fail_a_read_and_never_answer_that_a_slot_is_absent() {
     }
 }
 
-/// Concurrent reads would otherwise evict each other's chunks, however small their pages become.
 #[test]
 fn deletion_closes_the_segments_that_reads_have_opened() {
     let scenario = Scenario::new(9 << 10);
@@ -163,6 +162,7 @@ fn deletion_closes_the_segments_that_reads_have_opened() {
     assert!(closed_count >= deleted_count, "{closed_count} of {deleted_count} segments are closed");
 }
 
+/// Concurrent reads would otherwise evict each other's chunks, however small their pages become.
 #[test]
 fn smallest_read_prefetches_no_entry() {
     let scenario = Scenario::new(50 << 10);
