@@ -172,7 +172,7 @@ Another model read `dcca3e3c`, `6b0553f0`, `f4904028`, `65e440c7` and `e4beae85`
 | The black box's `plan.rs` | As strict: growth is optional, has its own generator, and is in no earlier test. | Unchanged |
 | The node's `host.rs` | Stricter: one more test. A client's packet for an unknown lane must still close its connection. | Unchanged |
 
-## Changes after `6c43a3e7`
+## Changes from `6c43a3e7` to `2298443d`
 
 A model that wrote none of them read the changes. It ran only the tests that it changed.
 
@@ -188,6 +188,9 @@ A model that wrote none of them read the changes. It ran only the tests that it 
 | `retired_state_supersedes_…` moved to `crates/node/tests`. | As strict: the same six states and expected slots | Unchanged |
 | The power-loss test of an upgrade expects directory version 5. | As strict. A new test opens a directory of version 4. | Unchanged |
 | The model of bases | Stricter: two more faults, and the same properties | Unchanged |
+| The simulator's `TruncatedWal` | Only a new test injects it. The generator is the same, so every seed keeps its schedule. | Unchanged |
+| `new_disk_is_ready_after_…` shares its setup, which has open admission. | As strict: the same shards, round trip and timeout | Unchanged |
+| The verifier's `MemorySource` ends a page at its last block, and can fail on request. | As strict: by default nothing fails, and no assertion changed. | Unchanged |
 
 The product's changes were read for lost data and wrong answers:
 
@@ -197,5 +200,6 @@ The product's changes were read for lost data and wrong answers:
 | Local copies of archive files | They are decoded from chunks whose proofs were checked, and later reads check the frames' checksums. They have no file name, and only reads use them, so no holder counts one. |
 | Checkpoints after an accepted loss, and the checks of backups | Only more is kept or refused. A failed lookup of the lost slot ends the collection. |
 | Shared backoffs and token buckets | The same delays and limits. An exclusion's end now never moves earlier with a further fault. |
-| Debug assertions | Each compares a node's own counters. None was found that input can falsify. |
+| Debug assertions | They compare a node's own counters and sequences, and the heights of its leader's blocks. None was found that a client or a correct peer can falsify, and release builds omit them. |
 | `index_ledger.py --owner` | **It omitted the ledgers of earlier builds without a message.** A warning now names each skipped module that has ledger events. |
+| A hash of deleted blocks that the catalog lacks counts as equal. | That also applies to a premise, which no later root covers. So a false premise on a deleted block could pass at a node without that page of the catalog, as one on a damaged segment already could. The proposer's limit on a premise's age still applies. This is by reading, and was not reproduced. |
