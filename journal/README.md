@@ -125,6 +125,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [sites](decisions/sites.md): A lane's workers stay in one site, so that hops do not cross regions.
 - [region-loss](decisions/region-loss.md): Where the time goes when a region is lost and returns.
 - [archived-loads](decisions/archived-loads.md): A node copies whole files of the archive when many processes are loaded from them.
+- [remote-archive-reads](decisions/remote-archive-reads.md): Lookups and copies of checkpoints share their round trips across regions.
 - [health](decisions/health.md): Every interface shows one assessment of health.
 
 ### Trust
