@@ -60,3 +60,24 @@ One run each, with a release build on an otherwise idle machine of 32 cores. **T
 No second under load had a p99 above 1 s. One share misses the factor of two. The mean is only 25 processes per scheduler, so it may be chance, but the run did not record the shards of each.
 
 A debug build on a machine with a load average above 200 ran the whole growth under 1,000 messages/s. All 16,667 bids settled, the audit passed, and the shares were 0.56 to 1.40. Its p99 reached 4 s, and 24 s in the new market.
+
+### With a load that outlasts the growth
+
+`scripts/measure-growth.py BINARY --rate 8000 --duration 270 --setup-time 25`, once, with a release build of `008e45d9`. The rate is lower because eleven full copies of 20,000 messages/s
+did not fit on the disk. The 32 cores also ran other work: the load average was 46 at the start, and 240 at the end of the growth, at second 184.
+
+| Step | Seconds | Load average | A second's p99: median; worst | Seconds above 1 s |
+| --- | --- | --- | --- | --- |
+| Before | 5 | About 45 | 40; 72 ms | 0 |
+| Storage nodes | 50 | 41 to 85 | 287; 651 ms | 0 |
+| Compute units | 53 | 85 to 113 | 916; 3,086 ms | 21 |
+| Schedulers | 73 | 113 to 240 | 1,266; 3,596 ms | 59 |
+| Lanes | 3 | About 240 | 1,458; 1,807 ms | 3 |
+| After | 86 | 200 to 240 | 942; 1,504 ms | 30 |
+| A new market on all nodes | 10 | About 215 | 2,938; 3,273 ms | 10 |
+
+All 180,000 bids settled, and both audits passed. The network ended with 4 lanes and 80 shards. Every added node's share was within a factor of two of the mean:
+0.72 to 1.44 from clients and 0.64 to 1.44 from a process for the schedulers, and 0.53 to 1.25 and 0.75 to 1.28 for the units.
+
+**This run does not show the limit of 1 s.** The latency rose with the load average, and stayed near 1 s after the growth, which fits a starved machine. But I did not separate the
+cluster's own CPU time from the other work's, and the worst seconds of the growth were over twice those after it. The added schedulers and lanes have still not run wholly under load on an idle machine.
