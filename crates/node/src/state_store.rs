@@ -279,6 +279,11 @@ impl StateStore for DiskStateStore {
 }
 
 #[cfg(test)]
+#[macro_use]
+#[path = "../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
+#[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -352,6 +357,35 @@ mod tests {
         assert_eq!(store.read_retained(build_process(2), 100).unwrap(), None);
         assert!(store.read_retained(build_process(2), 1_910).unwrap().is_some());
         assert!(store.read_latest(build_process(1)).unwrap().is_some());
+    }
+
+    /// fjall's descriptor cache keeps the blob files of a deleted keyspace open.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn files_of_deleted_keyspaces_stay_within_the_disk_limit() {
+        const MAX_BYTES: u64 = 32 << 20;
+        let parent = tempfile::tempdir().unwrap();
+        let limits =
+            StateStoreLimits { max_bytes: MAX_BYTES, max_open_file_count: 2_048, ..NO_LIMITS };
+        let store = open_store(parent.path(), limits);
+        for batch in 0..60 {
+            let slots = batch * 32..(batch + 1) * 32;
+            let records = slots.clone().map(|slot| build_record(2, slot, true, 64 << 10));
+            store.write_records(records.collect()).unwrap();
+            let retained = store.database.read().as_ref().unwrap().retained.get_newest().clone();
+            retained.rotate_memtable_and_wait().unwrap();
+            assert!(store.read_retained(build_process(2), slots.start).unwrap().is_some());
+        }
+        let directory = parent.path().canonicalize().unwrap();
+        let is_deleted_file = |descriptor: &PathBuf| {
+            fs::read_link(descriptor).is_ok_and(|path| {
+                path.starts_with(&directory) && path.to_string_lossy().ends_with(" (deleted)")
+            })
+        };
+        let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|item| item.path());
+        let files = descriptors.filter(is_deleted_file).flat_map(fs::metadata);
+        let byte_count: u64 = files.map(|file| file.len()).sum();
+        expect_failure!(assert!(byte_count < MAX_BYTES, "open deleted files: {byte_count} bytes"));
     }
 
     #[test]

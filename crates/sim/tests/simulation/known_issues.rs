@@ -6,8 +6,9 @@ mod expect_failure;
 
 mod latency;
 
-use veract_protocol::{NodeRole, SECOND};
-use veract_sim::{DiskDamage, Fault};
+use veract_packets::{Request, Response};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND, ShardId};
+use veract_sim::{CascadeLoad, DiskDamage, Fault, Layout, World};
 
 use crate::{
     archive::archive_files, archive_deletion::create_simulation_after_deletion, support::Simulation,
@@ -79,4 +80,58 @@ fn successors_of_three_colluders_correct_a_displaced_spawn_before_a_later_messag
     let oracle = &simulation.world.oracle;
     assert_eq!((oracle.count_corrections(), oracle.get_last_slot(child)), (1, 2));
     expect_failure!(assert!(oracle.get_entry(child, 1).unwrap().message.spawn().is_some()));
+}
+
+/// The longest round trip is 140 ms. The page's index, entries and anchor are fetched in turn.
+#[test]
+fn page_of_a_deleted_log_takes_at_most_two_round_trips_across_regions() {
+    use crate::{archived_loads::create_processes_in, remote_archive_reads::*};
+
+    let (mut simulation, processes) = create_processes_in(build_layout());
+    let mut read_page = || {
+        let process = processes[0];
+        let request =
+            Request::ReadLog { process, first_slot: 1, last_slot: 8, with_provenance: false };
+        let (Response::Log(page), time) = time_request(&mut simulation, request) else {
+            panic!("expected a log page")
+        };
+        assert_eq!(page.entries.len(), 8);
+        time / MILLISECOND
+    };
+    let (uncached_ms, cached_ms) = (read_page(), read_page());
+    assert!(cached_ms < 60, "the cached page has taken {cached_ms} ms");
+    expect_failure!(assert!(uncached_ms <= 300, "the page has taken {uncached_ms} ms"));
+}
+
+/// Kills the home of the only shard under `message_rate`, while the other schedulers have slow cores.
+/// Returns the number of takeovers in the next 6 s, without the planned moves from a slow scheduler.
+fn count_forced_takeovers(message_rate: u64) -> u64 {
+    let mut layout = Layout { compute_count: 3, ..Layout::create_busy_tier(3, 1, 60_000) };
+    layout.parameters.shard_count = 1;
+    let world = &mut World::new(1, layout);
+    world.run_for(4 * SECOND);
+    let mut load = CascadeLoad::spawn_processes(world);
+    let home = world.oracle.registry().get_home(ShardId(0)).unwrap();
+    for scheduler in world.list_nodes(NodeRole::Scheduler).into_iter().filter(|id| *id != home) {
+        world.set_cpu_speed(scheduler, 0.004);
+    }
+    load.run_load(world, message_rate, SECOND);
+    let first_count = world.oracle.count_requested_grants();
+    world.start_fault(Fault::Kill(vec![home]));
+    load.run_load(world, message_rate, 6 * SECOND);
+    let escalation_count = world.get_count("storage_schedulers_replaced_by_escalation");
+    println!(
+        "{message_rate}/s: {} slots, {escalation_count} escalations",
+        world.oracle.count_slots()
+    );
+    let grant_count = (world.oracle.count_requested_grants() - first_count) as u64;
+    grant_count - world.get_count("storage_slow_scheduler_moves")
+}
+
+#[test]
+fn forced_takeover_above_the_successors_capacity_does_not_repeat() {
+    assert_eq!(count_forced_takeovers(30), 1);
+    let takeover_count = count_forced_takeovers(1_000);
+    assert!(takeover_count > 0);
+    expect_failure!(assert_eq!(takeover_count, 1));
 }

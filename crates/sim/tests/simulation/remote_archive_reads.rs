@@ -8,12 +8,12 @@ use crate::{
     archive::send_messages_until, archived_loads::create_processes_in, support::Simulation,
 };
 
-fn build_layout() -> Layout {
+pub fn build_layout() -> Layout {
     Layout::default().with_three_regions().with_deletion(SECOND)
 }
 
 /// Returns the response of a node in the client's region, and the time that it has taken.
-fn time_request(simulation: &mut Simulation, request: Request) -> (Response, u64) {
+pub fn time_request(simulation: &mut Simulation, request: Request) -> (Response, u64) {
     let world = &mut simulation.world;
     let (node, start_time) = (world.list_nodes(NodeRole::Storage)[0], world.now());
     world.send_from_client(

@@ -44,7 +44,7 @@ fn schedule_correction(network: &mut Network, delivery: Delivery) {
     network.execute_entry(entry);
 }
 
-fn list_refuted_slots(network: &Network, process: ProcessId, level: Level) -> Vec<Slot> {
+pub fn list_refuted_slots(network: &Network, process: ProcessId, level: Level) -> Vec<Slot> {
     let options = ReplayOptions { level, ..ReplayOptions::default() };
     let report = network.with_verifier(|verifier| verifier.verify_process(process, &options));
     report.unwrap().refuted.unwrap().refuted_slots

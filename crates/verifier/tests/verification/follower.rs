@@ -215,6 +215,29 @@ fn forged_message_convicts_its_signers_and_the_third_member_after_a_restart() {
     }
 }
 
+/// Forges the message of slot 2, calls `change_network`, and publishes each proof that a new follower
+/// builds. Returns the network and the message's target.
+pub fn audit_forged_message(change_network: impl FnOnce(&mut Network)) -> (Network, ProcessId) {
+    let (mut network, delivery) = build_network();
+    network.schedule_message(forge_payload(&delivery));
+    change_network(&mut network);
+    for process in [delivery.source, delivery.target] {
+        network.send_message(process, b"later");
+    }
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    assert_eq!(follower.suspects.count(), 1);
+    for suspect in follower.suspects.select_due() {
+        for outcome in network.with_verifier(|verifier| verifier.investigate_suspect(suspect)) {
+            match outcome {
+                Ok(refutation) => _ = network.publish_proof(&refutation.file).unwrap(),
+                Err(error) => println!("no proof: {error}"),
+            }
+        }
+    }
+    (network, delivery.target)
+}
+
 #[test]
 fn message_from_a_slot_that_does_not_exist_is_a_suspect_once_it_is_overdue() {
     let (mut network, delivery) = build_network();
