@@ -14,6 +14,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Independent checks of `6605493`](measurements/checks-after-correctness-fixes.md)
 - [Independent code review](measurements/code-review.md)
 - [Code size and timing constants](measurements/code-size.md)
+- [The promises under combined faults, on a tier that deletes](measurements/combined-faults.md)
 - [Costs of single components](measurements/components.md)
 - [What the fixes after `18840e1` cost on the message path](measurements/cost-of-correctness-fixes.md)
 - [Figures of earlier builds](measurements/earlier-figures.md)

@@ -2,7 +2,7 @@
 
 **Symptom.** One truncated file of the write-ahead log left a storage node unready for ever, at `waiting for the repair of damaged blocks` or
 `fetching the blocks that the disk has lost`. No slot was lost, but `remove-node` of any other storage node waited for it. The
-history check found it on 11 nodes. Without deletion, the same node was ready after 3 s.
+[history check](../measurements/combined-faults.md) found it on 11 nodes. Without deletion, the same node was ready after 3 s.
 
 **Cause.** Cuts are small, so they stay in the write-ahead log long after their blocks are sealed, archived and deleted. The damage took the log of
 cuts back to before those blocks, and with it the archive's catalog, which follows from the cuts. To follow the cuts again, the node needed the archive in three ways:
