@@ -26,6 +26,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Robustness checks](measurements/robustness-checks.md)
 - [From one machine to 1,000 nodes](measurements/scale.md)
 - [Second independent review](measurements/second-review.md)
+- [Thirty minutes of load with faults](measurements/soak.md)
 - [Where the time goes at full size](measurements/time-at-full-size.md)
 - [The promises and the targets on separate machines](measurements/separate-machines.md)
 - [Weakened tests](measurements/weakened-tests.md)
