@@ -93,7 +93,7 @@ The processes were the same throughout, so a growing number of them does not exp
 ## Finds
 
 **Storage nodes kept deleted segments open. Fixed.** In a rehearsal of 14 minutes with `008e45d9`, a validator held 30 of them, because nothing removed them from the cache of 128 open segments.
-Most were truncated to under 0.5 MB, but one that had been rewritten for an index kept its 20 MB. In the run above, the sampled nodes never held more than one.
+Most were truncated to under 0.5 MB, but one that had been rewritten for an index kept its 20 MB. In the run above, no sample of those three nodes shows more than one.
 
 **`compute_disk_mib` does not bound a unit's disk. Open.** The store frees space by deleting its older keyspace, and fjall 3.1.14 leaves that keyspace's blob files in its cache of descriptors.
 The directory never exceeded 104 MB, so `du` shows nothing, but the unit with the limit of 64 MiB held these:
