@@ -67,9 +67,9 @@ Signatures of results are not verified, and a status 400 for a whole batch is re
 ## Finds
 
 1. **Fixed:** [a node with deleted blocks never caught up after damage to its write-ahead log](../bugs/lost-cuts-block-node-with-deleted-blocks.md).
-2. **Open, without a test:** a whole-network restore keeps later changes from `network.registry`. In the first second after the start, `verify`, `results --follow` and `audit --follow` exited with 1:
+2. **[Fixed](../bugs/registry-reported-lost-before-recovery.md):** a whole-network restore keeps later changes from `network.registry`. In the first second after the start, `verify`, `results --follow` and `audit --follow` exited with 1:
    `the network's registry ends at version 4, and this program has version 9`, with the advice to rename that file. All nine records were kept, and later commands with the same file passed.
-   `get_current_registry` takes any shorter stored registry for a loss, apparently before the recovery has appended those records. It was seen in one of two runs, and has no isolated script.
+   `get_current_registry` took any shorter stored registry for a loss, also before the recovery had appended those records. It was seen in one of two runs. The scenario was not repeated after the fix.
 
 ## Earlier builds, and wrong guesses
 

@@ -2,6 +2,7 @@
 //! the network's state rests on one.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use veract_packets::Request;
 use veract_protocol::{
@@ -11,7 +12,11 @@ use veract_protocol::{
 
 use super::failover::Failover;
 use super::{Requester, expect_response};
+use crate::timing::Backoff;
 use crate::{ClientError, Result};
+
+/// The time between the election of a recovery's leader and the append of its records.
+const RECOVERY_APPEND_ALLOWANCE: Duration = Duration::from_secs(1);
 
 impl Requester {
     /// Returns the reports of a majority of the replicas of the lane that `query` selects.
@@ -47,17 +52,41 @@ impl Requester {
 
     /// Returns a registry with every change that was certified before this call. Unlike
     /// [`Self::refresh_registry`], it needs a majority of the storage nodes.
+    ///
+    /// Restored replicas report the registry of their backup until their first leader has appended
+    /// the later records. A shorter registry is therefore a loss only if it persists under a leader.
     pub async fn get_current_registry(&self) -> Result<Arc<Registry>> {
-        let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
-        let known_version = self.registry().version();
-        let stored_version = self.read_reports(query).await?.get_registry_version();
-        if stored_version < known_version {
-            return Err(ClientError::InvalidAnswer(Error::InvalidProof(format!(
+        let started_at = Instant::now();
+        let mut leader_seen_at = None;
+        loop {
+            let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+            let (known_version, queried_at) = (self.registry().version(), Instant::now());
+            let quorum = self.read_reports(query).await?;
+            let stored_version = quorum.get_registry_version();
+            if stored_version >= known_version {
+                return self.wait_for_registry(stored_version).await;
+            }
+            let cause = format!(
                 "the network's registry ends at version {stored_version}, and this program has \
-                 version {known_version}; {RESTORE_REMEDY}"
-            ))));
+                 version {known_version}"
+            );
+            leader_seen_at =
+                quorum.get_leader().map(|_| leader_seen_at.unwrap_or_else(Instant::now));
+            match leader_seen_at {
+                Some(seen_at) if queried_at >= seen_at + RECOVERY_APPEND_ALLOWANCE => {
+                    let cause = format!("{cause}; {RESTORE_REMEDY}");
+                    return Err(ClientError::InvalidAnswer(Error::InvalidProof(cause)));
+                }
+                None if started_at.elapsed() >= self.timeout => {
+                    let cause = format!(
+                        "{cause}; the control lane has no leader, and a recovery may still append \
+                         the later records"
+                    );
+                    return Err(ClientError::Timeout { timeout: self.timeout, cause });
+                }
+                _ => tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await,
+            }
         }
-        self.wait_for_registry(stored_version).await
     }
 
     /// Checks one replica's claim that the log of `process` ends at `last_slot`, before `slot`.

@@ -1,8 +1,9 @@
 //! A client that learns of a recovery, and replicas that have missed it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use veract_client::{EventKind, NetworkSource, StreamOptions};
+use veract_client::{Client, ErrorKind, EventKind, NetworkSource, StreamOptions};
 use veract_packets::Request;
 use veract_protocol::*;
 use veract_verifier::DataSource;
@@ -117,4 +118,48 @@ async fn settlement_has_no_result_of_a_history_with_an_equal_registry_version() 
     };
     let outputs = cascade.results().map(|result| result.outcome.output.clone());
     assert_eq!(Vec::from_iter(outputs), ["recovered"; 3]);
+}
+
+/// Starts a network that reports registry version 0, and a client that has version 1.
+fn start_restored_network(reports_leader: bool) -> (Arc<MockNetwork>, Client) {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        model.ledger.upload_module(b"later");
+        client.adopt_registry(Arc::new(model.ledger.registry.clone()));
+        model.reports_leader = reports_leader;
+    });
+    (network, client)
+}
+
+#[tokio::test]
+async fn current_registry_waits_for_the_records_of_a_recovery() {
+    for reports_leader in [false, true] {
+        let (network, client) = start_restored_network(reports_leader);
+        let replica_count = client.registry().get_replicas(LaneId::CONTROL).len();
+        let task = tokio::spawn(async move { client.get_current_registry().await });
+        let is_repeated = |model: &Model| {
+            let is_report = |request: &&Request| matches!(request, Request::GetReport(_));
+            model.requests.iter().filter(is_report).count() > replica_count
+        };
+        network.wait_until(|model| task.is_finished() || is_repeated(model)).await;
+        network.update(|model| (model.reports_leader, model.reported_registry_version) = (true, 1));
+        assert_eq!(task.await.unwrap().unwrap().version(), 1);
+    }
+}
+
+#[tokio::test]
+async fn shorter_registry_without_a_leader_is_unavailable() {
+    let (_network, client) = start_restored_network(false);
+    let client = client.with_timeout(Duration::from_millis(1500));
+    let error = client.get_current_registry().await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::Unavailable, "{error}");
+    assert!(!error.to_string().contains(RESTORE_REMEDY), "{error}");
+}
+
+#[tokio::test]
+async fn shorter_registry_that_persists_under_a_leader_is_a_loss() {
+    let (_network, client) = start_restored_network(true);
+    let error = client.get_current_registry().await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::CheckFailed, "{error}");
+    assert!(error.to_string().contains(RESTORE_REMEDY), "{error}");
 }

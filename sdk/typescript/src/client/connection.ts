@@ -2,7 +2,6 @@
 
 import {
   describeError,
-  ensure,
   ensureEqual,
   InvalidInputError,
   UnavailableError,
@@ -186,9 +185,12 @@ export class Connection {
   async #checkStoredVersion(gateway: Gateway, registry: Registry): Promise<void> {
     const reports = await runChecks(registry, await this.#requestReports(gateway));
     const version = reports.getMaximum(({ registryVersion }) => registryVersion);
-    ensure(
-      version >= registry.version,
-      `the network's registry ends at version ${version}, and this client has version ${registry.version}; ${RESTORE_REMEDY}`,
+    if (version >= registry.version) return;
+    const cause = `the network's registry ends at version ${version}, and this client has version ${registry.version}`;
+    // Restored replicas report the registry of their backup until their first leader appends more.
+    if (reports.hasLeader) throw new VerificationError(`${cause}; ${RESTORE_REMEDY}`);
+    throw new UnavailableError(
+      `${cause}; the control lane has no leader, and a recovery may still append the later records`,
     );
   }
 

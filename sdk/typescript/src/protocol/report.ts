@@ -39,7 +39,7 @@ const reportCodec = defineStruct({
   messageSlot: defineOption(u64),
 });
 export const reportsCodec = defineList(defineSigned(reportCodec));
-const hashReport = defineHash(HashTag.laneReport, reportCodec);
+export const hashReport = defineHash(HashTag.laneReport, reportCodec);
 
 export type ReportQuery = Decoded<typeof queryCodec>;
 type Report = Decoded<typeof reportCodec>;
@@ -80,6 +80,10 @@ export class ReportQuorum {
 
   get hasMessage(): boolean {
     return this.reports.some(({ statement }) => statement.messageSlot !== null);
+  }
+
+  get hasLeader(): boolean {
+    return this.reports.some(({ statement }) => statement.leader !== null);
   }
 
   getMaximum(getValue: (report: Report) => bigint): bigint {

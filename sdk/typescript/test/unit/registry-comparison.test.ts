@@ -2,11 +2,12 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Client, computeNetworkId, SecretKey } from "@veract/sdk";
+import { Client, computeNetworkId, SecretKey, VerificationError } from "@veract/sdk";
 import { encodeBase64 } from "../../src/protocol/bytes.js";
 import { encode } from "../../src/protocol/codec.js";
 import type { Genesis, NodeDescriptor, Role } from "../../src/protocol/genesis.js";
 import { registryUpdateCodec } from "../../src/protocol/registry.js";
+import { hashReport, reportsCodec } from "../../src/protocol/report.js";
 import { startMockGateway } from "../support/mock-gateway.js";
 import { certifyRecords, type RegistryUpdate, signCommands } from "../support/registry-updates.js";
 
@@ -78,3 +79,59 @@ for (const [name, signers, pageEnds] of [
     assert.equal(await readAdministrator(gatewayUrls), newKey.publicKey);
   });
 }
+
+/** Returns a client with version 2, whose network then reports each of `versions` and repeats the last. */
+async function connectToRestoredNetwork(
+  context: TestContext,
+  leader: number | null,
+  versions: bigint[],
+): Promise<Client> {
+  const keys = selectKeys([0, 1]);
+  const update = await certifyRecords(networkId, trueRecords, 0, keys);
+  let isRestored = false;
+  const url = await startMockGateway(context, async (request) => {
+    const nonce = new URL(request.url ?? "", "http://localhost").searchParams.get("nonce");
+    if (nonce === null) {
+      const proof = isRestored ? null : encodeBase64(encode(registryUpdateCodec, update));
+      return { status: 200, json: { time: Date.now() * 1000, proof } };
+    }
+    const statement = {
+      query: { nonce: BigInt(nonce), process: null, messageId: null },
+      membership: 0,
+      term: 1n,
+      blockTime: 0n,
+      clockTime: BigInt(Date.now() * 1000),
+      leader,
+      registryVersion: (versions.length > 1 ? versions.shift() : versions[0]) ?? 0n,
+      lastSlot: 0n,
+      isSpawned: false,
+      messageSlot: null,
+    };
+    const reports = await Promise.all(
+      [...keys].map(async ([signer, key]) => ({
+        signer,
+        statement,
+        signature: await key.signDigest(networkId, hashReport(statement)),
+      })),
+    );
+    return { status: 200, json: { proof: encodeBase64(encode(reportsCodec, reports)) } };
+  });
+  const client = await Client.connect({ genesis, gatewayUrls: [url] });
+  assert.equal((await client.refreshRegistry()).version, 2n);
+  isRestored = true;
+  return client;
+}
+
+test("a shorter registry without a leader is retried until the recovery appends the records", async (context) => {
+  const client = await connectToRestoredNetwork(context, null, [1n, 2n]);
+  assert.equal((await client.refreshRegistry()).version, 2n);
+});
+
+test("a shorter registry under a leader is a loss", async (context) => {
+  const client = await connectToRestoredNetwork(context, 0, [1n]);
+  await assert.rejects(
+    client.refreshRegistry(),
+    (error) =>
+      error instanceof VerificationError && error.message.includes("restored from a backup"),
+  );
+});
