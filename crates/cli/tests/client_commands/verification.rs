@@ -190,10 +190,11 @@ async fn build_colluded_log(
     send_messages(fixture, process, 3 * interval + interval / 4).await;
     let lie = (2 * interval + interval / 2, Body::from_payload("grow 1"));
     count_false_checkpoints(fixture, process, lie).await;
+    start_stopped_nodes(fixture);
     (process, interval)
 }
 
-/// Gets the checkpoints from the third on counted as `lie` makes them, and starts the stopped units.
+/// Gets the checkpoints from the third on counted as `lie` makes them.
 async fn count_false_checkpoints(fixture: &Fixture, process: ProcessId, lie: (Slot, Body)) {
     for [parent, state] in replay_dishonestly(fixture, process, lie).await[1..].array_windows() {
         count_checkpoint(
@@ -203,6 +204,9 @@ async fn count_false_checkpoints(fixture: &Fixture, process: ProcessId, lie: (Sl
         )
         .await;
     }
+}
+
+fn start_stopped_nodes(fixture: &Fixture) {
     fixture.cluster.start_all_nodes().unwrap();
     fixture.cluster.wait_until_ready(TIMEOUT).unwrap();
 }
@@ -310,6 +314,8 @@ async fn false_retirement_is_revoked_after_the_earlier_checkpoints_are_freed() {
 
     let process_text = &process.to_string();
     assert_eq!(fixture.run_json(&["verify", process_text, "--level", "segment"])["retired"], true);
+    // Units that replay from slot 1 record true checkpoints, which that level would trust instead.
+    start_stopped_nodes(&fixture);
     let report = run_failing_check(&fixture, &["verify", process_text, "--level", "full"]);
     run_failing_check(&fixture, &["dispute", "check", process_text, "--out", "fraud.proof"]);
     fixture.run_json(&["dispute", "submit", "fraud.proof"]);
