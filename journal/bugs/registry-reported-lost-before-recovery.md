@@ -15,3 +15,6 @@ for 1 s under a leader, which covers the time between the election and the appen
 **Tests.** `recovery::current_registry_waits_for_the_records_of_a_recovery` and `recovery::shorter_registry_*` in the client's `mock_network`, and `registry-comparison.test.ts`.
 
 **Cost.** The Rust client reports a real loss 1 s later.
+
+**The first fix hid a real loss.** A review found that the wait accepted any record under the client's version, such as the recovery's own, so a lost module counted as stored. After a wait the Rust client now
+compares that record. `other_record_that_a_recovery_appends_is_a_loss` failed without it. Both fixes were tested with mocks and the existing restore tests, and the combined fault tests were not repeated.

@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use veract_packets::Request;
 use veract_protocol::{
-    Error, LaneId, ProcessId, RESTORE_REMEDY, Registry, ReportCollector, ReportQuery, ReportQuorum,
-    Slot,
+    Error, LaneId, ProcessId, RESTORE_REMEDY, Registry, RegistryVersion, ReportCollector,
+    ReportQuery, ReportQuorum, Slot,
 };
 
 use super::failover::Failover;
@@ -57,15 +57,19 @@ impl Requester {
     /// the later records. A shorter registry is therefore a loss only if it persists under a leader.
     pub async fn get_current_registry(&self) -> Result<Arc<Registry>> {
         let started_at = Instant::now();
-        let mut leader_seen_at = None;
+        let (mut leader_seen_at, mut doubtful_version) = (None, None);
         loop {
             let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
             let (known_version, queried_at) = (self.registry().version(), Instant::now());
             let quorum = self.read_reports(query).await?;
             let stored_version = quorum.get_registry_version();
             if stored_version >= known_version {
+                if let Some(version) = doubtful_version {
+                    self.compare_registry_record(version).await?;
+                }
                 return self.wait_for_registry(stored_version).await;
             }
+            doubtful_version = Some(known_version);
             let cause = format!(
                 "the network's registry ends at version {stored_version}, and this program has \
                  version {known_version}"
@@ -87,6 +91,16 @@ impl Requester {
                 _ => tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await,
             }
         }
+    }
+
+    /// Fails unless the network has this client's record of `version`. A recovery may have appended
+    /// another record under that version.
+    async fn compare_registry_record(&self, version: RegistryVersion) -> Result<()> {
+        let update = self.get_registry_update(version - 1).await?;
+        update.map(drop).ok_or_else(|| ClientError::Timeout {
+            timeout: self.timeout,
+            cause: format!("the replica that answered lacks registry version {version}"),
+        })
     }
 
     /// Checks one replica's claim that the log of `process` ends at `last_slot`, before `slot`.

@@ -120,11 +120,19 @@ async fn settlement_has_no_result_of_a_history_with_an_equal_registry_version() 
     assert_eq!(Vec::from_iter(outputs), ["recovered"; 3]);
 }
 
+/// Appends the record of a module, which every storage node then serves.
+fn serve_module_record(model: &mut Model) {
+    let change = RegistryChange::Module(hash_object(b"later"));
+    let update = model.ledger.change_registry(change, Some(b"later".to_vec().into()));
+    let nodes = model.ledger.registry.get_replicas(LaneId::CONTROL).iter();
+    model.registries = nodes.map(|node| (*node, update.clone())).collect();
+}
+
 /// Starts a network that reports registry version 0, and a client that has version 1.
 fn start_restored_network(reports_leader: bool) -> (Arc<MockNetwork>, Client) {
     let (network, client) = MockNetwork::start();
     network.update(|model| {
-        model.ledger.upload_module(b"later");
+        serve_module_record(model);
         client.adopt_registry(Arc::new(model.ledger.registry.clone()));
         model.reports_leader = reports_leader;
     });
@@ -160,6 +168,30 @@ async fn shorter_registry_without_a_leader_is_unavailable() {
 async fn shorter_registry_that_persists_under_a_leader_is_a_loss() {
     let (_network, client) = start_restored_network(true);
     let error = client.get_current_registry().await.unwrap_err();
+    assert_eq!(error.kind(), ErrorKind::CheckFailed, "{error}");
+    assert!(error.to_string().contains(RESTORE_REMEDY), "{error}");
+}
+
+#[tokio::test]
+async fn other_record_that_a_recovery_appends_is_a_loss() {
+    let (network, client) = MockNetwork::start();
+    network.update(|model| {
+        let mut lost_ledger = model.ledger.clone();
+        lost_ledger.upload_module(b"lost");
+        client.adopt_registry(Arc::new(lost_ledger.registry));
+        model.reports_leader = false;
+    });
+    let replica_count = client.registry().get_replicas(LaneId::CONTROL).len();
+    let task = tokio::spawn(async move { client.get_current_registry().await });
+    let is_report = |request: &&Request| matches!(request, Request::GetReport(_));
+    network
+        .wait_until(|model| model.requests.iter().filter(is_report).count() > replica_count)
+        .await;
+    network.update(|model| {
+        serve_module_record(model);
+        (model.reports_leader, model.reported_registry_version) = (true, 1);
+    });
+    let Err(error) = task.await.unwrap() else { panic!("the lost registry counts as current") };
     assert_eq!(error.kind(), ErrorKind::CheckFailed, "{error}");
     assert!(error.to_string().contains(RESTORE_REMEDY), "{error}");
 }
