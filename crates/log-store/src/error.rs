@@ -60,7 +60,54 @@ pub enum StoreError {
     InvalidOption { name: &'static str, value: usize },
     /// Any other failure of the disk.
     #[error("disk operation failed: {cause}")]
-    Io { cause: String },
+    Io { class: IoErrorClass, cause: String },
+}
+
+/// What a failed call shows about the stored bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IoErrorClass {
+    /// They are wrong or gone.
+    Damage,
+    /// The device has failed this call, and the next may succeed. That is a reason to write an equal
+    /// copy, and never one to give up the contents.
+    Device,
+    /// They are in the archive, and each holder that responds has answered that it lacks its fragment
+    /// or has supplied it, without reaching `k`.
+    MissingFragments,
+    /// Nothing. For example, the process lacks descriptors or memory, or a peer is silent.
+    Inconclusive,
+}
+
+/// The payload of an [`io::Error`] whose class does not follow from its kind and OS error code.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}")]
+struct ClassifiedError {
+    class: IoErrorClass,
+    cause: String,
+}
+
+impl IoErrorClass {
+    pub fn from_error(error: &io::Error) -> Self {
+        let classified = error.get_ref().and_then(|cause| cause.downcast_ref());
+        match classified {
+            Some(ClassifiedError { class, .. }) => *class,
+            None if is_damage(error) => Self::Damage,
+            None if is_unreadable(error) => Self::Device,
+            None => Self::Inconclusive,
+        }
+    }
+
+    /// Returns an error for which [`Self::from_error`] returns `self`.
+    pub fn create_error(self, kind: ErrorKind, cause: String) -> io::Error {
+        io::Error::new(kind, ClassifiedError { class: self, cause })
+    }
+}
+
+impl StoreError {
+    /// Wraps the failure of a layer that keeps no class.
+    pub(crate) fn from_cause(cause: impl ToString) -> Self {
+        Self::Io { class: IoErrorClass::Inconclusive, cause: cause.to_string() }
+    }
 }
 
 impl From<io::Error> for StoreError {
@@ -68,7 +115,7 @@ impl From<io::Error> for StoreError {
         match error.kind() {
             ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
             ErrorKind::WouldBlock if error.raw_os_error().is_none() => Self::Fetching,
-            _ => Self::Io { cause: error.to_string() },
+            _ => Self::Io { class: IoErrorClass::from_error(&error), cause: error.to_string() },
         }
     }
 }
@@ -82,7 +129,8 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 /// Whether a failed read is damage or an error of the disk. It is a reason to write an equal copy of
 /// the file, and never one to give up its contents.
 pub(crate) fn is_unreadable(error: &io::Error) -> bool {
-    is_damage(error) || (error.raw_os_error().is_some() && !is_resource_exhaustion(error))
+    let is_of_device = |errno| errno != Errno::INVAL && !is_resource_exhaustion(error);
+    is_damage(error) || Errno::from_io_error(error).is_some_and(is_of_device)
 }
 
 /// Whether a failed read has found an intact file of another release.
@@ -106,7 +154,10 @@ pub(crate) fn ignore_unreadable<T>(result: io::Result<T>) -> io::Result<Option<T
 
 /// Returns a function that names `file_name` in the error of a failed read.
 pub(crate) fn add_file_name(file_name: &str) -> impl FnOnce(io::Error) -> io::Error {
-    move |error| io::Error::new(error.kind(), format!("cannot read {file_name}: {error}"))
+    move |error| {
+        let cause = format!("cannot read {file_name}: {error}");
+        IoErrorClass::from_error(&error).create_error(error.kind(), cause)
+    }
 }
 
 /// Maps damage to `None` and keeps other errors.
@@ -119,4 +170,25 @@ pub(crate) fn ignore_damage<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 pub(crate) fn create_damage_error(cause: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn class_of_an_error_outlasts_its_file_name() {
+        for (errno, expected) in [
+            (Errno::NOENT, IoErrorClass::Damage),
+            (Errno::IO, IoErrorClass::Device),
+            (Errno::MFILE, IoErrorClass::Inconclusive),
+            (Errno::NOMEM, IoErrorClass::Inconclusive),
+            (Errno::INVAL, IoErrorClass::Inconclusive),
+        ] {
+            for error in [errno.into(), add_file_name("pack")(errno.into())] {
+                let error = StoreError::from(error);
+                assert!(matches!(error, StoreError::Io { class, .. } if class == expected));
+            }
+        }
+    }
 }

@@ -37,7 +37,7 @@ pub use disk::{
     DirectoryDisk, Disk, DiskFile, DiskSnapshot, MemoryDisk, Placement, ReadOnlyDisk, VolumeStatus,
     WriteTimes,
 };
-pub use error::{Result, StoreError};
+pub use error::{IoErrorClass, Result, StoreError};
 pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;

@@ -35,7 +35,7 @@ struct ReadBuffer {
 impl UncachedFile {
     pub fn open(path: &Path, volume: Arc<Volume>) -> io::Result<Self> {
         let file = volume.write_timer.run_write(|| File::open(path))?;
-        if enable_direct_io(&file).is_err() {
+        if set_direct_io(&file, true).is_err() {
             // The file system has no `O_DIRECT`.
             discard_pages(&file);
         }
@@ -58,7 +58,14 @@ impl UncachedFile {
             let bytes = &mut buffer.get_aligned_bytes()[..length.min(READ_AHEAD_BYTES)];
             self.volume.write_timer.run_write(|| self.file.read_at(bytes, start))
         };
-        let length = read_bytes(READ_AHEAD_BYTES).or_else(|_| read_bytes(min_length))?;
+        let length = read_bytes(READ_AHEAD_BYTES).or_else(|error| {
+            // Some file systems accept the flag, and refuse the reads or need a larger alignment.
+            if error.kind() == ErrorKind::InvalidInput {
+                set_direct_io(&self.file, false)?;
+                discard_pages(&self.file);
+            }
+            read_bytes(min_length)
+        })?;
         buffer.offsets = start..start + length as u64;
         if length > skipped_length { Ok(()) } else { Err(ErrorKind::UnexpectedEof.into()) }
     }
@@ -104,11 +111,12 @@ impl DiskFile for UncachedFile {
 }
 
 #[cfg(target_os = "linux")]
-fn enable_direct_io(file: &File) -> io::Result<()> {
-    Ok(rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::DIRECT)?)
+fn set_direct_io(file: &File, is_enabled: bool) -> io::Result<()> {
+    use rustix::fs::{OFlags, fcntl_setfl};
+    Ok(fcntl_setfl(file, if is_enabled { OFlags::DIRECT } else { OFlags::empty() })?)
 }
 
 #[cfg(not(target_os = "linux"))]
-fn enable_direct_io(_file: &File) -> io::Result<()> {
+fn set_direct_io(_file: &File, _is_enabled: bool) -> io::Result<()> {
     Err(ErrorKind::Unsupported.into())
 }

@@ -63,8 +63,7 @@ impl LaneLog {
         let mut retained_nodes = BTreeMap::from_iter(self.list_salvaged_nodes());
         retained_nodes.extend(self.0.retained_nodes.lock().clone());
         let rows = stored.iter().flat_map(|stored| stored.row_files.scan_rows(0, RowKey::MIN));
-        let rows = (rows.collect::<Result<_, _>>())
-            .map_err(|error| StoreError::Io { cause: error.to_string() })?;
+        let rows = (rows.collect::<Result<_, _>>()).map_err(StoreError::from_cause)?;
         let (are_lost, snapshot) = (are_lost.collect(), stored.map(|stored| stored.bytes));
         Ok(Some(LaneOutline { are_lost, manifest, retained_nodes, snapshot, rows }))
     }

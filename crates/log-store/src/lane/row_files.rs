@@ -87,9 +87,8 @@ impl<'a> RowFileWriter<'a> {
         let (merged, kept) = base.split_merged(&rows, is_stored);
         self.kept_files = kept.to_vec();
         let sequences = vec![Box::new(rows.into_iter().map(Ok)), merged.scan_rows(0, RowKey::MIN)];
-        merge_rows::<Box<dyn Iterator<Item = _>>>(sequences).try_for_each(|row| {
-            self.append_row(&row.map_err(|error| StoreError::Io { cause: error.to_string() })?.0)
-        })
+        merge_rows::<Box<dyn Iterator<Item = _>>>(sequences)
+            .try_for_each(|row| self.append_row(&row.map_err(StoreError::from_cause)?.0))
     }
 
     pub(super) fn commit(self) -> Result<RowFiles> {

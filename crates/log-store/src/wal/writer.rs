@@ -55,7 +55,7 @@ impl WalWriter {
             self.try_rotate(pool, first_position);
         }
         let end_offset = self.write_records(records).map_err(|error| match error.into() {
-            StoreError::Io { cause } => StoreError::Poisoned { cause },
+            StoreError::Io { cause, .. } => StoreError::Poisoned { cause },
             error => error,
         })?;
         let synced = self.file.handle.sync_data();
