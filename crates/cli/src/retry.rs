@@ -45,7 +45,7 @@ impl RetryArguments {
             CommandResult::Ok((message, interface))
         };
         let (Some(nonce), Some(expires_at)) = (self.nonce, self.expires_at) else {
-            let seed = rand::random();
+            let seed = veract_protocol::generate_nonce();
             let binding = template.find_current_binding(client, seed).await?;
             prepare().await?;
             let expires_at = match self.expires_at {
@@ -86,6 +86,8 @@ fn derive_nonce(seed: u64, expires_at: Timestamp, template_hash: Hash, binding: 
 }
 
 async fn is_stored(client: &Client, message: &ClientMessage) -> CommandResult<bool> {
-    let quorum = client.read_reports(ReportQuery::for_message(rand::random(), message)).await?;
+    let quorum = client
+        .read_reports(ReportQuery::for_message(veract_protocol::generate_nonce(), message))
+        .await?;
     Ok(quorum.get_message_slot().is_some())
 }

@@ -97,7 +97,7 @@ impl Client {
         target: ProcessId,
         payload: impl Into<Bytes>,
     ) -> ClientMessage {
-        self.sign_body(key, target, rand::random(), Body::from_payload(payload))
+        self.sign_body(key, target, veract_protocol::generate_nonce(), Body::from_payload(payload))
     }
 
     /// Signs the message that spawns a process in `shard`. Its `target` is the process id.
@@ -120,7 +120,7 @@ impl Client {
         body: Body,
     ) -> Result<ClientMessage> {
         self.prepare_signing(target.shard()).await;
-        self.sign_with_nonce(key, target, rand::random(), None, body).await
+        self.sign_with_nonce(key, target, veract_protocol::generate_nonce(), None, body).await
     }
 
     /// Like [`Self::sign_spawn`], for any signer. It first checks the network's time.
@@ -155,7 +155,7 @@ impl Client {
 
     /// Returns a random home shard of the scheduler named `scheduler`, or of any scheduler.
     pub fn choose_shard(&self, scheduler: Option<&str>) -> Result<ShardId> {
-        self.derive_shard(scheduler, rand::random())
+        self.derive_shard(scheduler, veract_protocol::generate_nonce())
     }
 
     /// Like [`Self::choose_shard`], but the same `seed` gives the same shard under the same homes.
@@ -210,7 +210,7 @@ impl Client {
         scheduler: Option<&str>,
         payload: impl Into<Bytes>,
     ) -> Result<ProcessId> {
-        let shard = self.resolve_shard(scheduler, rand::random()).await?;
+        let shard = self.resolve_shard(scheduler, veract_protocol::generate_nonce()).await?;
         let spawn = Spawn::new(module, key.public_key());
         let message = self.sign_spawn_with(key, shard, spawn, payload).await?;
         Ok(self.submit(message).await?.entry().process())
@@ -338,7 +338,7 @@ fn build_spawn(
     spawn: Spawn,
     payload: Bytes,
 ) -> (ProcessId, u64, Body) {
-    let nonce = rand::random();
+    let nonce = veract_protocol::generate_nonce();
     let target = spawn.derive_process_id(shard, Creator::Key { key, nonce }, &payload);
     (target, nonce, Body::from_spawn(spawn, payload))
 }

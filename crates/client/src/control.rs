@@ -21,7 +21,7 @@ impl Client {
         action: Action,
         payload: impl Into<Bytes>,
     ) -> ClientMessage {
-        self.sign_body(key, target, rand::random(), Body::new(action, payload))
+        self.sign_body(key, target, veract_protocol::generate_nonce(), Body::new(action, payload))
     }
 
     /// Replaces the code of `process` by the uploaded `module`, whose migration receives `payload`.

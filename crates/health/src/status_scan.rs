@@ -67,7 +67,11 @@ impl StatusScan {
         let answer = client.request_node(leader, LaneId::CONTROL, request).await;
         let Ok(Response::Registry(None)) = answer else { return None };
         // That node may have been deposed.
-        let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+        let query = ReportQuery {
+            nonce: veract_protocol::generate_nonce(),
+            process: None,
+            message_id: None,
+        };
         let stored_version = client.read_reports(query).await.ok()?.get_registry_version();
         (stored_version < version).then_some(stored_version)
     }

@@ -68,7 +68,7 @@ pub struct SecretKey(Arc<Ed25519KeyPair>);
 
 impl SecretKey {
     pub fn generate() -> Self {
-        Self::from_seed(rand::random())
+        Self::from_seed(crate::generate_random_bytes())
     }
 
     pub fn from_seed(seed: [u8; 32]) -> Self {

@@ -1,8 +1,9 @@
 //! Ed25519 verification under ZIP-215, by `ed25519-zebra`. The tests pin the rules that stored logs rely on.
 
 use ed25519_zebra::batch::{Item, Verifier};
+use rand::{SeedableRng, rngs::StdRng};
 
-use crate::{PublicKey, Signature};
+use crate::{PublicKey, Signature, generate_random_bytes};
 
 /// The equation `[8]([s]B - [k]A - R) = 0` of one signature.
 pub(crate) struct Equation(Item);
@@ -29,7 +30,7 @@ impl Equation {
     fn is_sum_satisfied(equations: &[Self]) -> bool {
         let mut verifier = Verifier::new();
         equations.iter().for_each(|equation| verifier.queue(equation.0.clone()));
-        verifier.verify(rand::rng()).is_ok()
+        verifier.verify(StdRng::from_seed(generate_random_bytes())).is_ok()
     }
 }
 

@@ -97,7 +97,7 @@ pub(crate) fn read_sender(datagram: &[u8]) -> Option<NodeId> {
 
 impl DatagramKeys {
     pub fn seal_frame(&self, header: Header, frame: &[u8]) -> Vec<u8> {
-        let nonce: [u8; NONCE_LEN] = rand::random();
+        let nonce: [u8; NONCE_LEN] = veract_protocol::generate_random_bytes();
         let mut datagram = Vec::with_capacity(frame.len() + OVERHEAD_BYTES);
         (self.node, nonce, header).serialize(&mut datagram).expect("a vector accepts any write");
         datagram.extend_from_slice(frame);

@@ -1,4 +1,4 @@
-//! Random numbers and ephemeral keys for TLS, seeded by the operating system.
+//! Random numbers and ephemeral keys for TLS, from the operating system.
 //!
 //! AWS-LC's own generator collects CPU jitter for 40 ms at its first use, which every command-line
 //! call would wait for (journal/decisions/transport.md).
@@ -8,13 +8,14 @@ use rustls::crypto::{
     ActiveKeyExchange, GetRandomFailed, SecureRandom, SharedSecret, SupportedKxGroup,
 };
 use rustls::{Error, NamedGroup, PeerMisbehaved};
+use veract_protocol::{fill_random_bytes, generate_random_bytes};
 
 #[derive(Debug)]
-pub(crate) struct ThreadRandom;
+pub(crate) struct OperatingSystemRandom;
 
-impl SecureRandom for ThreadRandom {
+impl SecureRandom for OperatingSystemRandom {
     fn fill(&self, bytes: &mut [u8]) -> Result<(), GetRandomFailed> {
-        rand::fill(bytes);
+        fill_random_bytes(bytes);
         Ok(())
     }
 }
@@ -29,7 +30,7 @@ struct KeyExchange {
 
 impl SupportedKxGroup for X25519Group {
     fn start(&self) -> Result<Box<dyn ActiveKeyExchange>, Error> {
-        let private_key = PrivateKey::from_private_key(&X25519, &rand::random::<[u8; 32]>())
+        let private_key = PrivateKey::from_private_key(&X25519, &generate_random_bytes::<32>())
             .expect("any 32 bytes are a key");
         let public_key = private_key.compute_public_key().expect("every key has a public key");
         Ok(Box::new(KeyExchange { private_key, public_key }))

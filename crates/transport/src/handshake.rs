@@ -101,7 +101,8 @@ impl Connector {
         address: &str,
         node_key: PublicKey,
     ) -> Result<(FrameSender, FrameReceiver), TransportError> {
-        let Connection { receiver, .. } = self.dial(address, node_key, rand::random()).await?;
+        let Connection { receiver, .. } =
+            self.dial(address, node_key, veract_protocol::generate_nonce()).await?;
         Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))
     }
 
@@ -117,7 +118,8 @@ impl Connector {
         let (stream, round_trip) = self.open_stream(address).await?;
         record_round_trip(round_trip);
         let peer_address = stream.peer_addr()?;
-        let handshake = Box::pin(self.send_hello(stream, node_key, rand::random()));
+        let handshake =
+            Box::pin(self.send_hello(stream, node_key, veract_protocol::generate_nonce()));
         let mut receiver = run_handshake(peer_address, handshake).await?;
         receiver.expected_hello = Some(self.network_id);
         Ok((receiver.create_sender(MAX_FRAME_BYTES, Reservation::default()), receiver))

@@ -18,7 +18,7 @@ use rustls::{
 };
 use veract_protocol::{PublicKey, SecretKey};
 
-use crate::entropy::{ThreadRandom, X25519Group};
+use crate::entropy::{OperatingSystemRandom, X25519Group};
 
 /// DER prefix of an Ed25519 `SubjectPublicKeyInfo` (RFC 8410, section 4).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
@@ -85,7 +85,7 @@ fn build_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![&X25519Group],
-        secure_random: &ThreadRandom,
+        secure_random: &OperatingSystemRandom,
         ..aws_lc_rs::default_provider()
     })
 }

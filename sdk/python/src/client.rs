@@ -224,8 +224,17 @@ impl Client {
             };
             let spawn = Spawn { limits, controller, ..Spawn::new(hash, key.public_key()) };
             let shard = match options.committee_size {
-                Some(size) => client.resolve_committee_shard(size, rand::random()).await?,
-                None => client.resolve_shard(options.scheduler.as_deref(), rand::random()).await?,
+                Some(size) => {
+                    client.resolve_committee_shard(size, veract_protocol::generate_nonce()).await?
+                }
+                None => {
+                    client
+                        .resolve_shard(
+                            options.scheduler.as_deref(),
+                            veract_protocol::generate_nonce(),
+                        )
+                        .await?
+                }
             };
             wrap_message(client.sign_spawn_with(&*key, shard, spawn, payload).await?)
         })

@@ -1,4 +1,6 @@
 import asyncio
+import subprocess
+import sys
 
 from support import ClusterTest
 from veract import AsyncClient, InvalidInputError, SecretKey
@@ -9,7 +11,20 @@ class ExternalSigner:
         self.public_key, self.sign = public_key, sign
 
 
+FORKING_PROGRAM = """
+import os, veract
+veract.SecretKey.generate()
+os.fork()
+os.fork()
+os.write(1, f"{veract.SecretKey.generate().public_key} ".encode())
+"""
+
+
 class SignerTest(ClusterTest):
+    def test_forked_processes_generate_distinct_keys(self):
+        public_keys = subprocess.check_output([sys.executable, "-c", FORKING_PROGRAM], timeout=60).split()
+        self.assertEqual(len(set(public_keys)), 4)
+
     def test_signer_works_in_every_signed_call(self):
         signer = ExternalSigner(self.key.public_key, self.key.sign)
         process = self.client.spawn(signer, "example:counter", controller=signer.public_key)

@@ -39,7 +39,7 @@ async fn confirm_claim(
     message: &ClientMessage,
     claim: &Error,
 ) -> Result<Option<Refusal>> {
-    let query = ReportQuery::for_message(rand::random(), message);
+    let query = ReportQuery::for_message(veract_protocol::generate_nonce(), message);
     if let Error::InvalidSignature(_) = claim {
         let (network_id, digest) = (requester.registry().network_id(), message.compute_id().into());
         let check = message.sender.verify(network_id, digest, &message.signature);

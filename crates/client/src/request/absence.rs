@@ -59,7 +59,11 @@ impl Requester {
         let started_at = Instant::now();
         let (mut leader_seen_at, mut doubtful_version) = (None, None);
         loop {
-            let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+            let query = ReportQuery {
+                nonce: veract_protocol::generate_nonce(),
+                process: None,
+                message_id: None,
+            };
             let (known_version, queried_at) = (self.registry().version(), Instant::now());
             let quorum = self.read_reports(query).await?;
             let stored_version = quorum.get_registry_version();
@@ -115,7 +119,11 @@ impl Requester {
             0 => Error::UnknownProcess(process),
             _ => Error::SlotBeyondHead { slot, last_slot },
         };
-        let query = ReportQuery { nonce: rand::random(), process: Some(process), message_id: None };
+        let query = ReportQuery {
+            nonce: veract_protocol::generate_nonce(),
+            process: Some(process),
+            message_id: None,
+        };
         let requester = self.with_lookup_timeout(3);
         match requester.read_reports(query).await.map(|quorum| quorum.get_last_slot()) {
             Ok(last_slot) if last_slot >= slot => Ok(last_slot),

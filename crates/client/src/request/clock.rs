@@ -34,7 +34,11 @@ impl Requester {
     }
 
     async fn measure_clock_offset(&self) -> Result<()> {
-        let query = ReportQuery { nonce: rand::random(), process: None, message_id: None };
+        let query = ReportQuery {
+            nonce: veract_protocol::generate_nonce(),
+            process: None,
+            message_id: None,
+        };
         let sent_at = get_wall_time();
         let quorum = self.read_reports(query).await?;
         let (time, received_at) = (quorum.get_time(), get_wall_time().max(sent_at));

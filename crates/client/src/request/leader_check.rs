@@ -61,8 +61,12 @@ impl Requester {
                     .get_shards(lane)
                     .filter(|_| lane != LaneId::CONTROL);
                 let process = shards.next().map(|shard| ProcessId::new(shard, Hash::ZERO));
-                self.read_reports(ReportQuery { nonce: rand::random(), process, message_id: None })
-                    .await?;
+                self.read_reports(ReportQuery {
+                    nonce: veract_protocol::generate_nonce(),
+                    process,
+                    message_id: None,
+                })
+                .await?;
                 0
             }
         };

@@ -113,7 +113,11 @@ impl Requester {
     /// become complete within the client's timeout.
     pub async fn repair_process(&self, process: ProcessId, first_slot: Slot) -> Result<Slot> {
         // One replica may be stale, and the repair would then omit the latest slots.
-        let query = ReportQuery { nonce: rand::random(), process: Some(process), message_id: None };
+        let query = ReportQuery {
+            nonce: veract_protocol::generate_nonce(),
+            process: Some(process),
+            message_id: None,
+        };
         let last_slot = self.read_reports(query).await?.get_last_slot();
         if last_slot == 0 {
             return Err(ClientError::Rejected(Error::UnknownProcess(process)));

@@ -117,7 +117,7 @@ impl LinkTask {
     async fn run(mut self, mut requests: Requests) {
         let mut replacement: Option<Box<Request>> = None;
         loop {
-            self.nonce = rand::random();
+            self.nonce = veract_protocol::generate_nonce();
             let connection = match replacement.take() {
                 Some(request) => request.accept(self.nonce).await,
                 None => self.establish_connection(&mut requests).await,

@@ -84,8 +84,10 @@ impl Path {
         if let Reachability::Confirmed { until } = self.reachability
             && (now >= until || self.unacknowledged_bytes >= WINDOW_BYTES / 2)
         {
-            self.reachability =
-                Reachability::Unconfirmed { token: rand::random(), requested_at: now };
+            self.reachability = Reachability::Unconfirmed {
+                token: veract_protocol::generate_nonce(),
+                requested_at: now,
+            };
         }
         Action::Send(self.get_token())
     }
@@ -117,7 +119,7 @@ impl Path {
         if self.size_probe.as_ref().is_some_and(|probe| now < probe.sent_at + SIZE_PROBE_INTERVAL) {
             return Action::UseConnection;
         }
-        let token = rand::random();
+        let token = veract_protocol::generate_nonce();
         self.size_probe = Some(SizeProbe { token, byte_count, sent_at: now });
         Action::ProbeSize(token)
     }
