@@ -282,7 +282,7 @@ impl LaneUnit {
         self.results.add_start_times(log.result_start_times.drain(..));
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &mut self.executor.outbox);
-        self.reads.start_reads(context, &self.executor);
+        self.reads.start_reads(context, &self.executor, &self.subscription);
         self.start_recovery(context);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);

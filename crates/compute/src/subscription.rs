@@ -98,6 +98,11 @@ impl Subscription {
         self.heights.iter().filter_map(|(shard, height)| Some((*shard, (*height)?)))
     }
 
+    /// Returns the height up to which the entries of `shard` were yielded, once it is recovered.
+    pub fn get_height(&self, shard: ShardId) -> Option<Height> {
+        *self.heights.get(&shard)?
+    }
+
     /// Returns the later of the local wall clock and the lane leader's.
     pub fn get_time(&self, context: &Context) -> Timestamp {
         let extrapolate = |(time, received_at): (Timestamp, Instant)| {

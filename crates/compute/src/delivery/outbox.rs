@@ -223,6 +223,10 @@ impl Outbox {
         self.spawn_order.has_unconfirmed_spawn(process, last_slot)
     }
 
+    pub fn names_unconfirmed_child(&self, process: ProcessId, bytes: &[u8]) -> bool {
+        self.spawn_order.names_unconfirmed_child(process, bytes)
+    }
+
     /// Queues the next message of its channel, and returns its size. `is_sent` tells that
     /// [`Self::send_speculative`] has sent it.
     pub fn add_delivery(

@@ -165,6 +165,11 @@ impl SpawnOrder {
         self.sources.get(&source).is_some_and(|source| source.runs[0].spawns[0].2 <= last_slot)
     }
 
+    /// Whether `bytes` hold the id of a child of `source` whose spawn is unconfirmed, also in hexadecimal.
+    pub fn names_unconfirmed_child(&self, source: ProcessId, bytes: &[u8]) -> bool {
+        self.sources.get(&source).is_some_and(|source| source.find_named_spawn(bytes) > 0)
+    }
+
     /// Whether none of `deliveries`, the next outbox of one source, may have to wait.
     pub fn is_outbox_independent<'a>(
         &self,

@@ -4,6 +4,7 @@ mod active;
 mod answer;
 mod answers;
 mod cheap_replay;
+mod child_ids;
 mod feed;
 mod plan;
 mod query_batch;
@@ -18,6 +19,7 @@ use std::collections::VecDeque;
 use active::{ActiveReads, ReplaySpan};
 use answer::{ReadOutcome, ReadOutput, execute_plan};
 use answers::AnswerCache;
+use child_ids::withhold_child_ids;
 use feed::FeedReads;
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
@@ -34,7 +36,7 @@ use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
     Context, delivery::Outbox, execution::Executor, options::LaneBudget, replay::Snapshot,
-    tasks::Io,
+    subscription::Subscription, tasks::Io,
 };
 
 /// Reads of one class that run concurrently in a lane.
@@ -244,7 +246,12 @@ impl Reads {
             .min()
     }
 
-    pub fn start_reads(&mut self, context: &mut Context, executor: &Executor) {
+    pub fn start_reads(
+        &mut self,
+        context: &mut Context,
+        executor: &Executor,
+        subscription: &Subscription,
+    ) {
         self.resume_postponed_reads(context, executor);
         self.replayed.remove_old_runs(context.now);
         let mut removed = self
@@ -255,7 +262,8 @@ impl Reads {
         self.free_snapshots(removed);
         let Self { feed, answers, recent, replayed, snapshots, .. } = self;
         let registry = &context.registry.clone();
-        let sources = ReadSources { registry, executor, answers, recent, replayed, snapshots };
+        let sources =
+            ReadSources { registry, executor, subscription, answers, recent, replayed, snapshots };
         for snapshot in feed.flush(context, &sources) {
             self.cache_snapshot(Origin::Read, snapshot);
         }
@@ -276,6 +284,7 @@ impl Reads {
                 let sources = ReadSources {
                     registry: &context.registry,
                     executor,
+                    subscription,
                     answers: &self.answers,
                     recent: &self.recent,
                     replayed: &self.replayed,
@@ -323,7 +332,8 @@ impl Reads {
             return self.enqueue_read(context, ReadClass::Expensive, read);
         }
         match output.outcome {
-            ReadOutcome::Answered(response) => {
+            ReadOutcome::Answered(mut response) => {
+                withhold_child_ids(outbox, &mut response);
                 match &*response {
                     Ok(Response::State(signed)) => self.answers.insert_answer(signed),
                     Ok(Response::Answers(answers)) => answers

@@ -16,6 +16,7 @@ use super::{
 use crate::{
     execution::{BacklogStatus, Executor},
     replay::{Replay, ResultCollector, Snapshot},
+    subscription::Subscription,
 };
 
 /// The processes that one `GetResults` request replays.
@@ -204,6 +205,7 @@ impl ReadPlan {
 pub struct ReadSources<'a> {
     pub registry: &'a Registry,
     pub executor: &'a Executor,
+    pub subscription: &'a Subscription,
     pub answers: &'a AnswerCache,
     pub recent: &'a RecentSlots,
     pub replayed: &'a ReplayedResults,
@@ -220,9 +222,13 @@ impl ReadSources<'_> {
             ReadRequest::Queries(queries) => ReadPlan::Queries(self.plan_queries(queries)),
             ReadRequest::Results(slots) => self.plan_results(slots),
             ReadRequest::Repairs(slots) => {
-                ReadPlan::Repairs(RepairPlan::new(slots, self.executor, |process, base, last| {
-                    self.plan_replay(process, base, last)
-                }))
+                let plan_replay = |process, base, last| self.plan_replay(process, base, last);
+                ReadPlan::Repairs(RepairPlan::new(
+                    slots,
+                    self.executor,
+                    self.subscription,
+                    plan_replay,
+                ))
             }
             ReadRequest::Deliveries(range) => {
                 ReadPlan::Deliveries(self.plan_deliveries(*range).map(Box::new))

@@ -11,7 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::future::join_all;
 use veract_packets::{MAX_REPAIRED_PROCESSES, Response};
 use veract_protocol::{
-    Delivery, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result, Slot, ensure,
+    Delivery, Height, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result, Slot,
+    ensure,
 };
 
 use crate::{
@@ -21,6 +22,7 @@ use crate::{
     replay::{Replay, ReplayProgress, Snapshot},
     replay_permit::ReplayPermit,
     storage::REQUEST_TIMEOUT,
+    subscription::Subscription,
     tasks::Io,
 };
 
@@ -32,6 +34,8 @@ type SlotSet = BTreeSet<(ProcessId, Slot)>;
 pub struct RepairPlan {
     requested: SlotSet,
     pub replays: Vec<Replay>,
+    /// For each of `replays`, the last block whose entries the executor had received.
+    followed_heights: Vec<Height>,
 }
 
 /// The replayed messages of one process.
@@ -44,9 +48,13 @@ struct ReplayedOutbox {
 impl RepairPlan {
     /// Leaves out the slots that `executor` has not finished. It delivers their messages itself, under
     /// the policy and after their spawns. `plan_replay` takes a process, a base slot and a last slot.
+    ///
+    /// The executor has no record of a finished process, nor of one that `subscription` has yet to
+    /// yield. So a slot counts as finished only in a recovered shard, and up to that shard's height.
     pub fn new(
         requested: &SlotSet,
         executor: &Executor,
+        subscription: &Subscription,
         plan_replay: impl Fn(ProcessId, Slot, Slot) -> Replay,
     ) -> Self {
         let mut selected = BTreeMap::<_, BTreeSet<Slot>>::new();
@@ -62,17 +70,19 @@ impl RepairPlan {
             }
         }
         let build_replay = |(process, slots): (ProcessId, BTreeSet<Slot>)| {
+            let followed_height = subscription.get_height(process.shard())?;
             let mut replay = plan_replay(process, slots.first()? - 1, *slots.last()?);
             (replay.collector.slots, replay.collector.collects_outboxes) = (slots, true);
-            Some(replay)
+            Some((replay, followed_height))
         };
-        let replays = selected.into_iter().take(MAX_REPAIRED_PROCESSES).filter_map(build_replay);
-        Self { requested: requested.clone(), replays: replays.collect() }
+        let (replays, followed_heights) =
+            selected.into_iter().filter_map(build_replay).take(MAX_REPAIRED_PROCESSES).unzip();
+        Self { requested: requested.clone(), replays, followed_heights }
     }
 
     /// Returns the response, and adds to `progress` where each replay that it starts has ended.
     pub async fn execute(self, io: &Io, progress: &mut Vec<ReplayProgress>) -> Result<Response> {
-        let Self { requested: mut unrepaired, mut replays } = self;
+        let Self { requested: mut unrepaired, mut replays, followed_heights } = self;
         check_membership(io, &unrepaired)?;
         let run_small = |replay| run_replay(io, replay, ReplayPermit::for_small_replay());
         let are_large = join_all(replays.iter_mut().map(run_small)).await;
@@ -81,11 +91,16 @@ impl RepairPlan {
             run_replay(io, &mut replays[index], ReplayPermit::new(None)).await;
         }
         let (mut outboxes, mut leaves, mut timers) = (Vec::new(), Vec::new(), Vec::new());
-        for replay in replays {
+        let check_height = |(replay, followed_height): (&Replay, Height)| {
+            let (process, slot) = (replay.snapshot.state.id(), replay.snapshot.slot());
+            lookup::is_certified_by(io, process, slot, followed_height)
+        };
+        let are_followed = join_all(replays.iter().zip(followed_heights).map(check_height)).await;
+        for (replay, is_followed) in replays.into_iter().zip(are_followed) {
             progress.push(replay.get_progress());
             let Replay { snapshot, collector, .. } = replay;
             let (process, owner) = (snapshot.state.id(), snapshot.state.owner());
-            if !io.registry().policy().is_paused(process, owner) {
+            if is_followed && !io.registry().policy().is_paused(process, owner) {
                 let (deliveries, last_slot) = (collector.deliveries, collector.last_outbox_slot);
                 unrepaired.retain(|&(other, slot)| {
                     other != process || slot > last_slot || !collector.slots.contains(&slot)

@@ -16,5 +16,6 @@ mod pacing;
 mod policy;
 mod reads;
 mod recovery;
+mod repairs;
 mod spawns;
 mod stalls;

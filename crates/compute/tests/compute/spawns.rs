@@ -190,6 +190,29 @@ fn results_are_returned_only_once_the_spawns_up_to_their_slots_have_slots() {
 }
 
 #[test]
+fn answer_that_names_a_child_waits_for_its_spawn() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let (child, unit) =
+        (derive_child_id(&harness, process, 0, ""), harness.list_members(process)[0]);
+    drop_spawns(&mut harness);
+    harness.send_command(process, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
+    harness.run_for(SECOND);
+    let read_echo = |harness: &mut Harness, text: &str| {
+        let (sender, payload) = (derive_key("client").public_key(), format!("echo {text}").into());
+        let request = Request::DryRun { process, slot: 2, min_timestamp: 0, sender, payload };
+        harness.send_read(unit, process, request)
+    };
+    read_echo(&mut harness, &process.to_string()).unwrap();
+    let response = read_echo(&mut harness, &child.to_string());
+    assert!(matches!(response, Err(Error::Unavailable(_))), "{response:?}");
+
+    harness.drop_deliveries(false);
+    harness.run_for(3 * SECOND);
+    read_echo(&mut harness, &child.to_string()).unwrap();
+}
+
+#[test]
 fn feed_page_waits_up_to_three_seconds_for_the_spawns_of_its_rows() {
     for (is_member, is_spawn_lost) in [(true, true), (true, false), (false, true), (false, false)] {
         let mut harness = Harness::new();

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::RangeInclusive};
 use futures::future::join_all;
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    HashedEntry, LaneId, MessageId, NodeId, ProcessId, Result, SECOND, Slot, ensure,
+    HashedEntry, Height, LaneId, MessageId, NodeId, ProcessId, Result, SECOND, Slot, ensure,
     limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::{Instant, TaskKind};
@@ -67,6 +67,27 @@ pub async fn find_scheduled(io: &Io, lane: LaneId, messages: Vec<MessageKey>) ->
 /// Whether a certified entry shows that `process` has a slot after `slot`.
 pub async fn has_later_slot(io: &Io, process: ProcessId, slot: Slot) -> bool {
     storage::read_entries(io, TaskKind::Read, process, slot + 1..=slot + 1).await.is_ok()
+}
+
+/// Whether a certified entry shows that `slot` of `process` is in a block up to `max_height`.
+pub async fn is_certified_by(io: &Io, process: ProcessId, slot: Slot, max_height: Height) -> bool {
+    let request =
+        Request::ReadLog { process, first_slot: slot, last_slot: slot, with_provenance: false };
+    for (_, response) in request_from_majority(io, io.lane, request).await {
+        let Response::Log(page) = response else { continue };
+        let Some(anchor) = &page.anchor else { continue };
+        let is_covered = anchor.proof.header.metadata.height <= max_height;
+        let verify_page = move |io: &Io| page.verify(&io.registry(), process, slot, false);
+        if is_covered
+            && io
+                .run_on_worker(TaskKind::Read, verify_page)
+                .await
+                .is_ok_and(|page| !page.is_empty())
+        {
+            return true;
+        }
+    }
+    false
 }
 
 /// Returns runs of the claimed slots of each target, in the order of their first claims.
