@@ -464,6 +464,9 @@ pub enum Request {
     /// To any replica of the process's lane. `Slots` with one item: the last slot that a replay may be
     /// unable to pass because blocks of the lane are lost, if there is one.
     FindLostSlot(ProcessId),
+    /// `Assignments`: one page, with one for each proposal that has some of the messages, or the error
+    /// `NotFound`. An omitted message may be stored too.
+    FindAssignments(Vec<(ProcessId, MessageId)>),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -515,4 +518,7 @@ pub enum Response {
         Vec<(ProcessId, Slot)>,
     ),
     Rows(#[borsh(deserialize_with = "deserialize_list::<MAX_REQUESTED_ROWS, _>")] Vec<Option<Row>>),
+    Assignments(
+        #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Assignment>,
+    ),
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     Assignment, BlockId, Domain, Error, Hash, HashedEntry, Height, LaneId, LaneProof, Proposal,
-    Record, RecordProof, RegistryVersion, Result, ShardId, Term, Timestamp,
+    ProposalSlice, Record, RecordProof, RegistryVersion, Result, ShardId, Term, Timestamp,
     compact::{self, Encoding},
     decode, ensure, get_encoded_size, hash_value,
     limits::{MAX_BATCH_ITEMS, check_limit},
@@ -228,12 +228,20 @@ impl HashedBlock {
             self.proposals().find_map(|(index, proposal)| {
                 Some((index, proposal, proposal.entries.iter().position(&is_match)? as u16))
             })?;
-        let slice = proposal.build_slice(
-            &proposal.build_tree(),
-            proposal.compute_evidence_hash(),
-            &[entry_index],
-        );
+        let slice = slice_proposal(proposal, &[entry_index]);
         Some(Assignment { slice, proof: self.prove_record(record_index, lane_proof) })
+    }
+
+    /// Returns the matching entries of each proposal that has some, with its record index.
+    pub fn slice_proposals(
+        &self,
+        is_match: impl Fn(&HashedEntry) -> bool,
+    ) -> impl Iterator<Item = (u16, ProposalSlice)> {
+        self.proposals().filter_map(move |(record_index, proposal)| {
+            let matches = proposal.entries.iter().enumerate().filter(|(_, entry)| is_match(entry));
+            let indexes = Vec::from_iter(matches.map(|(index, _)| index as u16));
+            (!indexes.is_empty()).then(|| (record_index, slice_proposal(proposal, &indexes)))
+        })
     }
 
     /// Extends `lane_proof`, which proves this block alone, to the record at `record_index`.
@@ -250,6 +258,10 @@ impl HashedBlock {
             header: self.header.clone(),
         }
     }
+}
+
+fn slice_proposal(proposal: &Proposal, indexes: &[u16]) -> ProposalSlice {
+    proposal.build_slice(&proposal.build_tree(), proposal.compute_evidence_hash(), indexes)
 }
 
 /// The part of a [`RecordProof`] that does not depend on a certificate.

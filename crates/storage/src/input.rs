@@ -258,7 +258,9 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
             check_item_count(counts.max().unwrap_or(0))
         }
         Request::ReadEntries(items) => check_item_count(items.len()),
-        Request::FindSlots(items) => check_item_count(items.len()),
+        Request::FindSlots(items) | Request::FindAssignments(items) => {
+            check_item_count(items.len())
+        }
         Request::GetObjects(items) => check_item_count(items.len()),
         Request::ListProcesses { count } => check_item_count((*count).into()),
         Request::ReadFeed { shards, .. } => check_shards(registry, lane, shards),

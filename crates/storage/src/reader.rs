@@ -1,6 +1,10 @@
 //! Reads certified data from the disk and attaches its proofs. Every call may block.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashSet},
+    ops::RangeInclusive,
+    sync::Arc,
+};
 
 use veract_log_store::{LaneLog, StoreError};
 use veract_packets::EntryRange;
@@ -20,6 +24,7 @@ const MAX_SCANNED_BYTES: usize = 16 << 20;
 const PREFETCHED_BLOCK_COUNT: usize = 64;
 /// A read of ranges requests the bytes of this many from the archive before it waits for them.
 const PREFETCHED_RANGE_COUNT: usize = 32;
+const MAX_ASSIGNMENTS_PER_PAGE: usize = 256;
 pub const MAX_LISTED_CHECKPOINTS: usize = 256;
 
 /// Every store failure is retryable at another replica.
@@ -190,6 +195,37 @@ impl Reader {
             self.find_or_exclude(target, || self.find_message_height(message_id, process))?;
         let assignment = self.prove_entry(height, |entry| entry.message_id() == message_id)?;
         assignment.ok_or_else(|| Error::NotFound(format!("message {message_id}")))
+    }
+
+    /// Returns a page of the assignments of `messages`, in the order of their blocks.
+    pub fn find_assignments(&self, messages: &[(ProcessId, MessageId)]) -> Result<Vec<Assignment>> {
+        let locations = self.log.find_slots(messages).map_err(convert_store_error)?;
+        let mut heights =
+            BTreeSet::from_iter(locations.iter().flatten().map(|(height, _)| *height));
+        heights.retain(|height| *height <= self.height() && !self.log.is_block_lost(*height));
+        let message_ids: HashSet<_> = messages.iter().map(|(_, message_id)| *message_id).collect();
+        let mut slices = Vec::new();
+        self.scan_blocks(heights, |block| {
+            let first_index = slices.len();
+            let found = block.slice_proposals(|entry| message_ids.contains(&entry.message_id()));
+            slices.extend(
+                found.map(|(index, slice)| (block.height(), block.locate_record(index), slice)),
+            );
+            let entries =
+                slices[first_index..].iter().flat_map(|(_, _, slice)| slice.entries.values());
+            entries.map(|entry| entry.message.estimate_size()).sum()
+        })
+        .map_err(convert_store_error)?;
+        ensure!(!slices.is_empty(), NotFound, "assignments of {} messages", messages.len());
+        // Each proof repeats the certificate.
+        let page = slices.into_iter().take(self.reduce_limit(MAX_ASSIGNMENTS_PER_PAGE));
+        page.map(|(height, location, slice)| {
+            Ok(Assignment {
+                slice,
+                proof: location.into_proof(self.prove_blocks(height..=height)?),
+            })
+        })
+        .collect()
     }
 
     /// Returns the slot of each message that is certified and can be found. `None` proves nothing.

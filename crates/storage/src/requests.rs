@@ -45,6 +45,7 @@ pub fn accepts_committed_state(request: &Request) -> bool {
             | Request::ListHeads { .. }
             | Request::ReadLog { .. }
             | Request::FindMessage { .. }
+            | Request::FindAssignments(_)
             | Request::GetBlob(_)
     )
 }
@@ -127,6 +128,9 @@ pub fn plan_request(
                 Ok(Response::Assignment(reader.find_assignment(message_id, target)?.into()))
             }))?
         }
+        Request::FindAssignments(messages) => read_response(move |reader| {
+            reader.find_assignments(&messages).map(Response::Assignments)
+        }),
         Request::FindSlots(messages) if lane.log.list_lost_ranges().is_empty() => {
             read_response(move |reader| reader.find_slots(&messages).map(Response::Slots))
         }

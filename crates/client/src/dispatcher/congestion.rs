@@ -65,15 +65,17 @@ impl PullBudget {
         Self { token_count: MAX_PULL_BURST, refilled_at: now }
     }
 
-    /// Returns how many of `count` look-ups may start at `now`.
-    pub fn take_tokens(&mut self, now: Instant, count: usize) -> usize {
+    /// Returns how many look-ups may start at `now`.
+    pub fn count_tokens(&mut self, now: Instant) -> u32 {
         if now >= self.refilled_at + REFILL_INTERVAL {
             self.refilled_at = now;
             self.add_tokens(PULLS_PER_REFILL);
         }
-        let taken_count = count.min(self.token_count as usize);
-        self.token_count -= taken_count as u32;
-        taken_count
+        self.token_count
+    }
+
+    pub fn take_token(&mut self) {
+        self.token_count -= 1;
     }
 
     pub fn record_success(&mut self) {
@@ -104,9 +106,13 @@ mod tests {
     fn pulls_beyond_the_base_rate_need_successes() {
         let start = Instant::now();
         let (mut budget, later) = (PullBudget::new(start), start + REFILL_INTERVAL);
-        assert_eq!(budget.take_tokens(start, 100_000), 1_024);
-        assert_eq!(budget.take_tokens(later, 100_000), 64);
+        let take_tokens = |budget: &mut PullBudget, now| {
+            std::iter::from_fn(|| (budget.count_tokens(now) > 0).then(|| budget.take_token()))
+                .count()
+        };
+        assert_eq!(take_tokens(&mut budget, start), 1_024);
+        assert_eq!(take_tokens(&mut budget, later), 64);
         budget.record_success();
-        assert_eq!(budget.take_tokens(later, 100_000), 8);
+        assert_eq!(take_tokens(&mut budget, later), 8);
     }
 }

@@ -5,17 +5,14 @@ use std::time::Instant;
 
 use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, NodeId, Slot, prefetch_value};
 
-use super::resolution::{Resolution, resolve_message};
+use super::Dispatcher;
+use super::resolution::Resolution;
 use super::submission::{ResolutionState, Submission};
 use super::timers::MAX_ESCALATED_MESSAGES;
-use super::{Dispatcher, Input};
 use crate::attestation::ResultBatch;
 use crate::request::Conflict;
 use crate::stream::Subscriber;
 use crate::{AssignedMessage, ClientError, EventKind};
-
-/// Messages of one lane about which the client questions storage at a time.
-pub(super) const MAX_RESOLUTIONS: usize = 64;
 
 impl Dispatcher {
     pub(super) fn add_submission(
@@ -172,7 +169,9 @@ impl Dispatcher {
     ) {
         let shards = self.registry.parameters().get_shards(self.lane);
         let mut candidates = shards.map(|shard| CascadeId::from_shard(shard, message_id));
-        let Some(cascade) = candidates.find(|cascade| self.submissions.contains_key(cascade))
+        let sent = self.links.get(&scheduler).and_then(|link| link.find_sent(message_id));
+        let Some(cascade) =
+            sent.or_else(|| candidates.find(|cascade| self.submissions.contains_key(cascade)))
         else {
             return;
         };
@@ -189,21 +188,22 @@ impl Dispatcher {
         let is_congested = matches!(error, Error::Overloaded(_) | Error::NotHolder(_));
         submission.rejection = Some(error);
         if is_retryable {
-            submission.schedule_retry(now);
             let step_time = self.pacing.step_time;
             if is_congested && let Some(link) = self.find_link(cascade.shard()) {
                 link.record_refusal(now, step_time);
             }
+            self.schedule_retry(cascade, now);
             self.poll_status(step_time, now);
         } else {
-            self.start_resolution(cascade);
+            self.release_window(cascade.shard(), message_id);
+            self.queue_resolution(cascade);
         }
     }
 
     /// Fetches what is missing for a message that storage reports at `slot`.
     pub(super) fn handle_slot(&mut self, cascade: CascadeId, message_id: MessageId, slot: Slot) {
         if self.find_unassigned(cascade, message_id).is_some() {
-            return self.start_resolution(cascade);
+            return self.queue_resolution(cascade);
         }
         let tracker =
             self.submissions.get(&cascade).and_then(|submission| submission.tracker.as_ref());
@@ -214,32 +214,12 @@ impl Dispatcher {
         }
     }
 
-    pub(super) fn start_resolution(&mut self, cascade: CascadeId) {
-        let Some(submission) = self.submissions.get_mut(&cascade) else { return };
-        if submission.resolution == ResolutionState::Running {
-            return;
-        }
-        if self.resolution_count >= MAX_RESOLUTIONS {
-            submission.resolution = ResolutionState::Due;
-            return;
-        }
-        submission.resolution = ResolutionState::Running;
-        self.resolution_count += 1;
-        let (requester, message) = (self.requester.clone(), submission.message.clone());
-        let claim = (submission.predict_expiry(requester.get_network_time()))
-            .or_else(|| submission.rejection.clone());
-        self.requests.spawn(async move {
-            Some(Input::Resolved(cascade, resolve_message(&requester, &message, claim).await))
-        });
-    }
-
     pub(super) fn handle_resolution(
         &mut self,
         cascade: CascadeId,
         resolution: Resolution,
         now: Instant,
     ) {
-        self.resolution_count -= 1;
         let Some(submission) =
             self.submissions.get_mut(&cascade).filter(|submission| submission.assigned.is_none())
         else {
@@ -251,8 +231,9 @@ impl Dispatcher {
                 self.pull_budget.record_success();
                 submission.record_loss(now);
                 self.apply_assignment(assigned, now);
-                if let Some(submission) = self.submissions.get(&cascade) {
-                    self.puller.locate_pending(cascade, submission);
+                if let Some(submission) = self.submissions.get_mut(&cascade) {
+                    submission.is_pull_queued = true;
+                    self.due_pulls.push_item(submission.message.sender, cascade);
                     self.start_watch(cascade);
                 }
             }
@@ -263,8 +244,16 @@ impl Dispatcher {
                     .into_iter()
                     .for_each(|submission| submission.refuse(refusal.clone()));
             }
-            Resolution::Refused { .. } | Resolution::Unknown => submission.schedule_retry(now),
+            Resolution::Refused { .. } | Resolution::Unknown => self.schedule_retry(cascade, now),
         }
+    }
+
+    fn schedule_retry(&mut self, cascade: CascadeId, now: Instant) {
+        let Some(submission) = self.submissions.get_mut(&cascade) else { return };
+        self.retries.extend(submission.retry_at.is_none().then_some(cascade));
+        submission.schedule_retry(now);
+        let message_id = submission.message_id;
+        self.release_window(cascade.shard(), message_id);
     }
 
     pub(super) fn complete_submission(&mut self, cascade: CascadeId) {
@@ -276,6 +265,7 @@ impl Dispatcher {
     fn remove_submission(&mut self, cascade: CascadeId) -> Option<Box<Submission>> {
         let submission = self.submissions.remove(&cascade)?;
         if let Some(link) = self.find_link(cascade.shard()) {
+            link.release_message(submission.message_id);
             link.window.record_completion();
         }
         if submission.tracker.is_some() {

@@ -9,11 +9,14 @@ use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use veract_packets::{Envelope, Packet};
 use veract_protocol::limits::{MAX_BATCH_ITEMS, TARGET_BATCH_BYTES};
-use veract_protocol::{CascadeId, Error, LaneId, NodeId, decode};
+use veract_protocol::{
+    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, PublicKey, decode,
+};
 use veract_transport::FrameSender;
 
 use super::Input;
 use super::congestion::SendWindow;
+use super::fair_queue::FairQueue;
 use super::submission::Submission;
 use super::verification::{Content, Unverified};
 use crate::Requester;
@@ -40,15 +43,17 @@ pub(super) struct Link {
     lane: LaneId,
     /// `None` while connecting.
     pub sender: Option<FrameSender>,
-    /// Messages to submit, oldest first.
-    pub queue: VecDeque<CascadeId>,
+    /// Messages to submit first, which may pass a full window.
+    promoted: VecDeque<CascadeId>,
+    /// New messages to submit, oldest first. Empty unless `backlog` is.
+    arrivals: VecDeque<CascadeId>,
+    /// Messages that have found the window or the connection full.
+    backlog: FairQueue,
     pub new_watches: Vec<CascadeId>,
     pub finished_watches: Vec<CascadeId>,
-    /// Sent messages, from the oldest that awaits its answer, each with the time of sending.
-    unanswered: VecDeque<(CascadeId, Instant)>,
+    /// The window's content: sent messages that await an answer, each with the time of sending.
+    unanswered: HashMap<MessageId, (CascadeId, Instant)>,
     pub window: SendWindow,
-    /// The number of messages at the front of `queue` that may pass a full window.
-    priority_count: usize,
     next_submit_at: Instant,
     task: AbortHandle,
 }
@@ -70,23 +75,52 @@ impl Link {
             // This fails only if the dispatcher has ended.
             let _ = inputs.send(Input::Disconnected(scheduler, error)).await;
         });
-        let (queue, new_watches, finished_watches) = Default::default();
+        let (promoted, arrivals, backlog, new_watches, finished_watches) = Default::default();
         Self {
             lane,
             sender: None,
-            queue,
+            promoted,
+            arrivals,
+            backlog,
             new_watches,
             finished_watches,
-            unanswered: VecDeque::new(),
+            unanswered: HashMap::default(),
             window: SendWindow::new(Instant::now()),
-            priority_count: 0,
             next_submit_at: Instant::now(),
             task: task.abort_handle(),
         }
     }
 
     pub fn has_backlog(&self) -> bool {
-        self.sender.is_some() && !self.queue.is_empty()
+        self.sender.is_some()
+            && !(self.promoted.is_empty() && self.arrivals.is_empty() && self.backlog.is_empty())
+    }
+
+    pub fn push_message(&mut self, sender: PublicKey, cascade: CascadeId) {
+        match self.backlog.is_empty() {
+            true => self.arrivals.push_back(cascade),
+            false => self.backlog.push_item(sender, cascade),
+        }
+    }
+
+    /// Takes messages out of the queues and the window.
+    pub fn remove_messages(&mut self, is_removed: impl Fn(&CascadeId) -> bool) {
+        self.promoted.retain(|cascade| !is_removed(cascade));
+        self.arrivals.retain(|cascade| !is_removed(cascade));
+        self.backlog.retain(|cascade| !is_removed(cascade));
+        self.unanswered.retain(|_, (cascade, _)| !is_removed(cascade));
+    }
+
+    pub fn release_message(&mut self, message_id: MessageId) {
+        self.unanswered.remove(&message_id);
+    }
+
+    pub fn find_sent(&self, message_id: MessageId) -> Option<CascadeId> {
+        self.unanswered.get(&message_id).map(|(cascade, _)| *cascade)
+    }
+
+    pub fn list_sent(&self) -> impl ExactSizeIterator<Item = CascadeId> {
+        self.unanswered.values().map(|(cascade, _)| *cascade)
     }
 
     /// Slows down after the scheduler has refused a message for lack of capacity or of a grant.
@@ -104,32 +138,31 @@ impl Link {
         for cascades in std::mem::take(&mut self.new_watches).chunks(MAX_BATCH_ITEMS) {
             self.enqueue_packet(Packet::Watch(cascades.to_vec()));
         }
-        while self
-            .unanswered
-            .pop_front_if(|(cascade, _)| is_answered(submissions, cascade))
-            .is_some()
-        {}
-        let (now, queued_count) = (Instant::now(), self.queue.len());
-        let window_size = self.window.update_size(now, step_time);
-        while now >= self.next_submit_at
-            && sender.get_queued_bytes() < MAX_QUEUED_BYTES
-            && let Some(packet) = self.build_submit_packet(submissions, window_size, now)
-        {
-            self.enqueue_packet(packet);
+        let now = Instant::now();
+        if now >= self.next_submit_at {
+            let (window_size, mut sent_count) = (self.window.update_size(now, step_time), 0);
+            while sender.get_queued_bytes() < MAX_QUEUED_BYTES
+                && let Some((messages, watch)) = self.take_run(submissions, window_size, now)
+            {
+                sent_count += messages.len() as u32;
+                self.enqueue_packet(Packet::Submit { messages, watch });
+            }
+            self.next_submit_at = now + (VERIFICATION_TIME * sent_count).min(MAX_SUBMIT_INTERVAL);
+            for cascade in self.arrivals.drain(..) {
+                if let Some(submission) = submissions.get(&cascade) {
+                    self.backlog.push_item(submission.message.sender, cascade);
+                }
+            }
         }
-        let verification_time = VERIFICATION_TIME * (queued_count - self.queue.len()) as u32;
-        self.next_submit_at =
-            self.next_submit_at.max(now + verification_time.min(MAX_SUBMIT_INTERVAL));
         sender.flush();
     }
 
     /// Ends the finished watches, except those of messages that were submitted again.
     pub fn end_watches(&mut self, submissions: &Submissions) {
-        // One long cascade at the front must not keep completed ones in the window.
         let now = Instant::now();
-        self.unanswered.retain(|(cascade, sent_at)| {
-            !is_answered(submissions, cascade)
-                && (now < *sent_at + SETTLEMENT_TIMEOUT || submissions[cascade].assigned.is_none())
+        self.unanswered.retain(|_, (cascade, sent_at)| {
+            now < *sent_at + SETTLEMENT_TIMEOUT
+                || submissions.get(cascade).is_some_and(|submission| submission.assigned.is_none())
         });
         self.promote_light_senders(submissions);
         let mut finished = std::mem::take(&mut self.finished_watches);
@@ -144,61 +177,56 @@ impl Link {
     /// Lets the keys below an equal share of a full window pass it, because a gateway's users share
     /// its links. Each key's messages keep their order.
     fn promote_light_senders(&mut self, submissions: &Submissions) {
-        self.priority_count = 0;
         let (size, sent_count) = (self.window.size(), self.unanswered.len());
-        if self.queue.is_empty() || sent_count < size {
+        if self.backlog.is_empty() || !self.promoted.is_empty() || sent_count < size {
             return;
         }
-        let find_sender = |cascade: &CascadeId| Some(submissions.get(cascade)?.message.sender);
         let mut counts = HashMap::<_, usize>::default();
-        for sender in self.unanswered.iter().filter_map(|(cascade, _)| find_sender(cascade)) {
-            *counts.entry(sender).or_default() += 1;
+        for submission in self.list_sent().filter_map(|cascade| submissions.get(&cascade)) {
+            *counts.entry(submission.message.sender).or_default() += 1;
         }
         let share = (size / (counts.len() + 1)).max(1);
         let capacity = (size + size / RESERVE_DIVISOR).saturating_sub(sent_count);
-        let mut promoted = Vec::new();
-        self.queue.retain(|cascade| {
-            let sender = (promoted.len() < capacity).then(|| find_sender(cascade)).flatten();
-            let count = sender.map(|sender| counts.entry(sender).or_default());
-            let Some(count) = count.filter(|count| **count < share) else { return true };
-            *count += 1;
-            promoted.push(*cascade);
-            false
-        });
-        self.priority_count = promoted.len();
-        promoted.into_iter().rev().for_each(|cascade| self.queue.push_front(cascade));
+        let get_quota = |sender: &_| share.saturating_sub(counts.get(sender).copied().unwrap_or(0));
+        self.promoted = self.backlog.take_items(capacity, get_quota).into();
     }
 
-    /// Takes the next run of unassigned messages that agree on `watch`.
-    fn build_submit_packet(
+    fn pop_message(&mut self, window_size: usize) -> Option<CascadeId> {
+        if !self.promoted.is_empty() || self.unanswered.len() >= window_size {
+            return self.promoted.pop_front();
+        }
+        self.arrivals.pop_front().or_else(|| self.backlog.pop_item())
+    }
+
+    /// Takes the next run of unassigned messages that agree on whether they are watched.
+    fn take_run(
         &mut self,
         submissions: &mut Submissions,
         window_size: usize,
         now: Instant,
-    ) -> Option<Packet> {
+    ) -> Option<(Vec<ClientMessage>, bool)> {
         let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
         while messages.len() < MAX_MESSAGES_PER_PACKET
             && byte_count < TARGET_BATCH_BYTES
-            && (self.unanswered.len() < window_size || self.priority_count > 0)
-            && let Some(cascade) = self.queue.front()
+            && let Some(cascade) = self.pop_message(window_size)
         {
-            if let Some(submission) =
-                submissions.get_mut(cascade).filter(|submission| submission.assigned.is_none())
-            {
-                let is_watched = submission.tracker.is_some();
-                if *watch.get_or_insert(is_watched) != is_watched {
-                    break;
-                }
-                submission.is_queued = false;
-                submission.sent_count += 1;
-                self.unanswered.push_back((*cascade, now));
-                byte_count += submission.message.body.payload.len();
-                messages.push(submission.message.clone());
+            let Some(submission) =
+                submissions.get_mut(&cascade).filter(|submission| submission.assigned.is_none())
+            else {
+                continue;
+            };
+            let is_watched = submission.tracker.is_some();
+            if *watch.get_or_insert(is_watched) != is_watched {
+                self.promoted.push_front(cascade);
+                break;
             }
-            self.queue.pop_front();
-            self.priority_count = self.priority_count.saturating_sub(1);
+            submission.is_queued = false;
+            submission.sent_count += 1;
+            self.unanswered.insert(submission.message_id, (cascade, now));
+            byte_count += submission.message.body.payload.len();
+            messages.push(submission.message.clone());
         }
-        Some(Packet::Submit { messages, watch: watch? })
+        Some((messages, watch?))
     }
 
     fn enqueue_packet(&self, packet: Packet) {
@@ -207,13 +235,6 @@ impl Link {
             let _ = sender.enqueue(encode_frame(self.lane, packet));
         }
     }
-}
-
-/// Whether a sent message has completed, or is about to be sent again.
-fn is_answered(submissions: &Submissions, cascade: &CascadeId) -> bool {
-    submissions
-        .get(cascade)
-        .is_none_or(|submission| submission.is_queued || submission.retry_at.is_some())
 }
 
 impl Drop for Link {

@@ -5,10 +5,12 @@
 
 mod congestion;
 mod events;
+mod fair_queue;
 mod link;
 mod pacing;
 mod pull;
 mod resolution;
+mod resolver;
 mod routing;
 mod submission;
 mod timers;
@@ -27,10 +29,12 @@ use veract_protocol::{
 use veract_transport::FrameSender;
 
 use self::congestion::PullBudget;
+use self::fair_queue::FairQueue;
 use self::link::Link;
 use self::pacing::Pacing;
 use self::pull::Puller;
 use self::resolution::Resolution;
+use self::resolver::Resolver;
 use self::submission::Submission;
 use self::verification::{Unverified, Verified};
 use crate::attestation::ResultBatch;
@@ -56,7 +60,7 @@ enum Input {
     Status(Result<LaneStatus>),
     /// Slots that storage reports for overdue messages.
     Located(Vec<(CascadeId, MessageId, Slot)>),
-    Resolved(CascadeId, Resolution),
+    Resolved(Vec<(CascadeId, Resolution)>),
     Pulled(Arc<ResultBatch>),
 }
 
@@ -104,11 +108,15 @@ struct Dispatcher {
     routing_error: Option<String>,
     puller: Puller,
     pull_budget: PullBudget,
+    /// Submissions that wait for the budget. One counts only while its `is_pull_queued` is set.
+    due_pulls: FairQueue,
+    /// The submissions whose `retry_at` was set since the last scan, or had not passed then.
+    retries: Vec<CascadeId>,
     unverified: Vec<Unverified>,
     verifications: JoinSet<Vec<Verified>>,
     /// Status polls, resolutions and escalations. Dropping the set cancels them.
     requests: JoinSet<Option<Input>>,
-    resolution_count: usize,
+    resolver: Resolver,
     is_polling: bool,
     polled_at: Option<Instant>,
     next_escalation_at: Instant,
@@ -116,6 +124,8 @@ struct Dispatcher {
     /// any number of inadmissible messages may precede an admissible one.
     escalation_limit: usize,
     next_scan_at: Instant,
+    /// The first scan from this time on also visits the messages outside the windows.
+    next_full_scan_at: Instant,
     pacing: Pacing,
 }
 
@@ -137,13 +147,16 @@ impl Dispatcher {
             unverified: Vec::new(),
             verifications: JoinSet::new(),
             requests: JoinSet::new(),
-            resolution_count: 0,
+            resolver: Resolver::default(),
+            due_pulls: FairQueue::default(),
+            retries: Vec::new(),
             is_polling: false,
             polled_at: None,
             next_escalation_at: Instant::now(),
             escalation_limit: timers::MAX_ESCALATED_MESSAGES,
             pacing: Pacing::default(),
             next_scan_at: Instant::now(),
+            next_full_scan_at: Instant::now(),
         }
     }
 
@@ -176,6 +189,8 @@ impl Dispatcher {
             if now >= self.next_scan_at {
                 self.scan_submissions(now);
             }
+            self.start_resolutions();
+            self.start_pulls(now);
             self.flush_links();
             self.verify_pushed();
         }
@@ -208,8 +223,11 @@ impl Dispatcher {
                     self.handle_slot(cascade, message_id, slot)
                 });
             }
-            Input::Resolved(cascade, resolution) => {
-                self.handle_resolution(cascade, resolution, now)
+            Input::Resolved(resolutions) => {
+                self.resolver.record_completion(resolutions.len());
+                resolutions.into_iter().for_each(|(cascade, resolution)| {
+                    self.handle_resolution(cascade, resolution, now)
+                });
             }
             Input::Pulled(batch) => self.apply_pulled_results(&batch, now),
         }

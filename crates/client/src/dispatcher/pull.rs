@@ -47,6 +47,12 @@ impl Puller {
         }
     }
 
+    /// Whether a further look-up in `lane` would be sent soon.
+    pub fn has_capacity(&self, lane: LaneId) -> bool {
+        let count_items = |queue: &PullQueue<_>| MAX_BATCH_ITEMS - queue.sender.capacity();
+        self.slot_queues.get(&lane).map_or(0, count_items) < MAX_ITEMS_PER_REQUEST
+    }
+
     /// Asks storage for the slot of everything that `submission` waits for.
     pub fn locate_pending(&mut self, cascade: CascadeId, submission: &Submission) {
         match submission.tracker.as_ref().filter(|_| submission.assigned.is_some()) {

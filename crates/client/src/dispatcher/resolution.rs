@@ -15,18 +15,14 @@ pub(super) enum Resolution {
     Unknown,
 }
 
-/// Looks for the assignment of `message`, and checks the scheduler's `claim`.
-pub(super) async fn resolve_message(
+/// Checks the scheduler's `claim` that `message` is inadmissible, and otherwise looks for its assignment.
+pub(super) async fn resolve_denial(
     requester: &Requester,
     message: &ClientMessage,
-    claim: Option<Error>,
+    claim: Error,
 ) -> Resolution {
     let requester = requester.with_lookup_timeout(3);
-    let is_denied =
-        |claim: &Error| !claim.is_retryable() && !matches!(claim, Error::DuplicateMessage { .. });
-    if let Some(claim) = claim.filter(is_denied)
-        && let Ok(Some(refusal)) = confirm_claim(&requester, message, &claim).await
-    {
+    if let Ok(Some(refusal)) = confirm_claim(&requester, message, &claim).await {
         return Resolution::Refused { signature: message.signature, refusal };
     }
     let search = requester.find_message(message.compute_id(), Some(message.target)).await;

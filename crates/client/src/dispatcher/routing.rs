@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use veract_packets::LaneStatus;
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
-use veract_protocol::{CascadeId, Error, NodeId, ShardId};
+use veract_protocol::{CascadeId, Error, MessageId, NodeId, ShardId};
 use veract_transport::FrameSender;
 
 use super::congestion::SendWindow;
@@ -96,12 +96,20 @@ impl Dispatcher {
 
     /// Queues a message for its scheduler. Without a connection, it is sent when one opens.
     pub(super) fn queue_message(&mut self, cascade: CascadeId) {
-        if self.submissions.get(&cascade).is_some_and(|submission| !submission.is_queued)
+        let Some(submission) = self.submissions.get(&cascade) else { return };
+        let (message_id, sender) = (submission.message_id, submission.message.sender);
+        if !submission.is_queued
             && let Some(link) = self.connect_holder(cascade.shard())
         {
-            link.queue.push_back(cascade);
+            link.release_message(message_id);
+            link.push_message(sender, cascade);
             self.submissions.entry(cascade).and_modify(|submission| submission.is_queued = true);
         }
+    }
+
+    /// Frees the window of `shard`'s holder from a message that awaits no answer from it.
+    pub(super) fn release_window(&mut self, shard: ShardId, message_id: MessageId) {
+        self.find_link(shard).into_iter().for_each(|link| link.release_message(message_id));
     }
 
     pub(super) fn start_watch(&mut self, cascade: CascadeId) {
@@ -143,7 +151,7 @@ impl Dispatcher {
         link.sender.is_some().then_some(link)
     }
 
-    /// Submits the messages of `shards` again, oldest first, under a new grant or connection. Watches
+    /// Submits the messages of the ascending `shards` again, oldest first, under a new grant or connection. Watches
     /// outlast a grant, so they are repeated only if `is_connection_new`.
     fn resend_shards(&mut self, shards: &[ShardId], is_connection_new: bool, now: Instant) {
         if shards.is_empty() {
@@ -152,8 +160,8 @@ impl Dispatcher {
         for shard in shards {
             self.find_link(*shard).into_iter().for_each(|link| link.window = SendWindow::new(now));
         }
-        let is_affected = |cascade: &CascadeId| shards.contains(&cascade.shard());
-        self.links.values_mut().for_each(|link| link.queue.retain(|cascade| !is_affected(cascade)));
+        let is_affected = |cascade: &CascadeId| shards.binary_search(&cascade.shard()).is_ok();
+        self.links.values_mut().for_each(|link| link.remove_messages(is_affected));
         let (mut unassigned, mut watched) = (Vec::new(), Vec::new());
         for (cascade, submission) in
             self.submissions.iter_mut().filter(|(cascade, _)| is_affected(cascade))

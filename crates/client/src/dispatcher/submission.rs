@@ -36,6 +36,8 @@ pub(super) struct Submission {
     pub is_escalated: bool,
     /// The earliest time of the next pull.
     pub pull_at: Instant,
+    /// Whether a pull waits for the budget. Progress cancels it.
+    pub is_pull_queued: bool,
     /// The last assignment, result or change of route.
     progressed_at: Instant,
     has_lost_packets: bool,
@@ -68,6 +70,7 @@ impl Submission {
             escalated_at: now,
             is_escalated: false,
             pull_at: now,
+            is_pull_queued: false,
             progressed_at: now,
             has_lost_packets: false,
         }
@@ -99,7 +102,7 @@ impl Submission {
     }
 
     pub fn record_progress(&mut self, now: Instant) {
-        (self.progressed_at, self.pull_at) = (now, now);
+        (self.progressed_at, self.pull_at, self.is_pull_queued) = (now, now, false);
     }
 
     /// Records that packets for this message went to another connection, or were never pushed.
@@ -130,7 +133,7 @@ impl Submission {
 
     pub fn schedule_pull(&mut self, now: Instant, pacing: &Pacing) {
         let backoff = Backoff::Overload.get_delay(now - self.progressed_at);
-        self.pull_at = now + backoff.max(pacing.step_time);
+        (self.pull_at, self.is_pull_queued) = (now + backoff.max(pacing.step_time), false);
     }
 
     pub fn schedule_retry(&mut self, now: Instant) {

@@ -6,11 +6,11 @@ use veract_protocol::CascadeId;
 use veract_protocol::limits::{MAX_ESCALATION_BATCH_ITEMS, TARGET_BATCH_BYTES};
 
 use super::Dispatcher;
-use super::events::MAX_RESOLUTIONS;
-use super::submission::ResolutionState;
+use super::link::Link;
+use super::submission::{ResolutionState, Submission};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
-/// Lengthens the interval with the backlog, so that scans take a constant share of the time.
+/// Lengthens the interval with the visited submissions, so that scans take a constant share of the time.
 const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
 /// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom. An
 /// escalation exceeds this number only by messages that were in no earlier one.
@@ -19,54 +19,84 @@ pub(super) const MAX_ESCALATED_MESSAGES: usize = 16;
 const RETAINED_CAPACITY: usize = 1_024;
 
 impl Dispatcher {
+    /// Visits the messages in the windows, and less often all. So no backlog slows those in flight.
     pub(super) fn scan_submissions(&mut self, now: Instant) {
-        let [mut completed, mut retried, mut unresolved, mut pulled] = [const { Vec::new() }; 4];
-        let (mut ignored, mut has_overdue) = (Vec::new(), false);
+        let [mut completed, mut pulled, mut ignored] = [const { Vec::new() }; 3];
+        let (is_full_scan, mut has_overdue) = (now >= self.next_full_scan_at, false);
         self.update_step_time();
         let (pacing, replica_count) = (self.pacing, self.registry.get_replicas(self.lane).len());
         let (poll_interval, escalation_delay) =
             (pacing.get_poll_interval(replica_count), pacing.get_escalation_delay());
 
-        for (cascade, submission) in &mut self.submissions {
-            let item = (submission.submitted_at, *cascade);
+        let mut visit_submission = |cascade: CascadeId, submission: &mut Submission| {
             submission.expire_subscribers(now, self.routing_error.as_deref());
             if submission.is_complete() {
-                completed.push(item);
-                continue;
+                return completed.push((submission.submitted_at, cascade));
             }
             has_overdue |= submission.is_overdue(now, poll_interval, &pacing);
+            let is_resolving =
+                submission.assigned.is_none() && submission.resolution != ResolutionState::Idle;
             // A refused message is looked up only once its escalation may have stored it.
             if submission.is_pull_due(now, &pacing)
+                && !submission.is_pull_queued
+                && !is_resolving
                 && submission.sent_count > 0
                 && (submission.retry_at.is_none()
                     || now - submission.submitted_at >= escalation_delay)
             {
-                pulled.push((submission.pull_at, *cascade));
+                pulled.push((submission.pull_at, cascade));
             }
-            if submission.assigned.is_none() {
-                retried
-                    .extend(submission.retry_at.take_if(|retry_at| now >= *retry_at).map(|_| item));
-                unresolved.extend((submission.resolution == ResolutionState::Due).then_some(item));
-
-                let is_ignored = now
-                    >= (submission.escalated_at + escalation_delay).max(self.next_escalation_at)
-                    && submission.resolution == ResolutionState::Idle;
-                ignored.extend(is_ignored.then_some((submission.escalated_at, *cascade)));
+            // The message that a scheduler ignores may be outside its window.
+            if is_full_scan
+                && submission.assigned.is_none()
+                && !is_resolving
+                && now >= (submission.escalated_at + escalation_delay).max(self.next_escalation_at)
+            {
+                ignored.push((submission.escalated_at, cascade));
+            }
+        };
+        if is_full_scan {
+            (self.submissions.iter_mut())
+                .for_each(|(cascade, submission)| visit_submission(*cascade, submission));
+        } else {
+            for cascade in self.links.values().flat_map(Link::list_sent) {
+                if let Some(submission) = self.submissions.get_mut(&cascade) {
+                    visit_submission(cascade, submission);
+                }
             }
         }
         completed.into_iter().for_each(|(_, cascade)| self.complete_submission(cascade));
-        select_earliest(retried, usize::MAX).for_each(|cascade| self.queue_message(cascade));
-        self.pull_overdue(pulled, now);
-        select_earliest(unresolved, MAX_RESOLUTIONS)
-            .for_each(|cascade| self.start_resolution(cascade));
+        self.retry_messages(now);
+        for cascade in select_earliest(pulled, usize::MAX) {
+            if let Some(submission) = self.submissions.get_mut(&cascade) {
+                submission.is_pull_queued = true;
+                self.due_pulls.push_item(submission.message.sender, cascade);
+            }
+        }
         self.escalate_messages(select_earliest(ignored, self.escalation_limit), now);
         if has_overdue {
             self.poll_status(poll_interval, now);
         }
         self.links.values_mut().for_each(|link| link.end_watches(&self.submissions));
-        self.submissions.shrink_to(RETAINED_CAPACITY.max(4 * self.submissions.len()));
-        self.next_scan_at = now
-            + MIN_SCAN_INTERVAL.max(SCAN_INTERVAL_PER_SUBMISSION * self.submissions.len() as u32);
+        if is_full_scan {
+            self.submissions.shrink_to(RETAINED_CAPACITY.max(4 * self.submissions.len()));
+            self.next_full_scan_at = now + get_scan_interval(self.submissions.len());
+        }
+        let sent_count: usize = self.links.values().map(|link| link.list_sent().len()).sum();
+        self.next_scan_at = now + get_scan_interval(sent_count + self.retries.len());
+    }
+
+    /// Queues the refused messages whose backoff has passed, oldest first.
+    fn retry_messages(&mut self, now: Instant) {
+        let mut due = Vec::new();
+        self.retries.retain(|cascade| {
+            let Some(submission) = self.submissions.get_mut(cascade) else { return false };
+            if submission.retry_at.take_if(|retry_at| now >= *retry_at).is_some() {
+                due.push((submission.submitted_at, *cascade));
+            }
+            submission.retry_at.is_some()
+        });
+        select_earliest(due, usize::MAX).for_each(|cascade| self.queue_message(cascade));
     }
 
     /// Follows the most distant of the lane's leader and the connected schedulers.
@@ -77,11 +107,17 @@ impl Dispatcher {
         self.pacing.step_time = step_times.fold(get_step_time(leader), Duration::max);
     }
 
-    /// Asks storage about as many of the `overdue` submissions as the budget allows.
-    fn pull_overdue(&mut self, overdue: Vec<(Instant, CascadeId)>, now: Instant) {
-        let count = self.pull_budget.take_tokens(now, overdue.len());
-        for cascade in select_earliest(overdue, count) {
-            if let Some(submission) = self.submissions.get_mut(&cascade) {
+    /// Asks storage about as many of the overdue submissions as the budget allows.
+    pub(super) fn start_pulls(&mut self, now: Instant) {
+        while !self.due_pulls.is_empty()
+            && self.pull_budget.count_tokens(now) > 0
+            && self.puller.has_capacity(self.lane)
+            && let Some(cascade) = self.due_pulls.pop_item()
+        {
+            if let Some(submission) = self.submissions.get_mut(&cascade)
+                && submission.is_pull_queued
+            {
+                self.pull_budget.take_token();
                 submission.schedule_pull(now, &self.pacing);
                 self.puller.locate_pending(cascade, submission);
             }
@@ -112,7 +148,7 @@ impl Dispatcher {
                 self.start_watch(cascade);
             }
             if is_expired {
-                self.start_resolution(cascade);
+                self.queue_resolution(cascade);
             }
             if !is_additional {
                 self.queue_message(cascade);
@@ -132,6 +168,10 @@ impl Dispatcher {
             });
         }
     }
+}
+
+fn get_scan_interval(submission_count: usize) -> Duration {
+    MIN_SCAN_INTERVAL.max(SCAN_INTERVAL_PER_SUBMISSION * submission_count as u32)
 }
 
 /// Returns up to `count` of `items` in the order of their times.

@@ -1,6 +1,7 @@
 //! Request and response calls: everything but the submission of messages.
 
 mod absence;
+mod assignments;
 mod clock;
 mod committee;
 mod conflict;

@@ -4,6 +4,7 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+mod backlog;
 mod feed;
 mod former_leader;
 mod histories;

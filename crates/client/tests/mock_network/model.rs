@@ -24,6 +24,8 @@ pub type PageAlteration = fn(&mut Vec<FeedRow>, &mut LanePosition);
 pub enum SchedulerBehavior {
     Honest,
     Ignore,
+    /// Answers only the messages that are stored.
+    IgnoreNew,
     Reject(Error),
     /// Stores the message, then denies it.
     StoreAndReject(Error),
@@ -237,10 +239,13 @@ impl Model {
         self.watches.extend(watch.then_some((CascadeId::new(message.target, message_id), route)));
         let reject = |error| Packet::Rejected(vec![(message_id, error)]);
         let reply = match self.behavior.clone() {
-            SchedulerBehavior::Honest => match self.find_slot(message_id) {
-                Some(slot) => reject(Error::DuplicateMessage { slot }),
-                None => Packet::Assigned(Box::new(self.store_message(message.into()))),
-            },
+            SchedulerBehavior::IgnoreNew if self.find_slot(message_id).is_none() => return,
+            SchedulerBehavior::Honest | SchedulerBehavior::IgnoreNew => {
+                match self.find_slot(message_id) {
+                    Some(slot) => reject(Error::DuplicateMessage { slot }),
+                    None => Packet::Assigned(Box::new(self.store_message(message.into()))),
+                }
+            }
             SchedulerBehavior::Ignore => return,
             SchedulerBehavior::Reject(error) => reject(error),
             SchedulerBehavior::StoreAndReject(error) => {
@@ -376,6 +381,13 @@ impl Model {
             Request::FindMessage { message_id, .. } => Response::Assignment(Box::new(
                 self.entries.get(&message_id).ok_or_else(not_found)?.clone(),
             )),
+            Request::FindAssignments(messages) => {
+                let found = messages.iter().filter_map(|(_, id)| self.entries.get(id).cloned());
+                // A page may be shorter than the request.
+                let page = Vec::from_iter(found.take(200));
+                page.first().ok_or_else(not_found)?;
+                Response::Assignments(page)
+            }
             Request::ReadLog { process, first_slot, last_slot, .. } => Response::Log(Box::new(
                 self.ledger.read_log(process, first_slot..=last_slot.min(first_slot + 1)),
             )),

@@ -3,6 +3,7 @@
 mod accepted_losses;
 mod admission;
 mod adoption;
+mod assignments;
 mod backlog;
 mod cluster;
 mod consistent_prefix;
