@@ -188,5 +188,7 @@ cp --archive . "$copy"
 
 # The key of the administrator stays, so that a test can add lanes.
 rm -f client.key successor.key data/*.pid data/*/store.lock nodes/*/node.log
+# Git would omit the empty directories of these caches.
+rm -rf data/compute-*/states
 # Removes the preallocated space, except for more zeros than a record can end in.
 perl -0777 -pi -e 's/(?<!\0)(\0{4096})\0*+\z/$1/' data/storage-*/wal/*.wal

@@ -1,6 +1,7 @@
 //! The files that earlier releases wrote. Every release must pass these tests with the fixtures
 //! unchanged; see docs/formats.md.
 
+mod archived_network;
 mod stored_files;
 
 use std::fs::{self, File, Permissions};
@@ -58,8 +59,8 @@ fn read_fixture(name: &str) -> (PathBuf, Expected) {
     (directory, expected.unwrap())
 }
 
-fn list_fixtures() -> [(PathBuf, Expected); 6] {
-    ["v1", "v2", "v3", "v4", "v5", "v6"].map(read_fixture)
+fn list_fixtures() -> [(PathBuf, Expected); 7] {
+    ["v1", "v2", "v3", "v4", "v5", "v6", "v7"].map(read_fixture)
 }
 
 /// Git does not keep the mode that key files need, so every copy is private.
@@ -74,6 +75,20 @@ fn copy_directory(source: &Path, destination: &Path) {
             fs::set_permissions(target, Permissions::from_mode(0o600)).unwrap();
         }
     }
+}
+
+/// A genesis file fixes the ports, so concurrent tests on one machine take turns.
+fn lock_ports() -> File {
+    let file = File::create(std::env::temp_dir().join("veract-fixture-ports.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// Returns the options of a `send` that waits. Block time never decreases, even if this machine's
+/// clock is behind the fixture's.
+fn build_send_options(expected: &Expected) -> String {
+    let block_time = UNIX_EPOCH.elapsed().unwrap().as_secs().max(expected.created_at) * SECOND;
+    format!("--key client.key --wait --nonce 0 --expires-at {}", block_time + DEFAULT_TTL)
 }
 
 /// Runs a command that must print `expected`, and returns its whole result.
@@ -111,7 +126,10 @@ fn stored_proof_files_verify_offline() {
     for (fixture, expected) in list_fixtures() {
         assert_state(&fixture, "verify --offline --file process.bundle", &expected.states[0]);
         let evidence = &run_json(&fixture, "verify --offline --file process.bundle")["evidence"];
-        assert_eq!(evidence.get("module_name"), Some(&serde_json::Value::Null));
+        // Only the current build of an example has its name.
+        let registry = veract_config::read_registry(&fixture.join("network.toml")).unwrap();
+        let is_current = registry.has_module(veract_examples::STRESS.hash());
+        assert_eq!(evidence.get("module_name"), Some(&json!(is_current.then_some("stress"))));
         assert_eq!(run_json(&fixture, "verify --offline --file message.assignment")["valid"], true);
     }
 }
@@ -130,9 +148,7 @@ fn stored_cascade_bundle_and_fraud_proof_verify_offline() {
 
 #[test]
 fn stored_network_starts_replays_to_its_state_roots_and_continues() {
-    // A genesis file fixes the ports, so concurrent test runs on one machine take turns.
-    let port_lock = File::create(std::env::temp_dir().join("veract-fixture-ports.lock")).unwrap();
-    port_lock.lock().unwrap();
+    let _port_lock = lock_ports();
     for (fixture, expected) in list_fixtures() {
         let cluster_directory = ClusterDirectory::new();
         let directory = cluster_directory.path();
@@ -155,10 +171,7 @@ fn stored_network_starts_replays_to_its_state_roots_and_continues() {
             assert_kept_messages_are_no_failures(directory, unspawned);
         }
         run_json(directory, "key generate --out client.key");
-        // Block time never decreases, even if this machine's clock is behind the fixture's.
-        let block_time = UNIX_EPOCH.elapsed().unwrap().as_secs().max(expected.created_at) * SECOND;
-        let options =
-            format!("--key client.key --wait --nonce 0 --expires-at {}", block_time + DEFAULT_TTL);
+        let options = build_send_options(&expected);
         for State { process, slot, .. } in &expected.states {
             assert_eq!(run_json(directory, &format!("send {process} {options}"))["slot"], slot + 1);
         }

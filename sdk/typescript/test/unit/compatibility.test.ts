@@ -15,7 +15,7 @@ function verifyFixtureFile(fixture: string, name: string): Promise<Verdict> {
   return verifyProofFile(genesis, readFileSync(join(directory, name)));
 }
 
-for (const fixture of ["v1", "v2", "v3", "v4", "v5", "v6"]) {
+for (const fixture of ["v1", "v2", "v3", "v4", "v5", "v6", "v7", "v7-archive"]) {
   test(`the assignment and the bundle of fixture ${fixture} verify`, async () => {
     const { states } = readJson(`${FIXTURES_DIRECTORY}/${fixture}/expected.json`) as {
       states: [{ process: string; slot: number; state_root: string }];
@@ -30,7 +30,7 @@ for (const fixture of ["v1", "v2", "v3", "v4", "v5", "v6"]) {
   });
 }
 
-for (const fixture of ["v2", "v3", "v4", "v5", "v6"]) {
+for (const fixture of ["v2", "v3", "v4", "v5", "v6", "v7"]) {
   test(`the cascade bundle and the fraud proof of fixture ${fixture} verify`, async () => {
     const cascade = await verifyFixtureFile(fixture, "cascade.bundle");
     assert(cascade.kind === "cascade");
@@ -43,3 +43,12 @@ for (const fixture of ["v2", "v3", "v4", "v5", "v6"]) {
     );
   });
 }
+
+test("the bundle of a released JavaScript process replays to its state root", async () => {
+  const { states } = readJson(`${FIXTURES_DIRECTORY}/v7-archive/expected.json`) as {
+    states: [unknown, { state_root: string }];
+  };
+  const bundle = await verifyFixtureFile("v7-archive", "javascript.bundle");
+  assert(bundle.kind === "bundle");
+  assert.equal(bundle.stateRoot, states[1].state_root);
+});

@@ -120,7 +120,7 @@ fn released_closed_genesis_and_its_site_command_apply() {
 
 #[test]
 fn released_data_loss_override_for_a_segment_applies() {
-    for (fixture, expected) in ["v4", "v5", "v6"].map(read_fixture) {
+    for (fixture, expected) in ["v4", "v5", "v6", "v7"].map(read_fixture) {
         let shard = expected.snapshot.unwrap().process.shard();
         // Each copy is opened once, because another test's fork can inherit its lock for a moment.
         let lost_counts = [false, true].map(|has_data_loss_override| {
@@ -138,7 +138,7 @@ fn released_data_loss_override_for_a_segment_applies() {
 
 #[test]
 fn released_log_positions_and_backup_records_are_read() {
-    for (fixture, _) in ["v4", "v5", "v6"].map(read_fixture) {
+    for (fixture, _) in ["v4", "v5", "v6", "v7"].map(read_fixture) {
         let registry = read_registry(&fixture.join("network.toml")).unwrap();
         let key_file = fixture.join("nodes/storage-0/node.key");
         assert!(!read_log_positions(registry.network_id(), &key_file).unwrap().is_empty());
