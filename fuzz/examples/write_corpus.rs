@@ -87,7 +87,7 @@ fn build_client_packets(world: &World, workload: &Workload) -> Vec<Packet> {
     let requests = [
         Request::GetStatus,
         Request::GetHeads(vec![process]),
-        Request::ListProcesses { count: 3 },
+        Request::ListProcesses { count: 3, minimum: Default::default() },
         Request::PollChannels(vec![ChannelQuery {
             lane: LaneId(0),
             holder_digest: 0,

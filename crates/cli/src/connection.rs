@@ -21,22 +21,26 @@ pub async fn connect_verifying_client(options: &GlobalOptions) -> CommandResult<
     connect_client_for(options, None, true).await
 }
 
-/// With a `target`, it also connects to that process's scheduler. With `checks_history`, it asks a
-/// majority of the storage nodes for a recovery that the first responder has missed.
+/// With a `target`, it also connects to that process's scheduler. Otherwise it asks a majority of the
+/// storage nodes for a recovery that the first responder has missed, whose lost slots a read would show.
+/// With `gives_verdict`, a registry file that the recovery has outdated is no failed check.
 async fn connect_client_for(
     options: &GlobalOptions,
     target: Option<ProcessId>,
-    checks_history: bool,
+    gives_verdict: bool,
 ) -> CommandResult<Client> {
     let path = options.find_network_file()?;
     let client = Client::new(veract_config::read_registry(&path).or_invalid_input()?);
     let base = client.registry();
     let mut state = client.load_network_state(target).await;
-    if checks_history
-        && matches!(state, Ok(()) | Err(ClientError::InvalidAnswer(_)))
-        && client.adopt_later_history(&base).await.or_unavailable()?
-    {
-        state = client.load_network_state(target).await;
+    if target.is_none() && matches!(state, Ok(()) | Err(ClientError::InvalidAnswer(_))) {
+        let has_recovered = match gives_verdict {
+            true => client.adopt_later_history(&base).await.or_unavailable()?,
+            false => client.check_history().await?,
+        };
+        if has_recovered {
+            state = client.load_network_state(target).await;
+        }
     }
     if let Err(error @ ClientError::InvalidAnswer(_)) = state {
         return Err(error.into());

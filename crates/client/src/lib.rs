@@ -44,7 +44,8 @@ pub use described::{LogInterfaces, ModuleInterfaces, SlotInterfaces, WarningHand
 pub use error::{ClientError, ErrorKind, Result};
 pub use request::{
     Answer, DEFAULT_TIMEOUT, DryRun, FeedCursor, FeedItem, LogEntries, LogReader, NetworkSource,
-    ProcessFeed, ProcessPage, ProofReceipt, Requester, ResultLink, ResultPage, ResultReader,
+    ProcessFeed, ProcessPage, ProcessSearch, ProofReceipt, Requester, ResultLink, ResultPage,
+    ResultReader,
 };
 pub use signer::{Signer, SignerError};
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};

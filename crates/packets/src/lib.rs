@@ -23,9 +23,9 @@ pub use validators::*;
 use veract_protocol::{
     AdministratorCommand, Assignment, Attested, BlockRange, CascadeId, CertifiedGrant, Checkpoint,
     ClientMessage, CountedCheckpoint, Cursor, DryRunAnswer, Entry, Error, ExecutionResult, Feed,
-    FeedBlock, Hash, Height, LaneId, LogPage, MAX_PATCH_COUNT, Message, MessageId, NodeId,
-    ObjectPatch, ProcessId, Proposal, PublicKey, RecordProof, RegistryUpdate, RegistryVersion,
-    ShardId, Signed, Slot, StateAnswer, Term, Timestamp,
+    FeedBlock, Hash, Height, LaneId, LanePrefix, LogPage, MAX_PATCH_COUNT, Message, MessageId,
+    NodeId, ObjectPatch, ProcessId, Proposal, PublicKey, RecordProof, RegistryUpdate,
+    RegistryVersion, ShardId, Signed, Slot, StateAnswer, Term, Timestamp,
     admission::{Head, MessagePage, PageKey, Row, RowKey, ShardSnapshot},
     limits::{MAX_BATCH_ITEMS, deserialize_list},
     policy::{MeterReading, PolicyCommand, UploadSignature},
@@ -338,8 +338,8 @@ pub enum Request {
     /// `Done` once `slot` is certified, or the error `NotFound` after [`MAX_SLOT_WAIT`].
     WaitForSlot { process: ProcessId, slot: Slot },
     /// `Processes`: the `count` processes of the lane with the latest entries. In a large lane the
-    /// selection may be 5 microseconds old per process.
-    ListProcesses { count: u16 },
+    /// selection may be 5 microseconds old per process. A replica that lacks `minimum` refuses.
+    ListProcesses { count: u16, minimum: LanePrefix },
     /// `Log`: a prefix of the range; empty if `first_slot` is beyond the head.
     ReadLog { process: ProcessId, first_slot: Slot, last_slot: Slot, with_provenance: bool },
     /// `Entries` of a prefix of the list, without a proof, for which the replica would decode and hash
@@ -417,8 +417,9 @@ pub enum Request {
     /// To any replica of the process's lane. `Denial`, unless the lane has recorded that checkpoint.
     DenyOrigin(veract_protocol::OriginClaim),
     /// To any replica of the lane of `first`. `Processes`: the [`PROCESS_PAGE_SIZE`] lowest spawned
-    /// processes of its shard from `first` on, or of those with `owner`, in ascending order.
-    FindProcesses { first: ProcessId, owner: Option<PublicKey> },
+    /// processes of its shard from `first` on, or of those with `owner`, in ascending order. A replica
+    /// that lacks `minimum` refuses.
+    FindProcesses { first: ProcessId, owner: Option<PublicKey>, minimum: LanePrefix },
     /// To any compute unit. `State`, with the [`veract_protocol::ProcessCode`].
     ReadCode { process: ProcessId, slot: Slot },
     /// To any replica, about the lanes that one Raft log commits. `ChannelAnswers`: one for each query,
@@ -467,6 +468,8 @@ pub enum Request {
     /// `Assignments`: one page, with one for each proposal that has some of the messages, or the error
     /// `NotFound`. An omitted message may be stored too.
     FindAssignments(Vec<(ProcessId, MessageId)>),
+    /// To any replica of a lane. `Tip`, once every block in the replica's log is certified.
+    GetTip,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -521,4 +524,5 @@ pub enum Response {
     Assignments(
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Assignment>,
     ),
+    Tip(veract_protocol::LaneTip),
 }

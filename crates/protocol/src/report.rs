@@ -5,14 +5,18 @@
 //! replicas. Every certified block is in the log of one of them, and a replica reports only once
 //! its whole log is certified.
 
+mod tip;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::tip::{ConfirmedHeight, LanePrefix, LaneTip, TipCollector};
 use crate::limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit};
 use crate::{
-    ClientMessage, Domain, Error, LaneId, MessageId, NodeId, NodeRole, ProcessId, Registry,
-    RegistryVersion, Result, Signed, Slot, Statement, Term, Timestamp, ensure,
+    ClientMessage, Domain, Error, LaneId, MessageId, NodeId, NodeRole, ProcessId, RecoveryEpoch,
+    Registry, RegistryVersion, Result, Signed, Slot, Statement, Term, Timestamp, ensure,
+    get_term_epoch,
 };
 
 /// What a [`LaneReport`] is about.
@@ -135,6 +139,12 @@ impl ReportQuorum {
         self.get_maximum(|report| report.registry_version)
     }
 
+    /// For reports on the control lane: the latest recovery epoch, and the registry's version in it.
+    /// A replica that has missed a recovery may report a higher version of the abandoned history.
+    pub fn get_registry_position(&self) -> (RecoveryEpoch, RegistryVersion) {
+        self.get_maximum(|report| (get_term_epoch(report.term), report.registry_version))
+    }
+
     pub fn get_message_slot(&self) -> Option<Slot> {
         self.get_maximum(|report| report.message_slot)
     }
@@ -171,7 +181,7 @@ impl ReportQuorum {
     }
 
     /// Whether every block that these reports do not cover is later than `expires_at`.
-    fn has_expired(&self, expires_at: Timestamp) -> bool {
+    pub fn has_expired(&self, expires_at: Timestamp) -> bool {
         if self.get_maximum(|report| report.block_time) > expires_at {
             return true;
         }

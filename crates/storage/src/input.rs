@@ -262,7 +262,7 @@ fn check_request(registry: &Registry, lane: LaneId, peer: Peer, request: &Reques
             check_item_count(items.len())
         }
         Request::GetObjects(items) => check_item_count(items.len()),
-        Request::ListProcesses { count } => check_item_count((*count).into()),
+        Request::ListProcesses { count, .. } => check_item_count((*count).into()),
         Request::ReadFeed { shards, .. } => check_shards(registry, lane, shards),
         Request::PutObjects(_) | Request::PatchObjects(_) => {
             peer.require_role(registry, NodeRole::Compute).map(drop)

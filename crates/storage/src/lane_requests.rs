@@ -12,6 +12,7 @@ use crate::{
     deferred_steps::DeferredSteps,
     jobs::{JobQueues, MAX_READ_QUEUE_DELAY},
     process_ranking::ProcessRanking,
+    report::require_prefix,
     requests::{accepts_committed_state, plan_request},
     shared_lane::{SharedLane, SharedNode},
     slot_waiters::SlotWaiters,
@@ -210,7 +211,7 @@ impl LaneRequests {
             self.shared.check_lag()?;
         }
         // A status costs nothing, and tells a unit whether the replicas of its site have caught up.
-        if !matches!(request, Request::GetStatus) {
+        if !matches!(request, Request::GetStatus | Request::GetTip) {
             self.node.check_spare_capacity(&registry, &self.shared, caller.address.peer)?;
         }
         if needs_only_blocks(&request) {
@@ -222,11 +223,13 @@ impl LaneRequests {
         // An opaque lane refuses here.
         state.read(0, |_| Ok(()))?;
         let step = match request {
-            Request::ListProcesses { count } => {
+            Request::ListProcesses { count, minimum } => {
+                state.read(0, |state_machine| require_prefix(&registry, state_machine, minimum))?;
                 let processes = self.process_ranking.list_processes(state, now, count.into())?;
                 state.defer_step(Response::Processes(processes))
             }
-            Request::FindProcesses { first, owner } => {
+            Request::FindProcesses { first, owner, minimum } => {
+                state.read(0, |state_machine| require_prefix(&registry, state_machine, minimum))?;
                 let step =
                     self.process_ranking.find_processes(state, &registry, now, first, owner)?;
                 state.defer_step(step)

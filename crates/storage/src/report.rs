@@ -1,11 +1,11 @@
-//! Answers [`veract_packets::Request::GetReport`].
+//! Answers [`veract_packets::Request::GetReport`] and [`veract_packets::Request::GetTip`].
 
 use std::sync::Arc;
 
 use veract_packets::{LaneStatus, Response};
 use veract_protocol::{
-    BlockMetadata, Error, LaneId, LaneReport, MILLISECOND, Registry, RegistryVersion, ReportQuery,
-    Result, Signed, Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
+    BlockMetadata, Error, LaneId, LanePrefix, LaneReport, LaneTip, MILLISECOND, Registry,
+    RegistryVersion, ReportQuery, Result, Signed, Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
 };
 
 use crate::{
@@ -49,6 +49,41 @@ pub fn plan_report(
         Ok(Response::Report(Box::new(report)).into())
     }));
     Ok(Step::AfterCertification(*block, Box::new(sign_report)))
+}
+
+/// Like [`plan_report`], for the height alone. That needs neither the lane's state nor a signature.
+pub fn plan_tip(
+    registry: &Registry,
+    state_machine: &LaneStateMachine,
+    membership: Option<u32>,
+) -> Result<Step> {
+    let block = state_machine.state.metadata();
+    let tip = LaneTip {
+        prefix: LanePrefix { recovery_epoch: registry.recovery_epoch(), height: block.height },
+        membership: require_membership(membership)?,
+        registry_version: match block.lane {
+            LaneId::CONTROL => state_machine.get_registry_version(),
+            _ => block.registry_version,
+        },
+    };
+    Ok(Step::AfterCertification(*block, Box::new(Response::Tip(tip).into())))
+}
+
+/// Refuses a read unless the committed blocks include `minimum`.
+pub fn require_prefix(
+    registry: &Registry,
+    state_machine: &LaneStateMachine,
+    minimum: LanePrefix,
+) -> Result<()> {
+    let height = state_machine.committed().height;
+    ensure!(
+        LanePrefix { recovery_epoch: registry.recovery_epoch(), height }.covers(minimum),
+        Unavailable,
+        "replica lacks block {} of recovery epoch {}",
+        minimum.height,
+        minimum.recovery_epoch
+    );
+    Ok(())
 }
 
 /// Returns the fields of a report that follow from the lane's last `block` and from the clock.

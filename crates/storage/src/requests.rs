@@ -21,7 +21,7 @@ use veract_state_machine::Instant;
 use crate::{
     denial::{bind_identity, plan_denial, plan_slot_denial},
     reader::{Reader, convert_store_error},
-    report::{enforce_registry_version, plan_report, require_recent_block},
+    report::{enforce_registry_version, plan_report, plan_tip, require_recent_block},
     shared_lane::SharedNode,
     state_machine::LaneStateMachine,
     state_reader::StateReader,
@@ -83,6 +83,9 @@ pub fn plan_request(
                 require_recent_block(lane, node, state_machine, &mut status);
             }
             plan_report(query, &registry, node.clone(), state_machine, membership, status)
+        })?,
+        Request::GetTip => state.read(1, |state_machine| {
+            plan_tip(&registry, state_machine, lane.get_replica_state().membership)
         })?,
         Request::EnforceRegistryVersion(version) => state.read(1, |state_machine| {
             enforce_registry_version(lane, state_machine, &build_status(state_machine), version)?;

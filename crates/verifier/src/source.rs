@@ -1,7 +1,7 @@
 //! The untrusted origin of the data that a verifier checks.
 
 use veract_protocol::{
-    Assignment, Attested, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant,
+    Assignment, Attested, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, ConfirmedHeight,
     CountedCheckpoint, ExecutionResult, Hash, Height, LaneId, LogPage, MessageId, NodeId,
     OriginClaim, OriginDenial, ProcessId, RegistryUpdate, RegistryVersion, Result, Signed, Slot,
     SlotClaim, SlotDenial, StateAnswer,
@@ -44,8 +44,8 @@ pub trait DataSource: Sync {
     /// Returns the checkpoint objects of `process` for a non-empty prefix of `hashes`.
     fn get_objects(&self, process: ProcessId, hashes: &[Hash]) -> Result<Vec<Bytes>>;
 
-    /// Returns the certified height of `lane`.
-    fn get_height(&self, lane: LaneId) -> Result<Height>;
+    /// Returns a height with every block of `lane` that was certified before this call.
+    fn confirm_height(&self, lane: LaneId) -> Result<ConfirmedHeight>;
 
     /// Returns a non-empty prefix of the blocks from `first_height` to `last_height`.
     fn read_blocks(

@@ -39,6 +39,8 @@ pub struct MemorySource {
     pub confirms_heads: bool,
     /// Whether no majority confirms a head, as on the minority's side of a partition.
     pub is_isolated: bool,
+    /// Whether no majority confirms a height.
+    pub lacks_majority: bool,
     /// Whether only [`DataSource::find_registry_update`] returns records, as behind a deposed leader.
     pub has_stale_leader: bool,
     /// Whether [`DataSource::find_slots`] claims a slot for every message, as a dishonest replica can.
@@ -55,6 +57,11 @@ pub struct MemorySource {
 }
 
 impl MemorySource {
+    pub fn get_height(&self, lane: LaneId) -> Result<Height> {
+        let height = self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height);
+        Ok(self.reported_heights.get(&lane).copied().unwrap_or(height))
+    }
+
     /// Leaves the blocks of the lanes as the only source of the entries of `process`.
     pub fn remove_process_log(&mut self, process: ProcessId) {
         self.process_blocks.remove(&process);
@@ -159,9 +166,9 @@ impl DataSource for MemorySource {
         hashes.iter().map(get_object).collect()
     }
 
-    fn get_height(&self, lane: LaneId) -> Result<Height> {
-        let height = self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height);
-        Ok(self.reported_heights.get(&lane).copied().unwrap_or(height))
+    fn confirm_height(&self, lane: LaneId) -> Result<ConfirmedHeight> {
+        ensure!(!self.lacks_majority, Unavailable, "no majority confirms lane {lane}");
+        self.get_height(lane).map(ConfirmedHeight::assume_height)
     }
 
     fn read_blocks(

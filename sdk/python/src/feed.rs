@@ -127,13 +127,12 @@ impl Feed {
     }
 
     pub async fn emit_processes(self, filter: ProcessFilter) -> Result<Value> {
-        let mut page = self.client.find_processes(filter, None).await?;
-        loop {
+        let mut search = self.client.open_process_search(filter, None);
+        while let Some(page) = search.read_page().await? {
             let items = (page.processes.into_iter())
                 .map(|(process, head)| record!(ProcessSummary(process, head.owner, head.slot)));
             self.emitter.emit_value(Value::from_iter(items)).await;
-            let Some(next) = page.next else { return Ok(Value::None) };
-            page = self.client.find_processes(filter, Some(next)).await?;
         }
+        Ok(Value::None)
     }
 }

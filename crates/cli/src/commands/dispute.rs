@@ -419,7 +419,7 @@ fn print_receipt(receipt: ProofReceipt, output: Output) -> CommandResult {
 }
 
 async fn list_proofs(client: &Client, output: Output) -> CommandResult {
-    let registry = client.refresh_registry().await?;
+    let registry = client.get_current_registry().await?;
     let describe_conviction = |(version, conviction): &(u64, veract_protocol::Conviction)| {
         let revoked = conviction.revoked_checkpoint;
         let value = json!({

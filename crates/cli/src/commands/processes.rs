@@ -47,9 +47,8 @@ impl FilterArguments {
 pub fn run(Arguments { filter, timeout }: Arguments, options: &GlobalOptions) -> CommandResult {
     let filter = filter.resolve_filter()?;
     timeout.run_client(options, async |client| {
-        let mut first = None;
-        loop {
-            let page = client.find_processes(filter, first).await?;
+        let mut search = client.open_process_search(filter, None);
+        while let Some(page) = search.read_page().await? {
             if !page.processes.is_empty() {
                 options.output.print_lines(
                     &page.processes,
@@ -57,10 +56,7 @@ pub fn run(Arguments { filter, timeout }: Arguments, options: &GlobalOptions) ->
                     |(process, head)| format!("{process}  last slot {}", head.slot),
                 );
             }
-            first = page.next;
-            if first.is_none() {
-                return Ok(());
-            }
         }
+        Ok(())
     })
 }

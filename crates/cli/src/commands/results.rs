@@ -83,7 +83,7 @@ pub fn run(
         if from - 1 > head_slot {
             client.pin_slot(process, Some(from - 1)).await?;
         }
-        let default_end = head_slot.max(from);
+        let default_end = if from > head_slot { Slot::MAX } else { head_slot };
         let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
         after.inspect(|cursor| reader.seek_after(*cursor));
         let mut decoder =

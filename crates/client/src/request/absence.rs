@@ -6,8 +6,8 @@ use std::time::{Duration, Instant};
 
 use veract_packets::Request;
 use veract_protocol::{
-    Error, LaneId, ProcessId, RESTORE_REMEDY, Registry, RegistryVersion, ReportCollector,
-    ReportQuery, ReportQuorum, Slot,
+    Error, LaneId, ProcessId, RESTORE_REMEDY, RecoveryEpoch, Registry, RegistryVersion,
+    ReportCollector, ReportQuery, ReportQuorum, Slot,
 };
 
 use super::failover::Failover;
@@ -64,14 +64,26 @@ impl Requester {
                 process: None,
                 message_id: None,
             };
-            let (known_version, queried_at) = (self.registry().version(), Instant::now());
+            let (known, queried_at) = (self.registry(), Instant::now());
+            let (known_epoch, known_version) = (known.recovery_epoch(), known.version());
             let quorum = self.read_reports(query).await?;
-            let stored_version = quorum.get_registry_version();
-            if stored_version >= known_version {
+            let (epoch, stored_version) = quorum.get_registry_position();
+            if epoch > self.registry().recovery_epoch() {
+                if !self.check_history().await? {
+                    self.wait_for_recovery_record(epoch, started_at).await?;
+                }
+                (leader_seen_at, doubtful_version) = (None, None);
+                continue;
+            } else if self.registry().recovery_epoch() != known_epoch {
+                // `known_version` is of the history before a recovery that another task has adopted.
+                continue;
+            } else if stored_version >= known_version {
                 if let Some(version) = doubtful_version {
                     self.compare_registry_record(version).await?;
                 }
-                return self.wait_for_registry(stored_version).await;
+                let registry = self.wait_for_registry(stored_version).await?;
+                self.record_confirmed_history();
+                return Ok(registry);
             }
             doubtful_version = Some(known_version);
             let cause = format!(
@@ -97,6 +109,20 @@ impl Requester {
         }
     }
 
+    /// Pauses while the leader of `epoch` appends the records that it keeps, which precede its own.
+    async fn wait_for_recovery_record(
+        &self,
+        epoch: RecoveryEpoch,
+        started_at: Instant,
+    ) -> Result<()> {
+        if started_at.elapsed() >= self.timeout {
+            let cause = format!("the registry has no record of the recovery of epoch {epoch} yet");
+            return Err(ClientError::Timeout { timeout: self.timeout, cause });
+        }
+        tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await;
+        Ok(())
+    }
+
     /// Fails unless the network has this client's record of `version`. A recovery may have appended
     /// another record under that version.
     async fn compare_registry_record(&self, version: RegistryVersion) -> Result<()> {
@@ -119,13 +145,7 @@ impl Requester {
             0 => Error::UnknownProcess(process),
             _ => Error::SlotBeyondHead { slot, last_slot },
         };
-        let query = ReportQuery {
-            nonce: veract_protocol::generate_nonce(),
-            process: Some(process),
-            message_id: None,
-        };
-        let requester = self.with_lookup_timeout(3);
-        match requester.read_reports(query).await.map(|quorum| quorum.get_last_slot()) {
+        match self.with_lookup_timeout(3).confirm_last_slot(process).await {
             Ok(last_slot) if last_slot >= slot => Ok(last_slot),
             Ok(last_slot) => Err(ClientError::Rejected(build_error(last_slot))),
             Err(ClientError::Timeout { cause, .. }) => Err(ClientError::NotFound(format!(

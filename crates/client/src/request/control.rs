@@ -16,6 +16,7 @@ use veract_protocol::{
 use veract_verifier::{abridge_proof, restore_proof};
 
 use super::{Requester, expect_response};
+use crate::timing::Backoff;
 use crate::{ClientError, Result, Signer, get_wall_time};
 
 /// A call that depends on the current committees refreshes an older registry in the background.
@@ -223,21 +224,37 @@ impl Requester {
         check_limit("module size in bytes", module.len(), MAX_MODULE_BYTES)
             .map_err(ClientError::Rejected)?;
         let hash = hash_object(&module);
-        if self.registry().has_module(hash) {
-            // A recovery may have lost it since the last refresh.
-            self.require_stored_version(self.registry().version()).await?;
+        // A recovery may have lost it since the last refresh.
+        if self.registry().has_module(hash) && self.confirm_module(hash).await? {
+            return Ok(hash);
         }
-        if !self.registry().has_module(hash) {
-            let request = match signature {
-                Some(signature) => Request::UploadSignedModule(module, signature),
-                None => Request::UploadModule(module),
-            };
+        let request = match signature {
+            Some(signature) => Request::UploadSignedModule(module, signature),
+            None => Request::UploadModule(module),
+        };
+        let started_at = Instant::now();
+        loop {
             if let Err(error) = self.change_registry(request.clone()).await {
                 let owner = signature.map(|signature| signature.owner);
-                self.repeat_upload(request, hash, owner, error).await?;
+                self.repeat_upload(request.clone(), hash, owner, error).await?;
             }
+            // A replica that has missed a recovery acknowledges a module of the abandoned history.
+            if self.get_current_registry().await?.has_module(hash) {
+                return Ok(hash);
+            } else if started_at.elapsed() >= self.timeout {
+                let cause = format!("a storage node has acknowledged the absent module {hash}");
+                return Err(ClientError::Timeout { timeout: self.timeout, cause });
+            }
+            tokio::time::sleep(Backoff::Recovery.get_delay(started_at.elapsed())).await;
         }
-        Ok(hash)
+    }
+
+    /// Returns whether the current registry has the module `hash`.
+    async fn confirm_module(&self, hash: Hash) -> Result<bool> {
+        let registry = self.get_current_registry().await?;
+        // A rollback of every host keeps the recovery epoch, and may reach the same version.
+        self.require_stored_version(registry.version()).await?;
+        Ok(registry.has_module(hash))
     }
 
     /// Repeats an upload whose `error` may come from the policy in a lagging replica's registry.
@@ -364,6 +381,8 @@ impl Requester {
                 // Later calls continue with the old registry, and retry in the background.
                 self.shared.registry.record_refresh();
             }
+            // The replica that has answered may have missed a recovery, or this client has.
+            self.start_history_check(matches!(refresh, Ok(Err(ClientError::InvalidAnswer(_)))));
         })
     }
 
@@ -378,8 +397,13 @@ impl Requester {
         &self,
         version: RegistryVersion,
     ) -> Result<Arc<Registry>> {
-        while self.registry().version() < version {
-            let after_version = self.registry().version();
+        // Another task may adopt `version` at any moment, so each iteration reads the registry once.
+        loop {
+            let registry = self.registry();
+            let after_version = registry.version();
+            if after_version >= version {
+                return Ok(registry);
+            }
             let verify = |registry: &Registry, response| {
                 let update = self.apply_registry_response(registry, after_version, response)?;
                 let cause = || format!("replica lacks registry version {version}");
@@ -388,7 +412,6 @@ impl Requester {
             let request = Request::GetRegistry { after_version };
             self.request_leader_first(LaneId::CONTROL, request, verify).await?;
         }
-        Ok(self.registry())
     }
 
     /// Returns the registry version that `change` produced, if this client's registry has it.

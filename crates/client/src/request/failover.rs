@@ -107,6 +107,7 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
 
     /// Like [`Self::receive_response`], and returns `None` whenever an attempt may have become late.
     pub async fn receive_event(&mut self) -> Result<Option<NodeResponse>> {
+        self.requester.require_kept_history()?;
         let now = Instant::now();
         let remaining = self.requester.timeout.saturating_sub(now - self.started_at);
         if remaining.is_zero() {

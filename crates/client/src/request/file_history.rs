@@ -26,7 +26,7 @@ impl Requester {
             cause: error.to_string(),
         })?;
         if let Some(later) = Box::pin(self.find_later_history()).await {
-            self.adopt_registry(Arc::new(later));
+            self.adopt_registry(later);
         }
         requester.refresh_registry().await?;
         requester.get_current_registry().await

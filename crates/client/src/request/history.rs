@@ -2,35 +2,100 @@
 //! still serves it, with valid certificates.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use veract_packets::Request;
 use veract_protocol::{
-    LaneId, NodeId, RESTORE_REMEDY, RecoveryEpoch, Registry, RegistryUpdate, Result, ensure,
-    get_term_epoch,
+    Error, LaneId, NodeId, RESTORE_REMEDY, RecoveryEpoch, Registry, RegistryUpdate, get_term_epoch,
 };
 
 use super::failover::Failover;
 use super::{Requester, expect_response};
+use crate::{ClientError, Result};
+
+/// How long a client that makes requests uses its history before it asks a majority again.
+const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+/// What a client knows about the history of its registry.
+pub(super) struct HistoryCheck(Mutex<HistoryState>);
+
+struct HistoryState {
+    /// The caller's registry, until a majority has confirmed the history. The records after it may
+    /// be a stale replica's, so their loss is no failure.
+    unconfirmed_base: Option<Arc<Registry>>,
+    started_at: Option<Instant>,
+    /// The registry of a recovery that has lost a record on which this client relies.
+    replacement: Option<Arc<Registry>>,
+}
+
+impl HistoryCheck {
+    pub fn new(base: Arc<Registry>) -> Self {
+        let unconfirmed_base = Some(base);
+        Self(Mutex::new(HistoryState { unconfirmed_base, started_at: None, replacement: None }))
+    }
+}
 
 impl Requester {
     /// Adopts the registry of a recovery that this client has missed, and returns whether there was
     /// one. Fails if it has lost a record of `base`, the registry on which the caller already relies.
-    pub async fn adopt_later_history(&self, base: &Registry) -> Result<bool> {
+    pub async fn adopt_later_history(&self, base: &Registry) -> Result<bool, Error> {
         let Some(later) = Box::pin(self.find_later_history()).await else { return Ok(false) };
-        ensure!(
-            later.is_compatible_with(base),
-            Unavailable,
-            "the recovery of epoch {} has lost version {} of this program's registry; {RESTORE_REMEDY}",
-            later.recovery_epoch(),
-            base.version()
-        );
-        self.adopt_registry(Arc::new(later));
+        if !later.is_compatible_with(base) {
+            return Err(Error::Unavailable(describe_loss(&later, base)));
+        }
+        self.adopt_registry(later);
         Ok(true)
+    }
+
+    /// Like [`Self::adopt_later_history`], for the records on which this client relies. If one is lost,
+    /// every later request fails too, until the caller adopts the recovered registry.
+    pub async fn check_history(&self) -> Result<bool> {
+        let Some(later) = Box::pin(self.find_later_history()).await else { return Ok(false) };
+        let base = self.shared.history.0.lock().unconfirmed_base.clone();
+        if later.is_compatible_with(&base.unwrap_or_else(|| self.registry())) {
+            self.adopt_registry(later);
+        } else {
+            self.shared.history.0.lock().replacement = Some(later);
+        }
+        self.require_kept_history().map(|()| true)
+    }
+
+    /// Fails once [`Self::check_history`] has found that this client's registry is abandoned.
+    pub(crate) fn require_kept_history(&self) -> Result<()> {
+        let Some(later) = self.find_replacement() else { return Ok(()) };
+        let cause = describe_loss(&later, &self.registry());
+        Err(ClientError::InvalidAnswer(Error::InvalidProof(cause)))
+    }
+
+    /// Records that a majority has shown no later recovery than that of this client's registry.
+    pub(super) fn record_confirmed_history(&self) {
+        let mut state = self.shared.history.0.lock();
+        (state.unconfirmed_base, state.started_at) = (None, Some(Instant::now()));
+    }
+
+    /// Starts [`Self::check_history`] in the background, if `is_doubtful` or the last check is old.
+    pub(super) fn start_history_check(&self, is_doubtful: bool) {
+        let mut state = self.shared.history.0.lock();
+        let is_recent = |time: Instant| time.elapsed() < HISTORY_CHECK_INTERVAL;
+        if is_doubtful || !state.started_at.is_some_and(is_recent) {
+            state.started_at = Some(Instant::now());
+            let requester = self.clone();
+            tokio::spawn(async move { requester.check_history().await });
+        }
+    }
+
+    fn find_replacement(&self) -> Option<Arc<Registry>> {
+        let later = self.shared.history.0.lock().replacement.clone()?;
+        (later.recovery_epoch() > self.registry().recovery_epoch()).then_some(later)
     }
 
     /// Returns a verified registry with a later recovery epoch than this client's. It asks a majority
     /// of the control lane's replicas, or those that respond within a look-up's timeout.
-    pub(super) async fn find_later_history(&self) -> Option<Registry> {
+    pub(super) async fn find_later_history(&self) -> Option<Arc<Registry>> {
+        if let Some(later) = self.find_replacement() {
+            return Some(later);
+        }
         let (requester, known) = (self.with_lookup_timeout(1), self.registry());
         let (lane, epoch) = (LaneId::CONTROL, known.recovery_epoch());
         let majority = known.get_replicas(lane).len() / 2 + 1;
@@ -44,7 +109,10 @@ impl Requester {
         let mut failover = Failover::new(&requester, lane, request, majority, list_replicas);
         let mut response_count = 0;
         while response_count < majority {
-            let (node, response) = failover.receive_response().await.ok()?;
+            let Ok((node, response)) = failover.receive_response().await else {
+                // A concurrent check may have ended this one.
+                return self.find_replacement();
+            };
             let may_be_later = match response.and_then(|answer| expect_response!(answer, Registry))
             {
                 Ok(Some(update)) => get_update_epoch(&update) > epoch,
@@ -56,11 +124,12 @@ impl Requester {
                 }
             };
             if may_be_later && let Some(later) = self.load_later_history(node, &known).await {
-                return Some(later);
+                return Some(Arc::new(later));
             }
             failover.record_success(node);
             response_count += 1;
         }
+        self.record_confirmed_history();
         None
     }
 
@@ -88,4 +157,12 @@ impl Requester {
 /// Returns the recovery epoch that the certificate of `update` claims.
 fn get_update_epoch(update: &RegistryUpdate) -> RecoveryEpoch {
     get_term_epoch(update.proof.lane_proof.certificate.certificate.vote.term)
+}
+
+fn describe_loss(later: &Registry, known: &Registry) -> String {
+    format!(
+        "the recovery of epoch {} has lost version {} of this program's registry; {RESTORE_REMEDY}",
+        later.recovery_epoch(),
+        known.version()
+    )
 }

@@ -1,7 +1,7 @@
 //! Typed reads from the replicas of a lane.
 //!
 //! Heads, process lists and slots have no proof. They come from a storage node that
-//! proved its registered key, and may be stale.
+//! proved its registered key. Heads and slots may be stale.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -55,9 +55,11 @@ impl Requester {
     /// Returns the `count` processes with the latest entries, latest first.
     pub async fn list_processes(&self, count: u16) -> Result<Vec<(ProcessId, Head)>> {
         let verify = |_: &Registry, response| expect_response!(response, Processes);
-        let lanes = self.load_lanes().await.parameters().lanes();
-        let requests = lanes
-            .map(|lane| self.request_leader_first(lane, Request::ListProcesses { count }, verify));
+        let (heights, registry) = self.confirm_heights().await?;
+        let requests = registry.parameters().lanes().zip(heights).map(|(lane, height)| {
+            let request = Request::ListProcesses { count, minimum: height.prefix() };
+            self.request_leader_first(lane, request, verify)
+        });
         let mut processes = try_join_all(requests).await?.concat();
         processes.sort_by_key(|(process, head)| (std::cmp::Reverse(head.timestamp), *process));
         processes.truncate(count.into());
@@ -86,7 +88,11 @@ impl Requester {
     ) -> Result<AssignedMessage> {
         let lanes = match process {
             Some(process) => vec![self.resolve_process_lane(process).await?],
-            None => self.load_lanes().await.parameters().lanes().collect(),
+            None => {
+                // "Not found" is no claim of absence, so a registry that lacks added lanes suffices.
+                _ = self.with_lookup_timeout(1).refresh_registry().await;
+                self.registry().parameters().lanes().collect()
+            }
         };
         let verify = |registry: &Registry, response| {
             if let Response::Assignment(assignment) = &response {

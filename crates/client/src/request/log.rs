@@ -42,16 +42,18 @@ impl Requester {
         slots: RangeInclusive<Slot>,
         with_provenance: bool,
     ) -> Result<LogEntries> {
-        self.request_log_page(process, slots, with_provenance, false).await
+        self.request_log_page(process, slots, with_provenance, false, 0).await
     }
 
-    /// `prefers_leader` suits new entries, of whose certificate the other replicas learn later.
+    /// `prefers_leader` suits new entries, of whose certificate the other replicas learn later. The
+    /// page is not empty if the range starts at or before `known_slot`, which is certified.
     pub(super) async fn request_log_page(
         &self,
         process: ProcessId,
         slots: RangeInclusive<Slot>,
         with_provenance: bool,
         prefers_leader: bool,
+        known_slot: Slot,
     ) -> Result<LogEntries> {
         let (first_slot, last_slot) = slots.into_inner();
         if first_slot == 0 || first_slot > last_slot {
@@ -62,6 +64,11 @@ impl Requester {
         }
         let verify = |registry: &Registry, response| {
             let page = *expect_response!(response, Log)?;
+            ensure!(
+                first_slot > known_slot || !page.entries.is_empty(),
+                Unavailable,
+                "replica lacks slot {first_slot}"
+            );
             let is_in_range = page.entries.last().is_none_or(|entry| entry.slot <= last_slot);
             ensure!(is_in_range, Malformed, "log page continues beyond slot {last_slot}");
             let (last_slot, anchor, provenance) =

@@ -58,10 +58,18 @@ impl LogReader {
         self.position.cursor()
     }
 
-    /// Returns the next page, or `None` at the end of the range or of the log.
+    /// Returns the next page, or `None` at the end of the range or of the log. A range with a last
+    /// slot ends early only if a majority confirms that the log does.
     pub async fn read_page(&mut self) -> Result<Option<LogEntries>> {
         let started_at = Instant::now();
-        let page = self.advance_page(false).await?;
+        let mut page = self.advance_page(false).await?;
+        if page.is_none()
+            && !self.is_finished()
+            && let Some(last_slot) = self.position.find_omitted_slots(self.end_slot).await?
+        {
+            self.head_slot = self.head_slot.max(last_slot);
+            page = Box::pin(self.advance_page(true)).await?;
+        }
         self.longest_wait = self.longest_wait.max(started_at.elapsed());
         Ok(page.inspect(|page| self.prefetch_pages(page.entries.len() as u64)))
     }
@@ -117,7 +125,8 @@ impl LogReader {
         }
         let last_slot = self.prefetched_pages.front().map_or(self.end_slot, |(slot, _)| slot - 1);
         let LogPosition { requester, process, next_slot, .. } = &self.position;
-        requester.request_log_page(*process, *next_slot..=last_slot, false, prefers_leader).await
+        let slots = *next_slot..=last_slot;
+        requester.request_log_page(*process, slots, false, prefers_leader, self.head_slot).await
     }
 
     /// Requests the next ranges of `slot_count` slots, once the earlier requests are used up.

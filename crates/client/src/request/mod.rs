@@ -4,6 +4,7 @@ mod absence;
 mod assignments;
 mod clock;
 mod committee;
+mod confirmation;
 mod conflict;
 mod connection;
 mod control;
@@ -49,10 +50,12 @@ pub use log_reader::LogReader;
 use parking_lot::Mutex;
 pub use process_feed::{FeedItem, ProcessFeed};
 pub use results::{ResultLink, ResultPage, ResultReader};
-pub use search::ProcessPage;
+pub use search::{ProcessPage, ProcessSearch};
 pub use source::NetworkSource;
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, ShardId, Slot};
+use veract_protocol::{
+    ConfirmedHeight, Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, ShardId, Slot,
+};
 use veract_transport::resolve_address;
 
 use self::conflict::ConflictReports;
@@ -96,6 +99,8 @@ struct Shared {
     /// Locked during the search for a lane's leader, so that concurrent calls share one.
     leader_searches: Mutex<HashMap<LaneId, Arc<tokio::sync::Mutex<()>>>>,
     leader_checks: Mutex<HashMap<LaneId, leader_check::LeaderCheck>>,
+    tips: SharedCalls<LaneId, ConfirmedHeight>,
+    history: history::HistoryCheck,
     peers: Peers,
     /// Microseconds from this machine's clock to the network's.
     clock_offset: AtomicI64,
@@ -120,7 +125,9 @@ impl Requester {
         let peers = Peers::default();
         let shared = Shared {
             query_queues: Mutex::default(),
+            history: history::HistoryCheck::new(registry.clone()),
             registry: RegistryCache::new(registry),
+            tips: SharedCalls::default(),
             connections: ConnectionPool::new(peers.clone()),
             leaders: Mutex::default(),
             leader_searches: Mutex::default(),

@@ -26,7 +26,8 @@ impl Requester {
         Err(ClientError::HistoryChanged(Box::new(HistoryChange { process, cursor, divergence })))
     }
 
-    /// Checks the start of a reader, and returns its default last slot.
+    /// Checks the start of a reader, and returns its default last slot. That is `Slot::MAX`, the end
+    /// of the log, if the reader `follows` or starts after the head.
     pub async fn find_feed_end(
         &self,
         process: ProcessId,
@@ -48,7 +49,7 @@ impl Requester {
                 result => result?,
             };
         }
-        Ok(if follows { Slot::MAX } else { head_slot.max(first_slot) })
+        Ok(if follows || first_slot > head_slot { Slot::MAX } else { head_slot })
     }
 
     /// Returns the entry at `slot`, which a storage node has reported as certified.
@@ -110,6 +111,17 @@ impl LogPosition {
             return Err(error);
         }
         Ok(head.slot)
+    }
+
+    /// Called when one replica's log ends before `next_slot`. Returns the last slot that a majority
+    /// confirms if the log has `next_slot` after all. A reader without an `end_slot` claims no
+    /// completeness, and asks nobody.
+    pub async fn find_omitted_slots(&self, end_slot: Slot) -> Result<Option<Slot>> {
+        if end_slot == Slot::MAX {
+            return Ok(None);
+        }
+        let last_slot = Box::pin(self.requester.confirm_last_slot(self.process)).await?;
+        Ok(Some(last_slot).filter(|last_slot| *last_slot >= self.next_slot))
     }
 
     /// Returns once a storage node reports `next_slot`, and fails if the history changes meanwhile.

@@ -15,8 +15,8 @@ use veract_packets::{
 };
 use veract_protocol::limits::{MAX_FRAME_BYTES, TARGET_BATCH_BYTES, check_limit};
 use veract_protocol::{
-    CurrentParameters, Height, LaneId, Registry, RegistryVersion, ShardId, Timestamp,
-    get_encoded_size,
+    ConfirmedHeight, CurrentParameters, Height, LaneId, Registry, RegistryVersion, ShardId,
+    Timestamp, get_encoded_size,
 };
 
 use super::feed_cursor::FeedCursor;
@@ -66,7 +66,7 @@ struct LaneRound {
     last_time: Option<Timestamp>,
     /// The height of the lane when the round began.
     certified_height: Height,
-    /// That of the lane's leader.
+    /// A version that has every lane with a process.
     registry_version: RegistryVersion,
     shards: Vec<ShardProgress>,
     /// The rows that were requested singly. The lanes take turns.
@@ -208,9 +208,14 @@ impl ProcessFeed {
         if self.cursor.positions.len() > registry.parameters().lane_count.into() {
             registry = self.requester.get_current_registry().await?;
         }
+        // The first round fixes the end of a backfill, and the lanes that it covers.
+        let mut end_heights = Vec::new();
+        if self.end_heights.is_empty() {
+            (end_heights, registry) = self.requester.confirm_heights().await?;
+        }
         loop {
             self.cursor.add_lanes(&registry).map_err(ClientError::Rejected)?;
-            let rounds = self.plan_rounds(registry.parameters()).await?;
+            let rounds = self.plan_rounds(registry.parameters(), &end_heights).await?;
             // Every lane has the version of an addition before the added lanes have processes.
             let version = rounds.iter().map(|round| round.registry_version).max().unwrap_or(0);
             _ = self.requester.with_lookup_timeout(1).wait_for_registry(version).await;
@@ -227,16 +232,25 @@ impl ProcessFeed {
         Ok(())
     }
 
-    async fn plan_rounds(&self, parameters: &CurrentParameters) -> Result<Vec<LaneRound>> {
-        let requester = &self.requester;
-        // The first round fixes the end of a backfill.
-        let is_first = self.end_heights.is_empty();
-        let max_age = if is_first { Duration::ZERO } else { LEADER_CHECK_INTERVAL };
+    /// `end_heights` is empty after the first round. The later ones claim no completeness.
+    async fn plan_rounds(
+        &self,
+        parameters: &CurrentParameters,
+        end_heights: &[ConfirmedHeight],
+    ) -> Result<Vec<LaneRound>> {
+        let (requester, is_first) = (&self.requester, !end_heights.is_empty());
         let plan_round = async |(lane, start): (LaneId, LanePosition)| {
-            let confirmed_height = requester.confirm_leader(lane, max_age).await?;
-            let verify = |_: &Registry, response| expect_response!(response, Status);
-            let status = requester.request_leader_first(lane, Request::GetStatus, verify).await?;
-            let certified_height = status.height.max(confirmed_height);
+            let (certified_height, registry_version) = match end_heights.get(usize::from(lane.0)) {
+                Some(end) => (end.height(), end.registry_version()),
+                None => {
+                    let known_height =
+                        requester.confirm_leader(lane, LEADER_CHECK_INTERVAL).await?;
+                    let verify = |_: &Registry, response| expect_response!(response, Status);
+                    let status =
+                        requester.request_leader_first(lane, Request::GetStatus, verify).await?;
+                    (status.height.max(known_height), status.registry_version)
+                }
+            };
             let mut last_height =
                 certified_height.clamp(start.height, start.height.saturating_add(MAX_ROUND_BLOCKS));
             let lane_shards = Vec::from_iter(parameters.get_shards(lane));
@@ -266,7 +280,7 @@ impl ProcessFeed {
                 last_height,
                 last_time: None,
                 certified_height,
-                registry_version: status.registry_version,
+                registry_version,
                 shards,
                 large_row_count: 0,
             })

@@ -122,13 +122,6 @@ impl Requester {
         Box::pin(self.get_current_registry())
     }
 
-    /// Returns the registry for a search of all lanes. It has the added ones unless the control lane
-    /// does not answer.
-    pub(super) async fn load_lanes(&self) -> Arc<Registry> {
-        _ = self.with_lookup_timeout(1).refresh_registry().await;
-        self.registry()
-    }
-
     /// Asks the leader of `lane`, whose answers are the freshest, and other replicas if it fails.
     pub(super) async fn request_leader_first<T>(
         &self,
@@ -267,7 +260,7 @@ impl Requester {
         self.shared.leaders.lock().get(&lane).copied()
     }
 
-    fn check_lane(&self, lane: LaneId) -> Result<()> {
+    pub(super) fn check_lane(&self, lane: LaneId) -> Result<()> {
         match self.registry().get_replicas(lane) {
             [] => {
                 Err(ClientError::Rejected(Error::Malformed(format!("lane {lane} does not exist"))))

@@ -66,8 +66,22 @@ impl ResultReader {
         self.position.cursor()
     }
 
-    /// Returns the next page, or `None` at the end of the range or of the log.
+    /// Returns the next page, or `None` at the end of the range or of the log. A range with a last
+    /// slot ends early only if a majority confirms that the log does.
     pub async fn read_page(&mut self) -> Result<Option<ResultPage>> {
+        let page = self.read_known_page().await?;
+        if page.is_some() || self.position.next_slot > self.end_slot {
+            return Ok(page);
+        }
+        let Some(last_slot) = self.position.find_omitted_slots(self.end_slot).await? else {
+            return Ok(None);
+        };
+        self.head_slot = last_slot;
+        Box::pin(self.read_known_page()).await
+    }
+
+    /// Returns the next page up to the highest head that a replica has reported.
+    async fn read_known_page(&mut self) -> Result<Option<ResultPage>> {
         let LogPosition { ref requester, process, next_slot, .. } = self.position;
         if next_slot > self.end_slot {
             return Ok(None);
@@ -108,7 +122,7 @@ impl ResultReader {
             if self.head_slot > 0 && self.position.next_slot > self.head_slot {
                 self.position.wait_for_slot().await?;
             }
-            if let Some(page) = self.read_page().await? {
+            if let Some(page) = self.read_known_page().await? {
                 return Ok(Some(page));
             }
             tokio::time::sleep(Backoff::Recovery.get_delay(Duration::ZERO)).await;

@@ -1,9 +1,16 @@
-//! Lists processes by owner and module. Storage gives no proof that a list is complete.
+//! Lists processes by owner and module. A list has no proof, but only a replica with every block
+//! that a majority has confirmed may answer.
 
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_packets::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::admission::Head;
-use veract_protocol::{Hash, ProcessId, PublicKey, Registry, ShardId, ensure};
+use veract_protocol::{
+    ConfirmedHeight, Hash, LaneId, ProcessCode, ProcessId, PublicKey, Registry, ShardId, Slot,
+    ensure,
+};
 
 use super::{Requester, expect_response};
 use crate::Result;
@@ -19,59 +26,43 @@ pub struct ProcessPage {
     pub next: Option<ProcessId>,
 }
 
-impl Requester {
-    /// Returns a page of the processes that match `filter`, from the id `first` or else the lowest on.
-    /// Its module is the current one, which costs one read per process of its owner.
-    pub async fn find_processes(
-        &self,
-        filter: ProcessFilter,
-        first: Option<ProcessId>,
-    ) -> Result<ProcessPage> {
-        let mut page =
-            ProcessPage { processes: Vec::new(), next: first.or(Some(ProcessId([0; 24]))) };
+/// Reads the pages of a list, which has every process that was certified before the first read.
+pub struct ProcessSearch {
+    requester: Requester,
+    filter: ProcessFilter,
+    next: Option<ProcessId>,
+    heights: HashMap<LaneId, ConfirmedHeight>,
+}
+
+impl ProcessSearch {
+    /// Returns the next page, or `None` after the last. A module's filter selects by the current
+    /// module, which costs one read per process of the owner.
+    pub async fn read_page(&mut self) -> Result<Option<ProcessPage>> {
+        let Some(first) = self.next else { return Ok(None) };
+        let mut page = self.request_page(first).await?;
         while let Some(first) = page.next.filter(|_| page.processes.is_empty()) {
-            page = self.request_process_page(first, filter.owner).await?;
+            page = self.request_page(first).await?;
         }
-        if let Some(module) = filter.module {
+        if let Some(module) = self.filter.module {
+            let requester = &self.requester;
             let check_module = |item: (ProcessId, Head)| async move {
-                Ok(self.runs_module(item.0, module).await?.then_some(item)) as Result<_>
+                Ok(requester.runs_module(item, module).await?.then_some(item)) as Result<_>
             };
             let matches =
                 stream::iter(page.processes).map(check_module).buffered(MAX_CONCURRENT_READS);
             page.processes = matches.try_collect::<Vec<_>>().await?.into_iter().flatten().collect();
         }
-        Ok(page)
+        self.next = page.next;
+        Ok(Some(page))
     }
 
-    /// Returns every process whose log names `owner`.
-    pub(crate) async fn list_owned_processes(&self, owner: PublicKey) -> Result<Vec<ProcessId>> {
-        let (mut processes, mut first) = (Vec::new(), Some(ProcessId([0; 24])));
-        while let Some(start) = first {
-            let page = self.request_process_page(start, Some(owner)).await?;
-            processes.extend(page.processes.iter().map(|(process, _)| *process));
-            first = page.next;
-        }
-        Ok(processes)
-    }
-
-    async fn runs_module(&self, process: ProcessId, module: Hash) -> Result<bool> {
-        // A spawn can rule a process out, but only its committee knows whether it has succeeded.
-        if process.is_immutable()
-            && self.find_module(process, None).await?.is_some_and(|other| other != module)
-        {
-            return Ok(false);
-        }
-        let code = self.read_code(process, None).await?.value;
-        Ok(code.module == Some(module) && !code.is_retired)
-    }
-
-    /// Returns a page of the processes of the shard of `first`, or of those with `owner`, from `first` on.
-    pub async fn request_process_page(
-        &self,
-        first: ProcessId,
-        owner: Option<PublicKey>,
-    ) -> Result<ProcessPage> {
-        let (lane, shard) = (self.resolve_process_lane(first).await?, first.shard());
+    async fn request_page(&mut self, first: ProcessId) -> Result<ProcessPage> {
+        let Self { requester, filter, heights, .. } = self;
+        let (lane, shard) = (requester.resolve_process_lane(first).await?, first.shard());
+        let minimum = match heights.entry(lane) {
+            Entry::Occupied(entry) => entry.get().prefix(),
+            Entry::Vacant(entry) => entry.insert(requester.confirm_height(lane).await?).prefix(),
+        };
         let verify = |_: &Registry, response| {
             let processes = expect_response!(response, Processes)?;
             let is_in_range = |(id, _): &(ProcessId, Head)| *id >= first && id.shard() == shard;
@@ -84,18 +75,78 @@ impl Requester {
             );
             Ok(processes)
         };
-        let mut processes = self
-            .request_leader_first(lane, Request::FindProcesses { first, owner }, verify)
-            .await?;
+        let request = Request::FindProcesses { first, owner: filter.owner, minimum };
+        let mut processes = requester.request_leader_first(lane, request, verify).await?;
         let next = match processes.len() {
             PROCESS_PAGE_SIZE => processes.pop().map(|(id, _)| id),
-            _ => {
-                let next = ShardId(shard.0 + 1);
-                let has_next = |registry: &Registry| next.0 < registry.parameters().shard_count;
-                (has_next(&self.registry()) || has_next(&*self.load_lanes().await))
-                    .then(|| ProcessId::new(next, Hash::ZERO))
-            }
+            // The confirmation has loaded the added lanes.
+            _ => (shard.0 + 1 < requester.registry().parameters().shard_count)
+                .then(|| ProcessId::new(ShardId(shard.0 + 1), Hash::ZERO)),
         };
         Ok(ProcessPage { processes, next })
+    }
+}
+
+impl Requester {
+    /// Returns a reader of the processes that match `filter`, from the id `first` or else the lowest on.
+    pub fn open_process_search(
+        &self,
+        filter: ProcessFilter,
+        first: Option<ProcessId>,
+    ) -> ProcessSearch {
+        let next = first.or(Some(ProcessId([0; 24])));
+        ProcessSearch { requester: self.clone(), filter, next, heights: HashMap::default() }
+    }
+
+    /// Returns the first page of [`Self::open_process_search`].
+    pub async fn find_processes(
+        &self,
+        filter: ProcessFilter,
+        first: Option<ProcessId>,
+    ) -> Result<ProcessPage> {
+        Ok(self.open_process_search(filter, first).read_page().await?.unwrap_or_default())
+    }
+
+    /// Returns every process whose log names `owner`.
+    pub(crate) async fn list_owned_processes(&self, owner: PublicKey) -> Result<Vec<ProcessId>> {
+        let filter = ProcessFilter { owner: Some(owner), module: None };
+        let (mut processes, mut search) = (Vec::new(), self.open_process_search(filter, None));
+        while let Some(page) = search.read_page().await? {
+            processes.extend(page.processes.iter().map(|(process, _)| *process));
+        }
+        Ok(processes)
+    }
+
+    async fn runs_module(&self, (process, head): (ProcessId, Head), module: Hash) -> Result<bool> {
+        // A spawn can rule a process out, but only its committee knows whether it has succeeded.
+        if process.is_immutable()
+            && self.find_module(process, None).await?.is_some_and(|other| other != module)
+        {
+            return Ok(false);
+        }
+        let code = self.read_code_from(process, head.slot).await?;
+        Ok(code.module == Some(module) && !code.is_retired)
+    }
+
+    /// Returns a page of the processes of the shard of `first`, or of those with `owner`, from `first` on.
+    pub async fn request_process_page(
+        &self,
+        first: ProcessId,
+        owner: Option<PublicKey>,
+    ) -> Result<ProcessPage> {
+        let filter = ProcessFilter { owner, module: None };
+        self.open_process_search(filter, None).request_page(first).await
+    }
+
+    /// Returns the code of `process` after `slot` or a later one.
+    pub(crate) async fn read_code_from(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<ProcessCode> {
+        match self.read_code(process, None).await? {
+            answer if answer.slot >= slot => Ok(answer.value),
+            _ => Ok(self.read_code(process, Some(slot)).await?.value),
+        }
     }
 }

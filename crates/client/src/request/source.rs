@@ -4,10 +4,11 @@ use bytes::Bytes;
 use tokio::runtime::Handle;
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint,
-    Error, ExecutionResult, Hash, Height, LaneId, LaneProof, LogPage, MessageId, NodeId,
-    OriginClaim, OriginDenial, Outcome, ProcessId, Registry, RegistryUpdate, RegistryVersion,
-    Result, Signed, Slot, SlotClaim, SlotDenial, StateAnswer, ensure, get_term_epoch,
+    Assignment, Attested, BlockRange, CertifiedCheckpoint, CertifiedGrant, ConfirmedHeight,
+    CountedCheckpoint, Error, ExecutionResult, Hash, Height, LaneId, LaneProof, LogPage, MessageId,
+    NodeId, OriginClaim, OriginDenial, Outcome, ProcessId, Registry, RegistryUpdate,
+    RegistryVersion, Result, Signed, Slot, SlotClaim, SlotDenial, StateAnswer, ensure,
+    get_term_epoch,
 };
 use veract_verifier::{DataSource, LogDetail, Proof, Verifier, Vm};
 
@@ -184,11 +185,8 @@ impl DataSource for NetworkSource {
         self.wait_for(self.requester.get_objects(process, hashes))
     }
 
-    fn get_height(&self, lane: LaneId) -> Result<Height> {
-        let extract = |_: &Registry, response| expect_response!(response, Status);
-        Ok(self
-            .wait_for(self.requester.request_leader_first(lane, Request::GetStatus, extract))?
-            .height)
+    fn confirm_height(&self, lane: LaneId) -> Result<ConfirmedHeight> {
+        self.wait_for(self.requester.confirm_height(lane))
     }
 
     fn read_blocks(

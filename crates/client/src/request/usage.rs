@@ -30,6 +30,9 @@ impl Requester {
             // A block may hold entries whose timestamps precede its own by up to the skew.
             let delay = Duration::from_micros((until + EXPIRY_MARGIN).saturating_sub(now));
             tokio::time::sleep(delay).await;
+            self.wait_for_final_blocks(until + MAX_TIMESTAMP_SKEW)
+                .await
+                .map_err(|error| Source(Error::Unavailable(error.to_string())))?;
         }
         self.run_verifier(move |verifier| {
             verifier.compute_usage(&UsageOptions { owner, until, on_progress: Some(&on_progress) })

@@ -2,11 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use veract_client::Client;
+use veract_client::{Client, ClientError, ErrorKind};
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, NodeId, RegistryChange, RegistryUpdate, hash_object};
+use veract_protocol::{
+    Error, LaneId, NodeId, RESTORE_REMEDY, RegistryChange, RegistryUpdate, hash_object,
+};
 
-use crate::model::{INITIAL_LEADER, Model};
+use crate::model::{INITIAL_LEADER, Model, build_process};
 use crate::server::MockNetwork;
 use crate::{SHORT_TIMEOUT, sign_tree};
 
@@ -133,7 +135,6 @@ async fn uncertified_recovery_hides_no_violation() {
     assert!(matches!(run_failing_check(&client).await, Err(veract_verifier::Error::Invalid(_))));
 }
 
-/// Makes the calls of `veract trace`, which does not check for a later history when it connects.
 #[tokio::test]
 async fn trace_succeeds_after_a_stale_first_response() {
     let (network, client) = start_recovered_network();
@@ -149,5 +150,51 @@ async fn trace_succeeds_after_a_stale_first_response() {
 
     adopt_stale_registry(&network, &client);
     let result_count = count_results(&client.with_timeout(SHORT_TIMEOUT)).await;
-    expect_failure!(assert_eq!(result_count, Ok(3)));
+    assert_eq!(result_count, Ok(3));
+}
+
+/// Returns a client that relies on the upload of `b"lost"`, which a recovery has since lost.
+async fn start_client_with_lost_module() -> (Arc<MockNetwork>, Client) {
+    let (network, client) = MockNetwork::start();
+    let stale = network.update(|model| {
+        let stale = build_other_history(model, b"lost");
+        serve_registries(model, stale.clone(), &stale);
+        model.reports_served_registries = true;
+        stale
+    });
+    client.load_latest_state().await.unwrap();
+    assert_eq!(client.upload_module(&b"lost"[..]).await, Ok(hash_object(b"lost")));
+    network.update(|model| {
+        let current = model.ledger.record_recovery(1);
+        serve_registries(model, stale, &current);
+    });
+    (network, client.with_timeout(SHORT_TIMEOUT))
+}
+
+#[track_caller]
+fn assert_loss_is_named(error: ClientError) {
+    assert_eq!(error.kind(), ErrorKind::CheckFailed, "{error}");
+    assert!(error.to_string().contains(RESTORE_REMEDY), "{error}");
+}
+
+#[tokio::test]
+async fn stale_replica_does_not_confirm_a_lost_module() {
+    let (network, client) = start_client_with_lost_module().await;
+    network.update(|model| model.leader = STALE_NODE);
+    client.get_lane_status(LaneId::CONTROL).await.unwrap();
+    assert_loss_is_named(client.upload_module(&b"lost"[..]).await.unwrap_err());
+}
+
+#[tokio::test]
+async fn running_reader_ends_after_a_recovery_that_has_lost_a_registry_record() {
+    let (network, client) = start_client_with_lost_module().await;
+    network.update(|model| model.store_message(sign_tree(&client, 1).into()));
+    let client = client.with_timeout(10 * SHORT_TIMEOUT);
+    assert_loss_is_named(client.read_state(build_process(0), None).await.unwrap_err());
+    assert_loss_is_named(client.get_head(build_process(0)).await.unwrap_err());
+
+    // The caller accepts the loss.
+    let recovered = client.load_current_history().await.unwrap();
+    assert_eq!(recovered.recovery_epoch(), 1);
+    assert_eq!(client.read_state(build_process(0), None).await.unwrap().slot, 1);
 }

@@ -42,6 +42,8 @@ pub struct Model {
     /// Whether lane reports name `leader`.
     pub reports_leader: bool,
     pub reported_registry_version: RegistryVersion,
+    /// Whether a node in `registries` reports the recovery epoch and version of that registry instead.
+    pub reports_served_registries: bool,
     pub holder: Holder,
     pub behavior: SchedulerBehavior,
     pub accepts_escalations: bool,
@@ -95,6 +97,7 @@ impl Model {
             leader: INITIAL_LEADER,
             reports_leader: true,
             reported_registry_version: 0,
+            reports_served_registries: false,
             holder: Holder { scheduler: NodeId(0), epoch: 1 },
             behavior: SchedulerBehavior::Honest,
             accepts_escalations: false,
@@ -128,7 +131,9 @@ impl Model {
                 self.requests.push(Request::clone(&request));
                 let mut response = match self.stale_nodes.contains(&node) {
                     true => {
-                        Self { leader: node, holder: self.holder, ..Self::new(self.ledger.clone()) }
+                        let mut ledger = self.ledger.clone();
+                        ledger.lanes.clear();
+                        Self { leader: node, holder: self.holder, ..Self::new(ledger) }
                             .answer_request(node, lane, *request)
                     }
                     false if self.overloaded.contains(&node) => {
@@ -350,9 +355,17 @@ impl Model {
                     .map(|_| Some(self.holder))
                     .collect(),
             }),
+            Request::GetTip => Response::Tip(LaneTip {
+                prefix: LanePrefix {
+                    recovery_epoch: self.ledger.registry.recovery_epoch(),
+                    height: self.ledger.get_height(lane),
+                },
+                membership: 0,
+                registry_version: self.reported_registry_version,
+            }),
             Request::GetReport(query) => {
                 let head = query.process.map(|process| self.get_head(process));
-                let report = LaneReport {
+                let mut report = LaneReport {
                     query,
                     membership: 0,
                     term: if self.leader == INITIAL_LEADER { Term(1) } else { Term(2) },
@@ -364,6 +377,12 @@ impl Model {
                     is_spawned: head.is_some_and(|head| head.is_spawned),
                     message_slot: query.message_id.and_then(|id| self.find_slot(id)),
                 };
+                if let Some(update) = self.registries.get(&node)
+                    && self.reports_served_registries
+                {
+                    report.term = update.proof.lane_proof.certificate.certificate.vote.term;
+                    report.registry_version = update.records.len() as RegistryVersion;
+                }
                 Response::Report(Box::new(Signed::new(&self.ledger.get_identity(node), report)))
             }
             Request::RepairOutboxes(_) => Response::UnrepairedSlots(Vec::new()),
@@ -388,6 +407,9 @@ impl Model {
                 page.first().ok_or_else(not_found)?;
                 Response::Assignments(page)
             }
+            Request::ReadLog { .. } if self.ledger.lanes.is_empty() => {
+                Response::Log(Box::new(LogPage::new(0)))
+            }
             Request::ReadLog { process, first_slot, last_slot, .. } => Response::Log(Box::new(
                 self.ledger.read_log(process, first_slot..=last_slot.min(first_slot + 1)),
             )),
@@ -411,6 +433,11 @@ impl Model {
             }
             Request::ReadState { process, slot, query } => {
                 Response::State(self.sign_answer(node, (process, slot), query))
+            }
+            Request::FindProcesses { minimum, .. }
+                if minimum.height > self.ledger.get_height(lane) =>
+            {
+                return Err(Error::Unavailable("replica lacks the minimum".to_owned()));
             }
             Request::FindProcesses { first, .. } => {
                 let process = build_process(first.shard().0);

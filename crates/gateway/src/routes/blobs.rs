@@ -90,11 +90,11 @@ pub(super) struct FraudProofView {
 }
 
 /// List the published fraud proofs, which the registry proves
-#[utoipa::path(get, path = "/v1/fraud-proofs", tag = "fraud proofs", responses((status = OK, body = Vec<FraudProofView>)))]
+#[utoipa::path(get, path = "/v1/fraud-proofs", tag = "fraud proofs", responses((status = OK, body = Vec<FraudProofView>), ApiError))]
 pub(super) async fn list_fraud_proofs(
     State(client): State<Client>,
     _: Query<NoParameters>,
-) -> Json<Vec<FraudProofView>> {
+) -> ApiResult<Json<Vec<FraudProofView>>> {
     let convert_conviction =
         |(version, conviction): &(RegistryVersion, Conviction)| FraudProofView {
             hash: conviction.proof,
@@ -104,7 +104,8 @@ pub(super) async fn list_fraud_proofs(
                 .revoked_checkpoint
                 .map(|(process, slot)| RevokedCheckpointView { process, slot }),
         };
-    Json(client.get_recent_registry().await.convictions().iter().map(convert_conviction).collect())
+    let registry = client.get_current_registry().await?;
+    Ok(Json(registry.convictions().iter().map(convert_conviction).collect()))
 }
 
 /// Download a published fraud proof file

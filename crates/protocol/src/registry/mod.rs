@@ -20,7 +20,7 @@ pub use growth::LaneAddition;
 pub use placement::Committee;
 use placement::Placement;
 use recovery::History;
-pub use recovery::Recovery;
+pub use recovery::{Recovery, RegistryRelation};
 pub use sites::{SiteAssignment, SiteId};
 pub use validators::MIN_VALIDATOR_COUNT;
 

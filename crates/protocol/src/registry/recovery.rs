@@ -1,7 +1,7 @@
 //! Recoveries: each starts a history that no signature, command or certificate of an earlier one
 //! belongs to (docs/replication.md).
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Ordering, collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -23,6 +23,23 @@ pub(super) struct History {
     /// That of the recovery's record; 0 in the first history.
     pub first_version: RegistryVersion,
     pub id: NetworkId,
+}
+
+/// How one registry relates to another of the same network.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RegistryRelation {
+    Equal,
+    /// It is an earlier version of the other.
+    Earlier,
+    /// It is a later version of the other.
+    Later,
+    /// It has a record that a later recovery in the other has lost.
+    Abandoned,
+    /// It has a later recovery, which has lost a record of the other.
+    Recovered,
+    /// They have different records without a recovery that explains it.
+    Forked,
 }
 
 impl Registry {
@@ -55,15 +72,37 @@ impl Registry {
         self.histories.iter().rev().map(|history| history.id)
     }
 
-    /// Whether this registry replaces `other`. An abandoned history may have more versions.
+    /// Returns what this registry is to `other`. No version number can tell that: an abandoned
+    /// history may have as many versions as the recovered one, or more.
+    pub fn compare_with(&self, other: &Self) -> RegistryRelation {
+        // Equal records have equal predecessors, so the last one that both have decides.
+        let index = self.version.min(other.version).checked_sub(1).map(|index| index as usize);
+        if index.is_none_or(|index| self.records[index] == other.records[index]) {
+            return match self.version.cmp(&other.version) {
+                Ordering::Less => RegistryRelation::Earlier,
+                Ordering::Equal => RegistryRelation::Equal,
+                Ordering::Greater => RegistryRelation::Later,
+            };
+        }
+        match self.recovery_epoch().cmp(&other.recovery_epoch()) {
+            Ordering::Less => RegistryRelation::Abandoned,
+            Ordering::Equal => RegistryRelation::Forked,
+            Ordering::Greater => RegistryRelation::Recovered,
+        }
+    }
+
+    /// Whether this registry replaces `other`. Of two forks, the longer one does.
     pub fn is_later_than(&self, other: &Self) -> bool {
-        (self.recovery_epoch(), self.version) > (other.recovery_epoch(), other.version)
+        match self.compare_with(other) {
+            RegistryRelation::Forked => self.version > other.version,
+            relation => matches!(relation, RegistryRelation::Later | RegistryRelation::Recovered),
+        }
     }
 
     /// Whether one of the two registries is a version of the other.
     pub fn is_compatible_with(&self, other: &Self) -> bool {
-        let index = self.version.min(other.version).checked_sub(1);
-        index.is_none_or(|index| self.records[index as usize] == other.records[index as usize])
+        use RegistryRelation::{Earlier, Equal, Later};
+        matches!(self.compare_with(other), Earlier | Equal | Later)
     }
 
     pub fn get_records_after(

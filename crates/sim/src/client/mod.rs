@@ -176,7 +176,10 @@ impl World {
                 (NodeRole::Compute, Request::ReadState { process, slot, query: Some(QUERY.into()) })
             }
             2 => (NodeRole::Compute, Request::GetResults(vec![(process, slot)])),
-            3 => (NodeRole::Storage, Request::ListProcesses { count: 100 }),
+            3 => (
+                NodeRole::Storage,
+                Request::ListProcesses { count: 100, minimum: Default::default() },
+            ),
             _ => {
                 let with_provenance = self.random.random();
                 (

@@ -213,6 +213,7 @@ pub fn needs_only_blocks(request: &Request) -> bool {
     matches!(
         request,
         Request::GetStatus
+            | Request::GetTip
             | Request::ReadBlocks { .. }
             | Request::ReadFeed { .. }
             | Request::EnforceRegistryVersion(_)

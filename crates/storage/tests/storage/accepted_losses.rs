@@ -298,9 +298,10 @@ fn only_the_list_of_heads_has_ids_without_a_spawn() {
         body: Body::from_payload(""),
     })]);
     let (mut harness, first) = (Harness::new(&mut network, LANE), ProcessId([0; _]));
-    for (request, count) in
-        [(Request::FindProcesses { first, owner: None }, 1), (Request::ListHeads { first }, 2)]
-    {
+    for (request, count) in [
+        (Request::FindProcesses { first, owner: None, minimum: Default::default() }, 1),
+        (Request::ListHeads { first }, 2),
+    ] {
         let response = harness.fetch_response(CLIENT, request);
         assert!(matches!(response, Ok(Response::Processes(heads)) if heads.len() == count));
     }

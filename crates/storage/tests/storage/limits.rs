@@ -56,7 +56,12 @@ fn responses_that_await_a_certificate_count_against_the_memory_limit() {
         Vec::from_iter((0..1_000).map(|_| network.sign_spawn(&key, ShardId(0), module, b"")));
     harness.send_packet(SCHEDULER, build_proposal(&mut network, spawns)).unwrap();
     harness.flush_machine();
-    (0..1_000).for_each(|_| harness.send_request(CLIENT, Request::ListProcesses { count: 1_000 }));
+    (0..1_000).for_each(|_| {
+        harness.send_request(
+            CLIENT,
+            Request::ListProcesses { count: 1_000, minimum: Default::default() },
+        )
+    });
     harness.run_for(5 * MILLISECOND);
     let held_bytes: usize = harness.take_responses().iter().flatten().map(get_encoded_size).sum();
     assert!((15 << 20..17 << 20).contains(&held_bytes), "responses held {held_bytes} bytes");

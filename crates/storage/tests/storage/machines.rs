@@ -20,8 +20,8 @@ fn list_reads(process: ProcessId) -> Vec<Request> {
         Request::GetHeads(vec![process]),
         Request::CountProcesses(vec![(owner, shard)]),
         Request::WaitForSlot { process, slot: 1 },
-        Request::ListProcesses { count: 4_096 },
-        Request::FindProcesses { first: process, owner: Some(owner) },
+        Request::ListProcesses { count: 4_096, minimum: Default::default() },
+        Request::FindProcesses { first: process, owner: Some(owner), minimum: Default::default() },
         Request::PollChannels(vec![veract_packets::ChannelQuery {
             lane: LANE,
             holder_digest: 0,
@@ -70,7 +70,12 @@ fn flood_of_listings_has_short_rounds_and_takes_turns_with_other_clients() {
     let mut harness = Harness::new(&mut network, LANE);
     harness.send_packet(SCHEDULER, spawn_processes(&mut network, 1_000)).unwrap();
     harness.run_for(5 * MILLISECOND);
-    (0..1_000).for_each(|_| harness.send_request(CLIENT, Request::ListProcesses { count: 4_096 }));
+    (0..1_000).for_each(|_| {
+        harness.send_request(
+            CLIENT,
+            Request::ListProcesses { count: 4_096, minimum: Default::default() },
+        )
+    });
     harness.send_request(Peer::Client(1), Request::GetStatus);
     harness.run_round(LaneId::CLIENT_REQUESTS, usize::MAX);
     let count_responses = |peer| harness.outbox.iter().filter(|sent| sent.to.peer == peer).count();
@@ -87,7 +92,10 @@ fn ranking_is_rebuilt_only_after_a_time_proportional_to_the_head_count() {
             harness.send_packet(SCHEDULER, spawn_processes(&mut network, spawn_count)).unwrap();
         }
         harness.run_for(wait_time);
-        match harness.fetch_response(CLIENT, Request::ListProcesses { count: 4_096 }) {
+        match harness.fetch_response(
+            CLIENT,
+            Request::ListProcesses { count: 4_096, minimum: Default::default() },
+        ) {
             Ok(Response::Processes(processes)) => processes.len(),
             response => panic!("unexpected response {response:?}"),
         }
@@ -106,8 +114,12 @@ fn reads_show_the_certified_state_while_a_block_gets_no_certificate() {
     let requests = [
         Request::GetHeads(vec![process]),
         Request::CountProcesses(vec![(owner, shard)]),
-        Request::ListProcesses { count: 10 },
-        Request::FindProcesses { first: ProcessId([0; _]), owner: None },
+        Request::ListProcesses { count: 10, minimum: Default::default() },
+        Request::FindProcesses {
+            first: ProcessId([0; _]),
+            owner: None,
+            minimum: Default::default(),
+        },
         Request::ReadLog { process, first_slot: 1, last_slot: 9, with_provenance: false },
     ];
     let fetch_all = |harness: &mut Harness, duration| {
@@ -284,4 +296,45 @@ fn pushes_share_one_check_in_which_a_forged_one_affects_no_other() {
     nodes[index].run_tasks();
     nodes[index].run_rounds();
     assert_eq!(log.get_last_height(), last.height + 2);
+}
+
+#[test]
+fn tip_covers_an_uncertified_block_and_lists_need_their_minimum() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    let Ok(Response::Tip(initial)) = harness.fetch_response(CLIENT, Request::GetTip) else {
+        panic!("the idle lane has no tip")
+    };
+    let LanePrefix { recovery_epoch, height } = initial.prefix;
+    for (minimum, is_served) in [
+        (initial.prefix, true),
+        (LanePrefix { recovery_epoch, height: height + 1 }, false),
+        (LanePrefix { recovery_epoch: recovery_epoch + 1, height: 0 }, false),
+    ] {
+        for request in [
+            Request::ListProcesses { count: 10, minimum },
+            Request::FindProcesses { first: process, owner: None, minimum },
+        ] {
+            match harness.fetch_response(CLIENT, request) {
+                Ok(_) => assert!(is_served, "{minimum:?}"),
+                Err(error) => assert!(!is_served && error.is_retryable(), "{minimum:?}: {error}"),
+            }
+        }
+    }
+
+    harness.paused_machines.insert(LaneId::CUTS);
+    let message = network.sign_message(&derive_key("client"), process, b"uncertified");
+    let proposal = build_proposal(&mut network, [message]);
+    harness.send_packet(SCHEDULER, proposal).unwrap();
+    harness.run_for(MILLISECOND);
+    harness.send_request(CLIENT, Request::GetTip);
+    harness.run_for(5 * MILLISECOND);
+    assert!(harness.take_responses().is_empty());
+    harness.paused_machines.clear();
+    harness.run_for(20 * MILLISECOND);
+    let responses = harness.take_responses();
+    assert!(
+        matches!(&responses[..], [Ok(Response::Tip(tip))] if tip.prefix.height > height),
+        "{responses:?}"
+    );
 }

@@ -247,7 +247,7 @@ fn only_a_decoded_log_with_the_named_block_confirms_an_absence() {
     }
     for request in [
         request,
-        Request::ListProcesses { count: 1 },
+        Request::ListProcesses { count: 1, minimum: Default::default() },
         Request::GetHeads(vec![tier.process]),
         Request::FindMessage { message_id: query.message_id.unwrap(), process: None },
         Request::FindCheckpoint { process: tier.process, slot: 1 },

@@ -314,7 +314,11 @@ fn pages_of_processes_merge_stored_and_resident_heads() {
     let state = replay_blocks(&network);
     let get_head = |process: &ProcessId| (*process, state.shards()[0].get_head(*process).unwrap());
     for start in [0, PROCESS_PAGE_SIZE] {
-        let request = Request::FindProcesses { first: processes[start], owner: Some(get_owner()) };
+        let request = Request::FindProcesses {
+            first: processes[start],
+            owner: Some(get_owner()),
+            minimum: Default::default(),
+        };
         let Ok(Response::Processes(page)) = harness.fetch_response(CLIENT, request) else {
             panic!()
         };

@@ -16,7 +16,8 @@ mod usage;
 use std::thread;
 
 use veract_protocol::{
-    Hash, HashedBlock, Height, LaneId, Outcome, ProcessId, Registry, SECOND, Slot, Timestamp,
+    ConfirmedHeight, Hash, HashedBlock, LaneId, Outcome, ProcessId, Registry, SECOND, Slot,
+    Timestamp,
 };
 use veract_vm::Process;
 
@@ -140,21 +141,28 @@ impl Verifier<'_> {
         Ok(report)
     }
 
-    fn read_heights(&self) -> Result<Vec<(LaneId, Height)>> {
-        let lanes = self.get_registry().parameters().lanes().chain([LaneId::CONTROL]);
-        let get_height = |lane| Ok((lane, self.source.get_height(lane).map_err(Error::Source)?));
-        lanes.map(get_height).collect()
+    /// Returns the height of every lane, also of those that this verifier's registry has lacked.
+    fn read_heights(&self) -> Result<Vec<(LaneId, ConfirmedHeight)>> {
+        let confirm_height =
+            |lane| Ok((lane, self.source.confirm_height(lane).map_err(Error::Source)?));
+        let (_, control) = confirm_height(LaneId::CONTROL)?;
+        let registry = self.refresh_registry_to(control.registry_version())?;
+        let lanes = Vec::from_iter(registry.parameters().lanes());
+        let heights = map_parallel(self.thread_count, lanes.into_iter(), confirm_height);
+        // The control lane comes last, so that it has the records on which the others' blocks depend.
+        heights.into_iter().chain([confirm_height(LaneId::CONTROL)]).collect()
     }
 
     /// Checks the blocks up to `heights`, and passes them to `replay_round`. Returns their count, and
     /// the violation at which it has stopped if a log cannot be replayed.
     fn replay_lanes(
         &self,
-        heights: &[(LaneId, Height)],
+        heights: &[(LaneId, ConfirmedHeight)],
         on_progress: Option<ProgressCallback>,
         mut replay_round: impl FnMut(&[HashedBlock]) -> Result<()> + Send,
     ) -> Result<(u64, Option<Violation>)> {
         let registry = self.get_registry();
+        let heights = Vec::from_iter(heights.iter().map(|(lane, end)| (*lane, end.height())));
         let mut lanes: Vec<_> =
             heights.iter().map(|(lane, _)| LaneAudit::new(&registry, *lane)).collect();
         let total_count =

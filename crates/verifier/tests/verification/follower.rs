@@ -11,8 +11,8 @@ use veract_protocol::{
     *,
 };
 use veract_verifier::{
-    AuditStore, DataSource, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome,
-    Resolution, StoreChange, StoreError, Suspect, testing::MemorySource,
+    AuditStore, FollowError, Follower, FollowerOptions, FraudVerdict, ProbeOutcome, Resolution,
+    StoreChange, StoreError, Suspect, testing::MemorySource,
 };
 
 use crate::network::{CHECKPOINT_SLOTS, Network};
@@ -585,4 +585,16 @@ fn expensive_process_delays_no_other_and_is_audited_apart() {
             (network.results.len() as u64, network.chain.time)
         );
     }
+}
+
+#[test]
+fn audited_time_stops_without_a_majority() {
+    let (mut network, _) = Network::with_log(4);
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 1);
+    let (audited_time, mut source) = (network.chain.time, network.build_source());
+    source.lacks_majority = true;
+    let outcome = follower.poll(&network.open_verifier(&source), audited_time + 60 * SECOND);
+    assert!(matches!(outcome, Err(FollowError::Network(_))));
+    assert_eq!(follower.get_progress().audited_time, audited_time);
 }

@@ -22,6 +22,7 @@ mod origins;
 mod premises;
 mod protocol_vectors;
 mod recoveries;
+mod registry_relations;
 mod replay;
 mod scheduler_fraud;
 mod starts;

@@ -50,7 +50,6 @@ import {
   MAX_CASCADE_JSON_BYTES,
   REQUEST_OPTIONS,
 } from "./gateway.js";
-import { isGatewayFailure } from "./gateway-pool.js";
 import { fetchHealth, type Health } from "./health.js";
 import {
   type LogEntries,
@@ -61,7 +60,7 @@ import {
 } from "./log.js";
 import { restoreProof } from "./published-proof.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
-import { defineMessageRule, defineReadRule, fetchCurrentRegistry, loadShard } from "./refusals.js";
+import { defineMessageRule, defineReadRule, loadShard } from "./refusals.js";
 import { changePolicy } from "./policy.js";
 import { type FeedItem, type FeedOptions, readProcessFeed } from "./process-feed.js";
 import {
@@ -141,12 +140,7 @@ export class Client {
    */
   static async connect(options: ConnectOptions): Promise<Client> {
     const connection = await Connection.open(options);
-    const signal = AbortSignal.timeout(Math.ceil(connection.pool.timeoutMs / 3));
-    await connection.pool
-      .runOperation((gateway) => connection.refreshRegistry(gateway), { signal })
-      .catch((error: unknown) => {
-        if (!isGatewayFailure(error)) throw error;
-      });
+    await connection.loadInitialRegistry();
     return new Client(connection);
   }
 
@@ -165,7 +159,7 @@ export class Client {
   getCurrentRegistry(): Promise<Registry> {
     return this.#connection.pool.runOperation(async (gateway) => {
       await this.#connection.refreshRegistry(gateway);
-      return fetchCurrentRegistry(this.#connection, gateway);
+      return this.#connection.confirmRegistry(gateway);
     });
   }
 
@@ -178,13 +172,13 @@ export class Client {
   async uploadModule(module: Uint8Array, key?: Signer): Promise<Hex> {
     module = new Uint8Array(module);
     const hash = hashObject(module);
-    if ((await this.refreshRegistry()).hasModule(hash)) return hash;
+    if ((await this.getCurrentRegistry()).hasModule(hash)) return hash;
     const signature =
       key && (await signDigest(key, this.registry.networkId, hashModuleUpload(hash)));
     const query = { owner: key?.publicKey, signature };
     return this.#connection.pool.runOperation(async (gateway) => {
       await gateway.fetchJson({ path: "modules", query, body: module });
-      const registry = await this.#connection.refreshRegistry(gateway);
+      const registry = await this.#connection.confirmRegistry(gateway);
       if (!registry.hasModule(hash))
         throw new UnavailableError(`module ${hash} is not yet in the registry`);
       return hash;

@@ -28,6 +28,10 @@ const REGISTRY_FILE_VERSION = 1;
 const DEFAULT_TIMEOUT_MS = 30_000;
 /** Bounds how long an honest gateway leaves the client unaware of a conviction. */
 const MAX_REGISTRY_AGE_MS = 10_000;
+/** The time between the election of a recovery's leader and the append of its records. */
+const RECOVERY_APPEND_ALLOWANCE_MS = 1000;
+/** Covers one hedge of the gateway pool, after a gateway that reaches no storage majority. */
+const HISTORY_CHECK_TIMEOUT_MS = 3000;
 
 export type ConnectOptions = {
   /** The time limit of each request, retries included. Default: 30,000. */
@@ -118,6 +122,8 @@ export class Connection {
   #clockOffsetMs = 0;
   /** Whether the time that a gateway last reported differs from the corrected clock. */
   #isClockDoubtful = false;
+  /** Since when a majority with a leader has reported a shorter registry than this client's. */
+  #shortRegistryTime: number | undefined;
 
   private constructor(
     readonly pool: GatewayPool,
@@ -148,6 +154,46 @@ export class Connection {
     return new Connection(pool, await loadRegistry(genesis, options));
   }
 
+  /**
+   * Loads the registry, unless no gateway answers within a third of the timeout. The first to answer
+   * may have missed a recovery, which another one can show.
+   */
+  async loadInitialRegistry(): Promise<void> {
+    const [base, timeoutMs] = [this.registry, Math.ceil(this.pool.timeoutMs / 3)];
+    const leaveAbandonedHistory = async (gateway: Gateway) => {
+      const reports = await runChecks(this.registry, await this.#requestReports(gateway));
+      if (reports.getRegistryPosition().epoch <= this.registry.recoveryEpoch) return;
+      [this.registry, this.#refreshTime] = [base, -Infinity];
+      await this.refreshRegistry(gateway);
+    };
+    try {
+      await this.pool.runOperation((gateway) => this.refreshRegistry(gateway), {
+        signal: AbortSignal.timeout(timeoutMs),
+      });
+      if (this.pool.gatewayCount === 1) return;
+      await this.pool.runOperation(leaveAbandonedHistory, {
+        signal: AbortSignal.timeout(Math.min(timeoutMs, HISTORY_CHECK_TIMEOUT_MS)),
+      });
+    } catch (error) {
+      if (!isGatewayFailure(error)) throw error;
+    }
+  }
+
+  /** Returns a registry with every change that was certified before this call. */
+  async confirmRegistry(gateway: Gateway): Promise<Registry> {
+    const [known, queryTime] = [this.registry, performance.now()];
+    const reports = await this.fetchReports(gateway);
+    const { epoch, version } = reports.getRegistryPosition();
+    const isBehind = () => this.registry.recoveryEpoch < epoch || this.registry.version < version;
+    this.#checkReportedVersion(reports, known, queryTime);
+    if (isBehind()) await this.refreshRegistry(gateway);
+    if (isBehind())
+      throw new UnavailableError(
+        `gateway ${gateway.url} lacks registry version ${version} of recovery epoch ${epoch}`,
+      );
+    return this.registry;
+  }
+
   /** Applies every registry update that `gateway` has. Fails if a recovery has lost a known record. */
   async refreshRegistry(gateway: Gateway): Promise<Registry> {
     for (;;) {
@@ -168,7 +214,7 @@ export class Connection {
         for (const [other, otherUpdate] of await this.pool.askOthers(gateway, fetchOther))
           await Promise.all([other.applyUpdate(update), next.applyUpdate(otherUpdate)]);
       }
-      if (next.version > this.registry.version) this.registry = next;
+      if (next.compareWith(this.registry) === "later") this.registry = next;
     }
     if (this.registry instanceof UnloadedRegistry)
       this.registry = new Registry(this.registry.genesis);
@@ -183,15 +229,31 @@ export class Connection {
 
   /** Tells a `gateway` that lags from a network that has lost the last records of `registry`. */
   async #checkStoredVersion(gateway: Gateway, registry: Registry): Promise<void> {
+    const queryTime = performance.now();
     const reports = await runChecks(registry, await this.#requestReports(gateway));
-    const version = reports.getMaximum(({ registryVersion }) => registryVersion);
+    this.#checkReportedVersion(reports, registry, queryTime);
+    const { epoch } = reports.getRegistryPosition();
+    if (epoch > registry.recoveryEpoch)
+      throw new UnavailableError(`gateway ${gateway.url} lacks the recovery of epoch ${epoch}`);
+  }
+
+  /**
+   * Fails if `reports`, which were requested at `queryTime`, end before `registry`. Restored replicas
+   * report the registry of their backup until their first leader has appended the later records, so
+   * that is a loss only if it persists under a leader.
+   */
+  #checkReportedVersion(reports: ReportQuorum, registry: Registry, queryTime: number): void {
+    const { version } = reports.getRegistryPosition();
+    const isSuspect = version < registry.version && reports.hasLeader;
+    this.#shortRegistryTime = isSuspect
+      ? (this.#shortRegistryTime ?? performance.now())
+      : undefined;
     if (version >= registry.version) return;
     const cause = `the network's registry ends at version ${version}, and this client has version ${registry.version}`;
-    // Restored replicas report the registry of their backup until their first leader appends more.
-    if (reports.hasLeader) throw new VerificationError(`${cause}; ${RESTORE_REMEDY}`);
-    throw new UnavailableError(
-      `${cause}; the control lane has no leader, and a recovery may still append the later records`,
-    );
+    if (queryTime >= (this.#shortRegistryTime ?? Infinity) + RECOVERY_APPEND_ALLOWANCE_MS)
+      throw new VerificationError(`${cause}; ${RESTORE_REMEDY}`);
+    const leader = isSuspect ? "" : "the control lane has no leader, and ";
+    throw new UnavailableError(`${cause}; ${leader}a recovery may still append the later records`);
   }
 
   /** Returns the check of the reports that `gateway` sends. */

@@ -79,6 +79,10 @@ export class GatewayPool {
     this.#urls = [...new Set(urls)];
   }
 
+  get gatewayCount(): number {
+    return this.#urls.length;
+  }
+
   /**
    * Runs the idempotent `operation` until it succeeds at some gateway.
    *

@@ -18,7 +18,6 @@ import {
 import type { Registry } from "../protocol/registry.js";
 import type { Connection } from "./connection.js";
 import type { Gateway } from "./gateway.js";
-import { fetchCurrentRegistry } from "./refusals.js";
 
 /** States that the command with `commandSignature` is wanted under the permissions of `registry`. */
 async function signConfirmation(
@@ -73,7 +72,7 @@ export async function changePolicy(
   const listSignatures = (registry: Registry) => registry.policy.signatures.get(signer) ?? [];
   // Under an old sequence number, an equal earlier command would pass for this one.
   let registry = await connection.pool.runOperation((gateway) =>
-    fetchCurrentRegistry(connection, gateway),
+    connection.confirmRegistry(gateway),
   );
   for (;;) {
     const index = listSignatures(registry).length;

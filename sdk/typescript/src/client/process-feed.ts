@@ -12,6 +12,7 @@ import {
   hasPassed,
   type LanePosition,
 } from "../protocol/feed-page.js";
+import type { Registry } from "../protocol/registry.js";
 import type { AttestedResult } from "./cascade.js";
 import type { Connection } from "./connection.js";
 import { HistoryChangedError } from "./cursor.js";
@@ -26,12 +27,14 @@ import { checkLanePages, type LaneProgress } from "./feed-proof.js";
 import { raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, getField } from "./gateway.js";
 import { validateId } from "./paths.js";
-import { defineReadRule, fetchCurrentRegistry } from "./refusals.js";
+import { defineReadRule } from "./refusals.js";
 import { RESULT_FILTER_OPTIONS, type ResultFilter } from "./results.js";
 import { PROCESS_FILTER_OPTIONS, type ProcessFilter } from "./search.js";
 import { generateNonce } from "./signing.js";
 
 const POLL_INTERVAL_MS = 100;
+/** Bounds how long a gateway can hide added lanes from a feed that follows. */
+const LANE_CHECK_INTERVAL_MS = 2000;
 const MAX_FILTER_BYTES = 16 << 10;
 
 export interface FeedOptions extends ProcessFilter, ResultFilter {
@@ -93,20 +96,9 @@ function addLanes(lanes: LaneState[], laneCount: number): LaneState[] {
   return Array.from({ length: Math.max(lanes.length, laneCount) }, createLane);
 }
 
-async function loadLanes(
-  connection: Connection,
-  after: string | undefined,
-  scope: string,
-): Promise<LaneState[]> {
-  if (after === undefined) return [];
-  const positions = parseFeedCursor(after, scope);
-  let { registry } = connection;
-  if (positions.length > registry.parameters.laneCount)
-    registry = await connection.pool.runOperation((gateway) =>
-      fetchCurrentRegistry(connection, gateway),
-    );
-  checkLaneCount(registry, positions.length);
-  return positions.map((position) => ({ position, knownHeight: 0n }));
+/** Loads every lane that a storage majority knows. One gateway's registry may lack some. */
+function confirmLanes(connection: Connection, signal: AbortSignal | undefined): Promise<Registry> {
+  return connection.pool.runOperation((gateway) => connection.confirmRegistry(gateway), { signal });
 }
 
 /** Returns the progress of each lane, with the heights that the gateway claims. */
@@ -181,11 +173,20 @@ export async function* readProcessFeed(
   const { after, follow = false, signal } = options;
   const filter = validateFilter(options);
   const scope = formatScope(connection.registry, filter);
-  let lanes = await loadLanes(connection, after, scope);
+  const positions = after === undefined ? [] : parseFeedCursor(after, scope);
+  if (signal?.aborted) return;
+  let laneCheckTime = performance.now();
+  const registry = await confirmLanes(connection, signal);
+  if (after !== undefined) checkLaneCount(registry, positions.length);
+  let lanes = positions.map((position): LaneState => ({ position, knownHeight: 0n }));
   const listCursorParts = () => [...lanes.map(({ position }) => formatPosition(position)), scope];
   let signedHeights: bigint[] | undefined;
   let claimedHeights: bigint[] = [];
   while (!signal?.aborted) {
+    if (follow && performance.now() - laneCheckTime >= LANE_CHECK_INTERVAL_MS) {
+      laneCheckTime = performance.now();
+      await confirmLanes(connection, signal);
+    }
     lanes = addLanes(lanes, connection.registry.parameters.laneCount);
     const response = await fetchProgress(
       connection,

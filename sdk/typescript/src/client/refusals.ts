@@ -16,19 +16,6 @@ import type { Connection, RefusalRule } from "./connection.js";
 import type { Gateway } from "./gateway.js";
 import { validateMessage } from "./signing.js";
 
-/** Returns a registry with every change that was certified before this call. */
-export async function fetchCurrentRegistry(
-  connection: Connection,
-  gateway: Gateway,
-): Promise<Registry> {
-  const quorum = await connection.fetchReports(gateway);
-  const version = quorum.getMaximum(({ registryVersion }) => registryVersion);
-  if (connection.registry.version < version) await connection.refreshRegistry(gateway);
-  if (connection.registry.version < version)
-    throw new UnavailableError(`gateway ${gateway.url} lacks registry version ${version}`);
-  return connection.registry;
-}
-
 /** Returns a registry that has `shard`, or else the current one. The network may have added it. */
 export async function loadShard(
   connection: Connection,
@@ -36,9 +23,7 @@ export async function loadShard(
   shard: number,
 ): Promise<Registry> {
   const { registry } = connection;
-  return shard < registry.parameters.shardCount
-    ? registry
-    : fetchCurrentRegistry(connection, gateway);
+  return shard < registry.parameters.shardCount ? registry : connection.confirmRegistry(gateway);
 }
 
 export interface ReadSubject {
@@ -109,7 +94,7 @@ async function findMessageRefusal(
   if (quorum.hasMessage) return undefined;
   return (
     quorum.findRefusal(message) ??
-    findRegistryRefusal(await fetchCurrentRegistry(connection, gateway), message)
+    findRegistryRefusal(await connection.confirmRegistry(gateway), message)
   );
 }
 

@@ -93,7 +93,10 @@ function checkPage(
   return results;
 }
 
-/** Reads one unfiltered page. The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end. */
+/**
+ * Reads one unfiltered page, which is empty only if a storage majority confirms the end of the log.
+ * The log is known to reach `knownSlot`, so a gateway cannot claim an earlier end.
+ */
 export async function readResultPage(
   connection: Connection,
   process: Hex,
@@ -109,17 +112,25 @@ export async function readResultPage(
     query: { from, to, proof_only: true },
   };
   const rule = defineReadRule(connection, { process, slot: 1n });
-  return connection.fetchVerified(
-    request,
-    rule,
-    (context, json, sinceVersion) => {
-      const results = checkPage(context, json, sinceVersion, process, { from, cursor });
-      if (results.length === 0 && from <= knownSlot)
-        throw new StaleAnswerError(`the gateway has no result for the known slot ${from}`);
-      return results.filter(({ slot }) => slot <= (to ?? slot));
-    },
-    { isPage: true },
+  const fetchPage = (knownSlot: bigint) =>
+    connection.fetchVerified(
+      request,
+      rule,
+      (context, json, sinceVersion) => {
+        const results = checkPage(context, json, sinceVersion, process, { from, cursor });
+        if (results.length === 0 && from <= knownSlot)
+          throw new StaleAnswerError(`the gateway has no result for the known slot ${from}`);
+        return results.filter(({ slot }) => slot <= (to ?? slot));
+      },
+      { isPage: true },
+    );
+  const results = await fetchPage(knownSlot);
+  if (results.length > 0) return results;
+  const reports = await connection.pool.runOperation((gateway) =>
+    connection.fetchReports(gateway, process),
   );
+  const lastSlot = reports.getMaximum(({ lastSlot }) => lastSlot);
+  return lastSlot < from ? [] : fetchPage(lastSlot);
 }
 
 export async function* subscribeResults(

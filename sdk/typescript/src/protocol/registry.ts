@@ -154,12 +154,19 @@ function checkNodeStrings(id: number, strings: readonly string[]): void {
   );
 }
 
+/**
+ * How one registry relates to another of the same network. It is `abandoned` if it has a record that a
+ * later recovery in the other has lost, and the other is then `recovered`.
+ */
+export type RegistryRelation = "equal" | "earlier" | "later" | "abandoned" | "recovered" | "forked";
+
 /** One version of the registry. {@link Registry.applyUpdate} returns a later one. */
 export class Registry {
   readonly networkId: Hex;
   #state = {
     version: 0n,
     lastRecordHash: "",
+    recordHashes: [] as Hex[],
     commandCount: 0n,
     nodes: [] as RegisteredNode[],
     lowercaseNames: new Set<string>(),
@@ -321,6 +328,19 @@ export class Registry {
     );
   }
 
+  /** Returns what this registry is to `other`. An abandoned history may have any number of versions. */
+  compareWith(other: Registry): RegistryRelation {
+    const [hashes, otherHashes] = [this.#state.recordHashes, other.#state.recordHashes];
+    // Equal records have equal predecessors, so the last one that both have decides.
+    const index = Math.min(hashes.length, otherHashes.length) - 1;
+    if (hashes[index] === otherHashes[index]) {
+      if (this.version === other.version) return "equal";
+      return this.version < other.version ? "earlier" : "later";
+    }
+    if (this.recoveryEpoch === other.recoveryEpoch) return "forked";
+    return this.recoveryEpoch < other.recoveryEpoch ? "abandoned" : "recovered";
+  }
+
   /** Verifies `update`, and returns the registry after it. */
   async applyUpdate({
     baseVersion,
@@ -354,6 +374,7 @@ export class Registry {
       () => `registry record does not follow version ${state.version}; ${RESTORE_REMEDY}`,
     );
     state.lastRecordHash = hashRegistryRecord(record);
+    state.recordHashes.push(state.lastRecordHash);
     state.version++;
     switch (change.kind) {
       case "policy":

@@ -20,6 +20,8 @@ import { defineSigned, type Signed } from "./statements.js";
 
 export const MAX_TIMESTAMP_SKEW = 2_000_000n;
 const MAX_TTL = 600_000_000n;
+/** The low bits of a Raft term count the elections within its recovery epoch. */
+const ELECTION_BIT_COUNT = 30n;
 
 const queryCodec = defineStruct({
   nonce: u64,
@@ -89,6 +91,18 @@ export class ReportQuorum {
   getMaximum(getValue: (report: Report) => bigint): bigint {
     const values = this.reports.map(({ statement }) => getValue(statement));
     return values.reduce((maximum, value) => (value > maximum ? value : maximum), 0n);
+  }
+
+  /**
+   * For reports on the control lane: the latest recovery epoch, and the registry's version in it.
+   * A replica that has missed a recovery may report a higher version of the abandoned history.
+   */
+  getRegistryPosition(): { epoch: bigint; version: bigint } {
+    const getEpoch = ({ term }: Report) => term >> ELECTION_BIT_COUNT;
+    const epoch = this.getMaximum(getEpoch);
+    const getVersion = (report: Report) =>
+      getEpoch(report) === epoch ? report.registryVersion : 0n;
+    return { epoch, version: this.getMaximum(getVersion) };
   }
 
   /** Returns the network's time: the median of the reported clocks, or the last block's if later. */

@@ -2,12 +2,21 @@
 
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Client, computeNetworkId, SecretKey, VerificationError } from "@veract/sdk";
+import {
+  Client,
+  computeNetworkId,
+  decodeHex,
+  parseGenesis,
+  SecretKey,
+  VerificationError,
+} from "@veract/sdk";
 import { encodeBase64 } from "../../src/protocol/bytes.js";
-import { encode } from "../../src/protocol/codec.js";
+import { decode, defineList, encode } from "../../src/protocol/codec.js";
 import type { Genesis, NodeDescriptor, Role } from "../../src/protocol/genesis.js";
-import { registryUpdateCodec } from "../../src/protocol/registry.js";
+import { Registry, registryRecordCodec, registryUpdateCodec } from "../../src/protocol/registry.js";
 import { hashReport, reportsCodec } from "../../src/protocol/report.js";
+import { runChecks } from "../../src/protocol/signatures.js";
+import { readJson } from "../support/fixtures.js";
 import { startMockGateway } from "../support/mock-gateway.js";
 import { certifyRecords, type RegistryUpdate, signCommands } from "../support/registry-updates.js";
 
@@ -85,6 +94,7 @@ async function connectToRestoredNetwork(
   context: TestContext,
   leader: number | null,
   versions: bigint[],
+  epoch = 0n,
 ): Promise<Client> {
   const keys = selectKeys([0, 1]);
   const update = await certifyRecords(networkId, trueRecords, 0, keys);
@@ -98,7 +108,7 @@ async function connectToRestoredNetwork(
     const statement = {
       query: { nonce: BigInt(nonce), process: null, messageId: null },
       membership: 0,
-      term: 1n,
+      term: (epoch << 30n) + 1n,
       blockTime: 0n,
       clockTime: BigInt(Date.now() * 1000),
       leader,
@@ -116,7 +126,11 @@ async function connectToRestoredNetwork(
     );
     return { status: 200, json: { proof: encodeBase64(encode(reportsCodec, reports)) } };
   });
-  const client = await Client.connect({ genesis, gatewayUrls: [url] });
+  const client = await Client.connect({
+    genesis,
+    gatewayUrls: [url],
+    timeoutMs: epoch ? 2000 : 30_000,
+  });
   assert.equal((await client.refreshRegistry()).version, 2n);
   isRestored = true;
   return client;
@@ -133,5 +147,35 @@ test("a shorter registry under a leader is a loss", async (context) => {
     client.refreshRegistry(),
     (error) =>
       error instanceof VerificationError && error.message.includes("restored from a backup"),
+  );
+});
+
+test("a shorter registry under a new leader is retried until it appends the records", async (context) => {
+  const client = await connectToRestoredNetwork(context, 0, [1n, 1n, 2n]);
+  assert.equal((await client.refreshRegistry()).version, 2n);
+});
+
+test("a lagging gateway does not confirm a registry whose version a recovery has reused", async (context) => {
+  const client = await connectToRestoredNetwork(context, 0, [2n], 1n);
+  await assert.rejects(client.getCurrentRegistry(), /lacks the recovery of epoch 1/);
+});
+
+test("registries relate as in the vectors", async () => {
+  const vectors = readJson("docs/spec/vectors/registry-relations.json") as {
+    genesis: unknown;
+    registries: { name: string; records: string; relations: string[] }[];
+  };
+  const buildRegistry = ({ records }: { records: string }) => {
+    const registry = new Registry(parseGenesis(JSON.stringify(vectors.genesis)));
+    return runChecks(registry, (context) => {
+      for (const record of decode(defineList(registryRecordCodec), decodeHex(records)))
+        registry.applyRecord(context, record);
+      return registry;
+    });
+  };
+  const registries = await Promise.all(vectors.registries.map(buildRegistry));
+  assert.deepEqual(
+    registries.map((registry) => registries.map((other) => registry.compareWith(other))),
+    vectors.registries.map(({ relations }) => relations),
   );
 });

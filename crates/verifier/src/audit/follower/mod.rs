@@ -237,15 +237,26 @@ impl Follower {
         }
         let plans =
             map_parallel(verifier.thread_count, self.position.lanes.iter(), |(lane, position)| {
-                Ok((*lane, position.plan_read(verifier, *lane)?))
+                let end = verifier.source.confirm_height(*lane).map_err(Error::Source)?;
+                Ok(((*lane, position.plan_read(verifier, *lane, end)?), end.registry_version()))
             });
-        let (mut ranges, mut failure) = (Vec::new(), None);
+        let (mut ranges, mut failure, mut version) = (Vec::new(), None, 0);
         for plan in plans {
             match plan {
-                Ok(range) => ranges.push(range),
+                Ok((range, required_version)) => {
+                    ranges.push(range);
+                    version = version.max(required_version);
+                }
                 Err(error @ FollowError::Network(_)) => failure = Some(error),
                 Err(error) => return Err(error),
             }
+        }
+        // The registry of one replica may lack lanes, which this poll would then count as read.
+        if version > registry.version()
+            && verifier.refresh_registry_to(version)?.parameters().lane_count
+                > registry.parameters().lane_count
+        {
+            return self.poll(verifier, now);
         }
         let is_complete = self.replay_ranges(verifier, &ranges, now)?;
         failure.map_or(Ok(is_complete), Err)

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    self as protocol, Hash, HashedBlock, Height, LaneId, LaneShare, NetworkId, ProcessId,
-    RecoveryEpoch, Registry, SECOND, Slot, Timestamp,
+    self as protocol, ConfirmedHeight, Hash, HashedBlock, Height, LaneId, LaneShare, NetworkId,
+    ProcessId, RecoveryEpoch, Registry, SECOND, Slot, Timestamp,
 };
 
 use super::FollowError;
@@ -51,21 +51,22 @@ impl Position {
 }
 
 impl LanePosition {
-    /// Returns the heights to read. A block does not link to its predecessor, so they start with the
+    /// Returns the heights to read up to `end`. A block does not link to its predecessor, so they start with the
     /// last one that was read, which shows that the history is still the same.
     pub fn plan_read(
         &self,
         verifier: &Verifier,
         lane: LaneId,
+        end: ConfirmedHeight,
     ) -> Result<Range<Height>, FollowError> {
-        let height = verifier.source.get_height(lane).map_err(Error::Source)?;
+        let height = end.height();
         let is_same_epoch = verifier.get_registry().recovery_epoch() == self.epoch;
         if height == self.height && is_same_epoch {
             return Ok(0..0);
         } else if height >= self.height {
             return Ok(self.height.max(1)..height.saturating_add(1));
         }
-        // A rollback of every host needs no recovery, and one replica may lag.
+        // A rollback of every host needs no recovery.
         let is_slot_lost = |(process, slot)| {
             matches!(verifier.resolve_slot(process, Some(slot)),
                 Err(Error::Source(error)) if LogDivergence::from_refusal(&error).is_some())
