@@ -20,6 +20,9 @@ pub struct OwnerTransfer {
     /// Those of `remaining` whose controller is not a key that the new one has replaced, each with that
     /// controller. Repeating the call does not pass them on. The owner or a thief may have set it.
     pub other_controllers: Vec<(ProcessId, Option<Controller>)>,
+    /// The keys that have held an owner of the new key, or that such an owner has held, and whose rights
+    /// a third key has, each with that holder. A thief's key is one, and so is each owner that it keeps.
+    pub other_holders: Vec<(PublicKey, PublicKey)>,
 }
 
 enum Control {
@@ -30,28 +33,71 @@ enum Control {
 }
 
 impl Client {
-    /// Gives `new` all rights of the owner `old`, and leaves the key `old` none. `key` has those rights,
-    /// or is the administrator's. It then passes `new` the control that a replaced `key` has over these
-    /// processes. Repeating the call is safe.
+    /// Gives `new_key` all rights of the owner `old`, and leaves the key `old` none. `key` has those
+    /// rights, or is the administrator's. It then passes `new_key` the control that a replaced `key` has
+    /// over these processes. Repeating the call is safe.
+    pub async fn transfer_owner_to_signer(
+        &self,
+        key: &dyn Signer,
+        old: PublicKey,
+        new_key: &dyn Signer,
+    ) -> Result<OwnerTransfer> {
+        let new = new_key.public_key();
+        let version = self.record_transfer(key, old, new, Some(new_key)).await?;
+        self.complete_transfer(key, new, version).await
+    }
+
+    /// Like [`Self::transfer_owner_to_signer`], without the signature of `new`. It is refused unless
+    /// `key` is the administrator's, or `new` already holds `old`.
     pub async fn transfer_owner(
         &self,
         key: &dyn Signer,
         old: PublicKey,
         new: PublicKey,
     ) -> Result<OwnerTransfer> {
+        let version = self.record_transfer(key, old, new, None).await?;
+        self.complete_transfer(key, new, version).await
+    }
+
+    /// Returns a registry version that has the transfer, once every lane enforces it.
+    async fn record_transfer(
+        &self,
+        key: &dyn Signer,
+        old: PublicKey,
+        new: PublicKey,
+        new_key: Option<&dyn Signer>,
+    ) -> Result<RegistryVersion> {
         let registry = self.get_current_registry().await?;
-        let registry_version = match registry.policy().find_successor(&old) == Some(new) {
-            true => {
-                self.wait_for_enforcement(Scope::Owner(old), registry.version()).await?;
-                registry.version()
-            }
-            false => self.change_policy(key, PolicyAction::TransferOwner { old, new }).await?,
+        let policy = registry.policy();
+        let owners =
+            policy.list_transferred_owners(old, key.public_key() == registry.administrator());
+        if owners.iter().all(|owner| policy.find_successor(owner) == Some(new)) {
+            self.wait_for_enforcement(Scope::Owner(old), registry.version()).await?;
+            return Ok(registry.version());
+        }
+        let digest = policy.compute_acceptance_digest(old, new);
+        let acceptance = match new_key {
+            Some(new_key) => Some(new_key.sign_digest(registry.history_id(), digest).await?),
+            None => None,
         };
+        self.change_policy(key, PolicyAction::TransferOwnerV2 { old, new, acceptance }).await
+    }
+
+    /// Passes on the control of the processes that `new` holds, and lists what it lacks.
+    async fn complete_transfer(
+        &self,
+        key: &dyn Signer,
+        new: PublicKey,
+        registry_version: RegistryVersion,
+    ) -> Result<OwnerTransfer> {
+        let mut other_holders = self.registry().policy().list_other_holders(new);
+        other_holders.retain(|_, holder| *holder != key.public_key());
         let mut transfer = OwnerTransfer {
             registry_version,
             passed: Vec::new(),
             remaining: Vec::new(),
             other_controllers: Vec::new(),
+            other_holders: other_holders.into_iter().collect(),
         };
         let owners = Vec::from_iter(self.registry().policy().list_held_owners(new));
         for owner in owners {

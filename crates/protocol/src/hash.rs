@@ -54,6 +54,7 @@ pub enum Domain {
     PolicyCommand = 80,
     ModuleUpload = 81,
     PolicyConfirmation = 82,
+    TransferAcceptance = 83,
     ArchiveClaim = 90,
     BatchHeader = 100,
     BatchContent = 101,

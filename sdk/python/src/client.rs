@@ -481,9 +481,17 @@ impl Client {
         key: Key,
         old: Parsed<PublicKey>,
         new: Parsed<PublicKey>,
+        new_key: Option<Key>,
     ) -> Result<Call> {
-        self.start_signed_call(key, |client, key| async move {
-            let transfer = client.transfer_owner(&*key, old.0, new.0).await?;
+        self.start_call(|client, emitter| async move {
+            let key = key.into_signer(emitter.clone());
+            let transfer = match new_key.map(|new_key| new_key.into_signer(emitter)) {
+                Some(new_key) => client.transfer_owner_to_signer(&*key, old.0, &*new_key).await?,
+                None => client.transfer_owner(&*key, old.0, new.0).await?,
+            };
+            let holders = transfer.other_holders.into_iter();
+            let holders =
+                holders.map(|(owner, holder)| (owner.to_string(), holder.to_string().into()));
             let remaining = transfer.remaining.into_iter();
             let remaining = remaining.map(|(process, cause)| (process.to_string(), cause.into()));
             let controllers = transfer.other_controllers.into_iter();
@@ -493,7 +501,8 @@ impl Client {
             Ok(record!(OwnerTransfer(
                 Value::from_iter(transfer.passed),
                 Value::Dictionary(remaining.collect()),
-                Value::Dictionary(controllers.collect())
+                Value::Dictionary(controllers.collect()),
+                Value::Dictionary(holders.collect())
             )))
         })
     }

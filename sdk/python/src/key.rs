@@ -73,6 +73,8 @@ impl SecretKey {
 pub struct SignatureRequest {
     #[pyo3(get)]
     data: Vec<u8>,
+    #[pyo3(get)]
+    public_key: String,
     response: Mutex<Option<oneshot::Sender<Vec<u8>>>>,
 }
 
@@ -131,7 +133,8 @@ impl Signer for ExternalSigner {
     ) -> BoxFuture<'_, std::result::Result<Signature, SignerError>> {
         Box::pin(async {
             let (sender, receiver) = oneshot::channel();
-            let request = SignatureRequest { data, response: Mutex::new(Some(sender)) };
+            let (public_key, response) = (self.public_key.to_string(), Mutex::new(Some(sender)));
+            let request = SignatureRequest { data, public_key, response };
             self.emitter.emit_value(Value::from_object(request)).await;
             let signature = receiver.await?.try_into().map_err(|bytes: Vec<u8>| {
                 format!("the signature has {} bytes, expected 64", bytes.len())

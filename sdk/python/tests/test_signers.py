@@ -53,9 +53,9 @@ class SignerTest(ClusterTest):
         self.assertEqual(self.client.read_state(process).slot, 1)
 
     def test_transfer_lists_the_processes_that_another_key_controls(self):
-        other, new = SecretKey.generate().public_key, SecretKey.generate().public_key
+        other, new = SecretKey.generate().public_key, SecretKey.generate()
         process = self.spawn_counter(controller=other)
-        self.spawn_counter(controller=new)
+        self.spawn_counter(controller=new.public_key)
         transfer = self.client.transfer_owner(self.key, self.key.public_key, new)
         self.assertIn(f"veract policy revoke {other}", transfer.remaining[process])
         self.assertEqual(transfer.other_controllers, {process: other})
@@ -64,8 +64,15 @@ class SignerTest(ClusterTest):
         proxy, renounced = self.spawn_counter(), self.spawn_counter(controller=self.key.public_key)
         process = self.spawn_counter(controller=proxy)
         self.client.set_controller(self.key, renounced, None)
-        transfer = self.client.transfer_owner(self.key, self.key.public_key, SecretKey.generate().public_key)
+        transfer = self.client.transfer_owner(self.key, self.key.public_key, SecretKey.generate())
         self.assertEqual(transfer.other_controllers, {process: proxy, renounced: None})
+
+    def test_transfer_names_an_owner_that_the_old_key_has_given_away(self):
+        old, (second, thief, new) = self.key.public_key, (SecretKey.generate() for _ in range(3))
+        self.client.transfer_owner(self.key, old, second)
+        self.client.transfer_owner(second, old, thief)
+        transfer = self.client.transfer_owner(second, second.public_key, new)
+        self.assertEqual(transfer.other_holders, {old: thief.public_key})
 
     def test_usage_refuses_a_future_time(self):
         self.assertRaisesRegex(InvalidInputError, "is in the future", self.client.compute_usage, until=2**62)
@@ -73,7 +80,11 @@ class SignerTest(ClusterTest):
     def test_transfer_moves_control_and_usage_follows_it(self):
         old, new_key = self.key.public_key, SecretKey.generate()
         process = self.spawn_counter(controller=old)
-        transfer = self.client.transfer_owner(self.key, old, new_key.public_key)
+        self.assertRaisesRegex(
+            InvalidInputError, "has not signed", self.client.transfer_owner, self.key, old, new_key.public_key
+        )
+        old_signer, new_signer = (ExternalSigner(key.public_key, key.sign) for key in (self.key, new_key))
+        transfer = self.client.transfer_owner(old_signer, old, new_signer)
         self.assertEqual((transfer.passed, transfer.remaining), ([process], {}))
         self.assertRaisesRegex(InvalidInputError, "was replaced", self.spawn_counter)
         self.client.upgrade_process(new_key, process, "example:counter")

@@ -77,7 +77,8 @@ fn transfer_lists_the_processes_that_another_key_controls() {
         let spawned = run_as("old.key", &["spawn", "example:stress", "--controller", controller]);
         spawned["process"].as_str().unwrap().to_owned()
     });
-    let stolen = run_as("old.key", &["policy", "transfer-owner", &old, &thief]);
+    let stolen =
+        run_as("old.key", &["policy", "transfer-owner", &old, &thief, "--new-key", "thief.key"]);
     assert_eq!(stolen["passed"], json!([process]));
 
     let administrator = fixture.cluster.directory().administrator_key_file();
@@ -93,6 +94,40 @@ fn transfer_lists_the_processes_that_another_key_controls() {
     fixture.run_json(&upgrade);
     run_as(administrator, &["policy", "revoke", &thief]);
     fixture.assert_failure(&upgrade, 2, "revoked");
+}
+
+#[test]
+fn administrator_takes_back_the_owners_of_earlier_rotations_and_names_the_thief() {
+    let fixture = Fixture::start();
+    let [first, second, thief, third] = ["first.key", "second.key", "thief.key", "third.key"]
+        .map(|path| fixture.generate_key(path));
+    let run_as = |key, arguments: &[&str]| fixture.run_json(&[arguments, &["--key", key]].concat());
+    let spawned = run_as("first.key", &["spawn", "example:stress", "--controller", "self"]);
+    let process = spawned["process"].as_str().unwrap();
+    run_as("first.key", &["policy", "transfer-owner", &first, &second, "--new-key", "second.key"]);
+    run_as("second.key", &["policy", "transfer-owner", &second, &thief, "--new-key", "thief.key"]);
+
+    let administrator = fixture.cluster.directory().administrator_key_file();
+    let result =
+        run_as(administrator.to_str().unwrap(), &["policy", "transfer-owner", &second, &third]);
+    assert_eq!(result["other_holders"], json!([{ "owner": thief, "holder": thief }]));
+    assert_eq!(result["other_controllers"], json!([{ "process": process, "controller": thief }]));
+    fixture.assert_failure(&["pause", process, "--key", "thief.key"], 2, "nor the owner");
+    assert_eq!(run_as("third.key", &["pause", process])["paused"], true);
+}
+
+#[tokio::test]
+async fn transfer_without_the_signature_of_the_new_key_is_refused() {
+    let fixture = Fixture::start();
+    let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));
+    let transfer = ["policy", "transfer-owner", &old, &new, "--key", "old.key"];
+    fixture.assert_failure(&transfer, 2, "--new-key");
+    fixture.assert_failure(&[&transfer[..], &["--new-key", "old.key"]].concat(), 2, "expected NEW");
+    let action =
+        PolicyAction::TransferOwner { old: fixture.key.public_key(), new: new.parse().unwrap() };
+    let error = fixture.client.change_policy(&fixture.key, action).await.unwrap_err();
+    assert!(error.to_string().contains("has not signed"), "{error}");
+    assert_eq!(fixture.run_json(&["policy", "show"])["owners"], json!([]));
 }
 
 #[test]
@@ -112,7 +147,8 @@ fn transfer_lists_the_processes_that_a_process_or_nobody_controls() {
         json!({ "process": process, "controller": controller })
     });
 
-    let transfer = ["policy", "transfer-owner", &old, &new, "--key", "old.key"];
+    let transfer =
+        ["policy", "transfer-owner", &old, &new, "--key", "old.key", "--new-key", "new.key"];
     let result = fixture.run_json(&transfer);
     let mut actual = result["other_controllers"].as_array().unwrap().clone();
     actual.sort_by_key(|item| item["process"].to_string());
@@ -127,7 +163,16 @@ fn transfer_lists_the_processes_that_a_process_or_nobody_controls() {
 fn admission_of_a_replaced_key_says_that_it_stays_refused() {
     let fixture = Fixture::start();
     let [old, new] = ["old.key", "new.key"].map(|path| fixture.generate_key(path));
-    fixture.run_json(&["policy", "transfer-owner", &old, &new, "--key", "old.key"]);
+    fixture.run_json(&[
+        "policy",
+        "transfer-owner",
+        &old,
+        &new,
+        "--key",
+        "old.key",
+        "--new-key",
+        "new.key",
+    ]);
     let administrator = fixture.cluster.directory().administrator_key_file();
     let admit = ["policy", "admit", &old, "--key", administrator.to_str().unwrap()];
     let output = fixture.build_command(&admit).output().unwrap();
@@ -164,7 +209,8 @@ fn transfer_names_the_remedy_for_a_bound_that_refuses_the_old_key() {
     let process = spawned["process"].as_str().unwrap();
     run_as("old.key", &["policy", "bound", process, "--messages-per-second", "0"]);
 
-    let transfer = ["policy", "transfer-owner", &old, &new, "--key", "old.key"];
+    let transfer =
+        ["policy", "transfer-owner", &old, &new, "--key", "old.key", "--new-key", "new.key"];
     fixture.assert_failure(&transfer, 3, "lift any `veract policy bound`");
     run_as("new.key", &["policy", "bound", process, "--reset"]);
     assert_eq!(fixture.run_json(&transfer)["passed"], json!([process]));

@@ -56,8 +56,12 @@ async fn usage_equals_the_sums_of_each_owners_logs_and_results() {
         expected
     );
 
-    let new = SecretKey::generate().public_key();
-    client.transfer_owner(&fixture.key, fixture.key.public_key(), new).await.unwrap();
+    let new_key = SecretKey::generate();
+    let new = new_key.public_key();
+    client
+        .transfer_owner_to_signer(&fixture.key, fixture.key.public_key(), &new_key)
+        .await
+        .unwrap();
     let lines = read_lines(&fixture, &["usage", "--owner", &new.to_string()]);
     let find_slot_count =
         |key: &str| &lines.iter().find(|line| line["owner"] == key).unwrap()["slot_count"];

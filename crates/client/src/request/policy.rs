@@ -94,7 +94,7 @@ impl Requester {
         let version = self.record_policy_command(command, confirmation).await?;
         match action {
             PolicyAction::Pause(scope) => self.wait_for_enforcement(scope, version).await?,
-            PolicyAction::TransferOwner { old, .. } => {
+            PolicyAction::TransferOwner { old, .. } | PolicyAction::TransferOwnerV2 { old, .. } => {
                 self.wait_for_enforcement(Scope::Owner(old), version).await?
             }
             PolicyAction::Resume(scope) => {

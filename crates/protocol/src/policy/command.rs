@@ -68,14 +68,28 @@ pub enum PolicyAction {
     UpdateStrangerBounds(Scope, StrangerBounds),
     /// Removes the signer's bounds. The administrator's command also removes the owner's of the same scope.
     ResetStrangerBounds(Scope),
-    /// Gives `new` the rights of `old` and of the owners that `old` holds, and leaves the key `old` none.
+    /// The transfer in stored records of earlier releases, which `new` has not signed. Its effect is
+    /// that of `TransferOwnerV2`, except that it moves only the owners that `old` still holds.
     TransferOwner {
         old: PublicKey,
         new: PublicKey,
     },
+    /// Gives `new` the rights of `old` and of [`super::Policy::list_transferred_owners`], and leaves the
+    /// key `old` none.
+    TransferOwnerV2 {
+        old: PublicKey,
+        new: PublicKey,
+        /// The signature of `new` over [`super::Policy::compute_acceptance_digest`] and the history id.
+        /// Only the administrator may omit it.
+        acceptance: Option<Signature>,
+    },
 }
 
 impl PolicyAction {
+    pub fn is_transfer(&self) -> bool {
+        matches!(self, Self::TransferOwner { .. } | Self::TransferOwnerV2 { .. })
+    }
+
     /// Returns the processes that it concerns; `None` if only the administrator signs it.
     pub fn get_scope(&self) -> Option<Scope> {
         match *self {
@@ -84,9 +98,9 @@ impl PolicyAction {
             | Self::SetStrangerBounds(scope, _)
             | Self::UpdateStrangerBounds(scope, _)
             | Self::ResetStrangerBounds(scope) => Some(scope),
-            Self::Unthrottle(owner) | Self::TransferOwner { old: owner, .. } => {
-                Some(Scope::Owner(owner))
-            }
+            Self::Unthrottle(owner)
+            | Self::TransferOwner { old: owner, .. }
+            | Self::TransferOwnerV2 { old: owner, .. } => Some(Scope::Owner(owner)),
             Self::SetLimits(..)
             | Self::UpdateLimits(..)
             | Self::SetAdmitted(..)

@@ -72,6 +72,14 @@ pub struct OwnerPolicy {
     successor: Option<PublicKey>,
     /// The owners whose `successor` is this key.
     held_owners: OrdSet<PublicKey>,
+    /// The `held_owners` of this key when it was replaced.
+    former_owners: OrdSet<PublicKey>,
+    /// The keys that have ever held this owner, and the owners that this key has ever held.
+    linked_keys: OrdSet<PublicKey>,
+    /// The transfers that have moved this owner. It prevents the replay of an acceptance.
+    transfer_count: u64,
+    /// A transfer that neither its recipient nor the administrator signed has moved this owner.
+    has_unaccepted_transfer: bool,
     /// It never falls, so a transfer that it has made fail cannot apply later.
     received_owner_count: u64,
     /// The processes that this key has paused one by one, and not yet resumed.

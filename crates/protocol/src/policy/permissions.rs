@@ -16,6 +16,7 @@ impl Policy {
     ) -> Result<()> {
         let signer = command.signer;
         ensure!(!self.is_revoked(&signer), Unauthorized, "{}", self.describe_revoked_key(signer));
+        self.check_new_transfer(command.action)?;
         self.check_permission_version(command, confirmed_version)
     }
 
@@ -30,7 +31,12 @@ impl Policy {
         let signed_version =
             signer.map(|policy| policy.last_command_version).max(confirmed_version);
         let resumes_process = matches!(command.action, PolicyAction::Resume(Scope::Process(_)));
+        let recipient = match command.action {
+            PolicyAction::TransferOwnerV2 { new, .. } => self.find_owner(&new),
+            _ => None,
+        };
         let version = (signer.map_or(0, |policy| policy.permission_version))
+            .max(recipient.map_or(0, |policy| policy.permission_version))
             .max(self.permission_version)
             .max(if resumes_process { self.resumption_version } else { 0 });
         ensure!(

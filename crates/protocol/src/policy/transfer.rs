@@ -2,11 +2,16 @@
 //!
 //! Logs name a process's owner for ever, and its children inherit that name. So every rule, meter and
 //! limit stays under that name, and the registry records which key *holds* it. A holder's command applies
-//! once for each owner that it holds. Owners are never merged, because the new key does not consent:
-//! anyone could otherwise impose a pause or a limit on another owner, or borrow its admission.
+//! once for each owner that it holds, and so does the administrator's command about that holder. The new
+//! key or the administrator therefore signs each transfer: anyone could otherwise borrow its admission.
 
-use super::{OwnerLimits, Policy, PolicyAction, Scope};
-use crate::{Action, ClientMessage, Controller, PublicKey, RegistryVersion, Result, ensure};
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{OwnerLimits, Policy, PolicyAction, PolicyCommand, Scope};
+use crate::{
+    Action, ClientMessage, Controller, Domain, Error, Hash, NetworkId, PublicKey, Result, ensure,
+    hash_value,
+};
 
 /// The owners that one key can receive without the administrator. It bounds the work of one command.
 pub const MAX_RECEIVED_OWNER_COUNT: u64 = 32;
@@ -27,7 +32,7 @@ impl PolicyAction {
             | Self::SetLimits(owner, _)
             | Self::UpdateLimits(owner, _)
             | Self::SetAdmitted(owner, _) => Some(owner),
-            Self::SetClosed(_) | Self::TransferOwner { .. } => None,
+            Self::SetClosed(_) | Self::TransferOwner { .. } | Self::TransferOwnerV2 { .. } => None,
         }
     }
 }
@@ -49,6 +54,68 @@ impl Policy {
         [key].into_iter().chain(held.copied())
     }
 
+    /// Returns the owners that a transfer of `old` moves: `old` and those that it holds. If `old` was
+    /// replaced, the administrator also takes back those that it held then, whoever holds them now.
+    pub fn list_transferred_owners(
+        &self,
+        old: PublicKey,
+        is_administrator: bool,
+    ) -> Vec<PublicKey> {
+        let rules = self.find_owner(&old).filter(|_| is_administrator);
+        let former_owners = rules.into_iter().flat_map(|rules| &rules.former_owners);
+        self.list_held_owners(old).chain(former_owners.copied()).collect()
+    }
+
+    /// Maps to its holder each key that has held an owner of `holder`, or that such an owner has held,
+    /// unless `holder` has it. The key of a thief, and what that thief keeps, are among them.
+    pub fn list_other_holders(&self, holder: PublicKey) -> BTreeMap<PublicKey, PublicKey> {
+        let held = self.list_held_owners(holder).filter_map(|owner| self.find_owner(&owner));
+        let linked = held.flat_map(|rules| &rules.linked_keys);
+        let holders = linked.map(|key| (*key, self.get_holder(key)));
+        holders.filter(|(_, other)| *other != holder).collect()
+    }
+
+    /// Returns what `new` signs to accept the next transfer of `old`.
+    pub fn compute_acceptance_digest(&self, old: PublicKey, new: PublicKey) -> Hash {
+        let transfer_count = self.find_owner(&old).map_or(0, |rules| rules.transfer_count);
+        hash_value(Domain::TransferAcceptance, &(old, new, transfer_count))
+    }
+
+    pub(super) fn verify_acceptance(
+        &self,
+        history_id: NetworkId,
+        command: &PolicyCommand,
+    ) -> Result<()> {
+        let PolicyAction::TransferOwnerV2 { old, new, acceptance } = command.action else {
+            return Ok(());
+        };
+        let is_valid = acceptance.map_or(command.signer == self.administrator, |signature| {
+            new.verify(history_id, self.compute_acceptance_digest(old, new), &signature).is_ok()
+        });
+        ensure!(
+            is_valid,
+            Unauthorized,
+            "key {new} has not signed this transfer of owner {old}; unless the administrator \
+             transfers, pass the new key itself or its signer, on the command line with --new-key or \
+             --new-signer-command"
+        );
+        Ok(())
+    }
+
+    /// Refuses a `TransferOwner`, and a transfer after which no key would have the owner's rights.
+    pub(super) fn check_new_transfer(&self, action: PolicyAction) -> Result<()> {
+        match action {
+            PolicyAction::TransferOwner { new, .. } => Err(Error::Unauthorized(format!(
+                "the action transfer_owner, which key {new} has not signed, applies only in stored \
+                 records; use transfer_owner_v2"
+            ))),
+            PolicyAction::TransferOwnerV2 { new, .. } if self.is_revoked(&new) => {
+                Err(Error::Unauthorized(self.describe_revoked_key(new)))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Whether `message` only passes control from a replaced key to its holder, which a thief may do too.
     pub(super) fn is_control_hand_over(&self, message: &ClientMessage) -> bool {
         self.find_successor(&message.sender).is_some_and(|holder| {
@@ -66,7 +133,7 @@ impl Policy {
         let is_administrator = signer == self.administrator;
         let subject = match action.get_owner_mut().copied() {
             Some(owner) => owner,
-            None if is_administrator || matches!(action, PolicyAction::TransferOwner { .. }) => {
+            None if is_administrator || action.is_transfer() => {
                 return vec![(signer, action)];
             }
             // The registry does not know the owner of a process.
@@ -84,13 +151,47 @@ impl Policy {
             .collect()
     }
 
-    /// Applies a transfer that the holder of `old` or the administrator has signed.
-    pub(super) fn transfer_owner(
+    /// Applies a `TransferOwnerV2`.
+    pub(super) fn apply_transfer(
         &mut self,
-        version: RegistryVersion,
         is_administrator: bool,
         old: PublicKey,
         new: PublicKey,
+    ) -> Result<()> {
+        let moved = self.list_transferred_owners(old, is_administrator);
+        // Owners that a stranger may have imposed on `old` must not prevent its replacement.
+        let is_counted =
+            |owner: &&PublicKey| **owner == old || !self.owners[*owner].has_unaccepted_transfer;
+        let added_count = moved.iter().filter(is_counted).count();
+        self.move_owners(is_administrator, (old, new), &moved, added_count)?;
+        // The administrator's own admission is implicit, and ends with its rotation.
+        if is_administrator && new == self.administrator {
+            moved.iter().for_each(|owner| self.set_admitted(*owner, true));
+        }
+        Ok(())
+    }
+
+    /// Applies a `TransferOwner`.
+    pub(super) fn apply_unaccepted_transfer(
+        &mut self,
+        is_administrator: bool,
+        old: PublicKey,
+        new: PublicKey,
+    ) -> Result<()> {
+        let moved = Vec::from_iter(self.list_held_owners(old));
+        for owner in &moved {
+            self.update_owner(*owner, |rules| rules.has_unaccepted_transfer |= !is_administrator);
+        }
+        self.move_owners(is_administrator, (old, new), &moved, moved.len())
+    }
+
+    /// Makes `new` the holder of `moved`, which includes `old`, and charges it `added_count` owners.
+    fn move_owners(
+        &mut self,
+        is_administrator: bool,
+        (old, new): (PublicKey, PublicKey),
+        moved: &[PublicKey],
+        added_count: usize,
     ) -> Result<()> {
         new.validate()?;
         ensure!(old != new, Malformed, "the old and the new key are both {old}");
@@ -104,10 +205,8 @@ impl Policy {
             Malformed,
             "key {new} was itself replaced, and never regains a right"
         );
-        let (previous_holder, moved) =
-            (self.get_holder(&old), Vec::from_iter(self.list_held_owners(old)));
         let received_count = self.find_owner(&new).map_or(0, |rules| rules.received_owner_count)
-            + moved.len() as u64;
+            + added_count as u64;
         ensure!(
             is_administrator || received_count <= MAX_RECEIVED_OWNER_COUNT,
             Unauthorized,
@@ -115,18 +214,29 @@ impl Policy {
              {MAX_RECEIVED_OWNER_COUNT}, only the administrator transfers"
         );
         self.has_revocations = true;
-        for owner in &moved {
-            self.update_owner(previous_holder, |rules| _ = rules.held_owners.remove(owner));
-            self.update_owner(new, |rules| _ = rules.held_owners.insert(*owner));
-            self.update_owner(*owner, |rules| rules.successor = Some(new));
+        if self.find_successor(&old).is_none() {
+            self.update_owner(old, |rules| rules.former_owners = rules.held_owners.clone());
+        }
+        // A command of any of these keys that was refused before must not apply now.
+        let holders = moved.iter().map(|owner| self.get_holder(owner)).chain([new]);
+        for key in BTreeSet::from_iter(holders) {
+            self.record_permission_change(self.version, key);
+        }
+        for owner in moved {
+            self.update_owner(self.get_holder(owner), |rules| _ = rules.held_owners.remove(owner));
+            self.update_owner(new, |rules| {
+                rules.held_owners.insert(*owner);
+                rules.linked_keys.insert(*owner);
+            });
+            self.update_owner(*owner, |rules| {
+                rules.successor = Some(new);
+                rules.linked_keys.insert(new);
+                rules.transfer_count += 1;
+            });
         }
         self.update_owner(new, |rules| rules.received_owner_count = received_count);
-        // A command of either key that was refused before must not apply now.
-        [previous_holder, new]
-            .into_iter()
-            .for_each(|key| self.record_permission_change(version, key));
         if is_administrator {
-            self.share_admission(old, new, &moved);
+            self.share_admission(old, new, moved);
         }
         Ok(())
     }

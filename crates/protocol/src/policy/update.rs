@@ -54,6 +54,7 @@ impl Policy {
         } else {
             self.record_administrator_action(version, action);
         }
+        self.verify_acceptance(history_id, command)?;
         self.update_owner(signer, |policy| {
             (policy.command_count, policy.last_signature) = (sequence + 1, Some(signature));
             policy.last_command_version = version;
@@ -220,7 +221,10 @@ impl Policy {
                 self.set_admitted(key, is_admitted)
             }
             PolicyAction::TransferOwner { old, new } => {
-                self.transfer_owner(self.version, is_administrator, old, new)?
+                self.apply_unaccepted_transfer(is_administrator, old, new)?
+            }
+            PolicyAction::TransferOwnerV2 { old, new, .. } => {
+                self.apply_transfer(is_administrator, old, new)?
             }
             PolicyAction::SetClosed(is_closed) => {
                 (self.is_closed, self.has_been_open) = (is_closed, self.has_been_open || !is_closed)

@@ -34,8 +34,8 @@ class AsyncClient(BaseClient):
     def _get_wait(self) -> Wait:
         return wait_in_loop
 
-    async def _run(self, call: _native.Call, key: Signer | None = None) -> Any:
-        return await complete_call(self._get_wait(), call, key)
+    async def _run(self, call: _native.Call, *keys: Signer | None) -> Any:
+        return await complete_call(self._get_wait(), call, *keys)
 
     async def _submit(self, message: SignedMessage, call: _native.Call) -> Any:
         try:
@@ -203,9 +203,14 @@ class AsyncClient(BaseClient):
     async def resume(self, key: Signer, subject: str) -> None:
         await self._run(self._native.set_paused(key, subject, False), key)
 
-    async def transfer_owner(self, key: Signer, old: str, new: str) -> OwnerTransfer:
-        """Gives the public key `new` all rights of `old`, and the control that `key` had. Repeating it is safe."""
-        return cast(OwnerTransfer, await self._run(self._native.transfer_owner(key, old, new), key))
+    async def transfer_owner(self, key: Signer, old: str, new: Signer | str) -> OwnerTransfer:
+        """Gives `new` all rights of `old`, and the control that `key` had. Repeating it is safe.
+
+        `new` signs too. It may be a public key if `key` is the administrator's, or in a repetition.
+        """
+        public_key, new_key = (new, None) if isinstance(new, str) else (new.public_key, new)
+        call = self._native.transfer_owner(key, old, public_key, new_key)
+        return cast(OwnerTransfer, await self._run(call, key, new_key))
 
     async def compute_usage(self, *, owner: str | None = None, until: int | None = None) -> list[Usage]:
         """Recomputes each owner's totals from the whole history, up to the past timestamp `until`."""

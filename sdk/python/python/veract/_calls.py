@@ -73,11 +73,12 @@ def run_blocking(coroutine: Coroutine[Any, Any, T]) -> T:
     raise AssertionError("a blocking operation has suspended")
 
 
-async def complete_call(wait: Wait, call: Call, key: Signer | None = None) -> Any:
-    """Returns the value of `call`, and signs what it needs with `key`. An exception stops the call."""
+async def complete_call(wait: Wait, call: Call, *keys: Signer | None) -> Any:
+    """Returns the value of `call`, and signs what it needs with `keys`. An exception stops the call."""
     try:
         while isinstance(value := await wait(call), SignatureRequest):
-            assert key is not None
+            signers = [key for key in keys if key is not None]
+            key = next((key for key in signers[1:] if key.public_key.lower() == value.public_key), signers[0])
             signature = key.sign(value.data)
             if inspect.isawaitable(signature):
                 if wait is wait_blocking:

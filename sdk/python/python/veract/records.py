@@ -188,6 +188,11 @@ class OwnerTransfer:
 
     It is a key, a process or `None`. The owner or a thief may have set it.
     """
+    other_holders: dict[str, str]
+    """The keys that have held an owner of the new key, or that such an owner has held, and whose rights a third key has.
+
+    Each maps to that holder. A thief's key is one, and so is each owner that it keeps.
+    """
 
 
 @dataclass(slots=True)

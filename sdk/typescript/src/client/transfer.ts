@@ -1,12 +1,14 @@
 /** Replaces an owner's key: in the policy, and as the controller of its processes. */
 
-import { describeError } from "../errors.js";
+import { describeError, InvalidInputError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
-import type { Signer } from "../protocol/keys.js";
+import { signDigest, type Signer } from "../protocol/keys.js";
 import { isImmutable } from "../protocol/message.js";
-import { listHeldOwners } from "../protocol/policy.js";
+import { computeAcceptanceDigest, listHeldOwners, listOtherHolders, listTransferredOwners, type Policy } from "../protocol/policy.js";
 import type { Client } from "./client.js";
+import type { Connection } from "./connection.js";
 import { validateId } from "./paths.js";
+import { waitForEnforcement } from "./policy.js";
 
 const CONCURRENT_PROCESS_COUNT = 16;
 
@@ -20,19 +22,52 @@ export interface OwnerTransfer {
    * It is a key, a process or null. The owner or a thief may have set it.
    */
   otherControllers: { process: Hex; controller: Hex | null }[];
+  /**
+   * The keys that have held an owner of the new key, or that such an owner has held, and whose rights a third key has.
+   * A thief's key is one, and so is each owner that it keeps.
+   */
+  otherHolders: { owner: Hex; holder: Hex }[];
+}
+
+/** Returns a policy that has the transfer, once every lane enforces it. */
+async function recordTransfer(
+  client: Client,
+  connection: Connection,
+  key: Signer,
+  keys: { old: Hex; new: Hex },
+  newSigner: Signer | undefined,
+): Promise<Policy> {
+  const registry = await client.getCurrentRegistry();
+  const { policy } = registry;
+  const owners = listTransferredOwners(policy, keys.old, key.publicKey === policy.administrator);
+  if (owners.every((owner) => policy.successors.get(owner) === keys.new)) {
+    await waitForEnforcement(connection, { kind: "owner", owner: keys.old }, registry.version);
+    return policy;
+  }
+  // A gateway's refusal is no verdict, so the command would otherwise be retried until its timeout.
+  if (!newSigner && key.publicKey !== policy.administrator)
+    throw new InvalidInputError(
+      `newKey ${keys.new} is only a public key; unless the administrator transfers, pass its SecretKey or Signer`,
+    );
+  if (policy.revokedKeys.has(keys.new) && keys.new !== policy.administrator)
+    throw new InvalidInputError(`newKey ${keys.new} was revoked, so it could use no right`);
+  const digest = computeAcceptanceDigest(policy, keys);
+  const acceptance = newSigner ? await signDigest(newSigner, registry.getHistoryId(), digest) : null;
+  return (await client.changePolicy(key, { kind: "transferOwnerV2", ...keys, acceptance })).policy;
 }
 
 export async function transferOwner(
   client: Client,
+  connection: Connection,
   key: Signer,
   oldKey: Hex,
-  newKey: Hex,
+  newKey: Signer | Hex,
 ): Promise<OwnerTransfer> {
-  const keys = { old: validateId("oldKey", oldKey), new: validateId("newKey", newKey) };
-  let { policy } = await client.getCurrentRegistry();
-  if (policy.successors.get(keys.old) !== keys.new)
-    ({ policy } = await client.changePolicy(key, { kind: "transferOwner", ...keys }));
-  const transfer: OwnerTransfer = { passed: [], remaining: [], otherControllers: [] };
+  const [newPublicKey, newSigner] = typeof newKey === "object" ? [newKey.publicKey, newKey] : [newKey];
+  const keys = { old: validateId("oldKey", oldKey), new: validateId("newKey", newPublicKey) };
+  const policy = await recordTransfer(client, connection, key, keys, newSigner);
+  const otherHolders = listOtherHolders(policy, keys.new).filter(({ holder }) => holder !== key.publicKey);
+  const transfer: OwnerTransfer = { passed: [], remaining: [], otherControllers: [], otherHolders };
   const describeController = (controller: Hex | null) => {
     if (controller === null)
       return "it has no controller any more; if a thief has replaced its module, pause it";

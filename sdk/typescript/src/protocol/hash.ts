@@ -37,6 +37,7 @@ export const HashTag = {
   policyCommand: 80,
   moduleUpload: 81,
   policyConfirmation: 82,
+  transferAcceptance: 83,
 } as const;
 
 export const hashCodec = defineHex(32);

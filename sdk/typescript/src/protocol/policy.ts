@@ -81,6 +81,11 @@ export const policyActionCodec = defineUnion({
   }),
   resetStrangerBounds: defineStruct({ scope: scopeCodec }),
   transferOwner: defineStruct({ old: publicKeyCodec, new: publicKeyCodec }),
+  transferOwnerV2: defineStruct({
+    old: publicKeyCodec,
+    new: publicKeyCodec,
+    acceptance: defineOption(signatureCodec),
+  }),
 });
 const commandFields = { signer: publicKeyCodec, sequence: u64, action: policyActionCodec };
 export const policyCommandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
@@ -110,6 +115,10 @@ export const hashPolicyConfirmation = defineHash(
   HashTag.policyConfirmation,
   defineStruct({ commandSignature: signatureCodec, registryVersion: u64 }),
 );
+const hashTransferAcceptance = defineHash(
+  HashTag.transferAcceptance,
+  defineStruct({ old: publicKeyCodec, new: publicKeyCodec, transferCount: u64 }),
+);
 export const hashModuleUpload = defineHash(HashTag.moduleUpload, hashCodec);
 
 /** What the certified registry records say about admission, pauses and throttles. */
@@ -125,6 +134,10 @@ export interface Policy {
   successors: Map<Hex, Hex>;
   /** The reverse of `successors`. */
   heldOwners: Map<Hex, Set<Hex>>;
+  /** The owners that each replaced key held when it was replaced. */
+  formerOwners: Map<Hex, Hex[]>;
+  /** The holder of each owner after each transfer that has moved it. */
+  holderHistories: Map<Hex, Hex[]>;
   revokedKeys: Set<Hex>;
   /** The signatures of each key's commands. A command's `sequence` is its index. */
   signatures: Map<Hex, Hex[]>;
@@ -139,6 +152,8 @@ export function createPolicy(administrator: Hex, admittedKeys: Hex[] | undefined
     runaways: new Map(),
     successors: new Map(),
     heldOwners: new Map(),
+    formerOwners: new Map(),
+    holderHistories: new Map(),
     revokedKeys: new Set(),
     signatures: new Map(),
   };
@@ -153,13 +168,37 @@ export function isPaused(policy: Policy, process: Hex, owner: Hex): boolean {
 
 /** Returns the processes whose lanes enforce `action` before its call returns. */
 export function findEnforcedScope(action: PolicyAction): PolicyScope | undefined {
-  if (action.kind === "transferOwner") return { kind: "owner", owner: action.old };
+  if (action.kind === "transferOwner" || action.kind === "transferOwnerV2") return { kind: "owner", owner: action.old };
   return action.kind === "pause" ? action.scope : undefined;
 }
 
 /** Returns `key`, followed by the owners that were transferred to it. */
 export function listHeldOwners(policy: Policy, key: Hex): Hex[] {
   return [key, ...(policy.heldOwners.get(key) ?? [])];
+}
+
+/**
+ * Returns the owners that a transfer of `oldKey` moves: `oldKey` and those that it holds.
+ * If it was replaced, the administrator also takes back those that it held then.
+ */
+export function listTransferredOwners(policy: Policy, oldKey: Hex, isAdministrator: boolean): Hex[] {
+  const formerOwners = isAdministrator ? policy.formerOwners.get(oldKey) : undefined;
+  return [...listHeldOwners(policy, oldKey), ...(formerOwners ?? [])];
+}
+
+/** Returns each key that has held an owner of `holder`, or that such an owner has held, unless `holder` has it. */
+export function listOtherHolders(policy: Policy, holder: Hex): { owner: Hex; holder: Hex }[] {
+  const [held, linked] = [new Set(listHeldOwners(policy, holder)), new Set<Hex>()];
+  for (const [owner, holders] of policy.holderHistories)
+    for (const key of holders)
+      if (held.has(owner) !== held.has(key)) linked.add(held.has(owner) ? key : owner);
+  return [...linked].sort().map((owner) => ({ owner, holder: policy.successors.get(owner) ?? owner }));
+}
+
+/** Returns what `keys.new` signs to accept the next transfer of `keys.old`. */
+export function computeAcceptanceDigest(policy: Policy, keys: { old: Hex; new: Hex }): Hex {
+  const transferCount = BigInt(policy.holderHistories.get(keys.old)?.length ?? 0);
+  return hashTransferAcceptance({ ...keys, transferCount });
 }
 
 /** Applies a `command` that the control lane has certified, and so has found authorized. */
@@ -189,7 +228,12 @@ export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void
   } else if (action.kind === "setClosed") {
     policy.isClosed = action.isClosed;
   } else if (action.kind === "transferOwner") {
-    transferOwner(policy, action, isAdministrator);
+    transferOwner(policy, action, listHeldOwners(policy, action.old), isAdministrator);
+  } else if (action.kind === "transferOwnerV2") {
+    const moved = listTransferredOwners(policy, action.old, isAdministrator);
+    transferOwner(policy, action, moved, isAdministrator);
+    if (isAdministrator && action.new === policy.administrator)
+      for (const owner of moved) setAdmitted(policy, owner, true);
   }
 }
 
@@ -201,18 +245,18 @@ function setAdmitted(policy: Policy, key: Hex, isAdmitted: boolean): void {
 function transferOwner(
   policy: Policy,
   keys: { old: Hex; new: Hex },
+  moved: Hex[],
   isAdministrator: boolean,
 ): void {
-  const [moved, held] = [
-    listHeldOwners(policy, keys.old),
-    policy.heldOwners.get(keys.new) ?? new Set<Hex>(),
-  ];
-  const previous = policy.heldOwners.get(policy.successors.get(keys.old) ?? keys.old);
+  if (!policy.successors.has(keys.old))
+    policy.formerOwners.set(keys.old, [...(policy.heldOwners.get(keys.old) ?? [])]);
+  const held = policy.heldOwners.get(keys.new) ?? new Set<Hex>();
   policy.heldOwners.set(keys.new, held);
   for (const owner of moved) {
-    previous?.delete(owner);
+    policy.heldOwners.get(policy.successors.get(owner) ?? owner)?.delete(owner);
     held.add(owner);
     policy.successors.set(owner, keys.new);
+    appendItem(policy.holderHistories, owner, keys.new);
   }
   const isAdmitted = policy.admittedKeys.has(keys.old) || policy.admittedKeys.has(keys.new);
   if (isAdministrator && isAdmitted && !policy.revokedKeys.has(keys.new))

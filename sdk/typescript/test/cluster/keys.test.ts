@@ -27,13 +27,11 @@ test("a key that WebCrypto does not reveal takes over an owner's rights and cont
   const [oldKey, signer] = [SecretKey.generate(), await createWebCryptoSigner(pair)];
   const owner = oldKey.publicKey;
   const { process } = await client.spawnProcess(oldKey, counter, { controller: owner });
-  const transferOwner = () => client.transferOwner(oldKey, owner, signer.publicKey);
-  assert.deepEqual(await transferOwner(), {
-    passed: [process],
-    remaining: [],
-    otherControllers: [],
-  });
-  assert.deepEqual(await transferOwner(), { passed: [], remaining: [], otherControllers: [] });
+  const transferToPublicKey = () => client.transferOwner(oldKey, owner, signer.publicKey);
+  await assert.rejects(transferToPublicKey(), InvalidInputError);
+  const expected = { passed: [], remaining: [], otherControllers: [], otherHolders: [] };
+  assert.deepEqual(await client.transferOwner(oldKey, owner, signer), { ...expected, passed: [process] });
+  assert.deepEqual(await transferToPublicKey(), expected);
 
   const scope = { kind: "process", process } as const;
   await assert.rejects(client.pause(oldKey, scope), /was replaced/);
@@ -47,7 +45,7 @@ test("a key that WebCrypto does not reveal takes over an owner's rights and cont
 test("a transfer lists the processes that another key controls", async () => {
   const [oldKey, controller] = [SecretKey.generate(), SecretKey.generate().publicKey];
   const { process } = await client.spawnProcess(oldKey, counter, { controller });
-  const newKey = SecretKey.generate().publicKey;
+  const newKey = SecretKey.generate();
   const transfer = await client.transferOwner(oldKey, oldKey.publicKey, newKey);
   assert.equal(transfer.remaining[0]?.process, process);
   assert(transfer.remaining[0].cause.includes(`veract policy revoke ${controller}`));
@@ -65,10 +63,27 @@ test("a transfer lists the processes that a process or nobody controls", async (
     await client.setController(oldKey, process, controller);
     expected.add({ process, controller });
   }
-  const newKey = SecretKey.generate().publicKey;
+  const newKey = SecretKey.generate();
   const transfer = await client.transferOwner(oldKey, oldKey.publicKey, newKey);
   assert.deepEqual(new Set(transfer.otherControllers), expected);
   assert(transfer.remaining.some(({ cause }) => cause.includes(`veract pause ${proxy}`)));
+});
+
+test("the administrator takes back the owners of earlier rotations, and names the thief", async () => {
+  const [first, second] = [SecretKey.generate(), SecretKey.generate()];
+  const [thief, third] = [SecretKey.generate(), SecretKey.generate()];
+  const { process } = await client.spawnProcess(first, counter, { controller: first.publicKey });
+  await client.transferOwner(first, first.publicKey, second);
+  await client.transferOwner(second, second.publicKey, thief);
+  const administrator = await cluster.readAdministratorKey();
+  const transfer = await client.transferOwner(administrator, second.publicKey, third.publicKey);
+  assert.deepEqual(transfer.otherHolders, [{ owner: thief.publicKey, holder: thief.publicKey }]);
+  assert.deepEqual(transfer.otherControllers, [{ process, controller: thief.publicKey }]);
+  const { policy } = await client.pause(third, { kind: "process", process });
+  assert(isPaused(policy, process, first.publicKey));
+  // The acceptance covers the three earlier transfers of this owner.
+  const sale = await client.transferOwner(third, first.publicKey, thief);
+  assert(sale.otherHolders.every(({ holder }) => holder !== thief.publicKey));
 });
 
 test("a signer's wrong signature or error ends the call at once", async () => {
@@ -138,7 +153,7 @@ test("a restore of an earlier backup keeps a transfer, and loses a later answer"
   const restoreNetwork = await cluster.backUp();
   await client.sendMessage(oldKey, process, "");
   const file = await client.downloadAnswer(process, "");
-  await client.transferOwner(oldKey, oldKey.publicKey, newKey.publicKey);
+  await client.transferOwner(oldKey, oldKey.publicKey, newKey);
   await restoreNetwork();
   const [reader, scope] = [await cluster.connectClient(), { kind: "process", process } as const];
   await assert.rejects(reader.pause(oldKey, scope), /was replaced/);

@@ -9,7 +9,7 @@ use clap::value_parser;
 pub use scope::ScopeArguments;
 use serde_json::json;
 use veract_client::Client;
-use veract_protocol::policy::{OwnerLimits, PolicyAction};
+use veract_protocol::policy::{OwnerLimits, PolicyAction, Scope};
 use veract_protocol::{ProcessId, PublicKey};
 
 use crate::commands::network::administrator::save_policy_command;
@@ -22,7 +22,7 @@ const EXAMPLES: &str = "Examples:
   veract policy admit KEY --key network/administrator.key
   veract policy limit KEY --bytes-per-second 1000000 --processes 5000 --key network/administrator.key
   veract policy bound PROCESS --payload-bytes 256 --messages-per-second 1000
-  veract policy transfer-owner OLD_KEY NEW_KEY --key old.key
+  veract policy transfer-owner OLD_KEY NEW_KEY --key old.key --new-key new.key
   veract policy show";
 
 /// Show or change admission, the limits of owners, and their bounds on strangers
@@ -121,11 +121,28 @@ impl SignerArguments {
                      {successor}, and never regains a right"
                 ));
             }
+            if let Some(Scope::Owner(holder)) = action.get_scope() {
+                print_held_owners(client, options, holder);
+            } else if let PolicyAction::SetAdmitted(holder, _)
+            | PolicyAction::SetLimits(holder, _)
+            | PolicyAction::UpdateLimits(holder, _) = action
+            {
+                print_held_owners(client, options, holder);
+            }
             options.output.print_result(&json!({ "registry_version": version }), || {
                 format!("applied in registry version {version}")
             });
             Ok(())
         })
+    }
+}
+
+/// Names the owners to which a command about `holder` has applied too.
+fn print_held_owners(client: &Client, options: &GlobalOptions, holder: PublicKey) {
+    for owner in client.registry().policy().list_held_owners(holder).skip(1) {
+        options.output.print_progress(format_args!(
+            "this also applies to owner {owner}, which was transferred to {holder}"
+        ));
     }
 }
 

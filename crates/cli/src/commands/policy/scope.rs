@@ -4,7 +4,7 @@ use serde_json::json;
 use veract_protocol::policy::{PolicyAction, Scope};
 use veract_protocol::{ProcessId, PublicKey};
 
-use super::SignerArguments;
+use super::{SignerArguments, print_held_owners};
 use crate::commands::network::administrator::save_policy_command;
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
@@ -37,6 +37,7 @@ impl ScopeArguments {
         self.signer.timeout.run_client(options, async |client| {
             let version = client.change_policy(&key, build_action(scope)).await?;
             save_policy_command(client, options, &key, version).await;
+            self.owner.into_iter().for_each(|holder| print_held_owners(client, options, holder));
             let registry = client.registry();
             let pause = match scope {
                 Scope::Process(process) => {
