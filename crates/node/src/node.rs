@@ -71,7 +71,7 @@ impl Node {
 
         let public_key = secret_key.public_key();
         let registry = apply_cached_registry(registry, &config.data_directory, &public_key)?;
-        let registry = apply_node_registry(registry, &config.key_file)?;
+        let registry = apply_node_registry(registry, &config.key_file, &public_key)?;
         let registry = apply_stored_registry(registry, &config, &public_key)?;
         let registry = client_runtime.block_on(complete_registry(registry, public_key));
         let node = registry.find_node_by_key(&public_key);
@@ -142,15 +142,14 @@ impl Node {
             is_storage,
             Arc::default(),
         ));
+        tokio::spawn(maintain_registry_cache(
+            host.subscribe_registry(),
+            get_node_registry_path(&self.config.key_file),
+            true,
+            // Only a storage node depends on its own file.
+            if is_storage { self.sources.registry_file_error.clone() } else { Arc::default() },
+        ));
         if is_storage {
-            let registry_file = get_node_registry_path(&self.config.key_file);
-            let error = self.sources.registry_file_error.clone();
-            tokio::spawn(maintain_registry_cache(
-                host.subscribe_registry(),
-                registry_file,
-                true,
-                error,
-            ));
             let data_directory = self.config.data_directory.clone();
             tokio::spawn(crate::registry_offers::offer_registry(
                 host.clone(),

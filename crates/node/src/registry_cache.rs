@@ -3,10 +3,10 @@
 //! Without it, a restarted node would accept removed and convicted keys until it reached a storage
 //! node, and could not start once every storage node of the genesis file had been replaced.
 //!
-//! A storage node also keeps it beside its key. After the loss or rollback of its data directory it
-//! would otherwise take an earlier replica set for the current one, and start another history.
-//! Its files also follow the policy: a restore applies their records, and must not end between an
-//! admission and its revocation.
+//! Every node also keeps it beside its key. After the loss or rollback of its data directory, a
+//! storage node would otherwise take an earlier replica set for the current one, and start another
+//! history. That file also follows the policy, and so does a storage node's cache: a recovery applies
+//! their records, and must not undo a revocation or a transfer while any host has it.
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use veract_client::Client;
 use veract_config::{
-    ConfigError, apply_registry_file, get_node_registry_path, write_registry_file,
+    ConfigError, apply_registry_file, get_node_registry_path, read_registry_updates,
+    write_registry_file,
 };
-use veract_protocol::{PublicKey, RecoveryEpoch, Registry, RegistryVersion};
+use veract_protocol::{NodeRole, PublicKey, RecoveryEpoch, Registry};
 
 use crate::error::ignore_invalid_file;
 
@@ -47,18 +48,26 @@ pub(crate) fn apply_cached_registry(
         .map_or_else(|| data_directory.join(FILE_NAME), PathBuf::from);
     let cached = ignore_invalid_file(apply_registry_file(registry.clone(), &path))?;
     // Its records never prevent a start. Peers enforce the exclusion of this node's own `key`.
-    let admits_key =
-        |cached: &Registry| cached.find_node_by_key(key).is_some_and(|node| node.can_connect());
-    Ok(cached.filter(admits_key).unwrap_or(registry))
+    Ok(cached.filter(|cached| can_connect(cached, key)).unwrap_or(registry))
 }
 
-/// Returns `registry` with the records of the file beside a storage node's `key_file` applied.
+fn can_connect(registry: &Registry, key: &PublicKey) -> bool {
+    registry.find_node_by_key(key).is_some_and(|node| node.can_connect())
+}
+
+/// Returns `registry` with the records of the file beside `key_file` applied. As with the cache,
+/// they never prevent the start of a scheduler or compute unit.
 pub(crate) fn apply_node_registry(
     registry: Registry,
     key_file: &Path,
+    key: &PublicKey,
 ) -> Result<Registry, ConfigError> {
     let saved = apply_registry_file(registry.clone(), &get_node_registry_path(key_file));
-    Ok(ignore_invalid_file(saved)?.unwrap_or(registry))
+    let is_excluded_worker = |saved: &Registry| {
+        saved.find_node_by_key(key).is_some_and(|node| node.role != NodeRole::Storage)
+            && !can_connect(saved, key)
+    };
+    Ok(ignore_invalid_file(saved)?.filter(|saved| !is_excluded_worker(saved)).unwrap_or(registry))
 }
 
 fn count_changes(registry: &Registry) -> (u64, usize, RecoveryEpoch) {
@@ -78,19 +87,23 @@ pub(crate) async fn maintain_registry_cache(
     };
     let (genesis, saved_path) = (registries.borrow().genesis().clone(), path.clone());
     let read_saved = move || apply_registry_file(Registry::new(genesis).ok()?, &saved_path).ok();
-    let saved = tokio::task::spawn_blocking(read_saved).await.ok().flatten();
+    let mut saved = tokio::task::spawn_blocking(read_saved).await.ok().flatten();
     let mut saved_counts = saved.as_ref().map(count_tracked_changes).unwrap_or_default();
     loop {
         let changed =
             registries.wait_for(|registry| count_tracked_changes(registry) != saved_counts);
         let Ok(registry) = changed.await.map(|registry| registry.clone()) else { return };
-        let (client, started_at) = (Client::new(registry.clone()), Instant::now());
-        let result = save_registry(&client, registry.version(), path.clone()).await;
+        if let Some(abandoned) = saved.take_if(|saved| !saved.is_compatible_with(&registry)) {
+            keep_abandoned_registry(abandoned, &path).await;
+        }
+        let started_at = Instant::now();
+        let result = save_registry(&registry, path.clone()).await;
         let file_error = result.as_ref().err().filter(|error| error.is::<ConfigError>());
         *write_error.lock() = file_error.map(ToString::to_string);
         match result {
             Ok(()) => {
                 saved_counts = count_tracked_changes(&registry);
+                saved = Some(Registry::clone(&registry));
                 let delay = (started_at.elapsed() * POLICY_WRITE_DELAY_FACTOR).min(RETRY_DELAY);
                 let changed = registries.wait_for(|next| count_changes(next) != saved_counts.0);
                 _ = tokio::time::timeout(delay, changed).await;
@@ -110,11 +123,29 @@ pub(crate) async fn maintain_registry_cache(
     }
 }
 
+/// Copies the file at `path`, which may be the only one with the records of `abandoned`.
+async fn keep_abandoned_registry(abandoned: Registry, path: &Path) {
+    let (epoch, version) = (abandoned.recovery_epoch(), abandoned.version());
+    let (path, copy_path) =
+        (path.to_owned(), path.with_extension(format!("registry.abandoned-{epoch}-{version}")));
+    tracing::warn!(
+        file = %copy_path.display(),
+        "a recovery has lost registry records that this node has; repeat their revocations and transfers"
+    );
+    let copy_file = move || write_registry_file(&copy_path, &read_registry_updates(&path)?);
+    if let Ok(Err(error)) = tokio::task::spawn_blocking(copy_file).await {
+        tracing::warn!(%error, "cannot keep the abandoned registry");
+    }
+}
+
 async fn save_registry(
-    client: &Client,
-    version: RegistryVersion,
+    registry: &Arc<Registry>,
     path: PathBuf,
 ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
-    let updates = client.get_registry_history(version).await?;
+    // A registry from a storage node's own log has no proof.
+    let updates = match registry.to_update() {
+        Some(update) => vec![update],
+        None => Client::new(registry.clone()).get_registry_history(registry.version()).await?,
+    };
     Ok(tokio::task::spawn_blocking(move || write_registry_file(&path, &updates)).await??)
 }

@@ -6,6 +6,7 @@ use std::process::Command;
 
 use crate::load::Load;
 use crate::restore_inputs::remove_registry_files;
+use crate::rollbacks::list_unready_reasons;
 use crate::support::*;
 
 /// Runs the `sh` block that follows `heading` in docs/operations.md.
@@ -156,11 +157,86 @@ fn restore_admits_no_key_that_was_revoked_after_the_last_membership_change() {
             });
         } else {
             run_json(path, "cluster down --dir .");
-            node_files.iter().for_each(|file| _ = fs::remove_file(file));
+            let administrator_file = fs::read(path.join("network.registry")).unwrap();
+            remove_registry_files(path);
+            fs::write(path.join("network.registry"), administrator_file).unwrap();
         }
         run_documented_commands(path, "### Restoring the whole network");
         assert_failure(path, "spawn example:counter --key user.key", 2, "is not admitted");
     }
+}
+
+/// Transfers the owner of `user.key` after a backup. Returns the stopped network, in which only
+/// `nodes/compute-0` has the registry with that transfer.
+fn start_network_with_a_later_transfer() -> ClusterDirectory {
+    let directory = start_network();
+    let path = directory.path();
+    let old = veract_config::read_key_file(&path.join("user.key")).unwrap().public_key();
+    let new = run_json(path, "key generate --out new.key")["public_key"].take();
+    run_documented_commands(path, "## Backups");
+    let keys = format!("{old} {} --key user.key --new-key new.key", new.as_str().unwrap());
+    run_json(path, &format!("policy transfer-owner {keys}"));
+    let genesis = veract_config::read_genesis_registry(&path.join("network.toml")).unwrap();
+    let unit_file = path.join("nodes/compute-0/network.registry");
+    wait_until("the compute unit saves the transfer", || {
+        let saved = veract_config::apply_registry_file(genesis.clone(), &unit_file).unwrap();
+        saved.policy().find_successor(&old).is_some()
+    });
+    run_json(path, "cluster down --dir .");
+    let saved = fs::read(&unit_file).unwrap();
+    remove_registry_files(path);
+    fs::write(unit_file, saved).unwrap();
+    directory
+}
+
+/// Restores the storage nodes as on hosts of their own, which lack the file of `compute-0`.
+fn restore_storage_hosts(path: &Path) {
+    fs::remove_dir_all(path.join("data")).unwrap();
+    fs::rename(path.join("nodes/compute-0"), path.join("other-host")).unwrap();
+    for index in 0..3 {
+        let config = format!("--config nodes/storage-{index}/node.toml");
+        run_json(path, &format!("restore backups/monday/storage-0 {config}"));
+        run_json(path, &format!("network accept-data-loss {config} --yes"));
+    }
+    fs::rename(path.join("other-host"), path.join("nodes/compute-0")).unwrap();
+}
+
+#[test]
+fn restore_keeps_a_transfer_that_only_the_file_of_a_compute_unit_has() {
+    let directory = start_network_with_a_later_transfer();
+    run_documented_commands(directory.path(), "### Restoring the whole network");
+    assert_failure(directory.path(), "spawn example:counter --key user.key", 2, "was replaced");
+}
+
+#[test]
+fn recovery_keeps_a_transfer_that_only_a_compute_unit_on_another_host_has() {
+    let directory = start_network_with_a_later_transfer();
+    let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
+    restore_storage_hosts(path);
+    cluster.start_node("compute-0").unwrap();
+    wait_until("the unit runs", || list_unready_reasons(&cluster, "compute-0").is_some());
+    run_json(path, "cluster up --dir .");
+    assert_failure(path, "spawn example:counter --key user.key", 2, "was replaced");
+}
+
+#[test]
+fn compute_unit_that_misses_a_recovery_keeps_its_lost_records() {
+    let directory = start_network_with_a_later_transfer();
+    let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
+    let expected = fs::read(path.join("nodes/compute-0/network.registry")).unwrap();
+    restore_storage_hosts(path);
+    for node in cluster.nodes().iter().filter(|node| node.name != "compute-0") {
+        cluster.start_node(&node.name).unwrap();
+    }
+    run_json(path, "policy open --key administrator.key --timeout 90");
+    run_json(path, "cluster up --dir .");
+    wait_until("the compute unit copies its file", || {
+        let mut files = fs::read_dir(path.join("nodes/compute-0")).unwrap().flatten();
+        files.any(|file| {
+            file.file_name().to_string_lossy().starts_with("network.registry.abandoned-")
+                && fs::read(file.path()).is_ok_and(|bytes| bytes == expected)
+        })
+    });
 }
 
 #[test]

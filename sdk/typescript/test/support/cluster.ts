@@ -117,6 +117,11 @@ export class TestCluster {
     assert.equal(exitCode, 0, stderr);
   }
 
+  async readAdministratorKey(): Promise<SecretKey> {
+    const keyFile = await readFile(join(this.directory, "administrator.key"), "utf8");
+    return SecretKey.fromSeed(/secret_key = "(\w+)"/.exec(keyFile)?.[1] ?? "");
+  }
+
   /** Backs up one storage node, and returns the function that restores the whole network from it. */
   async backUp(): Promise<(options?: { losesRegistryFiles?: boolean }) => Promise<void>> {
     const backup = join(this.directory, `backup-${crypto.randomUUID()}`);
@@ -128,9 +133,10 @@ export class TestCluster {
       await runClusterCommand(this.directory, "down");
       for (const name of ["data", "network.registry"])
         await rm(join(this.directory, name), { recursive: true, force: true });
-      for (const { config } of this.nodes.filter(({ name }) => name.startsWith("storage"))) {
-        for (const name of losesRegistryFiles ? ["network.registry", "node.key.positions"] : [])
+      for (const { config } of losesRegistryFiles ? this.nodes : [])
+        for (const name of ["network.registry", "node.key.positions"])
           await rm(join(config, "..", name), { force: true });
+      for (const { config } of this.nodes.filter(({ name }) => name.startsWith("storage"))) {
         await this.#runCheckedCommand("restore", backup, "--config", config);
         await this.#runCheckedCommand("network", "accept-data-loss", "--config", config, "--yes");
       }

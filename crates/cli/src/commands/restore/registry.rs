@@ -1,14 +1,16 @@
 //! Finds today's registry for a restored node. A restored tier continues with its keys and addresses,
 //! because those in the backup may no longer exist.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::anyhow;
 use veract_config::{
-    NodeConfig, apply_registry_file, get_node_registry_path, get_registry_path,
-    read_genesis_registry, read_registry, write_registry_file, write_registry_updates,
+    NetworkDirectory, NodeConfig, apply_registry_file, apply_registry_updates,
+    get_node_registry_path, get_registry_path, read_genesis_registry, read_registry,
+    read_registry_updates, write_registry_file, write_registry_updates,
 };
-use veract_protocol::Registry;
+use veract_protocol::{Registry, encode, hash_object};
 use veract_storage::Prefix;
 
 use super::Backup;
@@ -21,7 +23,7 @@ pub(super) struct LatestRegistry {
 }
 
 impl LatestRegistry {
-    /// Returns the latest registry in the host's files and in `backups`.
+    /// Returns the latest registry in `backups` and in the host's files, those of its other nodes included.
     pub fn find(config: &NodeConfig, backups: &[Backup], prefix: &Prefix) -> CommandResult<Self> {
         let genesis = read_genesis_registry(&config.network_file)?;
         let mut latest = match &prefix.registry_update {
@@ -48,7 +50,12 @@ impl LatestRegistry {
                 latest = registry;
             }
         }
-        Ok(Self { registry: latest })
+        // Another node may have missed a recovery, so a file of another history is no error.
+        let others = read_other_node_registries(config, &genesis).filter(|registry| {
+            registry.is_compatible_with(&prefix.registry) && registry.is_compatible_with(&latest)
+        });
+        let other = others.max_by_key(|registry| (registry.recovery_epoch(), registry.version()));
+        Ok(Self { registry: other.filter(|other| other.is_later_than(&latest)).unwrap_or(latest) })
     }
 
     /// Writes the registry to the data directory, and beside the genesis file if that lacks a
@@ -68,4 +75,21 @@ impl LatestRegistry {
             path.display()
         ))
     }
+}
+
+/// Iterates over the distinct valid registries in the node directories beside the genesis file.
+fn read_other_node_registries(
+    config: &NodeConfig,
+    genesis: &Registry,
+) -> impl Iterator<Item = Registry> {
+    let directory = NetworkDirectory(config.network_file.with_file_name(""));
+    let entries = std::fs::read_dir(directory.nodes_directory()).into_iter().flatten();
+    let mut seen_hashes = BTreeSet::new();
+    entries.filter_map(move |entry| {
+        let path =
+            get_node_registry_path(&directory.node_key_file(entry.ok()?.file_name().to_str()?));
+        let updates = read_registry_updates(&path).ok()?;
+        seen_hashes.insert(hash_object(&encode(&updates))).then_some(())?;
+        apply_registry_updates(genesis.clone(), &updates, &path).ok()
+    })
 }
