@@ -120,6 +120,8 @@ struct Copier<'a, 'b> {
     destination: Files,
     /// How many segments of each lane `destination` is known to have.
     segment_counts: BTreeMap<LaneId, u32>,
+    /// The number of each lane's first segment in `destination` that has no postings.
+    first_opaque_segments: BTreeMap<LaneId, u32>,
     optional_lanes: Vec<LaneId>,
     written_bytes: u64,
 }
@@ -136,6 +138,7 @@ impl<'a, 'b> Copier<'a, 'b> {
             source,
             destination,
             segment_counts: BTreeMap::new(),
+            first_opaque_segments: BTreeMap::new(),
             optional_lanes: Vec::new(),
             written_bytes: 0,
         }
@@ -149,7 +152,11 @@ impl<'a, 'b> Copier<'a, 'b> {
     fn copy_sealed_files(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {
         self.copy_segments(manifests)?;
         manifests.iter().try_for_each(|(lane, manifest)| {
-            self.copy_optional_files(list_derived_files(&self.source, *lane, manifest)?)?;
+            // The source may have indexed a segment since `destination` got its opaque form.
+            let first_opaque = self.first_opaque_segments.get(lane).copied();
+            let indexed_count = first_opaque.unwrap_or(manifest.get_segment_count());
+            let files = list_derived_files(&self.source, *lane, manifest, indexed_count)?;
+            self.copy_optional_files(files)?;
             self.copy_snapshot(*lane)
         })
     }
@@ -245,15 +252,13 @@ impl<'a, 'b> Copier<'a, 'b> {
             for number in
                 self.segment_counts.insert(lane, segment_count).unwrap_or(0)..segment_count
             {
-                let verify =
-                    |files: &Files| manifest.open_segment(files, lane, number)?.verify_frames();
-                if ignore_damage(verify(&self.destination))?.is_some() {
+                if ignore_damage(self.verify_copied_segment(manifest, lane, number))?.is_some() {
                     continue;
                 }
                 let file_name = get_segment_name(lane, number);
                 match self
                     .copy_file(&file_name, Placement::AnyVolume)
-                    .and_then(|()| verify(&self.destination))
+                    .and_then(|()| self.verify_copied_segment(manifest, lane, number))
                 {
                     Err(_) if is_deleted(&self.source, number)? => {
                         self.written_bytes += write_fetched_segment(
@@ -279,6 +284,21 @@ impl<'a, 'b> Copier<'a, 'b> {
                     result => result?,
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Reads segment `number` in the destination, and records whether it is opaque.
+    fn verify_copied_segment(
+        &mut self,
+        manifest: &Manifest,
+        lane: LaneId,
+        number: u32,
+    ) -> std::io::Result<()> {
+        let segment = manifest.open_segment(&self.destination, lane, number)?;
+        segment.verify_frames()?;
+        if segment.is_opaque {
+            self.first_opaque_segments.entry(lane).or_insert(number);
         }
         Ok(())
     }

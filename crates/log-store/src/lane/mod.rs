@@ -280,14 +280,16 @@ impl LaneLog {
 }
 
 /// Returns the files of `lane` that can be rebuilt or fetched: its boundary nodes, salvaged blocks and index runs.
-/// A run beyond `manifest` is left out, since its segment may yet be sealed with other blocks.
+/// A run beyond the first `indexed_count` segments is left out: such a segment may lack postings in a
+/// copy, or may yet be sealed with other blocks than `manifest` has.
 pub(crate) fn list_derived_files(
     files: &Files,
     lane: LaneId,
     manifest: &Manifest,
+    indexed_count: u32,
 ) -> Result<Vec<(String, Placement)>> {
     let directory = get_lane_path(lane, INDEX_DIRECTORY);
-    let mut names = list_run_files(files, &directory, manifest.get_segment_count())?;
+    let mut names = list_run_files(files, &directory, indexed_count)?;
     let boundaries = (0..manifest.get_segment_count())
         .map(|number| (boundary_nodes::get_boundary_name(lane, number), Placement::Primary));
     names.extend(boundaries);

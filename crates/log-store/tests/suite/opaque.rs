@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use veract_log_store::{Disk, LaneLog, MemoryDisk, Placement, Store, StoreError};
+use veract_log_store::{
+    Disk, LaneLog, MemoryDisk, Placement, RESTORE_MARKER_NAME, Store, StoreError, copy_store,
+};
 use veract_protocol::BlockSummary;
 
 use crate::faulty_disk::{Failure, FaultyDisk};
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
+use crate::workload::NETWORK_ID;
 
 const FIRST_SEGMENT_NAME: &str = "lane-0/segments/0000000000.segment";
 
@@ -150,4 +153,25 @@ fn snapshot_within_an_accepted_loss_prevents_no_outline() {
     assert_eq!(log.read_snapshot(), Ok(None));
     let outline = log.read_outline().unwrap().unwrap();
     assert_eq!((outline.get_height(), outline.has_snapshot()), (model.get_height(), false));
+}
+
+#[test]
+fn backup_has_no_index_of_an_opaque_segment_that_it_keeps_from_its_base() {
+    let (disk, backup) = (MemoryDisk::new(0), MemoryDisk::new(1));
+    let (store, mut model) = (open_store(&disk), LaneModel::new(LANE));
+    extend_opaque_lane(&store, &mut model, 40);
+    let base_segment = disk.open_file(FIRST_SEGMENT_NAME).unwrap().read_all().unwrap();
+    let file = backup.create_file(FIRST_SEGMENT_NAME, Placement::AnyVolume).unwrap();
+    file.write_at(0, &base_segment).unwrap();
+    store.open_lane(LANE).set_indexed(true);
+    finish_maintenance(&store);
+    assert!(store.open_lane(LANE).is_index_complete());
+
+    copy_store(Arc::new(disk), Arc::new(backup.clone()), NETWORK_ID).unwrap();
+    backup.remove_file(RESTORE_MARKER_NAME).unwrap();
+    let restored = open_store(&backup);
+    assert_only_lookups_fail(&model, &restored.open_lane(LANE));
+    finish_maintenance(&restored);
+    model.assert_equal(&restored.open_lane(LANE));
+    assert_eq!(restored.get_damage_count(), 0);
 }
