@@ -1,7 +1,8 @@
 //! The key of a command: a file, or a program that signs.
 
-use std::io::{Read, Write};
-use std::process::{Command, Stdio};
+use std::io::{self, ErrorKind, Read, Write};
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::{BoxFuture, ready};
@@ -13,6 +14,8 @@ use crate::failure::{Classify, CommandResult};
 pub const SIGNER_COMMAND_HELP: &str = "Sign with this shell command instead of a key file. It gets the \
     argument `public-key` and writes 32 raw bytes, or gets `sign` and writes the 64 raw bytes of the \
     Ed25519 signature of its standard input";
+
+const OUTPUT_POLL_INTERVAL: Duration = Duration::from_millis(1);
 
 pub enum SigningKey {
     File(SecretKey),
@@ -68,8 +71,7 @@ fn run_signer<const LENGTH: usize>(
         .spawn()?;
     // The input fits the pipe. If the program ends without reading it, its exit status says more.
     _ = child.stdin.take().expect("it is piped").write_all(input);
-    let mut output = Vec::new();
-    child.stdout.take().expect("it is piped").take(LENGTH as u64 + 1).read_to_end(&mut output)?;
+    let output = read_output(&mut child, LENGTH + 1)?;
     let (status, length) = (child.wait()?, output.len());
     ensure!(
         length <= LENGTH,
@@ -80,4 +82,20 @@ fn run_signer<const LENGTH: usize>(
         .try_into()
         .ok()
         .with_context(|| format!("`{operation}` wrote {length} bytes, expected {LENGTH}"))
+}
+
+/// Returns up to `max_length` bytes that `child` writes before it exits. An agent that it has started
+/// may keep the pipe open for longer.
+fn read_output(child: &mut Child, max_length: usize) -> io::Result<Vec<u8>> {
+    let pipe = child.stdout.take().expect("it is piped");
+    rustix::io::ioctl_fionbio(&pipe, true)?;
+    let (mut pipe, mut output) = (pipe.take(max_length as u64), Vec::new());
+    loop {
+        let has_exited = child.try_wait()?.is_some();
+        match pipe.read_to_end(&mut output) {
+            Err(error) if error.kind() != ErrorKind::WouldBlock => return Err(error),
+            Err(_) if !has_exited => std::thread::sleep(OUTPUT_POLL_INTERVAL),
+            _ => return Ok(output),
+        }
+    }
 }

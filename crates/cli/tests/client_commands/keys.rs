@@ -185,6 +185,18 @@ fn admission_of_a_replaced_key_says_that_it_stays_refused() {
 }
 
 #[test]
+fn agent_that_inherits_the_output_of_a_signer_does_not_block_the_command() {
+    let fixture = Fixture::start();
+    let signer = fixture.generate_external_key("key.pem");
+    // Each agent runs until the file `stop` exists, and leaves a file if its 120 s end first.
+    let agent = "timeout 120 sh -c 'until [ -e stop ] || [ ! -e key.pem ]; do sleep 0.1; done' || touch expired";
+    let command = format!("({agent}) 2>/dev/null & {signer}");
+    fixture.run_json(&["spawn", "example:counter", "--signer-command", &command]);
+    fixture.write_file("stop", b"");
+    assert!(!fixture.home_directory.path().join("expired").exists());
+}
+
+#[test]
 fn key_file_and_signer_command_conflict() {
     let fixture = Fixture::start();
     let signer = fixture.generate_external_key("key.pem");
