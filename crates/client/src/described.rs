@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use veract_interface::{Interface, Role};
 use veract_packets::FeedRow;
-use veract_protocol::{Action, ExecutionResult, Hash, HashedEntry, ProcessEvent, ProcessId, Slot};
+use veract_protocol::{
+    Action, ExecutionResult, Hash, HashedEntry, ProcessEvent, ProcessId, Slot, Status,
+};
 
 use crate::request::interface::parse_interface;
 use crate::{Requester, Result};
@@ -162,6 +164,11 @@ impl ModuleInterfaces {
     }
 
     pub async fn describe_row(&mut self, row: &FeedRow) -> Result<SlotInterfaces> {
+        // Only a module that has run leaves a value to decode. That of a failed spawn may not exist.
+        let has_output = row.is_message && row.result.outcome.status == Status::Success;
+        if !has_output && row.result.events.is_empty() {
+            return Ok(SlotInterfaces::default());
+        }
         let of_timers = self.get_interface(row.previous_module.unwrap_or(row.module)).await?;
         let current = self.get_interface(row.module).await?;
         Ok(SlotInterfaces { current, of_timers, is_message: row.is_message })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use veract_protocol::{ClientMessage, MessageId};
 
 use crate::stream::{QueuedEvent, Subscriber};
@@ -27,10 +27,8 @@ impl Submitter {
     /// This waits while the stream is full, so another task must be receiving the events.
     pub async fn submit(&self, message: ClientMessage, tag: u64) -> MessageId {
         let message_id = message.compute_id();
-        let StreamOptions { completion, capacity, timeout } = self.options;
-        let unit_count =
-            (1 + message.body.payload.len() / BYTES_PER_CAPACITY_UNIT).min(capacity as usize);
-        let permit = self.capacity.clone().acquire_many_owned(unit_count as u32).await;
+        let StreamOptions { completion, timeout, .. } = self.options;
+        let permit = self.acquire_capacity(message.body.payload.len()).await;
         if completion == Completion::Settled {
             // The registry at submission decides which committees count.
             self.client.prepare_submission(message.target.shard()).await;
@@ -43,10 +41,23 @@ impl Submitter {
             message_id,
             tag,
             events: self.events.clone(),
-            permit: permit.expect("the semaphore is never closed"),
+            permit,
         };
         self.client.dispatch_message(registry, message, subscriber);
         message_id
+    }
+
+    /// Waits until the stream has the capacity for a message of `payload_bytes`. A single sender that
+    /// signs only then has no message expire while the stream is full.
+    pub async fn wait_for_capacity(&self, payload_bytes: usize) {
+        drop(self.acquire_capacity(payload_bytes).await);
+    }
+
+    async fn acquire_capacity(&self, payload_bytes: usize) -> OwnedSemaphorePermit {
+        let unit_count =
+            (1 + payload_bytes / BYTES_PER_CAPACITY_UNIT).min(self.options.capacity as usize);
+        let permit = self.capacity.clone().acquire_many_owned(unit_count as u32).await;
+        permit.expect("the semaphore is never closed")
     }
 }
 

@@ -174,6 +174,7 @@ fn encode_struct(
 ) -> Result<()> {
     let listed_members = value
         .list_members()
+        .filter(|_| value.find_tagged_bytes().is_none())
         .ok_or_else(|| build_mismatch(format!("an object with {}", list_names(fields)), value))?;
     let names: BTreeSet<_> = fields.iter().map(|(name, _)| name).collect();
     let mut members = HashMap::new();
@@ -236,7 +237,7 @@ fn write_sized(bytes: &[u8], output: &mut Vec<u8>) {
 }
 
 fn parse_hex(value: Json) -> Option<Vec<u8>> {
-    hex::decode(value.parse::<String>()?).ok()
+    hex::decode(value.find_tagged_bytes().unwrap_or(value).parse::<String>()?).ok()
 }
 
 fn list_names(members: &[(String, Type)]) -> String {
@@ -244,5 +245,8 @@ fn list_names(members: &[(String, Type)]) -> String {
 }
 
 fn build_mismatch(expected: impl Display, value: Json) -> InterfaceError {
-    InterfaceError::new(format!("found {:.80}, expected {expected}", value.get_text()))
+    InterfaceError::new(match value.find_tagged_bytes() {
+        Some(digits) => format!("found the bytes {:.80}, expected {expected}", digits.get_text()),
+        None => format!("found {:.80}, expected {expected}", value.get_text()),
+    })
 }

@@ -7,6 +7,10 @@ use serde::Deserialize;
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
+/// The only member of the object with which a binding passes a value of its own type for bytes. The
+/// member is hexadecimal. Unlike a plain string, no type but `bytes` and `fixed_bytes` accepts it.
+pub const BYTES_MEMBER_NAME: &str = "\0bytes";
+
 /// Text that has the syntax of JSON.
 #[derive(Clone, Debug)]
 pub struct JsonText(Box<RawValue>);
@@ -47,6 +51,12 @@ impl<'a> Json<'a> {
 
     pub fn parse<T: Deserialize<'a>>(self) -> Option<T> {
         T::deserialize(self.0).ok()
+    }
+
+    /// Returns the hexadecimal string in an object of [`BYTES_MEMBER_NAME`].
+    pub fn find_tagged_bytes(self) -> Option<Self> {
+        let members = self.get_text().starts_with(r#"{"\u0000"#).then(|| self.list_members())??;
+        matches!(&members[..], [(name, _)] if name == BYTES_MEMBER_NAME).then(|| members[0].1)
     }
 
     pub fn list_items(self) -> Option<Vec<Self>> {

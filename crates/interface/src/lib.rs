@@ -16,7 +16,7 @@ use serde_json::Value;
 use wasmparser::{Parser, Payload};
 
 pub use compatibility::{IncompatibleUpgrade, check_upgrade};
-pub use json::JsonText;
+pub use json::{BYTES_MEMBER_NAME, JsonText};
 pub use types::Type;
 
 /// The name of the custom section.

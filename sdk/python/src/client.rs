@@ -25,6 +25,7 @@ use crate::key::Key;
 use crate::message::SignedMessage;
 use crate::records::{build_answer, build_cascade, build_dry_run, build_entry};
 use crate::stream::StreamInput;
+use crate::trap_handlers::install_trap_handlers;
 use crate::value::{Value, record};
 
 /// Longer timeouts overflow when they are added to an instant.
@@ -514,6 +515,7 @@ impl Client {
     ) -> Result<Call> {
         let owner = owner.map(|key| key.0);
         self.start_call(|client, _| async move {
+            install_trap_handlers();
             let usage = client.client.compute_usage(owner, until, |_, _| {});
             Ok(Value::from_iter(usage.await?.into_iter().map(|usage| {
                 let UsageTotals { process_count, slot_count, fuel, stored_bytes } = usage.totals;
@@ -536,6 +538,7 @@ impl Client {
         is_full: bool,
     ) -> Result<Call> {
         self.start_call(|client, _| async move {
+            install_trap_handlers();
             let verification = client.run_verifier(move |verifier| {
                 let level = select_level(is_full);
                 verifier
@@ -547,6 +550,7 @@ impl Client {
 
     fn verify_cascade(&self, message_id: Parsed<MessageId>, is_full: bool) -> Result<Call> {
         self.start_call(|client, _| async move {
+            install_trap_handlers();
             let verification = client.run_verifier(move |verifier| {
                 verifier.verify_cascade(message_id.0, select_level(is_full))
             });

@@ -85,7 +85,7 @@ impl SignatureRequest {
     }
 }
 
-/// A [`SecretKey`], or any object with a `public_key`.
+/// A [`SecretKey`], or the public key of a signer.
 pub enum Key {
     Secret(veract_protocol::SecretKey),
     External(PublicKey),
@@ -98,12 +98,7 @@ impl FromPyObject<'_, '_> for Key {
         if let Ok(key) = object.cast::<SecretKey>() {
             return Ok(Self::Secret(key.get().0.clone()));
         }
-        let Some(public_key) = object.getattr_opt("public_key")? else {
-            let name = object.get_type().name()?;
-            let text = format!("key is a SecretKey or a Signer, found {name}");
-            return Err(pyo3::exceptions::PyTypeError::new_err(text));
-        };
-        Ok(Self::External(public_key.extract::<Parsed<_>>()?.0))
+        Ok(Self::External(object.extract::<Parsed<_>>()?.0))
     }
 }
 

@@ -12,10 +12,14 @@ mod key;
 mod message;
 mod records;
 mod stream;
+mod trap_handlers;
 mod value;
 
 #[pyo3::pymodule]
 mod _native {
+    #[pymodule_export]
+    const BYTES_MEMBER_NAME: &str = veract_interface::BYTES_MEMBER_NAME;
+
     #[pymodule_export]
     use crate::{
         call::{Call, Notifier},

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use pyo3::prelude::*;
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::task::JoinSet;
 use veract_client::{
     AssignedMessage, Client, Completion, Event, EventKind, SlotInterfaces, StreamOptions,
@@ -39,12 +39,14 @@ type InFlight = Mutex<HashMap<u64, ClientMessage>>;
 pub struct StreamInput {
     items: mpsc::UnboundedSender<(Item, usize)>,
     queued_bytes: Arc<AtomicUsize>,
+    wake_request: Arc<Notify>,
 }
 
 impl StreamInput {
     pub fn open(client: Client, options: StreamOptions) -> Result<(Self, Call)> {
         let (items, mut queue) = mpsc::unbounded_channel();
-        let input = Self { items, queued_bytes: Arc::default() };
+        let input = Self { items, queued_bytes: Arc::default(), wake_request: Arc::default() };
+        let wake_request = input.wake_request.clone();
         let (queued_bytes, in_flight) = (input.queued_bytes.clone(), Arc::<InFlight>::default());
         let (submitter, mut events) = client.open_stream(options);
         let submitted = in_flight.clone();
@@ -54,6 +56,7 @@ impl StreamInput {
                 let message = match item {
                     Item::Signed(message) => message,
                     Item::Unsigned(key, process, payload) => {
+                        submitter.wait_for_capacity(byte_count).await;
                         client.get_recent_registry().await;
                         client.sign_message(&key, process, payload)
                     }
@@ -69,15 +72,25 @@ impl StreamInput {
             let mut tasks = JoinSet::new();
             tasks.spawn(submit_items);
             let mut collector = Collector { options, in_flight, assigned: HashMap::new() };
-            while let Some(first) = events.receive().await {
-                let others = std::iter::from_fn(|| events.try_receive());
-                let page = [first].into_iter().chain(others);
-                let page = page.filter_map(|event| collector.apply_event(event));
-                let page = Vec::from_iter(page.take(MAX_PAGE_SIZE));
-                if !page.is_empty() {
+            // Each outcome frees its capacity at once, so no queued message waits for a slow reader.
+            // Python bounds this channel, because it counts the messages that it has not read.
+            let (outcome_sender, mut outcomes) = mpsc::unbounded_channel();
+            let collect_outcomes = async move {
+                while let Some(event) = events.receive().await {
+                    collector.apply_event(event).map(|outcome| outcome_sender.send(outcome));
+                }
+            };
+            let emit_pages = async {
+                loop {
+                    let mut page = Vec::new();
+                    tokio::select! {
+                        count = outcomes.recv_many(&mut page, MAX_PAGE_SIZE) => if count == 0 { return },
+                        () = wake_request.notified() => {}
+                    }
                     emitter.emit_value(Value::List(page)).await;
                 }
-            }
+            };
+            tokio::join!(collect_outcomes, emit_pages);
             Ok(Value::None)
         })?;
         Ok((input, call))
@@ -99,6 +112,11 @@ impl StreamInput {
     fn push_unsigned(&self, key: &SecretKey, process: Parsed<ProcessId>, payload: Data) {
         let byte_count = payload.0.len();
         self.push_item(Item::Unsigned(key.0.clone(), process.0, payload.0), byte_count);
+    }
+
+    /// Makes the call yield a page, which may be empty.
+    fn wake_reader(&self) {
+        self.wake_request.notify_one();
     }
 
     fn is_full(&self) -> bool {

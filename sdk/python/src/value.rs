@@ -1,9 +1,9 @@
 //! What a task returns to Python. Tasks build it without the interpreter, which they never enter.
 
-use pyo3::IntoPyObjectExt;
 use pyo3::prelude::*;
 use pyo3::sync::PyOnceLock;
-use pyo3::types::{PyBytes, PyDict, PyInt, PyList, PyTuple};
+use pyo3::types::{PyBytes, PyDict, PyInt, PyList, PyString, PyTuple};
+use pyo3::{IntoPyObjectExt, intern};
 use veract_protocol::{Bytes, Controller, Hash, MessageId, ProcessId, PublicKey};
 
 use crate::failure::Failure;
@@ -46,7 +46,6 @@ impl Value {
     }
 
     pub fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
-        static RECORDS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
         let convert_items = |items: Vec<Self>| {
             items.into_iter().map(|item| item.into_python(py)).collect::<PyResult<Vec<_>>>()
         };
@@ -66,18 +65,30 @@ impl Value {
                 }
                 Ok(dictionary.into_any())
             }
-            Self::Record(class_name, fields) => {
-                let records = RECORDS
-                    .get_or_try_init(py, || py.import("veract.records").map(Bound::unbind))?;
-                records
-                    .bind(py)
-                    .getattr(class_name)?
-                    .call1(PyTuple::new(py, convert_items(fields)?)?)
-            }
+            Self::Record(class_name, fields) => build_record(py, class_name, fields),
             Self::Exception(failure) => failure.into_exception(py),
             Self::Object(convert) => Ok(convert(py)?.into_bound(py)),
         }
     }
+}
+
+/// Fills a record without its `__init__`. A thread can yield the GIL in bytecode, and an exiting
+/// interpreter then ends it with `pthread_exit`, which aborts the process at a frame of this module.
+fn build_record<'py>(
+    py: Python<'py>,
+    class_name: &str,
+    fields: Vec<Value>,
+) -> PyResult<Bound<'py, PyAny>> {
+    static RECORDS: PyOnceLock<Py<PyModule>> = PyOnceLock::new();
+    let records = RECORDS.get_or_try_init(py, || py.import("veract.records").map(Bound::unbind))?;
+    let class = records.bind(py).getattr(class_name)?;
+    let names = class.getattr(intern!(py, "__match_args__"))?.cast_into::<PyTuple>()?;
+    assert_eq!(names.len(), fields.len(), "field count of {class_name}");
+    let record = class.call_method1(intern!(py, "__new__"), (&class,))?;
+    for (name, field) in names.iter().zip(fields) {
+        record.setattr(name.cast_into::<PyString>()?, field.into_python(py)?)?;
+    }
+    Ok(record)
 }
 
 macro_rules! define_conversions {

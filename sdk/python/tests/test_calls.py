@@ -1,8 +1,10 @@
 import asyncio
+import os
 import pickle
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
-from support import SUM_SOURCE, ClusterTest
+from support import SUM_SOURCE, Cluster, ClusterTest
 from veract import (
     AsyncClient,
     Client,
@@ -56,6 +58,43 @@ class CallTest(ClusterTest):
         self.assertEqual(self.client.dry_run(self.key.public_key, process, json={"Add": 1}).json, 2**64 + 1)
         interface = self.client.read_interface(process)
         self.assertEqual(interface.decode("message", interface.encode("message", {"Add": 7})), {"Add": 7})
+
+    def test_json_takes_bytes_only_for_a_type_of_bytes(self):
+        types = "Add: schema.u64, Name: schema.string, Data: schema.option(schema.bytes), Id: schema.fixedBytes(2)"
+        source = self.cluster.write_file("types.js", SUM_SOURCE.replace("Add: schema.u64", types))
+        interface = self.client.read_interface(self.client.spawn(self.key, source, json=1))
+        for name, value in [("Add", b"125"), ("Name", b"alice"), ("Name", bytearray()), ("Id", b"abc")]:
+            with self.subTest(name), self.assertRaisesRegex(InvalidInputError, f"message.{name}: found the bytes"):
+                interface.encode("message", {name: value})
+        self.assertEqual(interface.encode("message", {"Data": b"125"}), b"\x02\x01\x03125")
+        self.assertEqual(interface.encode("message", {"Id": bytearray(b"ab")}), b"\x03ab")
+
+    def test_deferred_operation_has_an_unknown_outcome_until_it_runs(self):
+        cluster, key = Cluster(), self.key
+        client = Client.connect(cluster.network_file, timeout=90)
+        process, sender = (client.spawn(key, "example:stress", controller=key.public_key) for _ in range(2))
+        client.pause(key, process)
+        client.send(key, sender, f"send {process} echo deferred")
+        deferred = next(client.read_results(process, first_slot=2, follow=True))
+        # While no unit runs, the controller's message gets a slot behind the deferred one.
+        nodes = cluster.run_command("cluster", "status")["nodes"]
+        pids = [node["pid"] for node in nodes if node["name"].startswith("compute")]
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            client.resume(key, process)
+            client.send(key, process, "echo controller")
+            client.pause(key, process)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        with self.assertRaisesRegex(OutcomeUnknownError, "runs after the pause") as caught:
+            client.retire_process(key, process)
+        message = caught.exception.signed_message
+        self.assertRaisesRegex(OutcomeUnknownError, "runs after the pause", client.settle_signed, message)
+        self.assertRaisesRegex(OutcomeUnknownError, "later slot", deferred.raise_for_status)
+        client.resume(key, process)
+        self.assertEqual(client.settle_signed(message).result.status, "success")
 
     def test_guest_failures_have_their_text(self):
         process = self.spawn_sum()

@@ -1,8 +1,10 @@
 import asyncio
 import itertools
+import queue
 import signal
 import subprocess
 import sys
+import threading
 import time
 from unittest import mock
 
@@ -27,6 +29,12 @@ class FeedTest(ClusterTest):
             self.assertEqual([result.slot for result in read_feed(after=first.cursor)], [3, 4])
             self.assertEqual([result.slot for result in read_feed(failed=True)], [3])
             self.assertEqual(list(read_feed(after=second.cursor)), [])
+
+    def test_decoded_feed_passes_the_spawn_of_a_missing_module(self):
+        parent = self.client.spawn(self.key, "example:stress")
+        (child,) = self.client.settle(self.key, parent, f"spawn {'22' * 32} inherit").hops
+        results = self.client.read_process_feed(owner=self.key.public_key, decode=True)
+        self.assertEqual([item.slot for item in results if item.process == child.process], [1])
 
     def test_cursor_of_another_log_fails_the_feed_for_good(self):
         cursor = next(self.client.read_log(self.spawn_counter())).cursor
@@ -67,7 +75,8 @@ class FeedTest(ClusterTest):
 
     def test_interrupted_page_is_not_skipped(self):
         feed = self.client.read_log(self.spawn_counter())
-        with mock.patch("veract.records.Entry", side_effect=KeyboardInterrupt):
+        items = mock.MagicMock(**{"__bool__.return_value": False, "extend.side_effect": KeyboardInterrupt})
+        with mock.patch.object(feed, "_items", items):
             self.assertRaises(KeyboardInterrupt, next, feed)
         self.assertRaisesRegex(InvalidInputError, "interrupted", next, feed)
 
@@ -94,6 +103,26 @@ class FeedTest(ClusterTest):
         self.assertEqual(self.client.send_signed(caught.exception.signed_message).slot, 2)
         with self.assertLogs("veract", "WARNING"):
             self.assertEqual(next(feed).slot, 2)
+
+    def test_records_are_built_without_bytecode(self):
+        """A daemon thread that yields the GIL below the native module aborts an exiting interpreter."""
+        call, functions = self.client.read_log(self.spawn_counter())._call, []
+        sys.setprofile(lambda frame, event, _: event == "call" and functions.append(frame.f_code.co_name))
+        try:
+            (entry,) = call.wait()
+        finally:
+            sys.setprofile(None)
+        self.assertEqual((entry.slot, entry.action, functions), (1, "spawn", []))
+
+    def test_replay_of_a_trap_survives_other_signal_handlers(self):
+        process = self.client.spawn(self.key, "example:stress")
+        self.assertEqual(self.client.settle(self.key, process, "recurse 1000").result.status, "trapped")
+        for first, second in [("disable", "enable"), ("enable", "disable")]:
+            verification = f"print(client.verify_process('{process}')['valid'])"
+            program = self.start_program(
+                f"import faulthandler; faulthandler.{first}()", verification, f"faulthandler.{second}()", verification
+            )
+            self.assertEqual(program.communicate(timeout=120)[0], "True\nTrue\n")
 
     def test_forked_process_gets_an_error(self):
         program = self.start_program(f"os.wait() if os.fork() else client.query('{self.spawn_counter()}')")
@@ -122,6 +151,52 @@ class StreamTest(ClusterTest):
             for item in self.client.stream(self.key, [(process, "")] * 5 + [("typo", ""), (process, "")]):
                 indexes.append(item.index)
         self.assertEqual((sorted(indexes), self.client.query(process).text), (list(range(5)), "5"))
+
+    async def test_outcome_arrives_while_the_input_blocks(self):
+        process, messages = self.spawn_counter(), queue.Queue()
+        # The timeout of `get` ends the stream if it withholds an outcome.
+        stream = self.client.stream(self.key, iter(lambda: messages.get(timeout=30), None))
+        messages.put((process, ""))
+        self.assertEqual(next(stream).entry.slot, 2)
+        asyncio.get_running_loop().call_later(0.05, messages.put, (process, ""))
+        self.assertEqual((await anext(stream)).entry.slot, 3)
+        messages.put(None)
+        self.assertEqual(list(stream), [])
+
+    def test_taken_messages_run_while_the_reader_pauses(self):
+        process = self.spawn_counter()
+        stream = self.client.stream(self.key, [(process, "")] * 100, capacity=8)
+        next(stream)
+        expected_count = stream._outcome_count + stream._pending_count
+        deadline = time.monotonic() + 30
+        while int(self.client.query(process).text) < expected_count:
+            self.assertLess(time.monotonic(), deadline, "a message waits for the reader, and would expire")
+        self.assertEqual([item.error for item in stream], [None] * 99)
+
+    def test_error_of_the_input_is_raised_after_the_earlier_outcomes(self):
+        process = self.spawn_counter()
+        stream = self.client.stream(self.key, ((process, str(1 // divisor)) for divisor in (1, 0)))
+        self.assertEqual(next(stream).index, 0)
+        self.assertRaises(ZeroDivisionError, next, stream)
+
+    def test_input_may_reuse_its_buffer(self):
+        process, buffer = self.spawn_counter(), bytearray(1)
+
+        def generate_messages():
+            for buffer[0] in range(50):
+                yield process, buffer
+
+        outcomes = list(self.client.stream(self.key, generate_messages()))
+        self.assertEqual([item.entry.payload[0] for item in outcomes], [item.index for item in outcomes])
+
+    def test_dropped_stream_ends_its_thread(self):
+        known_threads = set(threading.enumerate())
+        stream = self.client.stream(self.key, itertools.repeat((self.spawn_counter(), "")), capacity=2)
+        next(stream)
+        (thread,) = set(threading.enumerate()) - known_threads
+        del stream
+        thread.join(30)
+        self.assertFalse(thread.is_alive())
 
     def test_endless_input_is_taken_only_up_to_the_capacity(self):
         process, counter = self.spawn_counter(), itertools.count()

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING, Any, Literal, cast
 
 from . import _native
 from ._base_client import BaseClient
-from ._calls import Signer, Wait, complete_call, wait_in_loop
+from ._calls import Signer, Wait, complete_call, pack_key, wait_in_loop
 from ._interface import Interface, Payload, pack_payload
 from ._native import SignedMessage
 from .errors import InvalidInputError, OutcomeUnknownError, UnavailableError, VeractError, VerificationError
@@ -45,12 +45,7 @@ class AsyncClient(BaseClient):
             raise
 
     async def _apply_operation(self, signing: _native.Call, key: Signer) -> Result:
-        message = await self._run(signing, key)
-        result = (await self.settle_signed(message)).result
-        if result.status == "deferred":
-            error = OutcomeUnknownError("the operation waits behind earlier messages, and runs after the pause")
-            error.signed_message, error.slot = message, result.slot
-            raise error
+        result = (await self.settle_signed(await self._run(signing, key))).result
         result.raise_for_status()
         return result
 
@@ -65,7 +60,7 @@ class AsyncClient(BaseClient):
 
     async def upload_module(self, key: Signer, module: Module) -> str:
         """Returns the module's hash."""
-        return cast(str, await self._run(self._native.upload_module(key, module), key))
+        return cast(str, await self._run(self._native.upload_module(pack_key(key), module), key))
 
     async def sign_spawn(
         self,
@@ -94,7 +89,7 @@ class AsyncClient(BaseClient):
             "allow_final": allow_final,
             "allow_missing": allow_missing,
         }
-        call = self._native.sign_spawn(key, module, pack_payload(payload, json), options)
+        call = self._native.sign_spawn(pack_key(key), module, pack_payload(payload, json), options)
         return cast(SignedMessage, await self._run(call, key))
 
     async def spawn(
@@ -112,7 +107,7 @@ class AsyncClient(BaseClient):
         self, key: Signer, process: str, payload: Payload = b"", *, json: Any = ...
     ) -> SignedMessage:
         """Returns a message that expires in a minute, and takes at most one slot however often it is submitted."""
-        call = self._native.sign_message(key, process, pack_payload(payload, json))
+        call = self._native.sign_message(pack_key(key), process, pack_payload(payload, json))
         return cast(SignedMessage, await self._run(call, key))
 
     async def send(self, key: Signer, process: str, payload: Payload = b"", *, json: Any = ...) -> Entry:
@@ -130,7 +125,12 @@ class AsyncClient(BaseClient):
 
     async def settle_signed(self, message: SignedMessage, *, decode: bool = False) -> Cascade:
         """Like `settle`. Repeating the call is safe."""
-        return cast(Cascade, await self._submit(message, self._native.settle(message, decode)))
+        cascade: Cascade = await self._submit(message, self._native.settle(message, decode))
+        if cascade.result.status == "deferred":
+            error = OutcomeUnknownError("the operation waits behind earlier messages, and runs after the pause")
+            error.signed_message, error.slot = message, cascade.result.slot
+            raise error
+        return cascade
 
     async def find_message(self, message_id: str) -> Entry:
         return cast(Entry, await self._run(self._native.find_message(message_id)))
@@ -183,34 +183,36 @@ class AsyncClient(BaseClient):
         allow_incompatible: bool = False,
     ) -> Result:
         """Replaces the code of `process`. Its migration gets `payload`."""
-        signing = self._native.sign_upgrade(key, process, module, payload, allow_final, allow_incompatible)
+        signing = self._native.sign_upgrade(pack_key(key), process, module, payload, allow_final, allow_incompatible)
         return await self._apply_operation(signing, key)
 
     async def set_controller(
         self, key: Signer, process: str, controller: str | None, *, allow_missing: bool = False
     ) -> Result:
         """Passes control to a key or process. `None` makes `process` immutable."""
-        signing = self._native.sign_controller_change(key, process, controller, allow_missing)
+        signing = self._native.sign_controller_change(pack_key(key), process, controller, allow_missing)
         return await self._apply_operation(signing, key)
 
     async def retire_process(self, key: Signer, process: str) -> Result:
-        return await self._apply_operation(self._native.sign_retirement(key, process), key)
+        return await self._apply_operation(self._native.sign_retirement(pack_key(key), process), key)
 
     async def pause(self, key: Signer, subject: str) -> None:
         """Pauses a process, or all processes of an owner's public key."""
-        await self._run(self._native.set_paused(key, subject, True), key)
+        await self._run(self._native.set_paused(pack_key(key), subject, True), key)
 
     async def resume(self, key: Signer, subject: str) -> None:
-        await self._run(self._native.set_paused(key, subject, False), key)
+        await self._run(self._native.set_paused(pack_key(key), subject, False), key)
 
     async def transfer_owner(self, key: Signer, old: str, new: Signer | str) -> OwnerTransfer:
         """Gives `new` all rights of `old`, and the control that `key` had. Repeating it is safe.
 
         `new` signs too. It may be a public key if `key` is the administrator's, or in a repetition.
         """
-        public_key, new_key = (new, None) if isinstance(new, str) else (new.public_key, new)
-        call = self._native.transfer_owner(key, old, public_key, new_key)
-        return cast(OwnerTransfer, await self._run(call, key, new_key))
+        if isinstance(new, str):
+            return cast(OwnerTransfer, await self._run(self._native.transfer_owner(pack_key(key), old, new, None), key))
+        new_key = pack_key(new)
+        call = self._native.transfer_owner(pack_key(key), old, new.public_key, new_key)
+        return cast(OwnerTransfer, await self._run(call, key, new))
 
     async def compute_usage(self, *, owner: str | None = None, until: int | None = None) -> list[Usage]:
         """Recomputes each owner's totals from the whole history, up to the past timestamp `until`."""

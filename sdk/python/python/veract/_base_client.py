@@ -5,7 +5,8 @@ from typing import TYPE_CHECKING
 
 from . import _native
 from ._calls import Signer
-from ._feeds import Feed, Stream, StreamItem
+from ._feeds import Feed, Stream
+from ._stream_input import StreamItem
 from .errors import InvalidInputError
 from .records import Entry, ProcessSummary, Result, Submission
 
@@ -40,7 +41,8 @@ class BaseClient:
     ) -> Feed[Submission]:
         """Submits pairs of process and payload, or signed messages, and yields each outcome as it arrives.
 
-        Up to `capacity` messages are in flight, and those take their slots in any order.
+        Up to `capacity` messages are in flight, and those take their slots in any order. Another thread
+        iterates `messages`, so that may block, as a queue does.
         """
         return Stream(self._native, key, messages, settle, capacity)
 

@@ -11,7 +11,7 @@ import weakref
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, Protocol, TypeVar, cast
 
-from ._native import Call, Notifier, SignatureRequest
+from ._native import Call, Notifier, SecretKey, SignatureRequest
 
 T = TypeVar("T")
 Wait = Callable[[Call], Awaitable[Any]]
@@ -26,6 +26,16 @@ class Signer(Protocol):
 
     def sign(self, data: bytes, /) -> bytes | Awaitable[bytes]:
         """Returns the plain Ed25519 signature of `data`. Only `AsyncClient` accepts an awaitable."""
+
+
+def pack_key(key: Signer) -> SecretKey | str:
+    """Returns the native form of `key`. A signer's own code must not run below the frames of the native module."""
+    if isinstance(key, SecretKey):
+        return key
+    try:
+        return key.public_key
+    except AttributeError as error:
+        raise TypeError(f"key is a SecretKey or a Signer, found {type(key).__name__}") from error
 
 
 class _Waiters:

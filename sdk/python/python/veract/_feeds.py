@@ -2,19 +2,19 @@
 
 import asyncio
 import logging
+import weakref
 from collections import deque
 from collections.abc import Iterable
 from typing import Any, Generic, TypeVar
 
 from . import _native
-from ._calls import Signer, Wait, complete_call, run_blocking, wait_blocking, wait_in_loop
-from ._interface import Payload
+from ._calls import Signer, Wait, complete_call, pack_key, run_blocking, wait_blocking, wait_in_loop
 from ._native import SecretKey, SignedMessage
+from ._stream_input import InputReader, StreamItem
 from .errors import InvalidInputError
 from .records import Submission
 
 T = TypeVar("T")
-StreamItem = tuple[str, Payload] | SignedMessage
 
 logger = logging.getLogger("veract")
 
@@ -85,43 +85,56 @@ class Stream(Feed[Submission]):
             raise InvalidInputError(f"capacity is {capacity}, expected 1 to {1 << 20}")
         self._input, call = client.open_stream(settle, capacity)
         super().__init__(call)
-        self._client, self._key, self._messages = client, key, iter(messages)
+        self._client, self._key = client, key
+        self._reader = InputReader(messages, self._input.wake_reader)
+        weakref.finalize(self, self._reader.stop)
         # The messages beyond the native capacity wait for it, so it stays in use while Python handles a page.
-        self._max_pending_count = 2 * capacity
+        # Those of a signer would expire there, because only this thread can have them signed.
+        self._max_pending_count = 2 * capacity if key is None or isinstance(key, SecretKey) else capacity
         self._pending_count = 0
+        self._outcome_count = 0
         self._last_page_size = 0
-        # It is kept across a cancellation of the wait for its signature.
-        self._next_item: StreamItem | None = None
-        # Raised once every earlier message has had its outcome.
-        self._input_error: Exception | None = None
+        # The first invalid item. Like an error of the input, it is raised once every earlier message has its outcome.
+        self._item_error: Exception | None = None
+
+    def close(self) -> None:
+        self._reader.stop()
+        super().close()
 
     async def _read_page(self, wait: Wait) -> Any:
-        try:
-            await self._submit_messages(wait)
-        except Exception as error:  # noqa: BLE001
-            self._input_error, self._messages, self._next_item = error, iter(()), None
+        reader = self._reader
+        if self._item_error is None:
+            try:
+                await self._submit_messages(wait)
+            except Exception as error:  # noqa: BLE001
+                self._item_error = error
+                reader.stop()
+            reader.request_messages(self._outcome_count + self._max_pending_count)
         if self._pending_count == 0:
-            if self._input_error is not None:
-                raise self._input_error
-            return None
+            if self._item_error is not None:
+                raise self._item_error
+            if reader.is_finished and not reader.items:
+                if reader.error is not None:
+                    raise reader.error
+                return None
         page = await wait(self._call)
+        for submission in page or ():
+            if submission.cascade is not None:
+                submission.entry = submission.cascade.entry
         self._last_page_size = len(page or ())
         self._pending_count -= self._last_page_size
+        self._outcome_count += self._last_page_size
         return page
 
     async def _submit_messages(self, wait: Wait) -> None:
         """Replaces the messages of the last page, and adds more until an outcome is ready."""
-        key, queue = self._key, self._input
+        key, queue, reader = self._key, self._input, self._reader
         min_pending_count = self._pending_count + max(1, self._last_page_size)
-        while self._pending_count < self._max_pending_count and not (self._pending_count and queue.is_full()):
+        while reader.items and not (self._pending_count and queue.is_full()):
             if self._pending_count >= min_pending_count and self._call.has_value():
                 return
-            if self._next_item is None:
-                try:
-                    self._next_item = next(self._messages)
-                except StopIteration:
-                    return
-            item = self._next_item
+            # The item stays in the reader across a cancellation of the wait for its signature.
+            item, _ = reader.items[0]
             if isinstance(item, SignedMessage):
                 queue.push_signed(item)
             elif key is None:
@@ -130,7 +143,7 @@ class Stream(Feed[Submission]):
                 queue.push_unsigned(key, *item)
             else:
                 process, payload = item
-                signing = self._client.sign_message(key, process, (payload, None))
+                signing = self._client.sign_message(pack_key(key), process, (payload, None))
                 queue.push_signed(await complete_call(wait, signing, key))
-            self._next_item = None
+            reader.remove_first_item()
             self._pending_count += 1

@@ -10,9 +10,10 @@ Payload = bytes | bytearray | str
 Role = Literal["init", "message", "output", "query", "answer", "event"]
 
 
-def _convert_bytes(value: object) -> str:
+def _convert_bytes(value: object) -> dict[str, str]:
     if isinstance(value, bytes | bytearray):
-        return value.hex()
+        # A string or an integer would accept the hexadecimal digits alone, as another value.
+        return {_native.BYTES_MEMBER_NAME: value.hex()}
     raise TypeError(f"json cannot hold a value of type {type(value).__name__}")
 
 

@@ -1,12 +1,12 @@
 """Verified values. Ids, keys and hashes are hexadecimal, and times are microseconds since the Unix epoch.
 
-The native module passes the fields by position.
+The native module fills the fields by position, and calls no `__init__`.
 """
 
 from dataclasses import dataclass
 from typing import Any
 
-from .errors import ExecutionError, VeractError
+from .errors import ExecutionError, OutcomeUnknownError, VeractError
 
 
 @dataclass(slots=True)
@@ -32,7 +32,7 @@ class Outcome:
     """How one call of a guest ended."""
 
     status: str
-    """`success`, or why the call had no effect, such as `aborted` or `out_of_fuel`."""
+    """`success`, or why the call had no effect, such as `aborted` or `out_of_fuel`. With `deferred` it runs later."""
     output: bytes
     json: Any
     """With `json` or `decode`, the value of an output that the interface describes; otherwise `None`."""
@@ -44,7 +44,9 @@ class Outcome:
         return self.output.decode()
 
     def raise_for_status(self) -> None:
-        """Raises `ExecutionError` unless the status is `success`."""
+        """Raises `ExecutionError` after a failure, and `OutcomeUnknownError` if a later slot runs the message."""
+        if self.status in ("deferred", "not_spawned_yet"):
+            raise OutcomeUnknownError(f"the status is {self.status}, so the message runs in a later slot")
         if self.status != "success":
             output = self.output.decode(errors="backslashreplace")
             error = ExecutionError(f"the status is {self.status}, with the output {output!r}")
@@ -128,10 +130,6 @@ class Submission:
     entry: Entry | None
     cascade: Cascade | None
     error: VeractError | None
-
-    def __post_init__(self) -> None:
-        if self.cascade is not None:
-            self.entry = self.cascade.entry
 
 
 @dataclass(slots=True)

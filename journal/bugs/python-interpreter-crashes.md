@@ -1,0 +1,17 @@
+# Python aborted at exit, and died of a guest's trap
+
+**Found by** two independent model testers of the clients.
+
+**How it showed.** With a daemon thread in `read_log`, 43 of 90 exits ended with SIGABRT. After `faulthandler.enable()` between two replays, a trapped message gave SIGSEGV.
+
+**Cause.** Records ran their `__init__` below Rust frames. A thread can yield the GIL in bytecode, and an exiting interpreter then calls `pthread_exit`, whose unwinding aborts at such a frame.
+Wasmtime installs its signal handlers once, and `faulthandler` replaces them.
+
+**Fix.** The native module fills a record's slots itself, and Python reads a signer's `public_key` before the call. Each replay puts Wasmtime's handlers back.
+
+**Rejected.** An `atexit` hook that stops other threads would block any later hook that joins one. Explicit checks instead of signals need another memory layout than the VM's, which relies on page protection.
+
+**Limits.** A path's `__fspath__`, and before Python 3.12 a finalizer that the collector starts, can still run below the native module. A handler that is replaced during a replay is not put back before the next one.
+`faulthandler` reports a real crash only if it was enabled before the first replay.
+
+**Tests.** `test_records_are_built_without_bytecode` and `test_replay_of_a_trap_survives_other_signal_handlers`.

@@ -1,0 +1,15 @@
+# Python's stream withheld outcomes, and let a message expire
+
+**Found by** two independent model testers of the clients.
+
+**How it showed.** A bot that queued its next quote after each outcome never got the first. When a reader paused for 63 s, one of 12,000 messages failed as expired.
+
+**Cause.** The reader's own thread or event loop called `next()` on the input whenever no outcome was ready. An outcome kept its capacity until Python read it, and the next message was signed before it waited for that capacity.
+
+**Fix.** A thread iterates the input, bounded by count and by bytes, and wakes the reader. The reader still submits, so a signer runs where it did. Outcomes free their capacity at once, and a message is signed only when there is some.
+
+**Rejected.** Yielding all outcomes before the next `next()` needs no thread, but keeps one message in flight. No check can tell in advance whether an iterator will block.
+
+**Tests.** `test_outcome_arrives_while_the_input_blocks` and `test_taken_messages_run_while_the_reader_pauses`.
+
+**Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step.

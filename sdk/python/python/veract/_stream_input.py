@@ -1,0 +1,81 @@
+"""Reads the input of a stream, so that an input that blocks withholds no outcome."""
+
+import contextvars
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+
+from ._interface import Payload
+from ._native import SignedMessage
+
+StreamItem = tuple[str, Payload] | SignedMessage
+
+# The payloads that may wait in `items`.
+_MAX_BUFFERED_BYTES = 4 << 20
+
+
+def _copy_item(item: StreamItem) -> tuple[StreamItem, int]:
+    """Returns `item` with its size in bytes. The input may reuse a `bytearray` for its next item."""
+    if isinstance(item, SignedMessage):
+        return item, len(bytes(item))
+    process, payload = item
+    if isinstance(payload, bytearray):
+        payload = bytes(payload)
+    # The native module refuses a payload of another type, and names the remedy.
+    return (process, payload), len(payload) if isinstance(payload, (bytes, str)) else 0
+
+
+class InputReader:
+    """Moves messages to `items` on a thread of its own, and calls `wake` when a waiting reader has work."""
+
+    def __init__(self, messages: Iterable[StreamItem], wake: Callable[[], None]) -> None:
+        self.items: deque[tuple[StreamItem, int]] = deque()
+        """Each message with its size."""
+        self.is_finished = False
+        """Whether `items` gets no further message."""
+        self.error: BaseException | None = None
+        self._wake = wake
+        self._has_room = threading.Event()
+        # Each of these has one writing thread.
+        self._max_count = self._read_count = self._read_bytes = self._removed_bytes = 0
+        self._thread = threading.Thread(
+            target=contextvars.copy_context().run, args=(self._read_messages, iter(messages)), daemon=True
+        )
+
+    def request_messages(self, max_count: int) -> None:
+        """Lets the thread read up to `max_count` messages in total."""
+        self._max_count = max_count
+        self._has_room.set()
+        if self._thread.ident is None and not self.is_finished:
+            self._thread.start()
+
+    def remove_first_item(self) -> None:
+        self._removed_bytes += self.items.popleft()[1]
+
+    def stop(self) -> None:
+        """Ends the thread, once a call of the input that is in progress has returned."""
+        self.is_finished = True
+        self._has_room.set()
+
+    def _is_full(self) -> bool:
+        return self._read_count >= self._max_count or self._read_bytes - self._removed_bytes >= _MAX_BUFFERED_BYTES
+
+    def _read_messages(self, messages: Iterator[StreamItem]) -> None:
+        try:
+            while not self.is_finished:
+                if self._is_full():
+                    self._has_room.wait()
+                    self._has_room.clear()
+                    continue
+                item, byte_count = _copy_item(next(messages))
+                self._read_count += 1
+                self._read_bytes += byte_count
+                self.items.append((item, byte_count))
+                if len(self.items) == 1:
+                    self._wake()
+        except StopIteration:
+            pass
+        except BaseException as error:  # noqa: BLE001
+            self.error = error
+        self.is_finished = True
+        self._wake()
