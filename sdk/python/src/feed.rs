@@ -1,5 +1,7 @@
 //! Calls that yield pages of a log, of results or of a process list.
 
+use std::time::Duration;
+
 use veract_client::{
     Client, ClientError, Cursor, ErrorKind, FeedCursor, LogInterfaces, ModuleInterfaces,
     ProcessFilter, ResultFilter, SlotInterfaces,
@@ -10,6 +12,9 @@ use crate::call::Emitter;
 use crate::failure::Result;
 use crate::records::{build_entry, build_result};
 use crate::value::{Value, record};
+
+/// An error may arrive at once, without a timeout.
+const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Evaluates an operation that leaves its position unchanged when it fails. A feed that follows
 /// repeats it through an outage, and yields the text of each error.
@@ -45,6 +50,7 @@ impl Feed {
             return Err(error.into());
         }
         self.emitter.emit_value(error.to_string().into()).await;
+        tokio::time::sleep(RETRY_DELAY).await;
         Ok(())
     }
 

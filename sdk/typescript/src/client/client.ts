@@ -199,9 +199,12 @@ export class Client {
     return changePolicy(this.#connection, key, action);
   }
 
-  /** Gives `newKey` all rights of the owner `oldKey`, and the control that `key` had. Repeating it is safe. */
-  transferOwner(key: Signer, oldKey: Hex, newKey: Hex): Promise<OwnerTransfer> {
-    return transferOwner(this, key, oldKey, newKey);
+  /**
+   * Gives `newKey` all rights of the owner `oldKey`, and the control that `key` had. Repeating it is safe.
+   * `newKey` signs too. It may be a public key if `key` is the administrator's, or in a repetition.
+   */
+  transferOwner(key: Signer, oldKey: Hex, newKey: Signer | Hex): Promise<OwnerTransfer> {
+    return transferOwner(this, this.#connection, key, oldKey, newKey);
   }
 
   /** Spawns a process from a module or its hash, and waits for the outcome of its init call. */

@@ -57,6 +57,17 @@ async function checkEnforcement(
   await Promise.all(lanes.map(checkLane));
 }
 
+/** Returns once the log of each lane of `scope` requires `version`. */
+export function waitForEnforcement(
+  connection: Connection,
+  scope: PolicyScope,
+  version: bigint,
+): Promise<void> {
+  return connection.pool.runOperation((gateway) =>
+    checkEnforcement(connection, gateway, scope, version),
+  );
+}
+
 /** Applies `action`, and returns a verified registry that includes it. */
 export async function changePolicy(
   connection: Connection,

@@ -4,7 +4,13 @@ import { describeError, InvalidInputError } from "../errors.js";
 import type { Hex } from "../protocol/bytes.js";
 import { signDigest, type Signer } from "../protocol/keys.js";
 import { isImmutable } from "../protocol/message.js";
-import { computeAcceptanceDigest, listHeldOwners, listOtherHolders, listTransferredOwners, type Policy } from "../protocol/policy.js";
+import {
+  computeAcceptanceDigest,
+  listHeldOwners,
+  listOtherHolders,
+  listTransferredOwners,
+  type Policy,
+} from "../protocol/policy.js";
 import type { Client } from "./client.js";
 import type { Connection } from "./connection.js";
 import { validateId } from "./paths.js";
@@ -52,7 +58,9 @@ async function recordTransfer(
   if (policy.revokedKeys.has(keys.new) && keys.new !== policy.administrator)
     throw new InvalidInputError(`newKey ${keys.new} was revoked, so it could use no right`);
   const digest = computeAcceptanceDigest(policy, keys);
-  const acceptance = newSigner ? await signDigest(newSigner, registry.getHistoryId(), digest) : null;
+  const acceptance = newSigner
+    ? await signDigest(newSigner, registry.getHistoryId(), digest)
+    : null;
   return (await client.changePolicy(key, { kind: "transferOwnerV2", ...keys, acceptance })).policy;
 }
 
@@ -63,10 +71,13 @@ export async function transferOwner(
   oldKey: Hex,
   newKey: Signer | Hex,
 ): Promise<OwnerTransfer> {
-  const [newPublicKey, newSigner] = typeof newKey === "object" ? [newKey.publicKey, newKey] : [newKey];
+  const [newPublicKey, newSigner] =
+    typeof newKey === "object" ? [newKey.publicKey, newKey] : [newKey];
   const keys = { old: validateId("oldKey", oldKey), new: validateId("newKey", newPublicKey) };
   const policy = await recordTransfer(client, connection, key, keys, newSigner);
-  const otherHolders = listOtherHolders(policy, keys.new).filter(({ holder }) => holder !== key.publicKey);
+  const otherHolders = listOtherHolders(policy, keys.new).filter(
+    ({ holder }) => holder !== key.publicKey,
+  );
   const transfer: OwnerTransfer = { passed: [], remaining: [], otherControllers: [], otherHolders };
   const describeController = (controller: Hex | null) => {
     if (controller === null)

@@ -168,7 +168,8 @@ export function isPaused(policy: Policy, process: Hex, owner: Hex): boolean {
 
 /** Returns the processes whose lanes enforce `action` before its call returns. */
 export function findEnforcedScope(action: PolicyAction): PolicyScope | undefined {
-  if (action.kind === "transferOwner" || action.kind === "transferOwnerV2") return { kind: "owner", owner: action.old };
+  if (action.kind === "transferOwner" || action.kind === "transferOwnerV2")
+    return { kind: "owner", owner: action.old };
   return action.kind === "pause" ? action.scope : undefined;
 }
 
@@ -181,7 +182,11 @@ export function listHeldOwners(policy: Policy, key: Hex): Hex[] {
  * Returns the owners that a transfer of `oldKey` moves: `oldKey` and those that it holds.
  * If it was replaced, the administrator also takes back those that it held then.
  */
-export function listTransferredOwners(policy: Policy, oldKey: Hex, isAdministrator: boolean): Hex[] {
+export function listTransferredOwners(
+  policy: Policy,
+  oldKey: Hex,
+  isAdministrator: boolean,
+): Hex[] {
   const formerOwners = isAdministrator ? policy.formerOwners.get(oldKey) : undefined;
   return [...listHeldOwners(policy, oldKey), ...(formerOwners ?? [])];
 }
@@ -192,7 +197,9 @@ export function listOtherHolders(policy: Policy, holder: Hex): { owner: Hex; hol
   for (const [owner, holders] of policy.holderHistories)
     for (const key of holders)
       if (held.has(owner) !== held.has(key)) linked.add(held.has(owner) ? key : owner);
-  return [...linked].sort().map((owner) => ({ owner, holder: policy.successors.get(owner) ?? owner }));
+  return [...linked]
+    .sort()
+    .map((owner) => ({ owner, holder: policy.successors.get(owner) ?? owner }));
 }
 
 /** Returns what `keys.new` signs to accept the next transfer of `keys.old`. */

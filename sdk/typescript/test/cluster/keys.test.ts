@@ -30,7 +30,10 @@ test("a key that WebCrypto does not reveal takes over an owner's rights and cont
   const transferToPublicKey = () => client.transferOwner(oldKey, owner, signer.publicKey);
   await assert.rejects(transferToPublicKey(), InvalidInputError);
   const expected = { passed: [], remaining: [], otherControllers: [], otherHolders: [] };
-  assert.deepEqual(await client.transferOwner(oldKey, owner, signer), { ...expected, passed: [process] });
+  assert.deepEqual(await client.transferOwner(oldKey, owner, signer), {
+    ...expected,
+    passed: [process],
+  });
   assert.deepEqual(await transferToPublicKey(), expected);
 
   const scope = { kind: "process", process } as const;
