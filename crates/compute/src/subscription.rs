@@ -186,6 +186,7 @@ impl Subscription {
             let mut selector = self.io.replicas.lock();
             (selector.leader, selector.leader_height) = (status.leader, status.height);
             self.reported_height = status.height;
+            self.tracker.record_height(context.now, status.height);
             self.reported_time = Some((status.time, context.now));
         }
         let previous_leader = self.tracker.get_leader();

@@ -75,6 +75,25 @@ fn list_inabilities(status_scan: &StatusScan, nodes: &[NodeId], lane: LaneId) ->
         .collect()
 }
 
+/// Whether a node leads `lane` in the latest term, and can have its blocks signed.
+fn has_working_leader(status_scan: &StatusScan, lane: LaneId) -> bool {
+    let Some(leader) = status_scan.lanes.get(&lane).and_then(|status| status.leader) else {
+        return false;
+    };
+    let find_replica =
+        |node: &NodeId| status_scan.find_answer(*node)?.observation.report.find_replica(lane);
+    let can_sign = |node: &NodeId| {
+        *node != leader && status_scan.find_readiness(*node, lane) >= Some(LaneReadiness::Indexing)
+    };
+    let replicas = status_scan.get_active_replicas(lane);
+    // The answers are of different moments, so an earlier term alone shows nothing.
+    let is_replaced = find_replica(&leader).is_some_and(|own| {
+        own.is_behind && replicas.iter().filter_map(find_replica).any(|other| other.term > own.term)
+    });
+    !is_replaced
+        && (status_scan.find_validator_shortage(lane).is_none() || replicas.iter().any(can_sign))
+}
+
 /// Collects the problems, and the shards that they block.
 struct Findings<'a> {
     status_scan: &'a StatusScan,
@@ -168,7 +187,7 @@ impl Findings<'_> {
                 let counts =
                     format!("{working_count} of {count} storage nodes work, and {quorum} must");
                 (NoQuorum, format!("no quorum ({counts})"))
-            } else if !status_scan.lanes.contains_key(&lane) {
+            } else if !has_working_leader(status_scan, lane) {
                 match status_scan.find_validator_shortage(lane) {
                     Some(count) => {
                         let validators = registry.get_validators(lane);

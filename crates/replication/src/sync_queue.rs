@@ -113,7 +113,11 @@ impl<T> SyncQueue<T> {
     pub fn get_latency(&self, now: Uptime) -> u32 {
         let average =
             if now - self.last_synced_at < LATENCY_EXPIRY { self.average_latency } else { 0 };
-        let pending = self.pending_syncs.first().map_or(0, |(_, started_at)| now - started_at);
-        average.max(pending).try_into().unwrap_or(u32::MAX)
+        average.max(self.get_pending_time(now)).try_into().unwrap_or(u32::MAX)
+    }
+
+    /// Returns for how long the oldest unfinished sync task has run, or 0 if there is none.
+    pub fn get_pending_time(&self, now: Uptime) -> u64 {
+        self.pending_syncs.first().map_or(0, |(_, started_at)| now - started_at)
     }
 }

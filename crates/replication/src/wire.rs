@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veract_log_store::NodePosition;
 use veract_protocol::{
-    Certificate, Error, Hash, HashedBlock, Height, LaneId, NodeId, Result, Signature, Term,
-    Timestamp, encode, ensure, limits::check_limit,
+    Certificate, Error, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId, Result,
+    Signature, Term, Timestamp, encode, ensure, limits::check_limit,
 };
 
 use crate::{
@@ -17,7 +17,7 @@ use crate::{
     log::{MAX_BATCH_BLOCKS, Position},
 };
 
-const FORMAT_VERSION: u8 = 4;
+const FORMAT_VERSION: u8 = 5;
 /// Bounds terms and heights, so that arithmetic on them cannot overflow.
 const MAX_COUNTER: u64 = 1 << 62;
 
@@ -32,6 +32,8 @@ pub(crate) struct Header {
     /// The time that a block would get now; 0 until the sender has led or followed a leader.
     pub block_time: Timestamp,
     pub certified_height: Height,
+    /// In the log of cuts, the generation at `certified_height`.
+    pub certified_generation: GenerationNumber,
     pub is_ready: bool,
     pub can_lead: bool,
     /// Recent microseconds from a write to the handling of its fsync; 0 on an idle lane.

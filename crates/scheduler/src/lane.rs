@@ -398,7 +398,10 @@ impl LaneScheduler {
             {
                 self.adopt_credit(credit)
             }
-            Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {}
+            // Its status shows whether it leads a later generation. It then repeats the offer.
+            Packet::Offer(_) if self.find_competing_status(context.now, replica).is_some() => {
+                self.send_heartbeat(context, Address::for_node(replica, self.lane))
+            }
             Packet::Offer(shards) => {
                 self.abandon_sequencers(|sequencer| {
                     shards.iter().any(|shard| sequencer.has_shard(*shard))
@@ -567,6 +570,7 @@ impl LaneScheduler {
         for sequencer in &mut self.sequencers {
             sequencer.pipeline.resend_proposals(context, leader, previous_leader != Some(leader));
         }
+        self.tracker.record_height(context.now, status.height);
         self.status = Some((status, context.now));
     }
 

@@ -1,6 +1,6 @@
 //! Finds the leader of a lane from its replicas' hints.
 
-use veract_protocol::{LaneId, MILLISECOND, NodeId, Registry, SECOND};
+use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, Registry, SECOND};
 
 use crate::{Address, Instant, Peer};
 
@@ -8,6 +8,9 @@ use crate::{Address, Instant, Peer};
 const SILENCE_TIMEOUT: u64 = 120 * MILLISECOND;
 /// Time without a leader after which the replicas of earlier sets are asked as well.
 const FORMER_REPLICA_DELAY: u64 = 2 * SECOND;
+/// While the leader's height stands still, another validator is asked this often. The lane may be idle,
+/// or a later generation may have another leader, whose height is greater.
+const IDLE_PROBE_INTERVAL: u64 = 2 * SECOND;
 /// Packets that hints may cause between two periodic ones. Stale hints can form a cycle.
 const MAX_REDIRECT_COUNT: u32 = 8;
 
@@ -23,6 +26,8 @@ pub struct LeaderTracker {
     unanswered_since: Option<Instant>,
     /// When the search for a leader began.
     searching_since: Option<Instant>,
+    /// The leader's last height, and since when no other replica has been asked at that height.
+    idle_height: Option<(Height, Instant)>,
     next_probe: usize,
     redirect_count: u32,
 }
@@ -34,6 +39,7 @@ impl LeaderTracker {
             leader: None,
             unanswered_since: None,
             searching_since: None,
+            idle_height: None,
             next_probe: seed as u16 as usize,
             redirect_count: 0,
         }
@@ -44,7 +50,7 @@ impl LeaderTracker {
     }
 
     /// Returns where to send a packet that any replica answers with its status: the leader, and
-    /// while the leader is unknown or silent, one other replica in rotation.
+    /// while the leader is unknown, silent or idle, one other replica in rotation.
     pub fn select_targets(&mut self, registry: &Registry, now: Instant) -> Vec<Address> {
         self.redirect_count = 0;
         let mut targets = Vec::from_iter(self.leader);
@@ -59,8 +65,22 @@ impl LeaderTracker {
                 let former = registry.list_former_replicas(self.lane);
                 targets.extend(former.get(self.next_probe % former.len().max(1)));
             }
+        } else if registry.parameters().has_cuts()
+            && self.idle_height.take_if(|(_, since)| now >= *since + IDLE_PROBE_INTERVAL).is_some()
+        {
+            let validators = registry.get_validators(self.lane);
+            self.next_probe += 1;
+            let validator = validators.get(self.next_probe % validators.len().max(1));
+            targets.extend(validator.filter(|node| Some(**node) != self.leader));
         }
         targets.into_iter().map(|node| Address::for_node(node, self.lane)).collect()
+    }
+
+    /// Records the certified `height` in a status of the leader of a data lane.
+    pub fn record_height(&mut self, now: Instant, height: Height) {
+        if self.idle_height.is_none_or(|(last_height, _)| last_height != height) {
+            self.idle_height = Some((height, now));
+        }
     }
 
     /// Records that the replica `from` names `leader`. Returns the address of a possible new leader,
@@ -88,7 +108,26 @@ impl LeaderTracker {
 
 #[cfg(test)]
 mod tests {
+    use veract_protocol::{Parameters, testing::build_genesis};
+
     use super::*;
+
+    #[test]
+    fn other_replicas_are_asked_only_while_the_height_of_the_leader_stands_still() {
+        let registry = Registry::new(build_genesis(Parameters::default(), 1, 3, 3)).unwrap();
+        let replicas = registry.get_replicas(LaneId(0));
+        for (height_step, expected_count) in [(1, 1), (0, replicas.len())] {
+            let mut tracker = LeaderTracker::new(LaneId(0), 0);
+            let mut targets = std::collections::BTreeSet::new();
+            for round in 0..100 {
+                let now = round * 100 * MILLISECOND;
+                tracker.handle_hint(replicas[0], Some(replicas[0]));
+                tracker.record_height(now, round * height_step);
+                targets.extend(tracker.select_targets(&registry, now));
+            }
+            assert_eq!(targets.len(), expected_count);
+        }
+    }
 
     #[test]
     fn cycle_of_stale_hints_ends() {

@@ -23,7 +23,7 @@ use crate::socket::{configure_socket, connect_any};
 use crate::tls;
 
 /// The version of the hello and of everything inside frames. Peers must agree on it.
-pub const WIRE_VERSION: u16 = 6;
+pub const WIRE_VERSION: u16 = 7;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) const MAX_HELLO_BYTES: usize = 1024;
@@ -247,6 +247,6 @@ mod tests {
     #[test]
     fn hello_of_another_version_names_both_versions() {
         let error = Hello::parse(&[9, 0, 1, 2, 3], NetworkId([0; 32])).unwrap_err();
-        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 6");
+        assert_eq!(error.to_string(), "the peer uses wire version 9, expected 7");
     }
 }

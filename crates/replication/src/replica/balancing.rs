@@ -62,7 +62,17 @@ impl Replica {
             && self.can_campaign()
             && !self.is_backfilling
             && !self.is_disk_full()
+            && !self.is_disk_hung()
             && self.clock.uptime >= self.balancer.demoted_until
+    }
+
+    /// Returns whether a follower's fsync has taken seconds, and far longer than its leader's do. Disks
+    /// that are all slow thus keep their duties. A leader with such a disk is slow, and so is demoted.
+    pub(super) fn is_disk_hung(&self) -> bool {
+        let pending_time = self.sync_queue.get_pending_time(self.clock.uptime);
+        pending_time >= STABILITY_PERIOD
+            && (self.get_leader().and_then(|leader| self.peers.get(&leader)))
+                .is_some_and(|leader| is_slow(pending_time, leader.header.get_latency()))
     }
 
     pub(super) fn is_demoted(&self) -> bool {

@@ -50,7 +50,9 @@ impl Replica {
 
     /// Returns whether the disk can take more blocks. Its reserve is only for those without records.
     pub fn can_write_blocks(&self, has_records: bool) -> bool {
-        self.sync_queue.has_capacity() && !(has_records && self.store.is_full())
+        self.sync_queue.has_capacity()
+            && !self.is_disk_hung()
+            && !(has_records && self.store.is_full())
     }
 
     /// Returns the recent microseconds from a write until this replica handles its fsync.

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use raft::eraftpb::{Entry, Message, MessageType};
 use veract_protocol::{
-    Certificate, HashedBlock, Height, NodeId, Result, SECOND, Term, ensure, get_encoded_size,
+    Certificate, HashedBlock, Height, NodeId, Result, Term, ensure, get_encoded_size,
 };
 use veract_state_machine::Context;
 
@@ -14,8 +14,6 @@ use crate::{Admission, Application, clock::Uptime, log::Position, timing::HEARTB
 /// Later blocks are dropped, and the leader sends them again.
 const MAX_DEFERRED_BLOCKS: usize = 4_096;
 const MAX_PENDING_CERTIFICATES: usize = 32;
-/// A replica is far behind when it lacks a certified block of this age.
-const MAX_LAG_TIME: u64 = SECOND;
 
 /// The blocks that follow this replica's log in that of the leader of `term`. There is at least one.
 pub(super) struct DeferredBlocks {
@@ -115,14 +113,6 @@ impl Replica {
     /// Returns the leader's latest certificate of a block that the log lacks. It is not verified.
     pub fn get_pending_certificate(&self) -> Option<&Arc<Certificate>> {
         self.pending_certificates.back()
-    }
-
-    /// Returns whether a certified block has waited for the application for long. A majority has it.
-    pub fn is_far_behind<C>(&self, context: &Context<C>) -> bool {
-        self.deferred_blocks().next().is_some_and(|block| {
-            block.height() <= self.announced_height
-                && self.get_block_time(context) >= block.metadata.time.saturating_add(MAX_LAG_TIME)
-        })
     }
 
     /// Appends and acknowledges the deferred blocks that the application now accepts.

@@ -145,6 +145,7 @@ impl Replica {
                 .read_time(context.now)
                 .map_or(0, |_| self.get_block_time(context)),
             certified_height: self.log().get_certified_height(),
+            certified_generation: self.certified_generation,
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),

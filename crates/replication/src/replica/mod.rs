@@ -31,7 +31,8 @@ use bytes::Bytes;
 use raft::Raft;
 use veract_log_store::{Store, StoreError};
 use veract_protocol::{
-    Certificate, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result, Term,
+    Certificate, GenerationNumber, Height, Identity, LaneId, NodeId, NodeRole, Registry, Result,
+    Term,
 };
 use veract_state_machine::{Context, Instant};
 
@@ -97,6 +98,7 @@ pub struct Replica {
     peers: BTreeMap<NodeId, Peer>,
     priority_peers: BTreeSet<NodeId>,
     other_roles: OtherRoles,
+    certified_generation: GenerationNumber,
     max_fan_out: usize,
 
     is_started: bool,
@@ -188,6 +190,7 @@ impl Replica {
             peers: BTreeMap::new(),
             priority_peers: BTreeSet::new(),
             other_roles: OtherRoles::default(),
+            certified_generation: GenerationNumber(0),
             max_fan_out: DEFAULT_MAX_FAN_OUT,
             is_started: false,
             gate: Gate::Polling,

@@ -1,6 +1,6 @@
 //! What a replica tells its owner about the other replicas, for work that the log does not order.
 
-use veract_protocol::{Height, LeaderInstance, NodeId};
+use veract_protocol::{GenerationNumber, Height, LeaderInstance, NodeId};
 
 use super::Replica;
 use crate::{OtherRoles, timing::HEARTBEAT_INTERVAL};
@@ -83,6 +83,16 @@ impl Replica {
     /// Sets what else this node leads. The leaders of shared logs avoid nodes with other roles.
     pub fn set_other_roles(&mut self, roles: OtherRoles) {
         self.other_roles = roles;
+    }
+
+    /// Sets the generation of the last certified cut, which every message tells the other replicas.
+    pub fn set_certified_generation(&mut self, generation: GenerationNumber) {
+        self.certified_generation = generation;
+    }
+
+    /// On a follower, returns the generation of its leader's last certified cut. The log may lack it.
+    pub fn get_leader_generation(&self) -> Option<GenerationNumber> {
+        Some(self.peers.get(&self.get_leader()?)?.header.certified_generation)
     }
 
     /// Sets whether the owner holds everything that the log refers to. Until it does, this replica

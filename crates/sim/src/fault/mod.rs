@@ -53,6 +53,8 @@ pub enum Fault {
     BitRot(NodeId),
     /// The disk has only this many free bytes.
     FullDisk(NodeId, u64),
+    /// The fsyncs and the background work of the storage node wait until the fault ends.
+    HungDisk(NodeId),
     /// The disk fails after this many operations. The node has lost power when the fault ends.
     FailingDisk(NodeId, u64),
     /// One vote in each acknowledgement of the storage node has an invalid signature.
@@ -106,6 +108,7 @@ impl Fault {
             Self::DiskDamage(_, DiskDamage::Rollback) => "fault_disk_rollback",
             Self::DiskDamage(..) | Self::BitRot(_) => "fault_disk_corruption",
             Self::FullDisk(..) => "fault_full_disk",
+            Self::HungDisk(_) => "fault_hung_disk",
             Self::FailingDisk(..) => "fault_failing_disk",
             Self::InvalidVotes(_) => "fault_invalid_votes",
             Self::FalseBlocks(_) => "fault_false_blocks",
@@ -198,7 +201,8 @@ impl World {
             Fault::FailingDisk(node, operation_count) => {
                 self.nodes[&node].disk.fail_after_operations(operation_count)
             }
-            Fault::InvalidVotes(_)
+            Fault::HungDisk(_)
+            | Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)
             | Fault::RepairLoss(_)
@@ -263,6 +267,7 @@ impl World {
                 self.nodes[&node].disk.set_capacity(u64::MAX);
                 self.start_node(node);
             }
+            Fault::HungDisk(node) => self.resume_disk_tasks(node),
             Fault::FailingDisk(node, _) => {
                 self.stop_node(node, false);
                 self.nodes[&node].disk.simulate_power_loss();

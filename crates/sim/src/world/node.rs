@@ -59,6 +59,8 @@ pub(crate) struct Process {
     pub role: Box<dyn AnyRole>,
     pub store: Option<Arc<Store>>,
     started_at: Instant,
+    /// The tasks that a [`Fault::HungDisk`] has blocked.
+    blocked_tasks: Vec<(LaneId, LaneEvent)>,
 }
 
 pub(crate) struct Lane {
@@ -197,8 +199,8 @@ impl World {
         for (store, (lane, height)) in store.iter().cycle().zip(&node.voted_heights) {
             self.oracle.check_durability(id, *lane, *height, &store.open_lane(*lane));
         }
-        let process =
-            Process { registry, lanes: BTreeMap::new(), role, store, started_at: self.now };
+        let (lanes, blocked_tasks) = Default::default();
+        let process = Process { registry, lanes, role, store, started_at: self.now, blocked_tasks };
         let node = self.get_node_mut(id);
         node.archive = archive;
         (node.process, node.generation) = (Some(process), node.generation + 1);
@@ -263,10 +265,24 @@ impl World {
         self.virtual_machines.units.inject_failures(if is_failing { draw_mask() } else { 0 });
         match event {
             LaneEvent::Round => self.run_round(id, lane),
+            LaneEvent::Task(TaskKind::Sync | TaskKind::Background, _)
+                if self
+                    .has_fault(|fault| matches!(fault, Fault::HungDisk(node) if *node == id)) =>
+            {
+                let process = self.get_node_mut(id).process.as_mut().expect("it has an event");
+                process.blocked_tasks.push((lane, event));
+            }
             LaneEvent::Task(kind, task) => self.run_task(id, lane, kind, task),
             LaneEvent::Completion(completion) => {
                 self.push_input(id, lane, Some(Input::Completion(completion)))
             }
+        }
+    }
+
+    pub(crate) fn resume_disk_tasks(&mut self, id: NodeId) {
+        let Some(process) = &mut self.get_node_mut(id).process else { return };
+        for (lane, event) in mem::take(&mut process.blocked_tasks) {
+            self.schedule_lane_event(self.now, id, lane, event);
         }
     }
 

@@ -4,7 +4,7 @@ use veract_packets::LaneReadiness;
 use veract_protocol::{LaneId, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout, World};
 
-use crate::{archive::archive_files, support::Simulation};
+use crate::{archive::archive_files, disk_faults::DISK_FAULTS, support::Simulation};
 
 fn build_layout() -> Layout {
     Layout { storage_count: 11, ..Layout::default() }.with_validators(5)
@@ -123,6 +123,30 @@ fn lane_survives_the_erasure_of_all_its_validators() {
     simulation.heal_and_verify();
     simulation.wait_for_validators(15 * SECOND);
     assert_eq!(simulation.list_validators(), original);
+}
+
+#[test]
+fn validators_that_cannot_write_get_substitutes_and_return() {
+    for (build_fault, includes_leader) in
+        DISK_FAULTS.into_iter().flat_map(|build_fault| [(build_fault, false), (build_fault, true)])
+    {
+        let mut simulation = Simulation::with_validators(build_layout());
+        let (original, leader) = (simulation.list_validators(), simulation.get_leader());
+        let mut victims = original.clone();
+        victims.sort_by_key(|node| (*node == leader) != includes_leader);
+        victims.truncate(4);
+        victims.iter().for_each(|node| _ = simulation.world.start_fault(build_fault(*node)));
+        simulation.run_light_load(8 * SECOND);
+        simulation.assign_command("echo", SECOND);
+        assert!(simulation.list_validators().iter().all(|node| !victims.contains(node)));
+        let rollback_count = simulation.world.get_count("storage_generations");
+        simulation.run_light_load(5 * SECOND);
+        assert_eq!(simulation.world.get_count("storage_generations"), rollback_count);
+        simulation.heal_and_verify();
+        simulation.world.wait_until("resumption", 20 * SECOND, |world| {
+            world.oracle.registry().get_validators(simulation.lane) == original
+        });
+    }
 }
 
 #[test]

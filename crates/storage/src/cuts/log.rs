@@ -387,6 +387,7 @@ impl CutLog {
             context.count("storage_unreadable_cuts", 1);
             tracing::debug!(%error, "the certified cut cannot be read until it is repaired");
         }
+        replica.set_certified_generation(self.certified_generation);
     }
 
     fn distribute_certificate(

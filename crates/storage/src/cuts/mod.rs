@@ -208,9 +208,15 @@ impl Cuts {
     ) {
         let since = self.leaderless_since.unwrap_or(context.now);
         self.leaderless_since = replica.get_leader().is_none().then_some(since);
-        let can_lead = replica.is_ready() && context.now < since + LEADERLESS_TIMEOUT;
         let generation = self.log.last().map(|cut| &cut.generation);
         let number = generation.map_or(GenerationNumber(0), |generation| generation.number);
+        // A node that is about to store the next generation's first cut waits, because that may reselect it.
+        let has_missed_generation = replica.get_leader_generation() > Some(number)
+            && (!replica.can_write_blocks(true) || replica.is_far_behind(context));
+        let generation = generation.filter(|_| !has_missed_generation);
+        let can_lead = replica.is_ready()
+            && context.now < since + LEADERLESS_TIMEOUT
+            && !has_missed_generation;
         let is_starting = can_lead
             && number == self.log.certified_generation()
             && number > self.started_generation;

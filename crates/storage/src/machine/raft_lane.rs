@@ -120,8 +120,10 @@ impl RaftLaneMachine {
             context.count("storage_replays_after_repair", 1);
         }
         notify_waiting_machines(context, &self.lane.shared, &[]);
-        let is_following =
-            self.replica.is_ready() && self.replica.get_leader().is_some() && self.is_current();
+        let is_following = self.replica.is_ready()
+            && self.replica.get_leader().is_some()
+            && !self.replica.is_stalled()
+            && self.is_current();
         if self.is_control_lane() && !is_following {
             self.registry_fetcher.request_update(context);
         }

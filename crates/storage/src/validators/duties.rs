@@ -237,7 +237,9 @@ impl ValidatorDuties {
         let get_readiness = |lane: &FollowedLane| lane.get_readiness(is_far_behind);
         let status = ValidatorPacket::Status(lanes.iter().map(get_readiness).collect());
         let control_lane = self.node.get_lane(LaneId::CONTROL).ok();
-        let control_leader = control_lane.and_then(|lane| lane.get_leader_id());
+        // Silence gets this node's lanes substitutes, and keeps it from becoming one.
+        let control_leader =
+            control_lane.filter(|_| !replica.is_stalled()).and_then(|lane| lane.get_leader_id());
         for (leader, lane) in
             [(replica.get_leader(), LaneId::CUTS), (control_leader, LaneId::CONTROL)]
         {

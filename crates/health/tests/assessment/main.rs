@@ -1,5 +1,7 @@
 //! The rules, on status scans that are built by hand.
 
+mod leaders;
+
 use std::ops::Range;
 
 use veract_config::{ArchiveReport, LaneReport, NodeReport};
@@ -658,41 +660,4 @@ fn node_that_lacks_fragments_of_its_deleted_blocks_is_degraded() {
         ..ArchiveReport::default()
     });
     assert_problems(&status_scan, &[(Degraded, ArchiveRepairing)]);
-}
-
-#[test]
-fn lane_needs_two_ready_validators_and_is_degraded_without_a_third() {
-    use veract_packets::LaneReadiness::*;
-    let (parameters, lane) = (Parameters { lane_count: 1, ..Parameters::default() }, LaneId(0));
-    let mut status_scan = build_healthy_status_scan(build_genesis(parameters, 2, 3, 7));
-    let (network_id, key) = (status_scan.registry.network_id(), derive_key("administrator"));
-    let command =
-        AdministratorCommand::sign(network_id, &key, 0, MembershipChange::SetValidatorCount(4));
-    change_registry(&mut status_scan, RegistryChange::Membership(command));
-    let validators = status_scan.registry.get_validators(lane).to_vec();
-    let set_readiness = |status_scan: &mut StatusScan, values: [_; 4]| {
-        for (node, readiness) in validators.iter().zip(values) {
-            let report = &mut status_scan
-                .answers
-                .get_mut(node)
-                .unwrap()
-                .as_mut()
-                .unwrap()
-                .observation
-                .report;
-            report.lanes[0].condition.replica.get_or_insert_default().readiness = Some(readiness);
-        }
-    };
-    set_readiness(&mut status_scan, [Ready; 4]);
-    assert_problems(&status_scan, &[]);
-    set_readiness(&mut status_scan, [Ready, Ready, Ready, Indexing]);
-    assert_problems(&status_scan, &[(Notice, ValidatorLoading)]);
-    set_readiness(&mut status_scan, [Ready, Ready, Lagging, Opaque]);
-    assert_problems(&status_scan, &[(Degraded, FewValidators), (Notice, ValidatorLoading)]);
-    set_readiness(&mut status_scan, [Ready, Lagging, Lagging, Opaque]);
-    status_scan.lanes.remove(&lane);
-    let assessment =
-        assert_problems(&status_scan, &[(Outage, NoLeader), (Notice, ValidatorLoading)]);
-    assert!(assessment.problems[0].cause.contains("1 validators are ready"), "{assessment:?}");
-    assert_eq!(assessment.problems[0].nodes.len(), 3);
 }
