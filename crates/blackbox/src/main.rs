@@ -57,6 +57,9 @@ struct LocalArguments {
     /// Also add lanes among the faults, and use them
     #[arg(long = "growth")]
     has_growth: bool,
+    /// Also fill and hang the disks of leaders and validators, with three validators per lane. It needs `cc`
+    #[arg(long = "disk-faults")]
+    has_disk_faults: bool,
     /// Also run an auditor, which must accuse no honest unit. Its repairs can hide lost messages
     #[arg(long = "auditor")]
     has_auditor: bool,
@@ -238,19 +241,19 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
         fault_interval,
         leader_faults,
         has_growth,
+        has_disk_faults,
         has_auditor,
         executable,
         log_directory,
     } = arguments;
     let own_executable = std::env::current_exe()?;
     let executable = executable.as_ref().unwrap_or(&own_executable);
-    let mut injector = FaultInjector::start(
-        executable,
-        &own_executable,
-        &std::env::temp_dir(),
-        &Layout::default(),
-        load.seed,
-    )?;
+    let start_injector =
+        if has_disk_faults { FaultInjector::start_with_disk_faults } else { FaultInjector::start };
+    let (directory, layout) = (std::env::temp_dir(), Layout::default());
+    let mut injector = tokio::task::block_in_place(|| {
+        start_injector(executable, &own_executable, &directory, &layout, load.seed)
+    })?;
     if has_auditor {
         injector.start_auditor()?;
     }
@@ -261,6 +264,7 @@ async fn run_local(arguments: LocalArguments) -> Result<Report> {
         FaultPlan::generate(load.seed, fault_count, interval)
     };
     let plan = if has_growth { plan.with_growth(load.seed) } else { plan };
+    let plan = if has_disk_faults { plan.with_disk_faults(load.seed) } else { plan };
     let client = connect_client(&injector.cluster.network_file()).await?;
     let history = record_local_run(&client, load, &mut injector, &plan).await;
     eprintln!("{} discarded speculations", injector.sum_counter(DISCARDED_SPECULATION_COUNTER));

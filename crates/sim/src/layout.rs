@@ -55,6 +55,8 @@ pub struct Layout {
     pub has_local_states: bool,
     /// Whether a random run also has the faults of `fault/added_faults.rs`.
     pub has_added_faults: bool,
+    /// Whether those include full and hung disks of leaders and validators.
+    pub has_disk_faults: bool,
 }
 
 impl Default for Layout {
@@ -85,6 +87,7 @@ impl Default for Layout {
             validator_count: None,
             has_local_states: false,
             has_added_faults: false,
+            has_disk_faults: false,
         }
     }
 }
@@ -211,6 +214,10 @@ impl Layout {
     pub fn with_archive(mut self) -> Self {
         self.parameters.replication_factor = None;
         Self { archive: Some(ArchiveOptions::for_simulation()), ..self }
+    }
+
+    pub fn with_disk_faults(self) -> Self {
+        Self { has_added_faults: true, has_disk_faults: true, ..self }
     }
 
     /// Makes each shard keep one head and one channel in memory.

@@ -33,6 +33,8 @@ const RECOVERY_PERIOD: u64 = 10;
 const VALIDATOR_PERIOD: u64 = 10;
 /// Without options, the extended variant of one seed in this many runs again, as with `--one-row`.
 const ONE_ROW_PERIOD: u64 = 5;
+/// The same for `--disk-faults`. A part of those seeds has validators.
+const DISK_FAULT_PERIOD: u64 = 7;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
 enum Variant {
@@ -75,6 +77,9 @@ struct Arguments {
     /// Schedulers and storage nodes keep one head and one channel of each shard in memory.
     #[arg(long, conflicts_with_all = ["recovery", "repair"])]
     one_row: bool,
+    /// Also fills and hangs the disks of leaders and validators.
+    #[arg(long, conflicts_with_all = ["recovery", "repair"])]
+    disk_faults: bool,
     /// Runs only a busy network with CPU time, whose latency must recover from overloads and faults.
     #[arg(long, conflicts_with_all = ["full_size", "three_regions", "archive", "validators"])]
     recovery: bool,
@@ -137,6 +142,10 @@ impl Arguments {
             [_, extended] => extended,
         };
         let mut reports = vec![run_scenario(seed, layout.clone())];
+        if seed.is_multiple_of(DISK_FAULT_PERIOD) && is_default && is_extended && !self.disk_faults
+        {
+            reports.push(run_scenario(seed, layout.clone().with_disk_faults()));
+        }
         if seed.is_multiple_of(ONE_ROW_PERIOD) && is_default && is_extended && !self.one_row {
             reports.push(run_scenario(seed, layout.with_one_row()));
         }
@@ -159,6 +168,7 @@ impl Arguments {
             None => layout,
         };
         let layout = if self.one_row { layout.with_one_row() } else { layout };
+        let layout = if self.disk_faults { layout.with_disk_faults() } else { layout };
         self.validators.into_iter().fold(layout, Layout::with_validators)
     }
 

@@ -2,6 +2,7 @@
 
 pub mod alerts;
 pub mod collusion;
+mod disk_faults;
 pub mod disks;
 mod growth;
 mod plan;
@@ -42,6 +43,8 @@ pub struct FaultInjector {
     /// The `veract-blackbox` binary.
     dishonest_executable: PathBuf,
     random: Random,
+    /// Present if the nodes have preloaded the library of disk faults.
+    disk_library: Option<disk_faults::DiskLibrary>,
     growth: Option<tokio::task::JoinHandle<Result<()>>>,
     outages: Vec<Range<Timestamp>>,
     /// Time for which stopped nodes stay down, beyond what their fault needs.
@@ -76,6 +79,7 @@ impl FaultInjector {
             dishonest_nodes: Vec::new(),
             cluster: Cluster::start_temporary(executable, parent_directory, layout)?,
             has_auditor: false,
+            disk_library: None,
             growth: None,
             dishonest_executable: dishonest_executable.to_owned(),
             random: Random::seed_from_u64(seed),
@@ -140,6 +144,8 @@ impl FaultInjector {
                 return Ok(self.choose_leader_and_scheduler()?[..1].to_vec());
             }
             Fault::LoseUncertifiedProposals => return self.choose_leader_and_scheduler(),
+            Fault::LeaderDisk(_) => return Ok(self.choose_leader_and_scheduler()?[..1].to_vec()),
+            Fault::ValidatorDisks(_) => return self.choose_validators(),
             Fault::AddLanes => return Ok(Vec::new()),
             Fault::KillAll => (NodeRole::Storage, 0),
             Fault::EmptyDisk | Fault::OldDisk => (NodeRole::Storage, 1),
@@ -248,6 +254,9 @@ impl FaultInjector {
                 self.start_dishonest_node(&nodes[0].name, behavior, None)?;
                 sleep(duration);
                 Ok(())
+            }
+            Fault::LeaderDisk(kind) | Fault::ValidatorDisks(kind) => {
+                self.block_disks(kind, nodes, duration)
             }
             Fault::AddLanes => {
                 let key = veract_config::read_key_file(

@@ -7,6 +7,7 @@ use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use veract_protocol::NodeRole::{self, Compute, Scheduler, Storage};
 
+use super::disk_faults::DiskFault;
 use super::growth::ADDITION;
 use crate::Random;
 use crate::dishonest::Behavior;
@@ -38,6 +39,10 @@ pub enum Fault {
     LoseUncertifiedProposals,
     /// Makes a node of the behavior's role dishonest for the rest of the run.
     Dishonest(Behavior),
+    /// The leader of a lane cannot write, until it has lost the lane.
+    LeaderDisk(DiskFault),
+    /// Two of a lane's three validators cannot write, until substitutes have taken over.
+    ValidatorDisks(DiskFault),
     /// Starts to add lanes, which the following faults disturb.
     AddLanes,
     /// Beyond the assumptions: three of five storage nodes are down.
@@ -104,6 +109,18 @@ impl FaultPlan {
     pub fn with_growth(mut self, seed: u64) -> Self {
         let index = Random::seed_from_u64(!seed).random_range(0..=self.faults.len() / 2);
         self.faults.insert(index, Fault::AddLanes);
+        self
+    }
+
+    /// Returns this plan with full and hung disks of leaders and validators, at indexes that `seed`
+    /// selects. The other faults keep their order.
+    pub fn with_disk_faults(mut self, seed: u64) -> Self {
+        let mut random = Random::seed_from_u64(seed.rotate_left(32) ^ 1);
+        for kind in [DiskFault::Full, DiskFault::Hung] {
+            for fault in [Fault::LeaderDisk(kind), Fault::ValidatorDisks(kind)] {
+                self.faults.insert(random.random_range(0..=self.faults.len()), fault);
+            }
+        }
         self
     }
 

@@ -95,6 +95,25 @@ async fn promises_hold_while_lanes_are_added() {
     assert!(added_logs.iter().map(|log| log.entries.len()).sum::<usize>() > 2 * added_logs.len());
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn promises_hold_when_disks_of_leaders_and_validators_are_full_or_hung() {
+    crate::cluster_permits::acquire_cluster_permit();
+    let executable = std::path::Path::new(env!("CARGO_BIN_EXE_veract-blackbox"));
+    let (directory, layout) = (std::env::temp_dir(), veract_cluster::Layout::default());
+    let mut injector = tokio::task::block_in_place(|| {
+        FaultInjector::start_with_disk_faults(
+            executable, executable, &directory, &layout, LOAD.seed,
+        )
+    })
+    .unwrap();
+    let client = connect_client(&injector.cluster.network_file()).await.unwrap();
+    let faults = vec![Fault::Kill(NodeRole::Scheduler)];
+    let plan = FaultPlan { faults, interval: Duration::from_secs(2) }.with_disk_faults(LOAD.seed);
+    let history = record_local_run(&client, LOAD, &mut injector, &plan).await.unwrap();
+    let report = evaluate_run(&history, Some(&client)).await.unwrap();
+    assert!(report.passed, "{report:#?}");
+}
+
 /// Extends a fault to the file beside a node's key that would reveal it, if the node has written one.
 fn remove_log_positions(config_file: &std::path::Path) {
     _ = std::fs::remove_file(config_file.with_file_name("node.key.positions"));

@@ -3,8 +3,8 @@
 
 use std::mem;
 
-use rand::{RngExt, SeedableRng};
-use veract_protocol::{MILLISECOND, NodeRole};
+use rand::{RngExt, SeedableRng, seq::SliceRandom};
+use veract_protocol::{LaneId, MILLISECOND, NodeRole, SECOND};
 
 use super::generator::{choose_group, choose_target_node, draw_duration};
 use super::growth::add_random_lanes;
@@ -12,7 +12,7 @@ use crate::{Fault, Random, StateDamage, World, layout::choose_value};
 
 /// The index of a kind selects its stream, so new kinds go last.
 const KINDS: &[fn(&mut World)] =
-    &[damage_local_states, send_false_blocks, add_random_lanes, damage_row_files];
+    &[damage_local_states, send_false_blocks, add_random_lanes, damage_row_files, block_disks];
 /// A run uses one of these for each kind, as its probability beside each of the generator's faults.
 const PROBABILITIES: [f64; 3] = [0.05, 0.1, 0.35];
 
@@ -64,6 +64,33 @@ fn damage_row_files(world: &mut World) {
     let lanes = Vec::from_iter(world.oracle.registry().parameters().lanes());
     let lane = choose_value(&mut world.random, &lanes);
     world.damage_rows(node, lane);
+}
+
+/// Fills or hangs the disk of a leader, or those of some validators of a lane, until they lose their duties.
+fn block_disks(world: &mut World) {
+    if !world.layout.has_disk_faults {
+        return;
+    }
+    let registry = world.oracle.registry().clone();
+    let lane = choose_value(&mut world.random, &Vec::from_iter(registry.parameters().lanes()));
+    let nodes = if world.random.random() {
+        let log = choose_value(&mut world.random, &[lane, lane, LaneId::CUTS, LaneId::CONTROL]);
+        Vec::from_iter(world.find_leader(log))
+    } else {
+        let mut validators = registry.get_validators(lane).to_vec();
+        validators.shuffle(&mut world.random);
+        validators.truncate(world.random.random_range(1..=4));
+        validators
+    };
+    let duration = world.random.random_range(2 * SECOND..12 * SECOND);
+    for node in nodes {
+        let below_reserve = world.layout.store_options.reserve_bytes * 2 / 3;
+        let fault = match choose_value(&mut world.random, &[None, Some(0), Some(below_reserve)]) {
+            Some(free_bytes) => Fault::FullDisk(node, free_bytes),
+            None => Fault::HungDisk(node),
+        };
+        world.inject_fault(fault, duration);
+    }
 }
 
 /// One storage node at a time lies about blocks.

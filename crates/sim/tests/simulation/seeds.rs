@@ -22,6 +22,17 @@ fn added_faults_and_local_states_break_no_promise() {
     run_first_seeds(EXTENDED);
 }
 
+#[test]
+fn full_and_hung_disks_of_leaders_and_validators_break_no_promise() {
+    let count_hung_disks = |seed| {
+        println!("seed {seed}");
+        let layout = build_layout(seed, EXTENDED).with_disk_faults();
+        let layout = if seed % 2 == 0 { layout.with_validators(3) } else { layout };
+        run_scenario(seed, layout).counters.get("fault_hung_disk").copied().unwrap_or(0)
+    };
+    assert!((0..4).map(count_hung_disks).sum::<u64>() > 0);
+}
+
 fn run_first_seeds(variant_index: usize) {
     const THREAD_COUNT: u64 = 4;
     thread::scope(|scope| {
