@@ -112,6 +112,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 
 - [restart-gate](decisions/restart-gate.md): A restarted node proves that its disk is current before it votes.
 - [generations](decisions/generations.md): Only silence replaces a leader, so that a disturbance does not feed itself.
+- [stalled-replicas](decisions/stalled-replicas.md): When a node that cannot store the next cut stops leading, and counts as behind.
 - [terms-and-generations](decisions/terms-and-generations.md): Terms and generations have distinct types.
 - [registry-offers](decisions/registry-offers.md): How a node with an old registry learns of peers that it refuses.
 - [scheduler-handovers](decisions/scheduler-handovers.md): What a hand-over between schedulers costs.
