@@ -143,6 +143,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [readable-evidence](decisions/readable-evidence.md): Proof files say who sent what, and with which outcome.
 - [typescript-verifier](decisions/typescript-verifier.md): A second verifier, written from the specification, tests that it is complete.
 - [administrator-rotation](decisions/administrator-rotation.md): The administrator's key is replaced by a command in the registry.
+- [restore-limits](decisions/restore-limits.md): Which losses of a restore have no safe fix.
 - [owner-transfers](decisions/owner-transfers.md): A leaked owner's key is replaced without changing a log.
 
 ### Processes
