@@ -470,6 +470,8 @@ pub enum Request {
     FindAssignments(Vec<(ProcessId, MessageId)>),
     /// To any replica of a lane. `Tip`, once every block in the replica's log is certified.
     GetTip,
+    /// To any replica of a data lane. `Status` with the holders: that of a validator, if the replica is none.
+    GetHolders,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

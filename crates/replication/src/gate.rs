@@ -71,6 +71,8 @@ pub(crate) struct PollAnswer {
     pub origin: DiskOrigin,
     /// The epoch of the log at the member's start. A leader may have extended the log since.
     pub initial_epoch: RecoveryEpoch,
+    /// The last epoch that the member's process has started.
+    pub started_epoch: RecoveryEpoch,
     pub term: Term,
     pub last: Position,
     /// The latest replica set that the log shows to be certified.
@@ -176,6 +178,13 @@ impl Poll {
         self.covers_sets(poller, replica_sets, |answer| {
             answer.origin == DiskOrigin::Live && (answer.last.height > 0 || !has_restored_disk)
         })
+    }
+
+    /// Returns whether a majority of each reported set has recorded the poller's incarnation.
+    pub fn has_majority(&self, replica_sets: &[Vec<NodeId>]) -> bool {
+        let has_answered = |node| self.answers.contains_key(&node);
+        let sets = self.select_sets(replica_sets);
+        sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, has_answered)))
     }
 
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
@@ -322,6 +331,7 @@ mod tests {
             is_overridden: false,
             origin: DiskOrigin::Live,
             initial_epoch: 0,
+            started_epoch: 0,
             term: Term(0),
             last: Position::default(),
             certified_membership: 0,

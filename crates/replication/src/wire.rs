@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use veract_log_store::NodePosition;
 use veract_protocol::{
-    Certificate, Error, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId, Result,
-    Signature, Term, Timestamp, encode, ensure, limits::check_limit,
+    Certificate, Error, GenerationNumber, Hash, HashedBlock, Height, LaneId, NodeId, RecoveryEpoch,
+    Result, Signature, Term, Timestamp, encode, ensure, limits::check_limit,
 };
 
 use crate::{
@@ -130,6 +130,8 @@ pub(crate) enum Body {
     Poll {
         round: u64,
         sets_version: SetsVersion,
+        /// The lowest recovery epoch that the receiver's node should start for the sender, or 0.
+        required_epoch: RecoveryEpoch,
     },
     PollAnswer {
         incarnation: Incarnation,

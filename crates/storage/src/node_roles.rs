@@ -19,6 +19,7 @@ pub struct NodeRoles {
     required_epoch: AtomicU64,
     /// The last recovery epoch that the replica of the control lane has started.
     started_epoch: AtomicU64,
+    has_left_control: AtomicBool,
     /// The last recovery epoch in which the log of cuts has a leader; `u64::MAX` if the node is no member.
     cuts_epoch: AtomicU64,
 }
@@ -38,6 +39,7 @@ impl NodeRoles {
     pub fn exchange_control_epochs(&self, context: &Context, replica: &mut Replica) {
         replica.start_recovery(context, self.required_epoch.load(Relaxed));
         self.started_epoch.store(replica.get_started_epoch(), Relaxed);
+        self.has_left_control.store(!replica.is_member(), Relaxed);
         let has_cuts = context.registry.parameters().has_cuts();
         replica.set_cuts_epoch(has_cuts.then(|| self.cuts_epoch.load(Relaxed)));
     }
@@ -47,6 +49,7 @@ impl NodeRoles {
         if let Some(epoch) = replica.get_required_epoch() {
             self.required_epoch.fetch_max(epoch, Relaxed);
         }
+        replica.set_delegating(self.has_left_control.load(Relaxed));
         replica.set_started_epoch(self.started_epoch.load(Relaxed));
     }
 

@@ -64,7 +64,7 @@ pub fn plan_request(
         Request::PollChannels(queries) => {
             channels::answer_queries(&queries, &registry, now, node, &mut state.item_count).into()
         }
-        Request::GetStatus => {
+        Request::GetStatus | Request::GetHolders => {
             Response::Status(state.read(1, |state_machine| Ok(build_status(state_machine)))?).into()
         }
         Request::GetHeads(processes) => {

@@ -3,7 +3,10 @@
 //! One machine at a time writes a state machine: the lane's leader, or else the machine of the Raft log that
 //! commits it. The request machines only read it, in short steps. Lock `state_machine` before the others.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+};
 
 use parking_lot::{Mutex, RwLock};
 use veract_archive::Archive;
@@ -30,7 +33,10 @@ pub struct SharedNode {
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
     pub cache_limits: CacheLimits,
+    /// That at the start of the process. It does not apply to a lane that the node joins after `gate_registry`.
     pub disk_origin: DiskOrigin,
+    /// The registry when the control lane had passed its gate. It has every record from before the process.
+    pub gate_registry: OnceLock<Arc<Registry>>,
     pub observed_certificates: Option<Arc<ObservedCertificates>>,
     pub archive: Option<Arc<Archive>>,
     /// The lanes whose logs have been replayed.
@@ -48,6 +54,7 @@ impl SharedNode {
             max_fan_out,
             cache_limits: CacheLimits::default(),
             disk_origin,
+            gate_registry: OnceLock::new(),
             observed_certificates,
             archive,
             lanes,
@@ -67,10 +74,25 @@ impl SharedNode {
 
     /// Opens the Raft log of `lane`. Blocking.
     pub fn open_replica(&self, registry: &Registry, lane: LaneId, seed: u64) -> Replica {
-        Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
-            .with_max_fan_out(registry, self.max_fan_out)
-            .with_disk_origin(self.disk_origin)
-            .with_observed_certificates(self.observed_certificates.clone())
+        let mut replica =
+            Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
+                .with_max_fan_out(registry, self.max_fan_out)
+                .with_disk_origin(self.disk_origin)
+                .with_observed_certificates(self.observed_certificates.clone());
+        if self.has_joined_after_gate(registry, lane) {
+            replica.end_disk_origin();
+        }
+        if self.gate_registry.get().is_some_and(|earlier| earlier.get_replicas(lane).is_empty()) {
+            replica.mark_lane_as_new();
+        }
+        replica
+    }
+
+    /// Whether `registry` makes this node a replica of `lane`, and `gate_registry` did not.
+    pub fn has_joined_after_gate(&self, registry: &Registry, lane: LaneId) -> bool {
+        let is_replica =
+            |registry: &Registry| registry.get_replicas(lane).contains(&self.identity.node_id);
+        self.gate_registry.get().is_some_and(|earlier| !is_replica(earlier) && is_replica(registry))
     }
 
     /// Replays the stored blocks of lane `id`, whose Raft log publishes `replica`. Blocking.

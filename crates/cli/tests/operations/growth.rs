@@ -216,3 +216,27 @@ fn added_lanes_of_a_replication_factor_survive_a_restore() {
     assert_eq!(run_json(path, &spawn_counter_in(path, 49))["slot"], 2);
     run_json(path, "audit");
 }
+
+#[test]
+fn lanes_with_their_own_logs_are_refused_beside_a_dead_node_and_added_after_its_refill() {
+    let layout =
+        veract_cluster::Layout { replication_factor: Some(3), storage_count: 3, ..SMALL_LAYOUT };
+    let cluster = start_cluster(layout);
+    let path = &cluster.directory().0;
+    run_json(path, "key generate --out user.key");
+    spawn_counter_in(path, 0);
+    let node = cluster.find_node("storage-2").unwrap();
+    cluster.stop_nodes(std::slice::from_ref(&node)).unwrap();
+    let addition = "network add-lanes --count 1 --shards-per-lane 1";
+    assert_failure(path, addition, 3, "not ready: storage-2");
+    assert!(!path.join("add-lanes.pending").exists());
+
+    fs::remove_dir_all(&node.data_directory).unwrap();
+    cluster.start_node(&node.name).unwrap();
+    wait_for_healthy_status(path);
+    let parameters = cluster.registry().parameters();
+    let expected =
+        [parameters.lane_count, parameters.shard_count].map(|count| u64::from(count) + 1);
+    assert_eq!(get_counts(&run_json(path, addition)), expected);
+    assert_eq!(run_json(path, &spawn_counter_in(path, parameters.shard_count))["slot"], 2);
+}

@@ -66,8 +66,11 @@ impl Requester {
                 leader => Err(Error::NotLeader { leader }),
             }
         };
-        let (_, (leader, status)) =
-            self.request_storage(lane, Request::GetStatus, list_nodes, verify).await?;
+        let request = match lane != LaneId::CONTROL && self.registry().has_validator_subsets() {
+            true => Request::GetHolders,
+            false => Request::GetStatus,
+        };
+        let (_, (leader, status)) = self.request_storage(lane, request, list_nodes, verify).await?;
         self.shared.leaders.lock().insert(lane, leader);
         Ok(status)
     }
@@ -176,8 +179,10 @@ impl Requester {
         list_nodes: impl Fn() -> Vec<NodeId>,
         verify: impl Verify<T>,
     ) -> Result<(NodeId, T)> {
-        let is_first_contact = matches!(request, Request::GetStatus | Request::GetRegistry { .. })
-            && self.shared.leaders.lock().is_empty();
+        let is_first_contact = matches!(
+            request,
+            Request::GetStatus | Request::GetHolders | Request::GetRegistry { .. }
+        ) && self.shared.leaders.lock().is_empty();
         let attempt_count = if is_first_contact { FIRST_CONTACT_COUNT } else { 1 };
         let mut failover = Failover::new(self, lane, request, attempt_count, &list_nodes);
         loop {

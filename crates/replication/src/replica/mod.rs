@@ -104,6 +104,8 @@ pub struct Replica {
     is_started: bool,
     gate: Gate,
     disk_origin: DiskOrigin,
+    /// Whether no earlier incarnation has been a member, because this process is older than the lane.
+    is_first_incarnation: bool,
     /// Whether the gate has opened on a restored disk.
     was_restored: bool,
     /// Present while polling, and while a replica below its minimum log position finds no leader.
@@ -195,6 +197,7 @@ impl Replica {
             is_started: false,
             gate: Gate::Polling,
             disk_origin,
+            is_first_incarnation: false,
             was_restored: false,
             poll: None,
             is_data_loss_accepted: false,
@@ -267,7 +270,8 @@ impl Replica {
             Body::Raft { term, body } => {
                 self.handle_raft_message(context, application, from, term, body, &blocks)
             }
-            Body::Poll { round, sets_version } => {
+            Body::Poll { round, sets_version, required_epoch } => {
+                self.handle_epoch_request(from, required_epoch);
                 self.handle_poll(context, from, round, sets_version)
             }
             Body::PollAnswer { incarnation, round, answer, later_sets } => {
@@ -472,8 +476,8 @@ impl Replica {
         self.follow_recovery(context);
         self.refresh_membership(&context.registry);
         if !self.is_started {
-            self.is_started = true;
             self.start_incarnation(context.wall_time);
+            self.is_started = true;
         }
     }
 }

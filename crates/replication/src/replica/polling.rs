@@ -26,6 +26,24 @@ impl Replica {
         if disk_origin == DiskOrigin::Live { self } else { Self { disk_origin, ..self } }
     }
 
+    /// Declares that the lane was added while this process ran. No earlier incarnation has then voted in
+    /// it, so the poll only has to make a majority record this one.
+    pub fn mark_lane_as_new(&mut self) {
+        self.is_first_incarnation = !self.is_started
+            && self.log().get_last().height == 0
+            && self.incarnations.as_map().is_empty();
+    }
+
+    /// Declares that the node has joined the lane after its own gate opened. An override from before that
+    /// has ended, and a log without blocks is that of a new member and not a lost one.
+    pub fn end_disk_origin(&mut self) {
+        if self.log().get_last().height == 0 {
+            self.disk_origin = DiskOrigin::Live;
+        } else if self.disk_origin.has_data_loss_override() {
+            self.disk_origin = DiskOrigin::Restored;
+        }
+    }
+
     /// Lets the restart gate proceed with the members that answer. Blocks that only the other
     /// members hold may be lost. It has no effect until those others cannot be a majority.
     pub fn accept_data_loss(&mut self) {
@@ -40,6 +58,7 @@ impl Replica {
     /// Closes the gate under an incarnation above every one that this replica knows of itself.
     pub(super) fn start_incarnation(&mut self, wall_time: Timestamp) {
         let node_id = self.identity.node_id;
+        self.is_first_incarnation &= !self.is_started;
         let mut number = self.incarnations.get(node_id).number.saturating_add(1);
         if self.disk_origin != DiskOrigin::Live {
             // A host that missed the restore knows later incarnations than the backup.
@@ -73,6 +92,7 @@ impl Replica {
                 .epochs
                 .initial
                 .unwrap_or(get_term_epoch(self.log().get_last().term)),
+            started_epoch: self.get_started_epoch(),
             term: self.get_term(),
             last: self.log().get_last(),
             certified_membership: self.log().infer_certified_membership(),
@@ -87,7 +107,8 @@ impl Replica {
         round: u64,
     ) {
         let sets_version = SetsVersion::new(&context.registry, self.lane);
-        self.send(context, recipients, Body::Poll { round, sets_version }, &[]);
+        let required_epoch = self.epochs.get_delegated_requirement().unwrap_or(0);
+        self.send(context, recipients, Body::Poll { round, sets_version, required_epoch }, &[]);
     }
 
     pub(super) fn handle_poll<C>(
@@ -138,6 +159,7 @@ impl Replica {
             && incarnation == self.incarnations.get(self.identity.node_id)
         {
             poll.answers.insert(from, answer);
+            self.epochs.record_peer_epoch(from, answer.started_epoch);
             let known = poll.later_sets.take().into_iter().chain(later_sets);
             poll.later_sets = known.max_by_key(|known| known.version);
         }
@@ -171,8 +193,9 @@ impl Replica {
         let has_all_segments = self.gate != Gate::Polling || self.repair.lost_segment_count == 0;
         let mut may_have_loss = true;
         if has_all_segments
-            && poll.is_complete(self.identity.node_id, replica_sets)
-            && poll.has_latest_membership(self.identity.node_id, &registry, self.lane)
+            && (self.is_first_incarnation && poll.has_majority(replica_sets)
+                || poll.is_complete(self.identity.node_id, replica_sets)
+                    && poll.has_latest_membership(self.identity.node_id, &registry, self.lane))
         {
             let has_ready_members = poll.has_ready_members(replica_sets);
             if self.confirm_min_log_position(
@@ -238,6 +261,7 @@ impl Replica {
                 poll.answers.get(node).is_none_or(|answer| {
                     has_leader && (!answer.is_ready || answer.term < self.get_term())
                         || awaits_data_loss_override && !answer.is_overridden
+                        || self.epochs.get_delegated_requirement().is_some()
                 })
             });
             self.send_poll(context, recipients.collect(), poll.started_at);

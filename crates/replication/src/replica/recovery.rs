@@ -4,7 +4,11 @@
 //! A data log continues only in the registry's epoch. Every block of an epoch is more up to date than
 //! all blocks of earlier ones, so an abandoned log wins no election.
 
-use veract_protocol::{LaneId, RecoveryEpoch, SECOND, Term, get_first_term, get_term_epoch};
+use std::collections::BTreeMap;
+
+use veract_protocol::{
+    LaneId, NodeId, RecoveryEpoch, SECOND, Term, get_first_term, get_term_epoch,
+};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -26,6 +30,14 @@ pub(super) struct Epochs {
     used: RecoveryEpoch,
     /// Whether the poll of this data log waits for an epoch above `used`.
     pub is_required: bool,
+    /// Whether the node has left the control lane, so that other members of this log start its epochs.
+    is_delegating: bool,
+    /// The started epoch in the first answer of each member. A later one has begun during this process.
+    first_peer_epochs: BTreeMap<NodeId, RecoveryEpoch>,
+    /// The highest such later epoch.
+    delegated: RecoveryEpoch,
+    /// The highest epoch that a delegating member has asked this node to start.
+    requested: Option<RecoveryEpoch>,
     /// The replica set in which a log from a backup continues, without the steps that lead to it.
     pub forced_membership: Option<u32>,
     /// On the control lane, the result of [`Replica::get_active_epoch`] for the node's log of cuts.
@@ -37,12 +49,45 @@ impl Epochs {
     pub fn mark_recorded_as_used(&mut self) {
         self.used = self.used.max(self.recorded);
     }
+
+    pub fn record_peer_epoch(&mut self, peer: NodeId, started_epoch: RecoveryEpoch) {
+        if started_epoch > *self.first_peer_epochs.entry(peer).or_insert(started_epoch) {
+            self.delegated = self.delegated.max(started_epoch);
+        }
+    }
+
+    /// Returns the lowest epoch that another member must start, if the poll waits for one.
+    pub fn get_delegated_requirement(&self) -> Option<RecoveryEpoch> {
+        let known = self.first_peer_epochs.values().copied().fold(self.used, u64::max);
+        let required =
+            if self.delegated > self.used { self.delegated } else { known.saturating_add(1) };
+        (self.is_required && self.is_delegating).then_some(required)
+    }
 }
 
 impl Replica {
     /// On a data log, returns the lowest epoch that its node must start before the log can continue.
     pub fn get_required_epoch(&self) -> Option<RecoveryEpoch> {
-        self.epochs.is_required.then_some(self.epochs.used + 1)
+        let Epochs { is_required, is_delegating, used, requested, .. } = self.epochs;
+        (is_required && !is_delegating).then_some(used + 1).max(requested)
+    }
+
+    /// On a data log, sets whether the node has left the control lane, and so cannot start an epoch.
+    pub fn set_delegating(&mut self, is_delegating: bool) {
+        self.epochs.is_delegating = is_delegating;
+    }
+
+    /// Starts an epoch for the member `from`, whose log may be the only one that can win an election.
+    /// A log that serves starts none.
+    pub(super) fn handle_epoch_request(&mut self, from: NodeId, required_epoch: RecoveryEpoch) {
+        let Epochs { started, recorded, .. } = self.epochs;
+        if self.lane != LaneId::CONTROL
+            && !self.is_past_gate()
+            && self.membership.members.contains(&from)
+            && (started + 1..=started.max(recorded) + 1).contains(&required_epoch)
+        {
+            self.epochs.requested = self.epochs.requested.max(Some(required_epoch));
+        }
     }
 
     /// On a data log, sets the result of [`Self::get_started_epoch`] for the node's control lane.
@@ -108,9 +153,10 @@ impl Replica {
             return true;
         }
         let epochs = &mut self.epochs;
-        epochs.is_required = epochs.started <= epochs.used || epochs.recorded < epochs.started;
+        let started = if epochs.is_delegating { epochs.delegated } else { epochs.started };
+        epochs.is_required = started <= epochs.used || epochs.recorded < started;
         if !epochs.is_required {
-            epochs.used = epochs.started;
+            epochs.used = started;
         }
         !epochs.is_required
     }

@@ -285,7 +285,9 @@ impl Cluster {
             replica.get_deadline().is_none_or(|deadline| deadline > self.now),
             "flush left a deadline due"
         );
-        if let Some(required_epoch) = replica.get_required_epoch() {
+        if let Some(required_epoch) = replica.get_required_epoch()
+            && required_epoch > replica.get_started_epoch()
+        {
             // This stands in for the control lane of the node.
             let epoch = (wall_time / SECOND).max(required_epoch);
             replica.set_started_epoch(epoch);

@@ -114,3 +114,22 @@ fn data_loss_override_of_one_node_starts_no_recovery_beside_a_serving_majority()
     cluster.wait_until_converged(10 * SECOND);
     assert_eq!(cluster.registry.recovery_epoch(), 0);
 }
+
+/// The other member votes only for the longer log, whose own node cannot start the epoch that it needs.
+#[test]
+fn member_that_has_left_the_control_lane_gets_its_epoch_from_a_peer() {
+    let mut cluster = start_tier(LaneId(0), 3, 3);
+    cluster.kill_node(1);
+    cluster.commit_blocks(3);
+    [0, 2].into_iter().for_each(|index| cluster.kill_node(index));
+    [0, 1].into_iter().for_each(|index| cluster.start_node(index));
+    cluster.nodes[0].process.as_mut().unwrap().replica.set_delegating(true);
+    accept_data_loss(&mut cluster, &[1]);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.find_leader(), None);
+    let first_epoch = cluster.registry.recovery_epoch();
+    accept_data_loss(&mut cluster, &[0]);
+    cluster.wait_until(5 * SECOND, |cluster| cluster.get_replica(0).is_ready());
+    cluster.commit_blocks(1);
+    assert!(cluster.registry.recovery_epoch() > first_epoch);
+}

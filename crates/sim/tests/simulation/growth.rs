@@ -162,3 +162,15 @@ fn units_with_an_older_registry_keep_their_deliveries_to_added_shards() {
     });
     simulation.heal_and_verify();
 }
+
+#[test]
+fn lanes_with_their_own_logs_start_beside_a_storage_node_that_is_down() {
+    let mut layout = Layout { storage_count: 3, ..Layout::default() };
+    layout.parameters.replication_factor = Some(3);
+    let mut simulation = Simulation::with_layout(1, layout);
+    let dead_node = simulation.list_followers()[0];
+    simulation.world.start_fault(Fault::Kill(vec![dead_node]));
+    simulation.world.add_lanes(ADDITION);
+    simulation.finish_growth(10 * SECOND);
+    simulation.use_added_lanes();
+}

@@ -2,7 +2,8 @@
 
 use veract_packets::LaneReadiness;
 use veract_protocol::{LaneId, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND};
-use veract_sim::{DiskDamage, Fault, Layout, World};
+use veract_sim::{CutKind, DiskDamage, Fault, Layout, World};
+use veract_state_machine::Peer;
 
 use crate::{archive::archive_files, disk_faults::DISK_FAULTS, support::Simulation};
 
@@ -243,4 +244,25 @@ fn standbys_replace_four_or_five_validators_without_reading_the_history() {
         simulation.check_reports();
         simulation.heal_and_verify();
     }
+}
+
+#[test]
+fn cut_leader_that_reaches_too_few_validators_of_a_lane_resigns() {
+    let mut simulation = Simulation::with_validators(build_layout());
+    let [cut_leader, control_leader] =
+        [LaneId::CUTS, LaneId::CONTROL].map(|lane| simulation.world.find_leader(lane).unwrap());
+    assert_ne!(cut_leader, control_leader);
+    let validators = simulation.list_validators().into_iter().filter(|node| *node != cut_leader);
+    simulation.world.start_fault(Fault::Partition {
+        sources: [Peer::Node(cut_leader)].into(),
+        targets: validators.take(4).map(Peer::Node).collect(),
+        is_symmetric: true,
+        kind: CutKind::Drop,
+    });
+    simulation.run_light_load(10 * SECOND);
+    for _ in 0..10 {
+        simulation.assign_command("echo", SECOND);
+        simulation.run_light_load(SECOND);
+    }
+    simulation.heal_and_verify();
 }

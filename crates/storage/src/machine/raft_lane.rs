@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use veract_log_store::LaneOutline;
 use veract_protocol::{
     HashedBlock, Height, LaneId, NodeId, Registry, Result, SECOND, Timestamp, ensure,
+    get_term_epoch,
 };
 use veract_replication::{Admission, Application, OtherRoles, Prepared, Replica};
 use veract_state_machine::{Address, Instant, MachineStatus, Peer};
@@ -70,8 +71,13 @@ impl RaftLaneMachine {
              with the backup's, rename that file beside the genesis file and beside the node's key, \
              which gives up its later removals, convictions and revocations"
         );
+        let mut replica = node.open_replica(registry, id, seed);
+        if id != LaneId::CONTROL {
+            // The answer to a poll may precede the first flush, and reports the started epoch.
+            node.roles.exchange_data_epochs(&mut replica);
+        }
         Ok(Self {
-            replica: node.open_replica(registry, id, seed),
+            replica,
             replica_state,
             registry_fetcher: RegistryFetcher::new(node.identity.node_id),
             conviction_checker: ConvictionChecker::default(),
@@ -145,6 +151,21 @@ impl RaftLaneMachine {
         let mut state_machine = shared.state_machine.upgradable_read();
         self.lane.follow_election(context, &state_machine, replica.get_leading_term());
         self.lane.announce_commits(context, &mut state_machine);
+    }
+
+    /// Records the registry once the control lane is past its gate, and has committed all that it holds.
+    fn record_gate_registry(&self) {
+        if self.node.gate_registry.get().is_some() || !self.replica.is_ready() {
+            return;
+        }
+        let state_machine = self.lane.shared.state_machine.read();
+        let registry = state_machine.registry_log.registry();
+        // The records that a recovery keeps precede its own.
+        if state_machine.committed().height == self.lane.shared.log.get_last_height()
+            && get_term_epoch(self.replica.get_term()) == registry.recovery_epoch()
+        {
+            self.node.gate_registry.get_or_init(|| registry.clone());
+        }
     }
 
     /// Hands the lane to the next replica if its workers may be unable to reach this one.
@@ -237,6 +258,7 @@ impl StorageJob for RaftLaneMachine {
         }
         self.follow_replica(context);
         if self.is_control_lane() {
+            self.record_gate_registry();
             self.node.roles.exchange_for_control(&mut self.replica);
             self.node.roles.exchange_control_epochs(context, &mut self.replica);
             self.require_recent_control_block(context);
@@ -244,6 +266,9 @@ impl StorageJob for RaftLaneMachine {
                 leader.inherit_silences(context, &self.replica);
             }
         } else {
+            if self.node.has_joined_after_gate(&context.registry, self.lane.shared.id) {
+                self.replica.end_disk_origin();
+            }
             self.node.roles.exchange_data_epochs(&mut self.replica);
             self.node.roles.apply_control_time(&mut self.replica);
             self.check_service(context);

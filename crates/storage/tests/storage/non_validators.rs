@@ -369,3 +369,17 @@ fn former_validators_stay_until_their_successors_are_ready() {
     assert_eq!(cut.validators.get_lane(LANE), Some(tier.network.registry.get_replicas(LANE)));
     assert!(!cut.generation.leaders[0].is_vacant());
 }
+
+#[test]
+fn opaque_node_gets_the_holders_from_a_validator() {
+    let mut tier = Tier::start();
+    let index = tier.list_indexes(LaneReadiness::Opaque)[0];
+    let packet = Packet::Request { id: 1, request: Request::GetHolders.into() };
+    let (validator, id, _) = tier.exchange_packet(CLIENT, index, packet).1[0];
+    let validator_index = tier.nodes.iter().position(|node| node.id == validator).unwrap();
+    let response = tier.fetch_answer(validator_index, &Request::GetHolders, None).into();
+    let (responses, _) =
+        tier.exchange_packet(Peer::Node(validator), index, Packet::Response { id, response });
+    let [Ok(Response::Status(status))] = &responses[..] else { panic!("{responses:?}") };
+    assert!(status.leader.is_some() && status.holders.len() == 1, "{status:?}");
+}

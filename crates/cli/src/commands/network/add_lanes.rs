@@ -1,11 +1,19 @@
 //! `veract network add-lanes`.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use anyhow::anyhow;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
+use veract_client::Client;
 use veract_config::{ConfigError, plan_lane_addition, remove_file_durably, write_file_durably};
-use veract_protocol::{LaneAddition, LaneRange, MembershipChange, Registry};
+use veract_health::fetch_answer;
+use veract_protocol::{
+    AdministratorCommand, LaneAddition, LaneId, LaneRange, MembershipChange, Node, Registry,
+    RegistryChange,
+};
 
 use super::administrator::{Administrator, AdministratorArguments, lock_path};
 use crate::display::format_count;
@@ -14,6 +22,7 @@ use crate::options::GlobalOptions;
 
 /// The file beside the genesis file that marks an addition whose outcome the caller has not seen.
 const PENDING_FILE_NAME: &str = "add-lanes.pending";
+const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "Examples:
   veract network add-lanes --count 4
@@ -69,9 +78,10 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     let network_file = std::path::absolute(options.find_network_file()?).or_invalid_input()?;
     let _lock = network_file.parent().map(lock_path).transpose()?;
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
+    let pending_file = administrator.directory.0.join(PENDING_FILE_NAME);
     let range = add_lanes(&administrator, &arguments).await.map_err(|failure| Failure {
         error: match failure.kind {
-            FailureKind::Unavailable => failure.error.context(
+            FailureKind::Unavailable if pending_file.exists() => failure.error.context(
                 "the lanes may still be added; repeating this command adds them only once",
             ),
             _ => failure.error,
@@ -103,7 +113,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     print_idle_nodes(&registry, options);
     // After the output, whose failure the caller answers with a repetition. Best effort: a leftover
     // file makes one later command report these lanes again.
-    let _ = remove_file_durably(&administrator.directory.0.join(PENDING_FILE_NAME));
+    let _ = remove_file_durably(&pending_file);
     Ok(())
 }
 
@@ -144,11 +154,43 @@ async fn add_lanes(
         open_lanes(administrator, arguments.timeout).await?;
         let addition = request.apply_to(plan_lane_addition(&registry, Some(request.count)));
         let command = administrator.sign_change(MembershipChange::AddLanes(addition))?;
+        check_replicas(client, &command).await?;
         write_pending_file()?;
         administrator.apply_command(command).await?;
     }
     open_lanes(administrator, arguments.timeout).await?;
-    Ok(*client.registry().parameters().get_lane_range(veract_protocol::LaneId(first_lane)))
+    Ok(*client.registry().parameters().get_lane_range(LaneId(first_lane)))
+}
+
+/// Refuses `command` unless all replicas of its lanes are ready, if those have Raft logs of their own.
+/// A lane without a quorum could neither start nor let a replica go, and an addition cannot be undone.
+async fn check_replicas(client: &Client, command: &AdministratorCommand) -> CommandResult {
+    let registry = client.registry();
+    if registry.parameters().has_cuts() {
+        return Ok(());
+    }
+    let record = registry.build_record(RegistryChange::Membership(command.clone()));
+    let next = registry.apply_record(&record).or_invalid_input()?;
+    let added_lanes = next.parameters().lanes().skip(registry.parameters().lane_count.into());
+    let replicas = BTreeSet::from_iter(added_lanes.flat_map(|lane| next.get_replicas(lane)));
+    let prober = client.with_timeout(PROBE_TIMEOUT);
+    let find_unready_name = async |node: &Node| {
+        let report = fetch_answer(&prober, node.id).await.map(|answer| answer.observation.report);
+        let is_ready = report.is_ok_and(|report| {
+            report.find_replica(LaneId::CONTROL).is_some_and(|replica| !replica.is_gated)
+        });
+        (!is_ready).then(|| node.name.clone())
+    };
+    let nodes = next.nodes().iter().filter(|node| replicas.contains(&node.id));
+    let names = Vec::from_iter(join_all(nodes.map(find_unready_name)).await.into_iter().flatten());
+    if names.is_empty() {
+        return Ok(());
+    }
+    let error = anyhow!(
+        "no lane was added, because these replicas of the new lanes are not ready: {}. Start or remove them",
+        names.join(", ")
+    );
+    Err(error).or_unavailable()
 }
 
 /// Opens the closed lanes, if there are any, once they work.

@@ -21,6 +21,7 @@ use super::{
 use crate::{
     Context,
     clock::{TICK_INTERVAL, Uptime},
+    outage_timer::OutageTimer,
 };
 
 /// The leaders have this long, and two commits, to answer a new term.
@@ -56,6 +57,8 @@ pub struct Supervisor {
     /// Indexed by lane; empty before the first cut.
     pub monitors: Vec<LeaderMonitor>,
     placement: Placement,
+    /// Runs while a lane has no leader, and its validators are silent.
+    vacancy: OutageTimer,
     planned_move: Option<PlannedMove>,
     /// Set from a failure or a false premise until the next generation.
     is_rollback_due: bool,
@@ -73,6 +76,7 @@ impl Supervisor {
             last_tick: now,
             monitors: Vec::new(),
             placement: Placement::new(lane_count),
+            vacancy: OutageTimer::default(),
             planned_move: None,
             is_rollback_due: false,
             distrusted_units: DistrustList::default(),
@@ -187,6 +191,7 @@ impl Supervisor {
             return;
         }
         let uptime = self.uptime;
+        self.check_vacancies(context, replica);
         self.placement.judge_service(context, (uptime, elapsed), replica, &self.monitors);
         match &self.planned_move {
             None => self.begin_move(context, replica),
@@ -293,6 +298,23 @@ impl Supervisor {
                     self.placement.record_failure(self.uptime, index, monitor.leader.node);
                 }
             }
+        }
+    }
+
+    /// Hands the log of cuts on if this node does not hear a lane's validators. The control lane's leader
+    /// does, or it would have given them substitutes.
+    fn check_vacancies(&mut self, context: &Context, replica: &mut Replica) {
+        let is_unreachable = |(lane, monitor): (LaneId, &LeaderMonitor)| {
+            monitor.leader.is_vacant()
+                && self.placement.validators.lacks_statuses(self.uptime, &context.registry, lane)
+        };
+        let is_served =
+            !context.registry.parameters().lanes().zip(&self.monitors).any(is_unreachable);
+        if let Some(duration) = self.vacancy.check_service(self.uptime, is_served) {
+            tracing::info!(
+                "resigning as the cut leader, which reaches too few validators of a lane"
+            );
+            replica.resign_leadership(duration);
         }
     }
 

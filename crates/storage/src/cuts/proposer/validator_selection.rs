@@ -58,6 +58,14 @@ impl ValidatorSelector {
             })
     }
 
+    /// Whether fewer than two of the validators that `registry` gives `lane` send this node a status.
+    pub fn lacks_statuses(&self, now: Uptime, registry: &Registry, lane: LaneId) -> bool {
+        let has_status = |node: &&NodeId| {
+            self.statuses.get(node).is_some_and(|(time, _)| now < time + STATUS_VALIDITY)
+        };
+        registry.get_validators(lane).iter().filter(has_status).count() < 2
+    }
+
     /// Whether `node` may lead `lane` in a generation with `validators`.
     pub fn can_lead(
         &self,
