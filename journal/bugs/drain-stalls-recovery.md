@@ -14,4 +14,6 @@ To end its poll it needed a new epoch, which its own replica of the control lane
 
 **Cost.** After a recovery, a drain or removal waits for the log of cuts also in the control lane.
 
-**Not covered.** By the code, the same stall is possible in a lane with a `replication_factor`, and if the control lane had dropped the node before the loss. Neither was reproduced.
+**The remaining cases.** An independent model tester then reproduced the stall with a `replication_factor`, after the control lane had dropped the node. Such a node now asks the lane's other members
+for an epoch in its poll, and they start one while they are behind their own gates. It uses an epoch only if a member first reported an earlier one, which shows that it began after the node's start.
+Taking any recorded epoch would be simpler, but an earlier incarnation may have voted in it. The test is `member_that_has_left_the_control_lane_gets_its_epoch_from_a_peer`.
