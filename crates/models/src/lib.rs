@@ -4,6 +4,7 @@
 //! every mutation, which shows both that the rule is necessary and that the properties can fail.
 
 pub mod archive;
+pub mod archive_drains;
 pub mod bases;
 pub mod corrections;
 pub mod cuts;
