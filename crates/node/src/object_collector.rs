@@ -18,7 +18,8 @@ use veract_vm::{is_retired_root, parse_root_position};
 
 use crate::NodeError;
 use crate::retention::{
-    CheckpointListing, LATEST_CHECKPOINT_COUNT, Roots, fetch_listing, visit_needed_states,
+    CheckpointListing, LATEST_CHECKPOINT_COUNT, Roots, fetch_listing, is_module_lost,
+    visit_needed_states,
 };
 
 /// An object is kept for three to four periods after a put. A state of 1 GiB uploads in 26 s.
@@ -85,13 +86,18 @@ fn collect_objects(
     let mut needed = ObjectSet::default();
     for (process, roots) in roots_by_process {
         let kept_count = if retired.contains(&process) { 1 } else { LATEST_CHECKPOINT_COUNT };
-        let listing = match (roots.first(), roots.last()) {
+        let mut listing = match (roots.first(), roots.last()) {
             (Some(first), Some(last)) if roots.len() > kept_count => {
                 list_checkpoints(process, (first.0, last.0))?
             }
             _ => CheckpointListing::default(),
         };
         let read_objects = |hashes: &[Hash]| store.get_objects(hashes);
+        for (_, root) in &roots & &listing.counted {
+            for object in read_objects(&[root])?.iter().flatten() {
+                listing.add_lost_modules(object, |module| is_module_lost(store, module));
+            }
+        }
         visit_needed_states(&roots, listing, read_objects, |_, state| {
             state.hashes.iter().for_each(|hash| needed.insert(hash));
             Ok(())

@@ -4,9 +4,11 @@
 use std::collections::BTreeSet;
 
 use veract_client::Client;
-use veract_log_store::Result;
-use veract_protocol::{Bytes, CountedCheckpoint, Hash, ProcessId, Registry, Slot};
-use veract_vm::{StateRestore, is_retired_root};
+use veract_log_store::{Result, Store};
+use veract_protocol::{
+    Bytes, CountedCheckpoint, Hash, LaneId, ProcessId, RecordKey, Registry, Slot,
+};
+use veract_vm::{StateRestore, is_retired_root, parse_root_upgrades};
 
 /// A restart begins at the last checkpoint, and a dispute about that one at its parent.
 pub const LATEST_CHECKPOINT_COUNT: usize = 2;
@@ -41,6 +43,32 @@ impl CheckpointListing {
             unrevoked.map(|counted| (counted.checkpoint.slot, counted.checkpoint.state_root)),
         );
     }
+
+    /// Raises `lost_slot` to each upgrade from a lost module that the checkpoint's `root_object` lists.
+    pub fn add_lost_modules(&mut self, root_object: &[u8], is_module_lost: impl Fn(Hash) -> bool) {
+        for upgrade in parse_root_upgrades(root_object) {
+            if upgrade.slot > self.lost_slot && is_module_lost(upgrade.previous_module) {
+                self.lost_slot = upgrade.slot;
+            }
+        }
+    }
+
+    /// Iterates over the roots that no replay can recompute: those up to the first at or after `lost_slot`.
+    pub fn list_irreplaceable_roots(&self) -> impl Iterator<Item = Hash> {
+        let previous_slots = [0].into_iter().chain(self.counted.iter().map(|(slot, _)| *slot));
+        let roots = previous_slots.zip(&self.counted);
+        roots.take_while(|(slot, _)| *slot < self.lost_slot).map(|(_, (_, root))| *root)
+    }
+}
+
+/// Whether the control lane of `store` lacks blocks, and no other block is known to have `module`. Blocking.
+pub fn is_module_lost(store: &Store, module: Hash) -> bool {
+    let (log, key) = (store.open_lane(LaneId::CONTROL), RecordKey::for_blob(module));
+    let missing = [log.get_damaged_ranges(), log.list_lost_ranges()].concat();
+    let is_readable = |height: &_| missing.iter().all(|heights| !heights.contains(height));
+    !missing.is_empty()
+        && !(log.find_records(key..=key, usize::MAX).as_ref())
+            .is_ok_and(|records| records.iter().any(|(_, height)| is_readable(height)))
 }
 
 /// Like [`visit_kept_states`] for a holder that stores `roots`, which any compute unit can upload.

@@ -12,6 +12,10 @@ type Objects = BTreeMap<Hash, Bytes>;
 
 /// Returns the state root after each slot of a process that retires in slot 4, and their objects.
 fn build_states() -> (Vec<Hash>, Objects) {
+    build_states_with(Body::new(Action::Retire, ""))
+}
+
+fn build_states_with(fourth_body: Body) -> (Vec<Hash>, Objects) {
     let (mut network, key) = (TestNetwork::new(Parameters::default()), derive_key("owner"));
     let (vm, network_id) =
         (Vm::new(&Parameters::default()).unwrap(), network.registry.network_id());
@@ -24,14 +28,8 @@ fn build_states() -> (Vec<Hash>, Objects) {
     let mut process = Process::new(network_id, Parameters::default().shard_count, id);
     let (mut objects, mut roots) = (BTreeMap::new(), Vec::new());
     let message = || Body::from_payload("");
-    let bodies = [
-        Body::from_spawn(spawn, ""),
-        message(),
-        message(),
-        Body::new(Action::Retire, ""),
-        message(),
-        message(),
-    ];
+    let bodies =
+        [Body::from_spawn(spawn, ""), message(), message(), fourth_body, message(), message()];
     for (nonce, body) in (0..).zip(bodies) {
         let message = ClientMessage::sign(network_id, &key, id, nonce, network.time + 1, body);
         vm.apply(&mut process, &network.build_entry(message.into())).unwrap();
@@ -126,4 +124,18 @@ fn revoked_checkpoint_is_not_listed() {
     let mut listing = CheckpointListing::default();
     listing.add_page(&network.registry, &page);
     assert_eq!(listing.counted, Roots::from([(1, Hash::ZERO)]));
+}
+
+#[test]
+fn states_up_to_an_upgrade_from_a_lost_module_are_kept() {
+    let module = hash_object(COUNTER.bytes);
+    let (roots, objects) = build_states_with(Body::new(Action::Upgrade(module), ""));
+    let counted = Roots::from_iter((1..).zip(roots.iter().copied()));
+    let mut listing = CheckpointListing { counted, lost_slot: 0 };
+    listing.add_lost_modules(&objects[&roots[5]], |_| false);
+    assert_eq!(list_kept(&roots, &objects, 1, listing.lost_slot), [6, 5]);
+    assert_eq!(listing.list_irreplaceable_roots().count(), 0);
+    listing.add_lost_modules(&objects[&roots[5]], |lost| lost == module);
+    assert_eq!(list_kept(&roots, &objects, 1, listing.lost_slot), [6, 5, 1, 2, 3, 4]);
+    assert_eq!(Vec::from_iter(listing.list_irreplaceable_roots()), roots[..4]);
 }

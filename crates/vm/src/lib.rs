@@ -30,7 +30,7 @@ pub use slot::{Applied, DryRun};
 pub use state::{
     FieldDifference, MAX_STATE_OBJECT_BYTES, MemoryDifference, PatchBase, RestoreError, StateDiff,
     StateManifest, StateObject, StateRestore, is_retired_root, parse_root_position,
-    restore_process,
+    parse_root_upgrades, restore_process,
 };
 pub use trace::{CallTrace, FailureTrace, Frame, FunctionFuel, Trace};
 pub use vm::Vm;

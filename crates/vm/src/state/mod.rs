@@ -13,4 +13,4 @@ pub use export::{StateManifest, StateObject};
 pub use inspect::{FieldDifference, MemoryDifference, StateDiff};
 pub use patch::PatchBase;
 pub use restore::{MAX_STATE_OBJECT_BYTES, RestoreError, StateRestore, restore_process};
-pub use root::{is_retired_root, parse_root_position};
+pub use root::{is_retired_root, parse_root_position, parse_root_upgrades};

@@ -345,6 +345,11 @@ pub fn parse_root_position(
     Some((root.record.process, root.record.slot))
 }
 
+/// Returns the latest upgrades of the process whose root object is `object`; none for another object.
+pub fn parse_root_upgrades(object: &[u8]) -> Vec<Upgrade> {
+    RootObject::from_bytes(object).map_or(Vec::new(), |root| root.extension.upgrades)
+}
+
 /// Whether `object` is the root object of a retired process.
 pub fn is_retired_root(object: &[u8]) -> bool {
     RootObject::from_bytes(object).is_ok_and(|root| root.extension.is_retired)
