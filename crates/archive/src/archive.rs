@@ -4,10 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use parking_lot::{Mutex, RwLock};
 use veract_log_store::{ArchiveDisk, ArchiveReader, ArchivedBytes, Store, StoreError};
-use veract_protocol::{Height, Identity, LaneId};
+use veract_protocol::{Error, Height, Identity, LaneId};
+use veract_state_machine::Instant;
 
 use crate::{
     catalog::Catalog,
+    drain_request::{DrainRequest, DrainVerdict},
     error::ArchiveError,
     fragments::FragmentStore,
     local_copies::LocalCopies,
@@ -30,6 +32,9 @@ pub struct Archive {
     pub(crate) may_discard: bool,
     catalog: RwLock<Arc<Catalog>>,
     status: RwLock<ArchiveStatus>,
+    /// The request that the machine has not taken yet.
+    drain_request: Mutex<Option<DrainRequest>>,
+    drain_verdict: Mutex<Option<DrainVerdict>>,
     pub(crate) read_cache: Arc<ReadCache>,
     pub(crate) local_copies: Arc<LocalCopies>,
     /// The versions that reads have looked up, by lane and last height.
@@ -53,6 +58,8 @@ impl Archive {
             store,
             catalog,
             status,
+            drain_request: Mutex::default(),
+            drain_verdict: Mutex::default(),
             read_cache,
             versions,
         });
@@ -88,6 +95,41 @@ impl Archive {
     /// Returns the status as of the machine's last tick.
     pub fn get_status(&self) -> ArchiveStatus {
         self.status.read().clone()
+    }
+
+    /// Fails while the archive may need a disk besides those that stay in `request`. It starts or
+    /// continues a check that reads their fragments, so the caller repeats it. Does no I/O.
+    pub fn check_drain(&self, request: DrainRequest, now: Instant) -> Result<(), Error> {
+        *self.drain_request.lock() = Some(request.clone());
+        let objection = match &*self.drain_verdict.lock() {
+            Some(verdict) if verdict.request == request && now < verdict.expires_at => {
+                verdict.objection.clone()
+            }
+            _ => Some("the check of the archive is starting".to_owned()),
+        };
+        objection.map_or(Ok(()), |objection| Err(Error::Unavailable(objection)))
+    }
+
+    pub(crate) fn take_drain_request(&self) -> Option<DrainRequest> {
+        self.drain_request.lock().take()
+    }
+
+    pub(crate) fn set_drain_verdict(&self, verdict: DrainVerdict) {
+        *self.drain_verdict.lock() = Some(verdict);
+    }
+
+    /// Whether an operator has given up some of the blocks of `version`, and no repair has returned them. Does no I/O.
+    pub(crate) fn has_accepted_loss(&self, Version { file, .. }: &Version) -> bool {
+        let ranges = self.store.open_lane(file.lane).list_lost_ranges();
+        ranges
+            .iter()
+            .any(|lost| *lost.start() <= file.last_height && file.first_height <= *lost.end())
+    }
+
+    /// Makes the machine give up the deleted blocks of each lane with a file that it cannot reconstruct. Does no I/O.
+    pub fn accept_loss(&self) {
+        let lanes = self.list_deleted_heights().into_keys();
+        lanes.for_each(|lane| self.store.open_lane(lane).accept_archive_loss());
     }
 
     /// Returns the lanes of which this node has deleted segments, each with their last height. Does no I/O.

@@ -4,18 +4,18 @@
 //!
 //! A record's signatures do not show that. The signers may have lost their disks, or left, since.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use veract_protocol::{Height, LaneId, NodeId, Registry, SECOND, Timestamp};
+use veract_protocol::{Height, LaneId, NodeId, SECOND, Timestamp};
 use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
     archive::Archive,
     catalog::Catalog,
     error::Result,
+    fragment_query::FragmentQuery,
     fragments::FragmentId,
     inventory::Inventory,
-    message::Body,
     peers::Peers,
     placement::Holders,
     round::{RETRY_INTERVAL, Round},
@@ -39,20 +39,13 @@ enum Target {
     Fragments(PageId),
 }
 
-struct Query {
-    id: u64,
-    sent_at: Instant,
-    plan: DeletionPlan,
-    /// The members that have not answered.
-    pending: BTreeSet<NodeId>,
-    answers: BTreeMap<NodeId, BTreeSet<FragmentId>>,
-}
-
 pub struct Deletion {
     /// The rest of the current pass.
     targets: BTreeSet<Target>,
     has_deleted: bool,
-    query: Option<Query>,
+    query: Option<(FragmentQuery, DeletionPlan)>,
+    /// Whether a task deletes what an earlier query has allowed.
+    pub is_deleting: bool,
     last_query_id: u64,
     /// `Instant::MAX` while a task or query runs.
     due_at: Instant,
@@ -118,6 +111,7 @@ impl Deletion {
             targets: BTreeSet::new(),
             has_deleted: false,
             query: None,
+            is_deleting: false,
             last_query_id: seed,
             due_at: 0,
         }
@@ -126,10 +120,10 @@ impl Deletion {
     /// The catalog must be current, so that it names every version of which this node has a fragment.
     pub fn advance(&mut self, round: &mut Round, inventory: &Inventory) {
         let Some(delay) = round.archive.options.delay else { return };
-        if let Some(query) = self.query.take_if(|query| {
+        if let Some((query, plan)) = self.query.take_if(|(query, _)| {
             query.pending.is_empty() || round.now >= query.sent_at + QUERY_TIMEOUT / 2
         }) {
-            self.finish_query(round, query);
+            self.finish_query(round, &query, plan);
         }
         if round.now < self.due_at {
             return;
@@ -173,29 +167,19 @@ impl Deletion {
             return;
         };
         self.last_query_id = self.last_query_id.wrapping_add(1);
-        let (id, pending) = (
-            self.last_query_id,
-            BTreeSet::from_iter(round.active_sets().iter().flatten().copied()),
-        );
-        let versions =
-            plan.versions.iter().map(|version| (version.id(), version.fragments_root)).collect();
-        round.broadcast(
-            pending.iter().copied().collect(),
-            &Body::ListFragments { query_id: id, versions },
-        );
-        self.query =
-            Some(Query { id, sent_at: round.now, plan, pending, answers: BTreeMap::new() });
+        let members = BTreeSet::from_iter(round.active_sets().iter().flatten().copied());
+        let query = FragmentQuery::start(round, self.last_query_id, members, &plan.versions);
+        self.query = Some((query, plan));
     }
 
-    pub fn handle_answer(&mut self, from: NodeId, query_id: u64, fragments: Vec<FragmentId>) {
-        if let Some(query) = self.query.as_mut().filter(|query| query.id == query_id) {
-            query.pending.remove(&from);
-            query.answers.insert(from, fragments.into_iter().collect());
+    pub fn handle_answer(&mut self, from: NodeId, query_id: u64, fragments: &[FragmentId]) {
+        if let Some((query, _)) = &mut self.query {
+            query.handle_answer(from, query_id, fragments);
         }
     }
 
     pub fn finish_task(&mut self, round: &mut Round, result: Result<(u32, u32)>) {
-        self.due_at = 0;
+        (self.due_at, self.is_deleting) = (0, false);
         match result {
             Ok((segment_count, fragment_count)) => {
                 round.count("archive_deleted_segments", segment_count.into());
@@ -206,12 +190,17 @@ impl Deletion {
         }
     }
 
-    fn finish_query(&mut self, round: &mut Round, query: Query) {
-        let is_redundant =
-            |version: &&Version| query.is_redundant(&round.registry, round.active_sets(), version);
-        let DeletionPlan { versions, fragments } = &query.plan;
+    fn finish_query(&mut self, round: &mut Round, query: &FragmentQuery, plan: DeletionPlan) {
+        let is_redundant = |version: &&Version| {
+            let holders = Holders::from_registry(&round.registry, version.layout);
+            let (sets, nodes) = (round.active_sets(), query.list_holders(&holders, version));
+            !sets.is_empty()
+                && sets.iter().all(|set| holders.is_redundant_in(set, |node| nodes.contains(&node)))
+        };
+        let DeletionPlan { versions, fragments } = &plan;
         // This process may have been paused since its query.
-        if round.now > query.sent_at + QUERY_TIMEOUT {
+        self.is_deleting = round.now <= query.sent_at + QUERY_TIMEOUT;
+        if !self.is_deleting {
             self.due_at = 0;
         } else if !fragments.is_empty() {
             let files = BTreeSet::from_iter(versions.iter().filter(is_redundant).map(Version::id));
@@ -232,19 +221,6 @@ impl Deletion {
                 TaskResult::Deleted(None, count.map(|count| (count, 0)).map_err(Into::into))
             });
         }
-    }
-}
-
-impl Query {
-    fn is_redundant(&self, registry: &Registry, sets: &[Vec<NodeId>], version: &Version) -> bool {
-        let holders = Holders::from_registry(registry, version.layout);
-        let has_fragment = |node| {
-            let id = holders
-                .get_index(node, version.number)
-                .map(|index| FragmentId::new(version, index));
-            self.answers.get(&node).zip(id).is_some_and(|(held, id)| held.contains(&id))
-        };
-        !sets.is_empty() && sets.iter().all(|set| holders.is_redundant_in(set, has_fragment))
     }
 }
 

@@ -247,9 +247,17 @@ impl Downloads {
         }
     }
 
+    pub fn handle_failure(&mut self, from: NodeId, request_id: u64) {
+        self.fail_transfers(|id, transfer| (id, transfer.node) == (request_id, from));
+    }
+
     pub fn handle_disconnect(&mut self, node: NodeId) {
+        self.fail_transfers(|_, transfer| transfer.node == node);
+    }
+
+    fn fail_transfers(&mut self, is_match: impl Fn(u64, &Transfer) -> bool) {
         for download in &mut self.active {
-            let failed = download.transfers.extract_if(.., |_, transfer| transfer.node == node);
+            let failed = download.transfers.extract_if(.., |id, transfer| is_match(*id, transfer));
             download.has_silent_source |= failed.count() > 0;
         }
     }

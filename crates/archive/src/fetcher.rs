@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use veract_log_store::IoErrorClass;
 use veract_protocol::{Bytes, LaneId, MILLISECOND};
 use veract_state_machine::{Instant, TaskKind};
 
@@ -79,13 +80,23 @@ impl Fetcher {
                 TaskResult::ChunksDecoded(number, download.into_data())
             });
         }
-        self.finish_run(round, number, download.has_target().then(|| download.into_data()));
+        let class = match download.has_silent_source {
+            true => IoErrorClass::Inconclusive,
+            false => IoErrorClass::MissingFragments,
+        };
+        let bytes = download.has_target().then(|| download.into_data());
+        self.finish_run(round, number, bytes.ok_or(class));
     }
 
-    pub fn finish_run(&mut self, round: &mut Round, number: u64, bytes: Option<Bytes>) {
+    pub fn finish_run(
+        &mut self,
+        round: &mut Round,
+        number: u64,
+        bytes: Result<Bytes, IoErrorClass>,
+    ) {
         let run = self.active.remove(&number).expect("a run ends once");
-        round.count(if bytes.is_some() { "archive_reads" } else { "archive_failed_reads" }, 1);
-        if bytes.is_none() {
+        round.count(if bytes.is_ok() { "archive_reads" } else { "archive_failed_reads" }, 1);
+        if bytes.is_err() {
             // The version may have been replaced.
             round.archive.forget_versions(|_| true);
             self.retry_at.get_or_insert(round.now + RETRY_INTERVAL);

@@ -11,7 +11,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use veract_log_store::{ArchiveDisk, DiskFile, Format};
+use veract_log_store::{ArchiveDisk, DiskFile, Format, IoErrorClass, StoreError};
 use veract_protocol::{Hash, SECOND};
 use veract_state_machine::Instant;
 
@@ -50,7 +50,7 @@ pub struct StoredFragment {
     path: Vec<Hash>,
     pack_number: u32,
     offset: u64,
-    /// Whether a read has failed, and no later one of the whole fragment has succeeded.
+    /// Whether a read has found damage or an error of the device, and no later one of the whole fragment has succeeded.
     is_damaged: bool,
 }
 
@@ -102,6 +102,18 @@ fn get_pack_name(page: PageId, pack_number: u32) -> String {
     page.get_file_name(&format!("-{pack_number}.pack"))
 }
 
+/// Maps damage and errors of the device to `None`, since both call for a repair, and keeps the others.
+fn ignore_unreadable<T>(result: std::io::Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if is_inconclusive(&error) => Err(error.into()),
+        result => Ok(result.ok()),
+    }
+}
+
+fn is_inconclusive(error: &std::io::Error) -> bool {
+    IoErrorClass::from_error(error) == IoErrorClass::Inconclusive
+}
+
 impl FragmentStore {
     pub fn new(disk: ArchiveDisk) -> Self {
         let (write_lock, damaged, verified_at) = Default::default();
@@ -118,6 +130,12 @@ impl FragmentStore {
         self.disk.check_space(bytes.len() as u64)?;
         let (mut pack_number, mut offset) =
             rows.iter().map(|row| (row.pack_number, row.end_offset())).max().unwrap_or_default();
+        // The replaced fragments of a page can then be freed without a copy.
+        if rows.iter().any(|row| {
+            row.pack_number == pack_number && row.version.id() == id.file && row.id() != id
+        }) {
+            (pack_number, offset) = (pack_number + 1, 0);
+        }
         // The last pack may be lost, or on a volume that takes no more writes.
         if let Err(error) =
             self.disk.write_at_end(&get_pack_name(page, pack_number), offset, &bytes)
@@ -140,7 +158,7 @@ impl FragmentStore {
         let _write_guard = self.write_lock.lock();
         let mut rows = self.read_directory(id.file.page())?;
         let Some(row) = rows.iter_mut().find(|row| row.id() == id) else { return Ok(false) };
-        if self.read_pack(row, 0..row.version.chunk_count(), true).is_err() {
+        if ignore_unreadable(self.read_pack(row, 0..row.version.chunk_count(), true))?.is_none() {
             return Ok(false);
         }
         // The errors of a disk can end, and a volume can return.
@@ -168,34 +186,46 @@ impl FragmentStore {
         let kept_bytes: u64 = rows.iter().map(StoredFragment::stored_bytes).sum();
         let is_sparse = 100 * kept_bytes <= MAX_SPARSE_PERCENT * pack_ends.values().sum::<u64>();
         let last_number = pack_ends.keys().next_back().filter(|_| is_sparse && deleted_count > 0);
-        if let Some(last_number) = last_number {
-            self.disk.check_space(kept_bytes)?;
+        // A full disk copies nothing, and frees each pack with its last row.
+        let space = self.disk.check_space(kept_bytes);
+        let mut used_numbers = BTreeSet::from_iter(rows.iter().map(|row| row.pack_number));
+        if let Some(last_number) = last_number.filter(|_| space != Err(StoreError::Full)) {
+            space?;
             self.copy_rows(page, &mut rows, last_number + 1)?;
+            used_numbers.clear();
         }
         self.write_directory(page, &rows)?;
-        for number in last_number.into_iter().flat_map(|last| 0..=*last) {
+        let numbers = pack_ends.keys().next_back().into_iter().flat_map(|last| 0..=*last);
+        for number in numbers.filter(|number| !used_numbers.contains(number)) {
             self.disk.disk().remove_file(&get_pack_name(page, number))?;
         }
         Ok(deleted_count)
     }
 
-    /// Returns `None` if `chunks` of the fragment `id` are absent or damaged. Blocking.
+    /// Returns `None` if `chunks` of the fragment `id` are absent or damaged. Any other failure
+    /// is an error. Blocking.
     pub fn read_chunks(&self, id: FragmentId, chunks: Range<u32>) -> Result<Option<ProvenChunks>> {
         let rows = self.read_directory(id.file.page())?;
         let is_match =
             |row: &&StoredFragment| row.id() == id && row.version.locate_chunks(&chunks).is_some();
-        Ok(rows.iter().find(is_match).and_then(|row| self.read_row(row, chunks, false)))
+        match rows.iter().find(is_match).map(|row| self.read_row(row, chunks, false)) {
+            Some(Err(error)) if IoErrorClass::from_error(&error) == IoErrorClass::Damage => {
+                Ok(None)
+            }
+            result => Ok(result.transpose()?),
+        }
     }
 
     /// Returns the fragments of `page` whose bytes exist and are not known to be damaged. Blocking.
     pub fn list_fragments(&self, page: PageId) -> Result<Vec<StoredFragment>> {
         let (mut rows, mut lengths) = (self.read_directory(page)?, BTreeMap::new());
+        for number in BTreeSet::from_iter(rows.iter().map(|row| row.pack_number)) {
+            let pack = self.disk.disk().open_file(&get_pack_name(page, number));
+            let length = ignore_unreadable(pack.and_then(|pack| pack.get_length()))?;
+            lengths.insert(number, length.unwrap_or(0));
+        }
         rows.retain(|row| {
-            let read_length = || {
-                let pack = self.disk.disk().open_file(&get_pack_name(page, row.pack_number));
-                pack.and_then(|pack| pack.get_length()).unwrap_or(0)
-            };
-            *lengths.entry(row.pack_number).or_insert_with(read_length) >= row.end_offset()
+            lengths[&row.pack_number] >= row.end_offset()
                 && !row.is_damaged
                 && !self.damaged.lock().contains(&row.id())
         });
@@ -204,7 +234,7 @@ impl FragmentStore {
 
     /// Reads a whole fragment from the device, and returns whether it is intact. Blocking.
     pub fn scrub_fragment(&self, row: &StoredFragment) -> bool {
-        self.read_row(row, 0..row.version.chunk_count(), true).is_some()
+        self.read_row(row, 0..row.version.chunk_count(), true).is_ok()
     }
 
     /// Returns whether `row` was intact on the device within `VERIFICATION_LIFETIME` of `now`. Blocking.
@@ -217,21 +247,23 @@ impl FragmentStore {
         verified_at.contains_key(&row.id())
     }
 
-    /// A fragment that cannot be read counts as damaged. Its bytes stay until a copy replaces it.
+    /// A fragment that the device cannot supply is not listed until a repair has read or replaced it.
+    /// Its bytes stay until then.
     fn read_row(
         &self,
         row: &StoredFragment,
         chunks: Range<u32>,
         is_scrub: bool,
-    ) -> Option<ProvenChunks> {
+    ) -> std::io::Result<ProvenChunks> {
         let result = self.read_pack(row, chunks, is_scrub);
         if let Err(cause) = &result
+            && !is_inconclusive(cause)
             && !self.damaged.lock().contains(&row.id())
             && let Err(error) = self.record_damage(row, cause)
         {
             tracing::warn!(id = ?row.id(), %error, "the damage to a fragment cannot be stored");
         }
-        result.ok()
+        result
     }
 
     fn read_pack(

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use veract_protocol::{Hash, Height, Signature};
+use veract_protocol::{Hash, Height, LaneId, Signature};
 use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
@@ -46,7 +46,7 @@ pub struct Holder {
     repair_due_at: Instant,
     /// Whether a repair in `repair_page` has succeeded.
     has_repaired: bool,
-    lost_versions: VecDeque<(FileId, Hash)>,
+    lost_versions: VecDeque<Version>,
 }
 
 fn find_own_fragment(round: &Round, version: &Version) -> Option<FragmentId> {
@@ -56,15 +56,25 @@ fn find_own_fragment(round: &Round, version: &Version) -> Option<FragmentId> {
 
 impl Holder {
     pub fn list_lost_versions(&self) -> Vec<(FileId, Hash)> {
-        self.lost_versions.iter().copied().collect()
+        self.lost_versions.iter().map(|lost| (lost.id(), lost.fragments_root)).collect()
     }
 
-    /// Lists the files with an open version that started at or below `height`, of which this node lacks its fragment.
-    pub fn list_missing_open_files(&self, height: Height) -> impl Iterator<Item = FileId> {
+    /// Returns the first block of those versions in each lane.
+    pub fn list_lost_heights(&self) -> BTreeMap<LaneId, Height> {
+        let mut heights = BTreeMap::new();
+        for Version { file, .. } in &self.lost_versions {
+            let height = heights.entry(file.lane).or_insert(file.first_height);
+            *height = file.first_height.min(*height);
+        }
+        heights
+    }
+
+    /// Lists the open versions that started at or below `height`, of which this node lacks its fragment.
+    pub fn list_missing_open_versions(&self, height: Height) -> impl Iterator<Item = &Version> {
         let is_missing = move |open: &&OpenFragment| {
             open.signature.is_none() && open.started.start_height <= height
         };
-        self.open.values().filter(is_missing).map(|open| open.id.file)
+        self.open.values().filter(is_missing).map(|open| &open.started.version)
     }
 
     /// Follows the catalog's open versions, fetches their fragments and repeats their signatures.
@@ -99,7 +109,9 @@ impl Holder {
         let missing_ids = BTreeSet::from_iter(
             missing.iter().map(|version| (version.id(), version.fragments_root)),
         );
-        self.lost_versions.retain(|lost| lost.0.page() != page || missing_ids.contains(lost));
+        self.lost_versions.retain(|lost| {
+            lost.id().page() != page || missing_ids.contains(&(lost.id(), lost.fragments_root))
+        });
         if self.repair_page == Some(page) {
             let queue = self.repair_queue.get_or_insert_with(|| missing.into());
             queue.retain(|version| missing_ids.contains(&(version.id(), version.fragments_root)));
@@ -160,14 +172,13 @@ impl Holder {
                 TaskResult::FragmentStored(id, download.into_fragment().and_then(put_fragment))
             });
         }
-        let lost = (id.file, id.fragments_root);
         if self.repair.is_some_and(|(repaired, _)| repaired == id)
             && peers.has_majority(round)
             && !download.has_silent_source
-            && !self.lost_versions.contains(&lost)
+            && !self.lost_versions.contains(&download.version)
         {
             self.lost_versions.truncate(MAX_REPORTED_LOSSES - 1);
-            self.lost_versions.push_front(lost);
+            self.lost_versions.push_front(download.version);
         }
         self.end_fetch(round, id, false);
     }

@@ -25,6 +25,12 @@ struct PageSummary {
     stored_bytes: u64,
 }
 
+impl PageSummary {
+    fn count_held_fragments(&self) -> u64 {
+        self.counts.iter().map(|(_, counts)| counts.file_count - counts.missing_count).sum()
+    }
+}
+
 #[derive(Default)]
 pub struct Inventory {
     pages: BTreeMap<PageId, PageSummary>,
@@ -39,6 +45,8 @@ pub struct Inventory {
     /// The sums over `pages`.
     pub totals: BTreeMap<Layout, FileCounts>,
     pub stored_bytes: u64,
+    /// The checks that have found fewer fragments than the previous one of their page.
+    pub loss_count: u64,
     is_checking: bool,
     retry_at: Instant,
 }
@@ -67,7 +75,8 @@ fn check_page(
         check.has_surplus |=
             stored.iter().any(|row| catalog.is_replaced_by(&row.version, &version));
         if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
-            counts.missing_count += 1;
+            // Nothing waits for a file that is given up, but its repair is still tried.
+            counts.missing_count += u64::from(!archive.has_accepted_loss(&version));
             check.lacks_deleted_file |= version.file.first_height <= deleted_height;
             check.missing.push(version);
         }
@@ -155,6 +164,7 @@ impl Inventory {
                 page,
                 PageSummary { counts: counts.into_iter().collect(), stored_bytes },
             );
+            set_membership(&mut self.incomplete, page, !missing.is_empty());
             set_membership(&mut self.surplus, page, has_surplus);
             set_membership(&mut self.unreplicated, page, lacks_deleted_file);
             Ok(missing)
@@ -169,9 +179,9 @@ impl Inventory {
             total.missing_count += counts.missing_count;
         }
         self.stored_bytes += summary.stored_bytes;
-        let is_incomplete = summary.counts.iter().any(|(_, counts)| counts.missing_count > 0);
-        set_membership(&mut self.incomplete, page, is_incomplete);
+        let held_count = summary.count_held_fragments();
         let Some(previous) = self.pages.insert(page, summary) else { return };
+        self.loss_count += u64::from(held_count < previous.count_held_fragments());
         for (layout, counts) in previous.counts {
             let total = self.totals.get_mut(&layout).expect("the totals include every page");
             total.file_count -= counts.file_count;

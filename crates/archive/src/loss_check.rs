@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use veract_log_store::StoreError;
+use veract_log_store::{IoErrorClass, StoreError};
 use veract_protocol::{Height, LaneId};
 use veract_state_machine::{Instant, TaskKind};
 
@@ -19,10 +19,12 @@ use crate::{
 struct LaneCheck {
     /// A block of the next file.
     height: Height,
-    /// Since when every read of that block has failed, although a majority responds.
+    /// Since when every read of that block has lacked fragments, although a majority responds.
     failing_since: Option<Instant>,
     /// `Instant::MAX` while a task runs.
     due_at: Instant,
+    /// Whether the node was behind its gate when the operator consented.
+    was_gated: bool,
 }
 
 #[derive(Default)]
@@ -38,7 +40,7 @@ fn read_file(archive: &Archive, lane: LaneId, height: Height) -> Result<Height> 
 }
 
 impl LossCheck {
-    /// The operator's consent lasts until this node is past its gate.
+    /// The operator's consent lasts for one read of each file, or until this node has passed its gate.
     pub fn advance(&mut self, round: &mut Round) {
         for lane in round.registry.parameters().lanes() {
             let log = round.archive.store.open_lane(lane);
@@ -47,6 +49,7 @@ impl LossCheck {
                     height: 1,
                     failing_since: None,
                     due_at: 0,
+                    was_gated: !round.replica.is_current,
                 });
             }
             let Some(check) = self.lanes.get_mut(&lane).filter(|check| round.now >= check.due_at)
@@ -55,7 +58,7 @@ impl LossCheck {
             };
             let height = check.height;
             check.due_at = Instant::MAX;
-            if round.replica.is_current || height > log.get_deleted_height() {
+            if check.was_gated && round.replica.is_current || height > log.get_deleted_height() {
                 self.lanes.remove(&lane);
             } else if check.failing_since.is_some_and(|since| round.now >= since + STEP_TIMEOUT) {
                 round.spawn(TaskKind::Background, move |archive| {
@@ -71,18 +74,22 @@ impl LossCheck {
         }
     }
 
+    /// Returns whether the lane's deleted blocks have been given up.
     pub fn finish_task(
         &mut self,
         round: &Round,
         peers: &Peers,
         lane: LaneId,
         result: Result<Height>,
-    ) {
+    ) -> bool {
         let check = self.lanes.get_mut(&lane).expect("a check stays while its task runs");
-        let is_lost = matches!(result, Err(ArchiveError::Store(StoreError::Io { .. })))
-            && peers.has_majority(round);
+        let is_lost = matches!(
+            result,
+            Err(ArchiveError::Store(StoreError::Io { class: IoErrorClass::MissingFragments, .. }))
+        ) && peers.has_majority(round);
         check.failing_since = is_lost.then(|| check.failing_since.unwrap_or(round.now));
         (check.height, check.due_at) =
             result.map_or((check.height, round.now + RETRY_INTERVAL), |height| (height, 0));
+        round.archive.store.open_lane(lane).get_deleted_height() == 0
     }
 }

@@ -11,6 +11,7 @@ use crate::{
     coordinator::Coordinator,
     deletion::Deletion,
     download::{Downloads, Purpose},
+    drain_check::DrainCheck,
     fetcher::Fetcher,
     holder::Holder,
     inventory::Inventory,
@@ -26,7 +27,7 @@ use crate::{
     status::ArchiveStatus,
     task::{Completion, ResumableTask, TaskResult},
     verifier::Verifier,
-    version::FileId,
+    version::{FileId, Version},
     waiters::{Ticket, Waiters},
 };
 
@@ -61,6 +62,7 @@ pub struct ArchiveMachine {
     loss_check: LossCheck,
     refill: Refill,
     deletion: Deletion,
+    drain_check: DrainCheck,
     holder: Holder,
     scrub: Scrub,
     sealer: Sealer,
@@ -71,6 +73,9 @@ pub struct ArchiveMachine {
     has_inventory: bool,
     /// The number of replica sets under which the pages were checked.
     set_count: usize,
+    /// That number when no deletion last ran.
+    deletion_set_count: usize,
+    seed: u64,
     next_tick: Instant,
 }
 
@@ -93,6 +98,8 @@ impl ArchiveMachine {
             loss_check: LossCheck::default(),
             refill: Refill::default(),
             deletion: Deletion::new(seed),
+            // Both number their queries from their seeds.
+            drain_check: DrainCheck::new(seed ^ (1 << 63)),
             holder,
             scrub: Scrub::new(seed),
             sealer,
@@ -100,6 +107,8 @@ impl ArchiveMachine {
             coordinator: None,
             has_inventory: false,
             set_count: 0,
+            deletion_set_count: 0,
+            seed,
             next_tick: 0,
         }
     }
@@ -212,11 +221,13 @@ impl ArchiveMachine {
             (Body::Chunks { request_id, chunks }, _) => {
                 self.downloads.handle_answer(round, from, request_id, chunks)
             }
+            (Body::ReadFailed { request_id }, _) => self.downloads.handle_failure(from, request_id),
             (Body::ListFragments { query_id, versions }, _) => {
                 self.server.queue_request(from, PeerRequest::ListFragments { query_id, versions })
             }
             (Body::Fragments { query_id, fragments }, _) => {
-                self.deletion.handle_answer(from, query_id, fragments)
+                self.deletion.handle_answer(from, query_id, &fragments);
+                self.drain_check.handle_answer(from, query_id, &fragments);
             }
             (Body::Sealed(version), Some(coordinator)) => {
                 coordinator.handle_sealed(round, from, version)
@@ -265,7 +276,7 @@ impl ArchiveMachine {
                 self.server.finish_read(round, requester, &answer);
             }
             (TaskResult::ChunksDecoded(number, bytes), _) => {
-                self.fetcher.finish_run(round, number, Some(bytes))
+                self.fetcher.finish_run(round, number, Ok(bytes))
             }
             (TaskResult::CopyDecoded(number, bytes), _) => {
                 self.fetcher.finish_copy(round, number, Some(bytes))
@@ -280,6 +291,9 @@ impl ArchiveMachine {
             (TaskResult::DeletionPlanned(plan), _) => {
                 self.deletion.start_query(round, &self.peers, plan)
             }
+            (TaskResult::DrainVersionsRead(versions), _) => {
+                self.drain_check.start_query(round, &self.peers, versions)
+            }
             (TaskResult::Deleted(page, result), _) => {
                 self.inventory.mark_changed(page);
                 self.deletion.finish_task(round, result);
@@ -291,7 +305,10 @@ impl ArchiveMachine {
             }
             (TaskResult::RefillEnded(result), _) => self.refill.finish_refill(round, result),
             (TaskResult::LossChecked(lane, result), _) => {
-                self.loss_check.finish_task(round, &self.peers, lane, result)
+                if self.loss_check.finish_task(round, &self.peers, lane, result) {
+                    self.inventory
+                        .mark_changed(round.catalog.list_pages().filter(|page| page.lane == lane));
+                }
             }
             (TaskResult::Suspended(task), _) => {
                 self.fetcher.add_waiter(LaneId::ARCHIVE, self.suspended_tasks.add_item(task))
@@ -325,6 +342,10 @@ impl ArchiveMachine {
         if self.has_inventory && self.refill.is_complete() {
             self.deletion.advance(round, &self.inventory);
         }
+        if !self.deletion.is_deleting {
+            self.deletion_set_count = set_count;
+        }
+        self.drain_check.advance(round, &self.peers, is_current);
         self.segment_repair.start_task(round);
         self.loss_check.advance(round);
         self.inventory.start_check(round);
@@ -348,6 +369,10 @@ impl ArchiveMachine {
                 .has_inventory
                 .then(|| incomplete.map(|(layout, _)| *layout).collect()),
             lost_versions: self.holder.list_lost_versions(),
+            lost_heights: self.holder.list_lost_heights(),
+            is_empty: round.archive.may_discard && self.inventory.stored_bytes == 0,
+            disk_epoch: self.seed.wrapping_add(self.inventory.loss_count),
+            set_count: if round.replica.is_current { self.deletion_set_count as u32 } else { 0 },
         };
         self.peers.exchange_reports(round, report);
         let has_open_fragments = self.has_open_fragments(|_| true);
@@ -363,7 +388,9 @@ impl ArchiveMachine {
 
     /// Whether this node has each fragment of the matching files for which an earlier process may have signed.
     fn has_open_fragments(&self, is_match: impl Fn(FileId) -> bool) -> bool {
-        let has_all = |height| !self.holder.list_missing_open_files(height).any(is_match);
+        let is_needed =
+            |version: &Version| is_match(version.id()) && !self.archive.has_accepted_loss(version);
+        let has_all = |height| !self.holder.list_missing_open_versions(height).any(is_needed);
         self.follower.gate_height.is_some_and(has_all)
     }
 
@@ -393,6 +420,8 @@ impl ArchiveMachine {
         let is_growing = round.registry.get_replicas(LaneId::CUTS).len() >= options.min_tier_size;
         let lanes = round.registry.parameters().lanes().filter(|_| is_growing);
         let count_spare = |layout: &_| peers.count_spare_fragments(&round.registry, *layout);
+        // The nodes that have given up a file count no fragment of it as missing.
+        let has_lost_file = peers.has_lost_deleted_file();
         ArchiveStatus {
             is_ready,
             is_refilling: !self.refill.is_complete()
@@ -402,17 +431,15 @@ impl ArchiveMachine {
             pending_file_count: lanes.map(count_pending_files).sum(),
             missing_fragment_count: inventory.count_missing_fragments(),
             fragment_bytes: inventory.stored_bytes,
-            has_deleted_segments: peers
-                .reports()
-                .any(|(_, report)| !report.deleted_heights.is_empty()),
-            ready_holders: self.has_inventory.then(|| {
-                inventory
-                    .totals
-                    .keys()
-                    .map(|layout| (*layout, peers.list_ready_holders(*layout).collect()))
-                    .collect()
-            }),
-            spare_fragment_count: inventory.totals.keys().map(count_spare).min(),
+            has_deleted_segments: peers.has_deleted_segments(),
+            has_inventory: self.has_inventory,
+            may_be_readable: !has_lost_file
+                && !inventory.totals.is_empty()
+                && (inventory.totals.keys())
+                    .all(|layout| peers.may_be_readable(&round.registry, *layout)),
+            spare_fragment_count: (inventory.totals.keys().map(count_spare))
+                .chain(has_lost_file.then_some(-1))
+                .min(),
         }
     }
 }

@@ -48,7 +48,7 @@ pub enum Body {
         chunks: Range<u32>,
         accepts_unstored: bool,
     },
-    /// Before a deletion. The reply is `Fragments`, with those of these versions that are intact on the receiver's disk.
+    /// Before a deletion or a drain. The reply is `Fragments`, with those of these versions that are intact on the receiver's disk.
     ListFragments {
         query_id: u64,
         versions: Vec<(FileId, Hash)>,
@@ -64,6 +64,10 @@ pub enum Body {
     },
     /// The sender could not build the file, for example because it has deleted its blocks.
     SealFailed(FileId),
+    /// Replaces `Chunks` after an error that does not show whether the sender has them.
+    ReadFailed {
+        request_id: u64,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -98,4 +102,12 @@ pub struct Report {
     pub incomplete_layouts: Option<Vec<Layout>>,
     /// Some complete versions, by their roots, of which the nodes that answer have too few fragments.
     pub lost_versions: Vec<(FileId, Hash)>,
+    /// The first block of those in each lane.
+    pub lost_heights: BTreeMap<LaneId, Height>,
+    /// Whether it has started on an empty disk, and has no fragment yet.
+    pub is_empty: bool,
+    /// Changes at each start, and whenever it finds that it has lost a fragment.
+    pub disk_epoch: u64,
+    /// The replica sets that each of its later deletions will consider. It is 0 unless the sender is current.
+    pub set_count: u32,
 }

@@ -127,6 +127,24 @@ impl Peers {
         registry.parameters().lanes().filter_map(find_height).collect()
     }
 
+    pub fn has_deleted_segments(&self) -> bool {
+        self.reports().any(|(_, report)| !report.deleted_heights.is_empty())
+    }
+
+    /// Whether a repair has found too few fragments of a file that some node has deleted.
+    pub fn has_lost_deleted_file(&self) -> bool {
+        let mut losses = self.reports().flat_map(|(_, report)| &report.lost_heights);
+        losses.any(|(lane, height)| {
+            self.reports().any(|(_, report)| report.deleted_heights.get(lane) >= Some(height))
+        })
+    }
+
+    /// Whether the nodes that respond may have enough fragments of the files in `layout`.
+    pub fn may_be_readable(&self, registry: &Registry, layout: Layout) -> bool {
+        let nodes = self.reports().filter(|(_, report)| !report.is_empty).map(|(node, _)| node);
+        Holders::from_registry(registry, layout).count_fragments(nodes) >= layout.data_count.into()
+    }
+
     /// Returns a lower bound of the fragments that each file in `layout` has beyond those it needs.
     pub fn count_spare_fragments(&self, registry: &Registry, layout: Layout) -> i64 {
         let holders = Holders::from_registry(registry, layout);

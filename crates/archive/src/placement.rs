@@ -8,6 +8,8 @@ use crate::version::Layout;
 
 /// One node in this many may be slow without delaying a version.
 const SLACK_DIVISOR: usize = 50;
+/// The fragments of a version beyond `k + f` on a whole tier, so that `f` disks may be lost during a repair.
+const MIN_SLACK_COUNT: usize = 1;
 /// A version has one spare index for this many members, and at least `MIN_SPARE_COUNT`.
 const SPARE_DIVISOR: usize = 8;
 const MIN_SPARE_COUNT: usize = 2;
@@ -85,9 +87,8 @@ pub fn select_layout(
 ) -> Option<Layout> {
     let set = registry.get_replica_sets(LaneId::CUTS).get(membership as usize)?;
     let reserved_count = get_failure_tolerance(set.len()) + set.len() / SLACK_DIVISOR;
-    let data_count = available_count
-        .saturating_sub(reserved_count)
-        .min(count_outside_largest_site(registry, set));
+    let data_count =
+        available_count.saturating_sub(reserved_count).min(get_max_data_count(registry, set));
     let spare_count = (set.len() / SPARE_DIVISOR).max(MIN_SPARE_COUNT);
     (data_count * MAX_COPY_COUNT >= set.len()).then_some(Layout {
         membership,
@@ -100,10 +101,22 @@ pub fn select_layout(
 /// Whether a file in `layout` needs a new version, which would have the layout `next`.
 pub fn needs_new_version(registry: &Registry, layout: Layout, next: Layout) -> bool {
     let set = &registry.get_replica_sets(LaneId::CUTS)[next.membership as usize];
+    let data_count = usize::from(layout.data_count);
+    let required_count = data_count + get_failure_tolerance(set.len()) + MIN_SLACK_COUNT;
+    let count = Holders::from_registry(registry, layout).count_fragments(set.iter().copied());
     layout.membership <= next.membership
         && (2 * layout.data_count <= next.data_count
-            || usize::from(layout.data_count) > count_outside_largest_site(registry, set)
-            || !Holders::from_registry(registry, layout).is_redundant_in(set, |_| true))
+            || data_count > get_max_data_count(registry, set)
+            || count < required_count.min(set.len()))
+}
+
+/// Returns the largest `k` in `set`. It outlasts the loss of a site, unless that would take more than
+/// `MAX_COPY_COUNT` copies: the tier would then have no layout at all.
+fn get_max_data_count(registry: &Registry, set: &[NodeId]) -> usize {
+    let reserved_count = get_failure_tolerance(set.len()) + MIN_SLACK_COUNT;
+    let site_limit = Some(count_outside_largest_site(registry, set))
+        .filter(|count| count * MAX_COPY_COUNT >= set.len());
+    set.len().saturating_sub(reserved_count).max(1).min(site_limit.unwrap_or(usize::MAX))
 }
 
 /// Returns the members that outlast the loss of a site, or all if the set does not span two sites.

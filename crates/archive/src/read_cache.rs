@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use veract_log_store::{ArchiveFile, ArchivedBytes};
+use veract_log_store::{ArchiveFile, ArchivedBytes, IoErrorClass};
 use veract_protocol::{Bytes, Hash, hash_object};
 
 use crate::{local_copies::LocalCopies, version::Version};
@@ -31,8 +31,8 @@ const BUSY_DIVISOR: usize = 128;
 /// A chunk of a data fragment: the root of its version, the fragment's index, and its own.
 type ChunkId = (Hash, u16, u32);
 
-/// It is empty while it is requested. With `None`, reads fail at once until the machine clears it.
-type Chunk = Arc<OnceLock<Option<Bytes>>>;
+/// It is empty while it is requested. With an error, reads fail at once until the machine clears it.
+type Chunk = Arc<OnceLock<Result<Bytes, IoErrorClass>>>;
 
 /// A lease below this fraction of the cache is small. Large leases leave half of the limit to those.
 const SMALL_LEASE_DIVISOR: usize = 128;
@@ -124,7 +124,7 @@ impl CacheState {
     }
 
     fn is_resident(&self, id: &ChunkId) -> bool {
-        self.get_chunk(id).is_some_and(|chunk| matches!(chunk.get(), Some(Some(_))))
+        self.get_chunk(id).is_some_and(|chunk| matches!(chunk.get(), Some(Ok(_))))
     }
 
     /// Whether this thread's read may have a further chunk.
@@ -168,19 +168,19 @@ impl ReadCache {
         std::mem::take(&mut self.state.lock().queue)
     }
 
-    /// Ends the request `run`, with its `bytes` or without.
-    pub fn finish_request(&self, run: ChunkRun, bytes: Option<Bytes>) {
+    /// Ends the request `run`, with its `bytes` or the class of its failure.
+    pub fn finish_request(&self, run: ChunkRun, bytes: Result<Bytes, IoErrorClass>) {
         let state = &mut *self.state.lock();
         state.requested_bytes -= run.byte_count();
         // Each chunk is a copy, because a lease may keep it without the rest of its run.
         let mut parts =
             bytes.iter().flat_map(|bytes| bytes.chunks(run.version.layout.chunk_bytes as usize));
         for id in run.list_ids() {
-            state.chunks[&id]
-                .set(parts.next().map(Bytes::copy_from_slice))
-                .expect("a request ends once");
+            let class = bytes.as_ref().err().copied().unwrap_or(IoErrorClass::Inconclusive);
+            let chunk = parts.next().map(Bytes::copy_from_slice).ok_or(class);
+            state.chunks[&id].set(chunk).expect("a request ends once");
         }
-        if bytes.is_none() {
+        if bytes.is_err() {
             return state.failed.push(run);
         }
         state.resident_bytes += run.byte_count();
@@ -337,12 +337,12 @@ impl ArchivedBytes for CachedFile {
         let (mut start, state) = (self.locate_byte(offset).1, self.cache.state.lock());
         for number in self.locate_range(range) {
             match state.get_chunk(&self.get_chunk_id(number)).and_then(|chunk| chunk.get()) {
-                Some(Some(bytes)) => {
+                Some(Ok(bytes)) => {
                     _ = io::Write::write(&mut buffer, &bytes[std::mem::take(&mut start)..])?
                 }
-                Some(None) => {
+                Some(Err(class)) => {
                     let ArchiveFile { lane, first_height, last_height, .. } = self.version.file;
-                    return Err(io::Error::other(format!(
+                    return Err(class.create_error(ErrorKind::Other, format!(
                         "the storage nodes that answer have too few fragments of blocks {first_height} to {last_height} of lane {lane}"
                     )));
                 }

@@ -28,9 +28,10 @@ impl PeerRequest {
     fn build_answer(self, archive: &Archive, now: Instant) -> (Body, Option<FileId>) {
         match self {
             Self::ReadChunks { request_id, fragment, chunks } => {
-                let chunks = archive.fragments.read_chunks(fragment, chunks).ok().flatten();
-                let absent_file = chunks.is_none().then_some(fragment.file);
-                (Body::Chunks { request_id, chunks }, absent_file)
+                let result = archive.fragments.read_chunks(fragment, chunks);
+                let absent_file = (!matches!(result, Ok(Some(_)))).then_some(fragment.file);
+                let answer = result.map(|chunks| Body::Chunks { request_id, chunks });
+                (answer.unwrap_or(Body::ReadFailed { request_id }), absent_file)
             }
             Self::ListFragments { query_id, versions } => {
                 let versions =

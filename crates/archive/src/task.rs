@@ -43,6 +43,8 @@ pub enum TaskResult {
     CopyWritten(Result<()>),
     SegmentRepaired(Result<()>),
     DeletionPlanned(Result<Option<DeletionPlan>>),
+    /// The next versions that the check of a drain asks for.
+    DrainVersionsRead(Result<Vec<Version>>),
     /// The numbers of deleted segments and fragments, and the page of those fragments.
     Deleted(Option<PageId>, Result<(u32, u32)>),
     /// The number of segments that a refilling node has discarded.

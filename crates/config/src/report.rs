@@ -33,8 +33,6 @@ pub struct ArchiveReport {
     pub is_ready: bool,
     /// Whether the node has started with deleted blocks, and may still lack its fragments of them. That is a `fault`.
     pub is_refilling: bool,
-    /// The node's registry version, if the archive has enough fragments without the nodes that it drains.
-    pub drained_version: Option<RegistryVersion>,
     /// The files that have a complete version.
     pub file_count: u64,
     /// An estimate of the files that the later sealed blocks would fill.
@@ -43,8 +41,21 @@ pub struct ArchiveReport {
     pub fragment_bytes: u64,
     /// The fragments of the weakest file beyond those that reconstruct it; `None` without a file.
     pub spare_fragment_count: Option<i64>,
+    /// Whether each file may have enough fragments on the nodes that respond. That includes drained and
+    /// unready nodes, which `spare_fragment_count` leaves out.
+    #[serde(default)]
+    pub may_be_readable: bool,
     /// Whether this node, or one that it hears, has deleted its copy of some blocks.
     pub has_deleted_segments: bool,
+}
+
+impl ArchiveReport {
+    /// Whether the nodes that respond are known to have too few fragments of a file, and some have deleted blocks.
+    pub fn has_lost_file(&self) -> bool {
+        self.has_deleted_segments
+            && !self.may_be_readable
+            && self.spare_fragment_count.is_some_and(|count| count < 0)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

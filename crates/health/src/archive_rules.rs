@@ -1,6 +1,7 @@
 //! The archive's lag, its weakest file, and the nodes that repair their fragments.
 
 use veract_config::ArchiveReport;
+use veract_protocol::{LaneId, NodeRole, NodeStatus, Registry};
 
 use crate::assessment::format_list;
 use crate::{Problem, ProblemKind, Severity, StatusScan};
@@ -18,17 +19,51 @@ impl StatusScan {
         reports.reduce(|left, right| ArchiveReport {
             is_ready: left.is_ready && right.is_ready,
             is_refilling: left.is_refilling || right.is_refilling,
-            drained_version: left.drained_version.min(right.drained_version),
             file_count: left.file_count.max(right.file_count),
             pending_file_count: left.pending_file_count.min(right.pending_file_count),
             missing_fragment_count: left
                 .missing_fragment_count
                 .saturating_add(right.missing_fragment_count),
             fragment_bytes: left.fragment_bytes.saturating_add(right.fragment_bytes),
+            may_be_readable: left.may_be_readable || right.may_be_readable,
             has_deleted_segments: left.has_deleted_segments || right.has_deleted_segments,
             spare_fragment_count: left.spare_fragment_count.max(right.spare_fragment_count),
         })
     }
+}
+
+/// Returns the spare fragments of the weakest file of `archive`, if a whole tier would have more.
+pub fn find_spare_shortage(registry: &Registry, archive: &ArchiveReport) -> Option<i64> {
+    let max_count = registry.get_replicas(LaneId::CUTS).len() as i64 - 1;
+    archive.spare_fragment_count.filter(|count| *count < MIN_SPARE_FRAGMENT_COUNT.min(max_count))
+}
+
+/// Returns the cause and the remedy for a weakest file with `spare_count` spare fragments.
+fn describe_weak_file(
+    registry: &Registry,
+    archive: &ArchiveReport,
+    spare_count: i64,
+) -> (String, &'static str) {
+    let has_drained_node = (registry.nodes().iter())
+        .any(|node| node.role == NodeRole::Storage && node.status == NodeStatus::Draining);
+    let lacking_count = spare_count.unsigned_abs();
+    let cause = match spare_count {
+        0.. => format!("the weakest file of the archive has {spare_count} spare fragments"),
+        _ if archive.may_be_readable => format!(
+            "the weakest file of the archive may depend on storage nodes that are drained or not ready, for {lacking_count} of its fragments"
+        ),
+        _ => format!(
+            "the weakest file of the archive lacks {lacking_count} of the fragments that reconstruct it"
+        ),
+    };
+    let remedy = if archive.has_lost_file() {
+        "Start the storage nodes that are down. If their disks are lost, restore the whole network from a backup. Without one, run `veract network accept-data-loss` on each storage node."
+    } else if has_drained_node {
+        "Keep the drained storage nodes running until `veract network drain-node` returns, and start the nodes that are down."
+    } else {
+        "Start the storage nodes that are down, and replace no further disk until they have their fragments."
+    };
+    (cause, remedy)
 }
 
 pub(crate) fn list_problems(scan: &StatusScan) -> Vec<Problem> {
@@ -44,24 +79,8 @@ pub(crate) fn list_problems(scan: &StatusScan) -> Vec<Problem> {
             remedy: remedy.to_owned(),
         });
     };
-    if let Some(count) =
-        archive.spare_fragment_count.filter(|count| *count < MIN_SPARE_FRAGMENT_COUNT)
-    {
-        let cause = match count {
-            0.. => format!("the weakest file of the archive has {count} spare fragments"),
-            _ => format!(
-                "the weakest file of the archive lacks {} of the fragments that reconstruct it",
-                count.unsigned_abs()
-            ),
-        };
-        let remedy = match count < 0 && archive.has_deleted_segments {
-            true => {
-                "Start the storage nodes that are down. If their disks are lost, restore the whole network from a backup."
-            }
-            false => {
-                "Start the storage nodes that are down, and replace no further disk until they have their fragments."
-            }
-        };
+    if let Some(count) = find_spare_shortage(&scan.registry, &archive) {
+        let (cause, remedy) = describe_weak_file(&scan.registry, &archive, count);
         add_problem(ProblemKind::ArchiveWeak, Vec::new(), cause, remedy);
     }
     if archive.pending_file_count

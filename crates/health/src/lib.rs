@@ -10,6 +10,7 @@ mod assessor;
 mod audit_summary;
 mod conduct_rules;
 mod counters;
+mod drain_rules;
 mod growth_rules;
 mod latency_rules;
 mod node_rules;
@@ -22,12 +23,14 @@ mod site_rules;
 mod status_scan;
 mod validator_rules;
 
+pub use archive_rules::find_spare_shortage;
 pub use assessment::{Assessment, Problem, ProblemKind, Severity};
 pub use assessor::{Assessor, TimedAssessment, fetch_assessment};
 pub use audit_summary::AuditSummary;
 pub use counters::DISTURBANCE_COUNTERS;
+pub use drain_rules::{fetch_archive_objection, find_drain_objection};
 pub use growth_rules::describe_idle_nodes;
-pub use node_rules::list_local_problems;
+pub use node_rules::{describe_drain, list_local_problems};
 pub use observation::{
     Disks, LaneLatencies, Latency, MAX_STALLS_PER_SHARD, Misconduct, ObjectRepair, Observation,
     ProcessStall, StallCause, Volume,

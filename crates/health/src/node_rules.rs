@@ -84,6 +84,13 @@ fn describe_exclusion(node: &Node, severity: Severity) -> Option<Problem> {
     Some(build_problem(severity, kind, node, predicate, REPLACEMENT_REMEDY))
 }
 
+/// Returns why a drained `node` is not ready.
+pub fn describe_drain(node: &Node) -> Option<Problem> {
+    let remedy = "Keep it running until `veract network drain-node` returns, and then remove it.";
+    (node.status == NodeStatus::Draining)
+        .then(|| build_problem(Notice, NodeUnready, node, "is drained".to_owned(), remedy))
+}
+
 fn describe_duplicate(node: &Node) -> Problem {
     let predicate =
         format!("runs more than once: several processes use its key {}", node.public_key);

@@ -77,6 +77,9 @@ pub struct ObjectRepair {
     /// The nodes that may have objects which it lacked at `checked_version`, and have not answered since.
     #[serde(default)]
     pub unavailable_sources: Vec<NodeId>,
+    /// Whether a listing or its own disk has failed, so that it does not know what it lacks at `checked_version`.
+    #[serde(default)]
+    pub has_failed: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::time::Instant;
 use futures::future::join_all;
 use tokio::runtime::Handle;
 use veract_client::{Client, ClientError};
-use veract_log_store::{ObjectRepository, StoreError};
+use veract_log_store::{ObjectRepository, Store, StoreError};
 use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
@@ -16,7 +16,7 @@ use veract_vm::is_retired_root;
 
 use crate::retention::{
     CheckpointListing, INNER_LEVEL_COUNT, LATEST_CHECKPOINT_COUNT, StateObjects, fetch_listing,
-    list_state_objects, visit_kept_states,
+    is_module_lost, list_state_objects, visit_kept_states,
 };
 
 /// About 1 MiB of memory leaves.
@@ -49,6 +49,8 @@ pub struct CopyOutcome {
     pub copied_bytes: u64,
     /// Whether an object is missing that a node which did not answer may have.
     pub is_uncertain: bool,
+    /// Whether the checkpoints of some process could not be listed. That is also uncertain.
+    pub has_failed_listing: bool,
 }
 
 /// An object, or else the sources that have not answered for it.
@@ -58,6 +60,8 @@ type Lookup = Result<Bytes, Vec<NodeId>>;
 pub struct CheckpointCopier<'a> {
     client: &'a Client,
     destination: &'a (dyn ObjectRepository + Sync),
+    /// The store whose control lane shows which modules are lost.
+    module_store: Option<&'a Store>,
     avoided_until: RefCell<BTreeMap<NodeId, Instant>>,
     /// Those of the current shard.
     sources: Vec<NodeId>,
@@ -77,6 +81,7 @@ impl<'a> CheckpointCopier<'a> {
         Self {
             client,
             destination,
+            module_store: None,
             avoided_until,
             sources,
             outcome,
@@ -86,13 +91,18 @@ impl<'a> CheckpointCopier<'a> {
         }
     }
 
+    /// Also copies the checkpoints that only a module which `store` has lost could recompute.
+    pub(crate) fn with_module_store(self, store: &'a Store) -> Self {
+        Self { module_store: Some(store), ..self }
+    }
+
     /// Returns the nodes that did not answer for an object which the last copied shard still lacks.
     pub(crate) fn list_unavailable_sources(&self) -> BTreeSet<NodeId> {
         self.unavailable_sources.borrow().clone()
     }
 
-    /// Returns the nodes that did not answer and may have one of the latest checkpoints of a process of
-    /// `shard`. An older checkpoint does not count, since every node may have freed it.
+    /// Returns the nodes that did not answer and may have a latest or an irreplaceable checkpoint of a process
+    /// of `shard`. No other counts, since every node may have freed it, and a replay recomputes it.
     pub(crate) fn list_required_sources(&self, shard: ShardId) -> BTreeSet<NodeId> {
         let processes = self.required_sources.range(ProcessId::new(shard, Hash::ZERO)..);
         let processes = processes.take_while(|(process, _)| process.shard() == shard);
@@ -128,9 +138,11 @@ impl<'a> CheckpointCopier<'a> {
                 let listings = runtime.block_on(join_all(listings));
                 self.prefetch_objects(&Vec::from_iter(listings.iter().flatten()))?;
                 for ((process, _), listing) in processes.iter().zip(listings) {
-                    // The records of one process may be in a lost segment.
+                    // One process must not hold up the copies of the others.
                     let Ok(mut listing) = listing else {
                         self.record_uncertainty();
+                        self.outcome
+                            .update(|outcome| CopyOutcome { has_failed_listing: true, ..outcome });
                         continue;
                     };
                     while let Some((slot, _)) = listing.counted.last()
@@ -203,21 +215,25 @@ impl<'a> CheckpointCopier<'a> {
     }
 
     /// Returns whether the destination now has those of the last [`LATEST_CHECKPOINT_COUNT`] checkpoints
-    /// that no retirement supersedes.
+    /// that no retirement supersedes, and each that no replay can recompute.
     fn copy_checkpoints(&self, mut listing: CheckpointListing) -> Result<bool, StoreError> {
         let counted = Vec::from_iter(std::mem::take(&mut listing.counted));
+        let is_lost = |module| self.module_store.is_some_and(|store| is_module_lost(store, module));
         let mut latest = &counted[counted.len().saturating_sub(LATEST_CHECKPOINT_COUNT)..];
         for batch in counted.chunks(OBJECTS_PER_REQUEST) {
             let roots = self.read_objects(&Vec::from_iter(batch.iter().map(|(_, root)| *root)));
             for (item, root) in batch.iter().zip(roots) {
                 let Some(root) = root else { continue };
                 listing.counted.insert(*item);
+                listing.add_lost_modules(&root, is_lost);
                 if latest.last() == Some(item) && is_retired_root(&root) {
                     latest = std::slice::from_ref(item);
                 }
             }
         }
         let mut missing_roots = BTreeSet::from_iter(latest.iter().map(|(_, root)| *root));
+        let all = CheckpointListing { counted: counted.iter().copied().collect(), ..listing };
+        missing_roots.extend(all.list_irreplaceable_roots());
         // The objects of the last state that the destination is known to have.
         let mut stored = BTreeSet::new();
         let copy_state = |root, state: &StateObjects| {

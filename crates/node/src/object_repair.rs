@@ -30,10 +30,10 @@ const MAX_CONCURRENT_CHECKS: usize = 8;
 const COLLECTION_PERIODS_PER_CHECK: u32 = 40;
 /// Periodic checks take at most about one in this many seconds.
 const CHECK_TIME_DIVISOR: u32 = 20;
-/// A drain or a refill waits for this many attempts, and so not for a node that is down or a full disk.
-/// A refill also waits for the [required sources](ShardCheck::required_sources).
+/// A drain or a refill waits for this many attempts, and so not for a node that is down. Neither counts a
+/// [failed](ShardCheck::has_failed) one, and a refill also waits for the [required sources](ShardCheck::required_sources).
 const AWAITED_ATTEMPT_COUNT: u32 = 3;
-/// The minimum interval between attempts at a required source.
+/// The minimum interval between attempts at a required source, and after a failure.
 const REQUIRED_SOURCE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub(crate) type RepairStatus = Arc<Mutex<ObjectRepair>>;
@@ -47,14 +47,26 @@ struct ShardCheck {
     attempt_count: u32,
     /// Those of the last attempt that listed the shard's checkpoints.
     unavailable_sources: BTreeSet<NodeId>,
-    /// During a refill, the nodes that are down and may have the only copy of a latest checkpoint.
+    /// During a refill, the nodes that are down and may have the only copy of a latest or irreplaceable checkpoint.
     required_sources: BTreeSet<NodeId>,
+    /// Whether the last attempt could not list the checkpoints of some process, or store an object.
+    has_failed: bool,
+    /// The shard's holders when all nodes last became sources.
+    holders: Vec<NodeId>,
 }
 
 impl ShardCheck {
-    fn new(due_at: Instant, sources: CopySources) -> Self {
-        let (unavailable_sources, required_sources) = Default::default();
-        Self { due_at, sources, attempt_count: 0, unavailable_sources, required_sources }
+    fn new(due_at: Instant, sources: CopySources, holders: Vec<NodeId>) -> Self {
+        let (attempt_count, unavailable_sources, required_sources, has_failed) = Default::default();
+        Self {
+            due_at,
+            sources,
+            attempt_count,
+            unavailable_sources,
+            required_sources,
+            has_failed,
+            holders,
+        }
     }
 
     fn is_awaited(&self) -> bool {
@@ -112,9 +124,11 @@ pub(crate) fn start_object_repair(
                 );
                 let mut required = checks.values().flat_map(|check| &check.required_sources);
                 let may_return = |id: &NodeId| registry.get_node(*id).is_ok_and(Node::can_connect);
-                is_refilling = is_refilling && required.any(may_return);
+                let has_failed = checks.values().any(|check| check.has_failed);
+                is_refilling = is_refilling && (has_failed || required.any(may_return));
                 *status.lock() = ObjectRepair {
                     is_refilling,
+                    has_failed,
                     unavailable_sources: sources.into_iter().copied().collect(),
                     checked_version: Some(registry.version()),
                     ..ObjectRepair::default()
@@ -136,8 +150,9 @@ pub(crate) fn start_object_repair(
             let runtime = &runtime;
             std::thread::scope(|scope| {
                 let start_check = |(&shard, check)| {
-                    let mut copier = (copiers.remove(&shard))
-                        .unwrap_or_else(|| CheckpointCopier::new(&client, &store));
+                    let mut copier = (copiers.remove(&shard)).unwrap_or_else(|| {
+                        CheckpointCopier::new(&client, &store).with_module_store(&store.0)
+                    });
                     scope.spawn(move || {
                         let _runtime_guard = runtime.enter();
                         run_check(&mut copier, shard, check, period, shard_count, is_refilling);
@@ -170,11 +185,15 @@ fn update_checks(
     now: Instant,
 ) {
     for shard in (0..registry.parameters().shard_count).map(ShardId) {
-        if registry.get_object_holders(ProcessId::new(shard, Hash::ZERO)).contains(&node) {
-            let check = checks.entry(shard).or_insert(ShardCheck::new(now, CopySources::AllNodes));
-            // A drain waits for these sources, which may have returned since.
-            if !check.unavailable_sources.is_empty() {
-                *check = ShardCheck::new(now, CopySources::AllNodes);
+        let holders = registry.get_object_holders(ProcessId::new(shard, Hash::ZERO));
+        if holders.contains(&node) {
+            // A former holder may have the only copy, and a drain waits for the unavailable sources,
+            // which may have returned since.
+            let is_current = |check: &ShardCheck| {
+                check.holders == holders && check.unavailable_sources.is_empty()
+            };
+            if !checks.get(&shard).is_some_and(is_current) {
+                checks.insert(shard, ShardCheck::new(now, CopySources::AllNodes, holders));
             }
         } else {
             checks.remove(&shard);
@@ -195,9 +214,10 @@ fn run_check(
     let outcome = copier.copy_shard(shard, check.sources, |_, _| Ok(true));
     let (now, duration) = (Instant::now(), started_at.elapsed());
     let period = period.max(duration * shard_count * CHECK_TIME_DIVISOR);
+    let has_failed = outcome.as_ref().map_or(true, |outcome| outcome.has_failed_listing);
     match outcome {
-        Ok(CopyOutcome { copied_bytes: 0, is_uncertain: false }) => {
-            *check = ShardCheck::new(now + period, CopySources::Holders);
+        Ok(CopyOutcome { copied_bytes: 0, is_uncertain: false, .. }) => {
+            *check = ShardCheck::new(now + period, CopySources::Holders, check.holders.clone());
             return;
         }
         Ok(CopyOutcome { copied_bytes: 0, .. }) => {}
@@ -214,7 +234,8 @@ fn run_check(
     }
     check.required_sources =
         if is_refilling { copier.list_required_sources(shard) } else { BTreeSet::new() };
-    let delay = match check.required_sources.is_empty() {
+    check.has_failed = has_failed && check.sources == CopySources::AllNodes;
+    let delay = match check.required_sources.is_empty() && !check.has_failed {
         true => {
             POLL_INTERVAL.max(duration).saturating_mul(2_u32.saturating_pow(check.attempt_count))
         }
@@ -233,15 +254,17 @@ mod tests {
     use super::*;
 
     #[test]
-    fn membership_change_repeats_only_the_checks_that_lacked_a_source() {
+    fn membership_change_repeats_only_the_checks_that_lacked_a_source_or_have_other_holders() {
         let registry = Registry::new(build_genesis(Parameters::default(), 2, 3, 3)).unwrap();
         let (nodes, now) = (registry.get_replicas(LaneId::CONTROL), Instant::now());
         let due_at = now + Duration::from_secs(600);
-        let mut checks = BTreeMap::from(
-            [0, 1].map(|shard| (ShardId(shard), ShardCheck::new(due_at, CopySources::Holders))),
-        );
+        let mut checks = BTreeMap::from([0, 1, 2].map(ShardId).map(|shard| {
+            let holders = registry.get_object_holders(ProcessId::new(shard, Hash::ZERO));
+            (shard, ShardCheck::new(due_at, CopySources::Holders, holders))
+        }));
+        checks.get_mut(&ShardId(2)).unwrap().holders[0] = NodeId(100);
         checks.get_mut(&ShardId(0)).unwrap().unavailable_sources.insert(nodes[1]);
         update_checks(&mut checks, &registry, nodes[0], now);
-        assert_eq!([0, 1].map(|shard| checks[&ShardId(shard)].due_at), [now, due_at]);
+        assert_eq!([0, 1, 2].map(|shard| checks[&ShardId(shard)].due_at), [now, due_at, now]);
     }
 }

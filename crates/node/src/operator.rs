@@ -12,7 +12,8 @@ use crate::NodeError;
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Tells the running storage node of `config` to leave the restart gate of `lanes` without the
-/// missing members. Blocks that only those members hold may be lost.
+/// missing members. Blocks that only those members hold may be lost. For `LaneId::ARCHIVE`, it gives up
+/// the deleted blocks that the archive has lost.
 pub async fn accept_data_loss(config: &NodeConfig, lanes: &[LaneId]) -> Result<(), NodeError> {
     let key = read_key_file(&config.key_file)?;
     let network_id = read_registry(&config.network_file)?.network_id();
@@ -24,7 +25,8 @@ pub async fn accept_data_loss(config: &NodeConfig, lanes: &[LaneId]) -> Result<(
         for &lane in lanes {
             // The command has no reply. The reply to the request after it shows that it arrived.
             let request = Packet::Request { id: 0, request: Box::new(Request::GetStatus) };
-            for packet in [Packet::AcceptDataLoss, request] {
+            let request_lane = if lane == LaneId::ARCHIVE { LaneId::CONTROL } else { lane };
+            for (lane, packet) in [(lane, Packet::AcceptDataLoss), (request_lane, request)] {
                 sender.send(
                     encode(&Envelope { source_lane: lane, target_lane: lane, packet }).into(),
                 )?;

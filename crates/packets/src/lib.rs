@@ -472,6 +472,9 @@ pub enum Request {
     GetTip,
     /// To any replica of a data lane. `Status` with the holders: that of a validator, if the replica is none.
     GetHolders,
+    /// To the control lane's leader. `Done` if the archive needs no disk of this or any other drained
+    /// node. Until then it is `Unavailable`, and each repetition continues the check.
+    CheckDrain(NodeId),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -48,7 +48,6 @@ pub use consistent_prefix::{AmbiguousOrphan, LanePrefix, Prefix};
 pub use cut_packets::ReceivedBlocks;
 pub use input::Input;
 pub use machine::StorageMachine;
-pub use requests::check_archive_without_drained_nodes;
 pub use role::StorageRole;
 pub use state_machine::LaneStateMachine;
 pub use stored_registry::read_stored_registry;

@@ -1,21 +1,20 @@
 //! Translates each request into the steps that answer it.
 
 mod channels;
+mod drains;
 mod repairs;
 mod rows;
 
 use std::sync::Arc;
 
-use veract_archive::Archive;
 use veract_log_store::Store;
 use veract_packets::{Request, Response};
 use veract_protocol::{
-    Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeId, NodeRole, Parent, Registry,
+    Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
     RegistryChange, Result, Signed, Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
 };
-use veract_replication::get_rollback_tolerance;
 use veract_state_machine::Instant;
 
 use crate::{
@@ -182,13 +181,14 @@ pub fn plan_request(
                 plan_checkpoint(&reader, &registry, signed)
             })))?
         }
-        request => return plan_control_request(request, registry, node, state),
+        request => return plan_control_request(request, registry, now, node, state),
     })
 }
 
 fn plan_control_request(
     request: Request,
     registry: Arc<Registry>,
+    now: Instant,
     node: &SharedNode,
     state: &mut StateReader,
 ) -> Result<Step> {
@@ -246,6 +246,7 @@ fn plan_control_request(
                 Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
             })))
         }
+        Request::CheckDrain(id) => drains::check_drain(id, &registry, node, now)?.into(),
         Request::ChangeMembership(command) => {
             let archive = node.get_archive(&registry).cloned();
             Step::Validate(Validation::Change(Box::new(move || {
@@ -254,23 +255,13 @@ fn plan_control_request(
                 if let (MembershipChange::Remove(id), Some(archive)) = (&command.change, archive)
                     && registry.get_key(*id, NodeRole::Storage).is_ok()
                 {
-                    check_archive_without_drained_nodes(&archive, &registry, Some(*id))?;
+                    drains::check_archive(&archive, &registry, *id, now)?;
                 }
                 Ok(Append::Registry(change, None).into())
             })))
         }
         _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
     })
-}
-
-/// Fails while the archive needs the disk of a drained node, or that of `removed_node`.
-pub fn check_archive_without_drained_nodes(
-    archive: &Archive,
-    registry: &Registry,
-    removed_node: Option<NodeId>,
-) -> Result<()> {
-    let tolerance = get_rollback_tolerance(registry.get_replicas(LaneId::CUTS).len());
-    archive.get_status().check_spare_fragments(registry, removed_node, tolerance)
 }
 
 fn plan_policy_change(

@@ -105,7 +105,8 @@ impl Role for StorageRole {
         lane: LaneId,
         packet: &Packet,
     ) -> Option<LaneId> {
-        if let Packet::Archive(_) = packet {
+        if let (Packet::Archive(_), _) | (Packet::AcceptDataLoss, LaneId::ARCHIVE) = (packet, lane)
+        {
             return self.node.get_archive(registry).map(|_| LaneId::ARCHIVE);
         }
         let parameters = registry.parameters();

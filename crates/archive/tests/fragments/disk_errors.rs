@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use veract_archive::*;
 use veract_log_store::MemoryDisk;
 use veract_protocol::{LaneId, SECOND};
@@ -174,4 +175,65 @@ fn any_call_of_the_archive_can_fail_without_effect() {
 #[test]
 fn any_call_of_the_archive_can_fail_after_its_effect() {
     fail_each_call(Failure::AfterEffect);
+}
+
+/// Fails each call of the reads in turn, and of the repair and the deletion that follow.
+#[test]
+fn local_error_is_neither_damage_nor_an_absent_fragment() {
+    let files = [0, 1].map(|number| build_version(number, number.into(), LAYOUT, 3_000));
+    let ((version, _), page) = (&files[0], files[0].0.id().page());
+    let (id, chunks) = (FragmentId::new(version, 4), 0..version.chunk_count());
+    for errno in [Errno::MFILE, Errno::NOMEM, Errno::INVAL, Errno::IO] {
+        for failed_index in 1.. {
+            let disk = FaultyDisk::new(MemoryDisk::new(failed_index));
+            let store = disk.open_store().unwrap();
+            let fragments = FragmentStore::new(store.get_archive_disk());
+            for (version, encoded) in &files {
+                fragments.put_fragment(version, &encoded.get_fragment(4).unwrap()).unwrap();
+            }
+            let row = fragments.list_fragments(page).unwrap().remove(0);
+            let call_count = Arc::new(Mutex::new(0));
+            let shared_count = call_count.clone();
+            disk.set_rule(move |_, _| {
+                *shared_count.lock() += 1;
+                (*shared_count.lock() == failed_index).then_some(Failure::Refused(errno))
+            });
+            let context = format!("{errno} at call {failed_index}");
+            assert!(!matches!(fragments.read_chunks(id, chunks.clone()), Ok(None)), "{context}");
+            fragments.scrub_fragment(&row);
+            let listed_count = fragments.list_fragments(page).map_or(2, |rows| rows.len());
+            let is_confirmed = fragments.confirm_fragment(id).unwrap_or(true);
+            let other_id = FragmentId::new(&files[1].0, 4);
+            _ = fragments.delete_fragments(page, || Ok(vec![other_id]));
+            disk.end_failures();
+            // A fragment that the device fails to supply is repaired.
+            if errno != Errno::IO {
+                assert!(listed_count == 2 && is_confirmed, "{context}");
+                assert_eq!(store.get_damage_count(), 0, "{context}");
+            }
+            assert_eq!(fragments.confirm_fragment(id), Ok(true), "{context}");
+            if *call_count.lock() < failed_index {
+                assert!(failed_index > 15);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn full_disk_frees_replaced_fragments() {
+    let disk = MemoryDisk::new(0);
+    let fragments = FragmentStore::new(open_store(&disk).get_archive_disk());
+    let ids = [(0, 1), (1, 2), (0, 3), (1, 4)].map(|(number, seed)| {
+        let (version, encoded) = build_version(number, seed, LAYOUT, 30_000);
+        fragments.put_fragment(&version, &encoded.get_fragment(4).unwrap()).unwrap();
+        FragmentId::new(&version, 4)
+    });
+    let used_bytes = disk.get_used_bytes();
+    disk.set_capacity(used_bytes + 5_000);
+    for id in &ids[..2] {
+        assert_eq!(fragments.delete_fragments(id.file.page(), || Ok(vec![*id])), Ok(1));
+    }
+    assert!(disk.get_used_bytes() < used_bytes - 20_000);
+    assert_eq!(ids.map(|id| fragments.confirm_fragment(id).unwrap()), [false, false, true, true]);
 }

@@ -35,19 +35,20 @@ fn disks_of_drained_nodes_can_be_erased() {
     let directory = ClusterDirectory::new();
     let (path, (cluster, nodes, process)) =
         (directory.path(), start_tier_after_deletion(&directory));
-    // Each file needs five fragments, and four nodes stay.
-    for node in &nodes[4..9] {
+    // Each file needs four fragments, and three nodes stay.
+    for node in &nodes[3..9] {
         run_json(path, &format!("network drain-node {} --no-wait", node.name));
     }
     run_json(path, &format!("network drain-node {}", nodes[9].name));
-    for node in &nodes[4..] {
+    for node in &nodes[3..] {
         cluster.kill_node(&node.name).unwrap();
         fs::remove_dir_all(&node.data_directory).unwrap();
     }
     // A restart empties the read caches.
-    cluster.stop_nodes(&nodes[..4]).unwrap();
-    nodes[..4].iter().for_each(|node| cluster.start_node(&node.name).unwrap());
+    cluster.stop_nodes(&nodes[..3]).unwrap();
+    nodes[..3].iter().for_each(|node| cluster.start_node(&node.name).unwrap());
     run_json(path, &format!("verify {process} --level full"));
+    assert_eq!(wait_for_healthy_status(path)["archive"]["spare_fragment_count"], 2);
 }
 
 #[test]
@@ -57,7 +58,7 @@ fn accepted_loss_of_a_majority_gives_up_the_deleted_blocks() {
         (directory.path(), start_tier_after_deletion(&directory));
     let sent = run_json(path, &format!("send {process} --key client.key"));
     cluster.stop_nodes(&nodes).unwrap();
-    nodes[4..].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
+    nodes[3..].iter().for_each(|node| fs::remove_dir_all(&node.data_directory).unwrap());
     cluster.start_all_nodes().unwrap();
     nodes.iter().for_each(|node| wait_for_report(&cluster, &node.name));
     for node in &nodes[..6] {
@@ -68,5 +69,50 @@ fn accepted_loss_of_a_majority_gives_up_the_deleted_blocks() {
     }
     let next = run_json(path, &format!("send {process} --key client.key --timeout 55"));
     assert_eq!(next["slot"], sent["slot"].as_u64().unwrap() + 1);
+    run_json(path, "spawn example:counter --key client.key --wait");
+    // The files that are given up need no disk.
+    run_json(path, &format!("network remove-node {} --timeout 90", nodes[9].name));
+}
+
+#[test]
+fn loss_of_fragments_beside_intact_logs_can_be_accepted() {
+    let directory = ClusterDirectory::new();
+    let (path, (cluster, nodes, _)) = (directory.path(), start_tier_after_deletion(&directory));
+    let get_command = |node: &LocalNode| {
+        format!("network accept-data-loss --config nodes/{}/node.toml", node.name)
+    };
+    let get_report = |node: &LocalNode| {
+        veract_cluster::fetch_report(&node.http_url, cluster.registry().network_id()).ok()
+    };
+    cluster.stop_nodes(&nodes).unwrap();
+    for node in &nodes[3..] {
+        fs::remove_file(node.data_directory.join("archive/lane-0/00000000-0.pack")).unwrap();
+    }
+    cluster.start_all_nodes().unwrap();
+    // The nodes that have their fragments come last, when the others have given up.
+    for group in [&nodes[3..], &nodes[..3]] {
+        for node in group {
+            wait_until("the node knows of the loss", || {
+                get_report(node).is_some_and(|report| {
+                    report.get_lane_unready_reason().is_none()
+                        && report.archive.is_some_and(|archive| archive.has_lost_file())
+                })
+            });
+            assert_failure(path, &get_command(node), 2, "--yes");
+            run_json(path, &format!("{} --yes", get_command(node)));
+        }
+        wait_until("the nodes give up", || !group.iter().any(has_deleted_first_segment));
+    }
+    // A rolling restart waits for this.
+    wait_until("no node waits for a fragment", || {
+        nodes.iter().all(|node| {
+            get_report(node).is_some_and(|report| {
+                report.ready
+                    && report
+                        .archive
+                        .is_some_and(|archive| archive.is_ready && !archive.has_lost_file())
+            })
+        })
+    });
     run_json(path, "spawn example:counter --key client.key --wait");
 }

@@ -143,6 +143,16 @@ fn paused_node_degrades_the_network_and_leaves_the_others_ready() {
 }
 
 #[test]
+fn drained_node_is_not_ready() {
+    let cluster = start_cluster(Layout { compute_count: 4, ..SMALL_LAYOUT });
+    for name in ["storage-2", "compute-3"] {
+        run_json(&cluster.directory().0, &format!("network drain-node {name} --timeout 90"));
+        wait_until_unready(&cluster, name, &format!("{name} is drained"));
+    }
+    wait_until_healthy(&cluster, "scheduler-0");
+}
+
+#[test]
 fn removed_node_that_still_runs_names_its_key() {
     let cluster = start_cluster(Layout { compute_count: 4, ..SMALL_LAYOUT });
     run_json(&cluster.directory().0, "network remove-node compute-3 --no-wait");

@@ -161,13 +161,19 @@ impl Requester {
 
     /// Returns the index of the replica set that signed a replica's last certificate of `lane`.
     pub async fn get_certified_membership(&self, lane: LaneId) -> Result<Option<u32>> {
+        // Earlier blocks may be lost, or only in the archive.
+        let get_height = |_: &Registry, response| Ok(expect_response!(response, Status)?.height);
+        let height = self.request_leader_first(lane, Request::GetStatus, get_height).await?.max(1);
         let verify = |registry: &Registry, response| {
-            let Some(range) = expect_response!(response, Blocks)? else { return Ok(None) };
+            let Some(range) = expect_response!(response, Blocks)? else {
+                ensure!(height == 1, Unavailable, "replica lacks block {height} of lane {lane}");
+                return Ok(None);
+            };
             let membership = range.proof.certificate.certificate.vote.membership;
-            range.verify(registry, lane, 1)?;
+            range.verify(registry, lane, height)?;
             Ok(Some(membership))
         };
-        let request = Request::ReadBlocks { first_height: 1, last_height: 1 };
+        let request = Request::ReadBlocks { first_height: height, last_height: height };
         self.request_leader_first(lane, request, verify).await
     }
 

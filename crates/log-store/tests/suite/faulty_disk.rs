@@ -16,6 +16,9 @@ pub enum Failure {
     /// The call has no effect, except that an fsync leaves its writes only in the cache.
     BeforeEffect,
     AfterEffect,
+    /// The call has no effect, and fails with this error instead of `EIO`.
+    #[allow(dead_code, reason = "the archive's tests use it")]
+    Refused(rustix::io::Errno),
 }
 
 /// Decides a call's result from its operation and file name.
@@ -71,6 +74,7 @@ impl FaultyDisk {
         let failure = self.rule.lock()(operation, name);
         match failure {
             None => return call(),
+            Some(Failure::Refused(errno)) => return Err(errno.into()),
             Some(Failure::AfterEffect) => drop(call()),
             Some(Failure::BeforeEffect) if operation == "sync" => {
                 self.inner.set_sync_failure(true);

@@ -18,14 +18,14 @@ use veract_client::{Client, get_wall_time};
 use veract_compute::{Busiest, StallTracker, WorkloadTracker};
 use veract_config::ArchiveReport;
 use veract_health::{
-    Assessment, Assessor, Observation, Problem, ProblemKind, Severity, fetch_answer,
-    list_local_problems,
+    Assessment, Assessor, Observation, Problem, ProblemKind, Severity, describe_drain,
+    fetch_answer, list_local_problems,
 };
 use veract_log_store::{DirectoryDisk, Store};
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, NodeId, Registry, Result};
+use veract_protocol::{Error, NodeId, Result};
 use veract_state_machine::Role;
-use veract_storage::{Archive, check_archive_without_drained_nodes};
+use veract_storage::Archive;
 use veract_transport::Endpoint;
 
 use self::auditors::AuditorTracker;
@@ -77,6 +77,8 @@ pub(crate) struct LocalState {
     pub snapshot: Snapshot,
     pub observation: Observation,
     pub problems: Vec<Problem>,
+    /// It takes the node out of service, and is no problem of the network.
+    drain: Option<Problem>,
     /// [`Store::get_damage_count`], on a storage node.
     pub damage_count: Option<u64>,
     start_time: Instant,
@@ -103,7 +105,11 @@ impl LocalState {
             Some(problem) if problem.kind == ProblemKind::NodeUnready => (local, None),
             _ => (None, local),
         };
-        fault.or(outage).or(unready).or_else(|| assessment.problems.iter().find(is_own))
+        fault
+            .or(self.drain.as_ref())
+            .or(outage)
+            .or(unready)
+            .or_else(|| assessment.problems.iter().find(is_own))
     }
 }
 
@@ -132,18 +138,17 @@ pub(crate) struct Monitor {
     archive: Option<Arc<Archive>>,
 }
 
-fn build_archive_report(archive: &Archive, registry: &Registry) -> ArchiveReport {
+fn build_archive_report(archive: &Archive) -> ArchiveReport {
     let status = archive.get_status();
-    let drain = check_archive_without_drained_nodes(archive, registry, None);
     ArchiveReport {
         is_ready: status.is_ready,
         is_refilling: status.is_refilling,
-        drained_version: drain.ok().map(|()| registry.version()),
         file_count: status.file_count,
         pending_file_count: status.pending_file_count,
         missing_fragment_count: status.missing_fragment_count,
         fragment_bytes: status.fragment_bytes,
         spare_fragment_count: status.spare_fragment_count,
+        may_be_readable: status.may_be_readable,
         has_deleted_segments: status.has_deleted_segments,
     }
 }
@@ -212,7 +217,7 @@ impl Monitor {
         let mut snapshot = (self.take_snapshot)();
         let registry = self.client.registry();
         let archive = self.archive.as_ref().filter(|archive| archive.options.is_enabled(&registry));
-        snapshot.report.archive = archive.map(|archive| build_archive_report(archive, &registry));
+        snapshot.report.archive = archive.map(|archive| build_archive_report(archive));
         let list_failure = |(peer, link): (NodeId, veract_transport::LinkHistory)| {
             let age = Some(link.dial_failure_time?.elapsed())
                 .filter(|age| *age < MAX_DIAL_FAILURE_AGE)?;
@@ -258,6 +263,7 @@ impl Monitor {
             snapshot,
             observation: Observation { report, ..observation },
             problems,
+            drain: describe_drain(node),
             damage_count: self.storage.as_ref().map(|(store, _)| store.get_damage_count()),
             start_time,
         }

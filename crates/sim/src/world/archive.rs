@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use rand::seq::SliceRandom;
 use veract_archive::{
-    Archive, ArchiveRecord, ArchiveStatus, EncodedFile, FileId, FragmentId, Holders,
+    Archive, ArchiveRecord, ArchiveStatus, DrainRequest, EncodedFile, FileId, FragmentId, Holders,
     StartedVersion, Version, get_failure_tolerance,
 };
 use veract_log_store::{Disk, MemoryDisk, StoreError};
@@ -35,6 +35,13 @@ impl World {
 
     pub fn get_archive_status(&self, node: NodeId) -> ArchiveStatus {
         self.get_archive(node).map(|archive| archive.get_status()).unwrap_or_default()
+    }
+
+    /// Asks `node`, which runs, whether the archive can do without the nodes that leave in `request`.
+    pub fn check_drain(&self, node: NodeId, request: DrainRequest) -> veract_protocol::Result<()> {
+        let (archive, process) =
+            self.get_archive(node).zip(self.nodes[&node].process.as_ref()).expect("the node runs");
+        archive.check_drain(request, self.now - process.started_at)
     }
 
     /// Damages a file of `node` whose name contains `name_filter`, and returns its name.

@@ -58,7 +58,7 @@ pub(crate) struct Process {
     pub lanes: BTreeMap<LaneId, Lane>,
     pub role: Box<dyn AnyRole>,
     pub store: Option<Arc<Store>>,
-    started_at: Instant,
+    pub started_at: Instant,
     /// The tasks that a [`Fault::HungDisk`] has blocked.
     blocked_tasks: Vec<(LaneId, LaneEvent)>,
 }

@@ -72,7 +72,7 @@ fn wait_for_start(simulation: &mut Simulation) -> Version {
 
 #[test]
 fn any_majority_reconstructs_each_file() {
-    for (storage_count, data_count) in [(5, 3), (11, 6), (100, 48)] {
+    for (storage_count, data_count) in [(5, 2), (11, 5), (100, 48)] {
         let mut simulation = create_simulation(1, storage_count);
         archive_files(&mut simulation, 3);
         simulation.heal_and_verify();
@@ -115,17 +115,17 @@ fn node_with_an_empty_disk_is_not_ready_until_it_has_every_fragment() {
     assert_eq!(world.get_count("archive_replaced_versions"), 0);
 }
 
-/// One holder is paused, so the version stays open with the signature of the earlier process.
+/// Two holders are paused, so the version stays open with the signature of the earlier process.
 #[test]
 fn signer_with_an_empty_disk_is_not_ready_without_the_fragment_of_an_open_version() {
-    let mut simulation = create_simulation(3, 5);
+    let mut simulation = create_simulation(3, 7);
     let version = wait_for_start(&mut simulation);
     let world = &mut simulation.world;
     let leader = world.find_leader(LaneId::CUTS).unwrap();
     let mut others = world.list_nodes(NodeRole::Storage);
     others.retain(|node| ![leader, version.sealer].contains(node));
-    let (node, silent_node) = (others[0], others[1]);
-    world.start_fault(Fault::Pause(silent_node));
+    let node = others[0];
+    others[1..3].iter().for_each(|other| _ = world.start_fault(Fault::Pause(*other)));
     world.wait_until("the fragment", SECOND, |world| world.read_fragment(node, &version).is_some());
     world.run_for(50 * MILLISECOND);
     world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
@@ -157,6 +157,11 @@ fn node_that_is_available_and_never_signs_lowers_the_data_count() {
     simulation.heal_and_verify();
     let world = &mut simulation.world;
     let (node, leader) = (find_follower(world), world.find_leader(LaneId::CUTS).unwrap());
+    // A version can do without one signer, so another node is down.
+    let mut others = world.list_nodes(NodeRole::Storage).into_iter();
+    let down_node = others.rfind(|other| ![node, leader].contains(other)).unwrap();
+    world.start_fault(Fault::Kill(vec![down_node]));
+    world.run_for(11 * SECOND);
     // Only the cut leader hears it, so it gets no fragment from any other node.
     let mut targets = std::collections::BTreeSet::from_iter(
         world.list_nodes(NodeRole::Storage).into_iter().map(Peer::Node),
@@ -169,7 +174,7 @@ fn node_that_is_available_and_never_signs_lowers_the_data_count() {
         kind: CutKind::Drop,
     });
     archive_files(&mut simulation, 2);
-    assert!(list_data_counts(&simulation.world).contains(&3));
+    assert!(list_data_counts(&simulation.world).contains(&2));
     simulation.heal_and_verify();
 }
 
@@ -181,7 +186,7 @@ fn node_whose_log_lags_counts_as_no_holder() {
     let world = &mut simulation.world;
     let (node, leader) = (find_follower(world), world.find_leader(LaneId::CUTS).unwrap());
     let get_spare_count = |world: &World| world.get_archive_status(leader).spare_fragment_count;
-    world.wait_until("the reports", 5 * SECOND, |world| get_spare_count(world) == Some(3));
+    world.wait_until("the reports", 5 * SECOND, |world| get_spare_count(world) == Some(4));
     // It hears nobody, and keeps reporting.
     world.start_fault(Fault::Partition {
         sources: world.list_nodes(NodeRole::Storage).into_iter().map(Peer::Node).collect(),
@@ -192,14 +197,14 @@ fn node_whose_log_lags_counts_as_no_holder() {
     simulation.assign_command("echo 1", 5 * SECOND);
     let world = &mut simulation.world;
     world.run_for(6 * SECOND);
-    assert_eq!(get_spare_count(world), Some(2), "spare: node {node} knows no recent version");
+    assert_eq!(get_spare_count(world), Some(3), "spare: node {node} knows no recent version");
 }
 
 #[test]
 fn files_of_an_outage_are_encoded_again_once_the_data_count_can_double() {
-    let mut simulation = create_simulation(6, 7);
+    let mut simulation = create_simulation(6, 9);
     let nodes = simulation.world.list_nodes(NodeRole::Storage);
-    simulation.world.start_fault(Fault::Kill(nodes[5..].to_vec()));
+    simulation.world.start_fault(Fault::Kill(nodes[6..].to_vec()));
     archive_files(&mut simulation, 2);
     assert!(list_data_counts(&simulation.world).contains(&2));
     simulation.world.end_all_faults();
@@ -226,7 +231,7 @@ fn replacement_takes_a_free_index_and_a_smaller_tier_encodes_again() {
     simulation.world.change_membership(MembershipChange::Drain(nodes[5]));
     simulation.world.run_for(5 * SECOND);
     simulation.heal_and_verify();
-    assert_eq!(list_data_counts(&simulation.world), [3]);
+    assert_eq!(list_data_counts(&simulation.world), [2]);
 }
 
 #[test]
@@ -270,6 +275,36 @@ fn loss_of_a_site_with_a_majority_leaves_enough_fragments() {
     });
     archive_files(&mut simulation, 1);
     simulation.world.change_membership(MembershipChange::SetSites(sites.into()));
+    simulation
+        .world
+        .wait_until("new versions", 30 * SECOND, |world| list_data_counts(world) == [2]);
+}
+
+#[test]
+fn one_node_in_a_second_site_does_not_stop_the_archive() {
+    let mut simulation = create_simulation(12, 11);
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    let sites = [("large", &nodes[..10]), ("small", &nodes[10..])].map(|(site, nodes)| {
+        veract_protocol::SiteAssignment { site: Some(site.to_owned()), nodes: nodes.to_vec() }
+    });
+    simulation.world.change_membership(MembershipChange::SetSites(sites.into()));
+    simulation.world.run_for(SECOND);
+    archive_files(&mut simulation, 3);
+    assert_eq!(list_data_counts(&simulation.world), [5]);
+    simulation.world.change_membership(MembershipChange::Drain(nodes[0]));
+    simulation
+        .world
+        .wait_until("new versions", 30 * SECOND, |world| list_data_counts(world) == [4]);
+}
+
+/// Six nodes have `k + f` fragments of those files, as all tiers below 50 had in earlier releases.
+#[test]
+fn redundant_file_without_a_spare_fragment_is_encoded_again() {
+    let mut simulation = create_simulation(13, 7);
+    archive_files(&mut simulation, 3);
+    assert_eq!(list_data_counts(&simulation.world), [3]);
+    let node = find_follower(&simulation.world);
+    simulation.world.change_membership(MembershipChange::Drain(node));
     simulation
         .world
         .wait_until("new versions", 30 * SECOND, |world| list_data_counts(world) == [2]);

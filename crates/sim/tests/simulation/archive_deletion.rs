@@ -1,7 +1,7 @@
 //! Deletion of what the archive replaces, and reads that then depend on it.
 
 use veract_protocol::{
-    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND, hash_object,
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND, hash_object,
 };
 use veract_sim::{DiskDamage, Fault, Layout, World, run_scenario};
 use veract_storage::Prefix;
@@ -26,7 +26,7 @@ pub fn create_simulation_after_deletion(
     delete_first_files(create_simulation(seed, storage_count, SECOND))
 }
 
-fn delete_first_files(mut simulation: Simulation) -> (Simulation, Vec<NodeId>) {
+pub fn delete_first_files(mut simulation: Simulation) -> (Simulation, Vec<NodeId>) {
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
     archive_files(&mut simulation, 4);
     let mut versions = simulation.world.archive.complete_versions.values();
@@ -98,6 +98,16 @@ fn node_that_loses_the_cuts_of_its_deleted_blocks_catches_up() {
 }
 
 #[test]
+fn minority_of_the_disks_can_be_lost_during_a_repair() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(22, 11);
+    let world = &mut simulation.world;
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    nodes[..6].iter().for_each(|node| world.erase_archive(*node));
+    world.run_for(2 * SECOND);
+    world.read_deleted_blocks(&nodes[..1]);
+}
+
+#[test]
 fn read_decodes_around_a_silent_holder() {
     let (mut simulation, nodes) = create_simulation_after_deletion(2, 5);
     let world = &mut simulation.world;
@@ -159,9 +169,10 @@ fn nothing_is_deleted_before_the_delay_or_without_a_holder() {
     archive_files(&mut simulation, 4);
     simulation.world.run_for(10 * SECOND);
     assert_eq!(count_deleted_segments(&simulation.world), 0, "delay");
-    // Its signatures are in the records, and it can answer no query.
-    let node = find_follower(&simulation.world);
-    simulation.world.start_fault(Fault::DiskDamage(node, DiskDamage::Empty));
+    // Their signatures are in the records, and they can answer no query.
+    for node in &simulation.world.list_nodes(NodeRole::Storage)[..2] {
+        simulation.world.start_fault(Fault::DiskDamage(*node, DiskDamage::Empty));
+    }
     simulation.world.run_for(30 * SECOND);
     assert_eq!(count_deleted_segments(&simulation.world), 0);
     simulation.world.end_all_faults();
@@ -207,9 +218,9 @@ fn lost_files_are_sealed_again_from_the_only_full_copy() {
     // A restart empties the read caches, from which any node could seal the files.
     world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
     world.run_for(5 * SECOND);
-    nodes[..6].iter().for_each(|node| world.erase_archive(*node));
+    nodes[..7].iter().for_each(|node| world.erase_archive(*node));
     world.wait_until("the loss", 30 * SECOND, |world| get_spare_count(world) < Some(0));
-    world.wait_until("new versions", 120 * SECOND, |world| get_spare_count(world) == Some(5));
+    world.wait_until("new versions", 120 * SECOND, |world| get_spare_count(world) == Some(6));
     world.read_deleted_blocks(&nodes[..1]);
 }
 
@@ -218,58 +229,12 @@ fn smaller_tier_encodes_deleted_blocks_again_and_frees_the_old_fragments() {
     let (mut simulation, nodes) = create_simulation_after_deletion(5, 7);
     let world = &mut simulation.world;
     world.change_membership(MembershipChange::Drain(nodes[6]));
-    world.wait_until("new versions", 60 * SECOND, |world| list_data_counts(world) == [3]);
+    world.wait_until("new versions", 60 * SECOND, |world| list_data_counts(world) == [2]);
     let file_count = world.archive.replaced_versions.len() as u64;
     world.wait_until("the deletion", 60 * SECOND, |world| {
         world.get_count("archive_deleted_fragments") >= 6 * file_count
     });
     simulation.heal_and_verify();
-}
-
-#[test]
-fn removal_waits_until_each_file_has_spare_fragments() {
-    let (mut simulation, nodes) = create_simulation_after_deletion(6, 7);
-    let world = &mut simulation.world;
-    let is_removed = |world: &World| {
-        world.oracle.registry().nodes()[usize::from(nodes[6].0)].status == NodeStatus::Removed
-    };
-    world.change_membership(MembershipChange::Drain(nodes[6]));
-    let outage = world.start_fault(Fault::Kill(nodes[4..6].to_vec()));
-    world.wait_until("the drain", 5 * SECOND, |world| world.client.is_idle());
-    world.change_membership(MembershipChange::Remove(nodes[6]));
-    world.run_for(8 * SECOND);
-    assert!(
-        !is_removed(world),
-        "removal: four of the remaining nodes would hold the four fragments of a file"
-    );
-    world.end_fault(outage);
-    world.wait_until("the removal", 60 * SECOND, is_removed);
-    simulation.heal_and_verify();
-}
-
-#[test]
-fn drained_nodes_are_needed_until_the_files_are_encoded_again() {
-    let (mut simulation, nodes) = create_simulation_after_deletion(11, 7);
-    let (world, (members, drained)) = (&mut simulation.world, nodes.split_at(5));
-    // This delays the new versions by 10 s.
-    world.start_fault(Fault::Kill(vec![members[4]]));
-    let staying = &members[..4];
-    for node in drained {
-        world.wait_until("the previous drain", 5 * SECOND, |world| world.client.is_idle());
-        world.change_membership(MembershipChange::Drain(*node));
-    }
-    world.wait_until("the drains", 20 * SECOND, |world| {
-        let (registry, status) = (world.oracle.registry(), world.get_archive_status(staying[0]));
-        registry.get_replicas(LaneId::CUTS) == members
-            && status.check_spare_fragments(registry, None, 1).is_ok()
-    });
-    for version in world.archive.complete_versions.values() {
-        let count = staying.iter().filter_map(|node| world.read_fragment(*node, version)).count();
-        assert!(
-            count > usize::from(version.layout.data_count),
-            "drain: {version:?} has {count} fragments"
-        );
-    }
 }
 
 #[test]
@@ -365,9 +330,9 @@ fn check_ready_node(task_delay: u64) {
 
 #[test]
 fn refill_ends_only_with_the_fragment_of_a_files_open_version() {
-    let (mut simulation, nodes) = create_simulation_after_deletion(16, 7);
+    let (mut simulation, nodes) = create_simulation_after_deletion(16, 9);
     let world = &mut simulation.world;
-    world.change_membership(MembershipChange::Drain(nodes[6]));
+    world.change_membership(MembershipChange::Drain(nodes[8]));
     let find_version = |world: &World| {
         let mut versions = world.archive.open_versions.values().map(|open| open.version.clone());
         versions.find(|version| world.archive.complete_versions.contains_key(&version.id()))
@@ -375,10 +340,10 @@ fn refill_ends_only_with_the_fragment_of_a_files_open_version() {
     world.wait_until("a new version", 60 * SECOND, |world| find_version(world).is_some());
     let (version, leader) =
         (find_version(world).unwrap(), world.find_leader(LaneId::CUTS).unwrap());
-    let mut others = nodes[..6].to_vec();
+    let mut others = nodes[..8].to_vec();
     others.retain(|node| ![leader, version.sealer].contains(node));
-    let (node, silent_node) = (others[0], others[1]);
-    world.start_fault(Fault::Pause(silent_node));
+    let node = others[0];
+    others[1..3].iter().for_each(|other| _ = world.start_fault(Fault::Pause(*other)));
     world.wait_until("the fragment", SECOND, |world| world.read_fragment(node, &version).is_some());
     world.run_for(50 * MILLISECOND);
     world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
@@ -450,10 +415,10 @@ fn accepted_loss_of_a_majority_of_disks_ends_after_a_deletion() {
     let is_assigned_after_loss = |mut simulation: Simulation| {
         let world = &mut simulation.world;
         let nodes = world.list_nodes(NodeRole::Storage);
-        for node in &nodes[2..] {
+        for node in &nodes[1..] {
             world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
         }
-        world.inject_fault(Fault::Kill(nodes[..2].to_vec()), SECOND);
+        world.inject_fault(Fault::Kill(nodes[..1].to_vec()), SECOND);
         world.start_fault(Fault::GateOverride(nodes));
         simulation.is_assigned_within(45 * SECOND)
     };

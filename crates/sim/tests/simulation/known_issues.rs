@@ -28,10 +28,10 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
 fn deletion_continues_after_an_accepted_loss() {
     let (mut simulation, nodes) = create_simulation_after_deletion(1, 5);
     let (world, lane) = (&mut simulation.world, simulation.lane);
-    for node in &nodes[2..] {
+    for node in &nodes[1..] {
         world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
     }
-    world.inject_fault(Fault::Kill(nodes[..2].to_vec()), SECOND);
+    world.inject_fault(Fault::Kill(nodes[..1].to_vec()), SECOND);
     world.start_fault(Fault::GateOverride(nodes.clone()));
     assert!(simulation.is_assigned_within(45 * SECOND));
     archive_files(&mut simulation, 4);

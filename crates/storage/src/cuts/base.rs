@@ -34,7 +34,7 @@ pub fn offer_base(
     // Without names, a vote needs the admission state of every lane. Accepted losses need outlines.
     if !cuts.last().is_some_and(|cut| cut.validators.is_named())
         || logs.iter().chain([&cuts_log]).any(|log| !log.list_lost_ranges().is_empty())
-        || status.ready_holders.is_some() && status.file_count == 0
+        || status.has_inventory && status.file_count == 0
     {
         return BaseOffer::Absent;
     }

@@ -35,8 +35,10 @@ impl ArchiveJob {
 
 impl StorageJob for ArchiveJob {
     fn handle_input(&mut self, _: &mut Context, _: Address, input: Input) {
-        if let Input::Archive(node, message) = input {
-            self.machine.handle_message(node, *message);
+        match input {
+            Input::Archive(node, message) => self.machine.handle_message(node, *message),
+            Input::AcceptDataLoss => self.archive.accept_loss(),
+            _ => {}
         }
     }
 

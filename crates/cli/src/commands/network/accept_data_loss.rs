@@ -6,7 +6,7 @@ use anyhow::anyhow;
 use serde_json::json;
 use veract_cluster::fetch_local_report;
 use veract_config::{BackupRecord, LaneReport, NodeConfig, format_lane, read_key_file};
-use veract_protocol::NodeRole;
+use veract_protocol::{LaneId, NodeRole};
 
 use super::loss_check::{LossCheck, wait_for_logs};
 use crate::commands::backup::{list_all_lanes, list_node_lanes, read_node_registry};
@@ -57,6 +57,9 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             && lane.condition.replica.is_some_and(|replica| !replica.is_behind)
     };
     let lanes = Vec::from_iter(report.lanes.iter().filter(is_gated).map(|lane| lane.lane));
+    if lanes.is_empty() && report.archive.is_some_and(|archive| archive.has_lost_file()) {
+        return accept_archive_loss(&config, name, arguments.yes, options);
+    }
     let reason = report.get_unready_reason();
     let reason = reason.filter(|_| report.role == NodeRole::Storage && !lanes.is_empty());
     let reason = reason.ok_or(anyhow!("{name} is not a gated storage node")).or_invalid_input()?;
@@ -75,6 +78,30 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         format!(
             "{name} accepts data loss in lanes {}. Each still needs a majority.",
             lanes.join(", ")
+        )
+    });
+    Ok(())
+}
+
+/// The logs of the node `name` are intact, and the archive has lost a file.
+fn accept_archive_loss(
+    config: &NodeConfig,
+    name: &str,
+    is_confirmed: bool,
+    options: &GlobalOptions,
+) -> CommandResult {
+    if !is_confirmed {
+        return Err(Failure::invalid_input(anyhow!(
+            "{name}: the storage nodes that respond have too few fragments of a file of the archive.\n\
+             Giving it up loses assignments that clients hold. Start the nodes that are down, or \
+             restore a backup, if at all possible; otherwise repeat this command with --yes."
+        )));
+    }
+    block_on(async { Ok(veract_node::accept_data_loss(config, &[LaneId::ARCHIVE]).await?) })?;
+    let result = json!({ "name": name, "lanes": [format_lane(LaneId::ARCHIVE)] });
+    options.output.print_result(&result, || {
+        format!(
+            "{name} gives up the files that the archive has lost. Run this on each storage node."
         )
     });
     Ok(())

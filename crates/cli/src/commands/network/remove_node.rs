@@ -8,7 +8,7 @@ use futures::future::{join_all, select_ok};
 use serde_json::json;
 use veract_client::Client;
 use veract_config::{ConfigError, format_lane, remove_file_durably};
-use veract_health::{Answer, fetch_answer};
+use veract_health::{Observation, fetch_answer, fetch_archive_objection, find_drain_objection};
 use veract_protocol::{
     AdministratorCommand, LaneId, MembershipChange, Node, NodeId, NodeRole, NodeStatus, Registry,
 };
@@ -50,7 +50,7 @@ pub async fn run_remove(arguments: Arguments, options: &GlobalOptions) -> Comman
     let node = drain_node(&administrator, &arguments).await?;
     if node.can_connect() {
         if arguments.no_wait && node.role == NodeRole::Storage {
-            let drain = wait_until_drained(&administrator.client, &node);
+            let drain = wait_until_drained(&administrator.client, &node, drop);
             let _ = tokio::time::timeout(DRAIN_GRACE_PERIOD, drain).await;
         }
         let command = sign_safe_removal(&administrator, &node, arguments.timeout).await?;
@@ -59,8 +59,8 @@ pub async fn run_remove(arguments: Arguments, options: &GlobalOptions) -> Comman
     print_node(&administrator.client.registry(), &arguments.name, options)
 }
 
-/// Signs the removal of `node` once no lane needs it for a quorum. A removal cannot be undone, and
-/// a replica set without a quorum can neither serve its lane nor move on to the next set.
+/// Signs the removal of `node` once neither the archive nor a lane's quorum needs it. A removal cannot
+/// be undone, and a replica set without a quorum can neither serve its lane nor move on to the next set.
 async fn sign_safe_removal(
     administrator: &Administrator,
     node: &Node,
@@ -70,9 +70,12 @@ async fn sign_safe_removal(
     loop {
         // Its sequence voids the command if another change follows the registry that is checked.
         let command = administrator.sign_change(MembershipChange::Remove(node.id))?;
-        let Some(reason) = find_lost_quorum(&administrator.client, node).await? else {
-            return Ok(command);
-        };
+        let mut reason = find_lost_quorum(&administrator.client, node).await?;
+        if reason.is_none() && node.role == NodeRole::Storage {
+            let prober = administrator.client.with_timeout(PROBE_TIMEOUT);
+            reason = fetch_archive_objection(&prober, node.id).await;
+        }
+        let Some(reason) = reason else { return Ok(command) };
         if Instant::now() >= deadline {
             let error = anyhow!(
                 "{} is draining and was not removed: {reason}. Start the other replicas, and repeat \
@@ -163,9 +166,11 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
     }
     if !arguments.no_wait {
         let timeout = Duration::from_secs(arguments.timeout.into());
-        tokio::time::timeout(timeout, wait_until_drained(&administrator.client, &node))
+        let mut reason = "some lane has not left it".to_owned();
+        let drain = wait_until_drained(&administrator.client, &node, |latest| reason = latest);
+        tokio::time::timeout(timeout, drain)
             .await
-            .map_err(|_| anyhow!("{} is draining and still has work, or data that the others need, after {timeout:?}; keep its disk", node.name))
+            .map_err(|_| anyhow!("{} is draining and still has work, or data that the others need, after {timeout:?}; keep its disk, and repeat this command: {reason}", node.name))
             .or_unavailable()??;
     }
     Ok(node)
@@ -174,13 +179,23 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
 /// Refuses to drain the storage node `node` if none that would remain answers. A drain cannot be undone.
 async fn check_successor(client: &Client, node: &Node) -> CommandResult {
     let (registry, prober) = (client.registry(), client.with_timeout(SUCCESSOR_TIMEOUT));
-    let others = registry.get_replicas(LaneId::CONTROL).iter().filter(|other| **other != node.id);
-    let probes = Vec::from_iter(others.map(|other| Box::pin(fetch_answer(&prober, *other))));
+    let has_any_answer = async |nodes: &[NodeId]| {
+        let others = nodes.iter().filter(|other| **other != node.id);
+        let probes = Vec::from_iter(others.map(|other| Box::pin(fetch_answer(&prober, *other))));
+        !probes.is_empty() && select_ok(probes).await.is_ok()
+    };
+    let members = registry.get_replicas(LaneId::CONTROL);
+    if node.role != NodeRole::Storage || members == [node.id] || has_any_answer(members).await {
+        return Ok(());
+    }
     // A node that is down serves nothing, so the drain of one that never started is always allowed.
-    if node.role != NodeRole::Storage
-        || probes.is_empty()
-        || select_ok(probes).await.is_ok()
-        || fetch_answer(&prober, node.id).await.is_err()
+    // Its silence shows that only while another storage node answers.
+    let all = (registry.nodes().iter())
+        .filter(|other| other.role == NodeRole::Storage && other.can_connect());
+    let all = Vec::from_iter(all.map(|other| other.id));
+    if has_any_answer(&all).await
+        && fetch_answer(&prober, node.id).await.is_err()
+        && has_any_answer(&all).await
     {
         return Ok(());
     }
@@ -192,62 +207,51 @@ async fn check_successor(client: &Client, node: &Node) -> CommandResult {
     Err(error).or_unavailable()
 }
 
-async fn wait_until_drained(client: &Client, node: &Node) -> CommandResult {
+/// Passes each reason for which it waits to `record_objection`.
+async fn wait_until_drained(
+    client: &Client,
+    node: &Node,
+    mut record_objection: impl FnMut(String),
+) -> CommandResult {
     let (registry, prober) = (client.registry(), client.with_timeout(PROBE_TIMEOUT));
     let is_running =
         async || node.role == NodeRole::Storage && fetch_answer(&prober, node.id).await.is_ok();
-    let was_running = is_running().await;
+    let mut was_running = is_running().await;
     for lane in registry.parameters().lanes().chain([LaneId::CONTROL]) {
         while !has_left_lane(client, &registry, node, lane).await? {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
-    // A node that has been down throughout may be gone for good.
-    let source = (was_running || is_running().await).then_some(node.id);
-    let is_copying = |answer: &Answer| {
-        is_copying_checkpoints(answer, &registry, source)
-            || needs_drained_fragments(answer, &registry)
-            || is_becoming_validator(answer, &registry)
-    };
-    while node.role == NodeRole::Storage
-        && fetch_active_answers(&prober, &registry).await.iter().any(is_copying)
-    {
+    if node.role != NodeRole::Storage {
+        return Ok(());
+    }
+    loop {
+        let observations = fetch_active_observations(&prober, &registry).await;
+        let find_objection = |has_source: bool| {
+            find_drain_objection(&registry, &observations, has_source.then_some(node.id))
+        };
+        // A node that has been silent throughout, and still is after others have answered, may be gone for good.
+        if !was_running && find_objection(false).is_none() {
+            was_running = is_running().await;
+        }
+        // Each request continues the archive's check, so it runs beside the other waits.
+        let objection = fetch_archive_objection(&prober, node.id).await;
+        let Some(objection) = objection.or(find_objection(was_running)) else { return Ok(()) };
+        record_objection(objection);
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(())
 }
 
-/// Returns the answers of the storage nodes that run and are not drained.
-async fn fetch_active_answers(prober: &Client, registry: &Registry) -> Vec<Answer> {
+/// Returns the observations of the storage nodes that run and are not drained.
+async fn fetch_active_observations(
+    prober: &Client,
+    registry: &Registry,
+) -> BTreeMap<NodeId, Observation> {
     let holders = (registry.nodes().iter())
         .filter(|node| node.role == NodeRole::Storage && node.status <= NodeStatus::Suspended);
-    let answers = join_all(holders.map(|node| fetch_answer(prober, node.id))).await;
-    answers.into_iter().flatten().collect()
-}
-
-/// Whether the sender of `answer` has yet to fetch the checkpoints that `registry` moves to it.
-/// Of the nodes that have not answered it, only `source` counts.
-fn is_copying_checkpoints(answer: &Answer, registry: &Registry, source: Option<NodeId>) -> bool {
-    // A node that is not ready may never get that registry.
-    answer.observation.object_repair.as_ref().is_some_and(|repair| {
-        source.is_some_and(|source| repair.unavailable_sources.contains(&source))
-            || repair.checked_version < Some(registry.version())
-                && (repair.is_copying
-                    || answer.observation.is_refilling_objects()
-                    || answer.observation.report.ready)
-    })
-}
-
-/// Whether the sender of `answer` follows the lanes, and the archive may need a node that `registry` drains.
-fn needs_drained_fragments(answer: &Answer, registry: &Registry) -> bool {
-    let report = &answer.observation.report;
-    report.get_lane_unready_reason().is_none()
-        && report.archive.is_some_and(|archive| archive.drained_version < Some(registry.version()))
-}
-
-/// A further drain could otherwise take a lane's last validators before their successors are ready.
-fn is_becoming_validator(answer: &Answer, registry: &Registry) -> bool {
-    !veract_health::list_unready_lanes(registry, &answer.observation.report).is_empty()
+    let fetch_observation =
+        async |node: &Node| Some((node.id, fetch_answer(prober, node.id).await.ok()?.observation));
+    join_all(holders.map(fetch_observation)).await.into_iter().flatten().collect()
 }
 
 /// Whether `lane` has applied `registry`, in which `node` is drained.

@@ -111,6 +111,14 @@ fn find_unready_reason(
                 let count =
                     report.archive.filter(|archive| !archive.is_ready)?.missing_fragment_count;
                 Some(format!("it checks its fragments of the archive, and lacks {count} so far"))
+            })
+            .or_else(|| {
+                let archive = report.archive.filter(|archive| archive.has_deleted_segments)?;
+                let count = veract_health::find_spare_shortage(registry, &archive)?;
+                Some(format!(
+                    "it knows of {} spare fragments of a file of the archive",
+                    count.max(0)
+                ))
             }),
         false => Some(format!("{} answers at its address", report.name)),
     })
