@@ -95,6 +95,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [storage-layout](decisions/storage-layout.md): Segments and indexes serve reads by process and by block.
 - [storage-capacity](decisions/storage-capacity.md): The changes that made room in the tier, judged together.
 - [archive](decisions/archive.md): Old segments become Reed-Solomon fragments that any majority reconstructs.
+- [drain-check](decisions/drain-check.md): A disk goes only after the nodes that stay have read their fragments, and every tier keeps a spare one.
 - [archive-deletion](decisions/archive-deletion.md): When a node deletes its full copy, and how reads reach deleted blocks.
 - [validators](decisions/validators.md): Five validators do a lane's work, and the other nodes only hash, store and vote.
 - [validator-placement](decisions/validator-placement.md): Who validates a lane, and what the other nodes answer.
