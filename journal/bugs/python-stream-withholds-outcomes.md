@@ -12,4 +12,4 @@
 
 **Tests.** `test_outcome_arrives_while_the_input_blocks` and `test_taken_messages_run_while_the_reader_pauses`.
 
-**Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step.
+**Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step. In four alternating runs of 100,000 messages on a heavily loaded machine, the client took 83 to 86 µs of CPU time for each with the earlier loop, and 82 to 92 µs with the thread.

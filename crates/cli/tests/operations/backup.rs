@@ -237,6 +237,8 @@ fn compute_unit_that_misses_a_recovery_keeps_its_lost_records() {
                 && fs::read(file.path()).is_ok_and(|bytes| bytes == expected)
         })
     });
+    let spawn = build_command(path, "spawn example:counter --key user.key").output().unwrap();
+    expect_failure!(assert_eq!(spawn.status.code(), Some(2), "the replaced key is refused"));
 }
 
 #[test]

@@ -219,11 +219,15 @@ async fn compare_blocks(
             block.height() > height
                 || selected.log.read_block_hash(block.height()) != Ok(block.hash())
         };
-        let missing_height = match blocks.iter().filter(is_required).find(is_missing) {
-            Some(block) => Some(block.height()),
-            None => blocks.is_empty().then_some(next_height),
-        };
-        if let Some(missing_height) = missing_height {
+        if blocks.is_empty() {
+            return Err(Failure::unavailable(anyhow!(
+                "the storage nodes asked did not return block {next_height} of lane {}, so the \
+                 backup cannot be checked. Repeat the command",
+                format_lane(lane)
+            )));
+        }
+        if let Some(block) = blocks.iter().filter(is_required).find(is_missing) {
+            let missing_height = block.height();
             return Err(describe_shortfall(format!(
                 "the node lacks block {missing_height} of lane {}, which the network has certified up \
                  to height {certified_height}",

@@ -54,6 +54,11 @@ impl LatestRegistry {
         let others = read_other_node_registries(config, &genesis).filter(|registry| {
             registry.is_compatible_with(&prefix.registry) && registry.is_compatible_with(&latest)
         });
+        // With a `replication_factor`, a data loss override waits for a recovery after the known ones. So
+        // a late host must not learn of the one with which the other nodes have finished this restore.
+        let others = others.filter(|registry| {
+            registry.parameters().has_cuts() || registry.recovery_epoch() == latest.recovery_epoch()
+        });
         let other = others.max_by_key(|registry| (registry.recovery_epoch(), registry.version()));
         Ok(Self { registry: other.filter(|other| other.is_later_than(&latest)).unwrap_or(latest) })
     }
