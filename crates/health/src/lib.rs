@@ -30,7 +30,7 @@ pub use audit_summary::AuditSummary;
 pub use counters::DISTURBANCE_COUNTERS;
 pub use drain_rules::{fetch_archive_objection, find_drain_objection};
 pub use growth_rules::describe_idle_nodes;
-pub use node_rules::{describe_drain, list_local_problems};
+pub use node_rules::{describe_drain, describe_pending_succession, list_local_problems};
 pub use observation::{
     Disks, LaneLatencies, Latency, MAX_STALLS_PER_SHARD, Misconduct, ObjectRepair, Observation,
     ProcessStall, StallCause, Volume,

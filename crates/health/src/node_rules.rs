@@ -3,9 +3,9 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_config::{LaneReport, format_lane};
+use veract_config::{LaneReport, NodeReport, format_lane};
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
-use veract_protocol::{Node, NodeId, NodeRole, NodeStatus, SECOND};
+use veract_protocol::{LaneId, Node, NodeId, NodeRole, NodeStatus, Registry, SECOND};
 
 use crate::ProblemKind::*;
 use crate::Severity::{Degraded, Notice, Outage};
@@ -89,6 +89,30 @@ pub fn describe_drain(node: &Node) -> Option<Problem> {
     let remedy = "Keep it running until `veract network drain-node` returns, and then remove it.";
     (node.status == NodeStatus::Draining)
         .then(|| build_problem(Notice, NodeUnready, node, "is drained".to_owned(), remedy))
+}
+
+/// Returns why `node` is not ready if it is the latest storage node, and a lane still counts a removed
+/// one as a member. An operator would otherwise restart another, which that lane's majority needs.
+pub fn describe_pending_succession(
+    registry: &Registry,
+    node: &Node,
+    report: &NodeReport,
+) -> Option<Problem> {
+    let is_removed = |id: &NodeId| registry.get_node(*id).is_ok_and(|node| !node.can_connect());
+    let has_removed_member = |lane: &&LaneReport| {
+        lane.condition.replica.is_some_and(|replica| {
+            // The certified set may precede that of the last block.
+            let first_index = replica.membership.saturating_sub(1) as usize;
+            let mut sets = registry.get_replica_sets(lane.lane).iter().skip(first_index);
+            replica.is_changing_membership && sets.any(|set| set.iter().any(is_removed))
+        })
+    };
+    let is_successor = registry.get_replicas(LaneId::CONTROL).last() == Some(&node.id)
+        && usize::from(node.id.0) >= registry.genesis().nodes.len();
+    let lane = report.lanes.iter().filter(|_| is_successor).find(has_removed_member)?.lane;
+    let predicate = format!("has not replaced a removed node in lane {} yet", format_lane(lane));
+    let remedy = "Restart no other storage node until this ends.";
+    Some(build_problem(Notice, NodeUnready, node, predicate, remedy))
 }
 
 fn describe_duplicate(node: &Node) -> Problem {

@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use veract_config::{ArchiveReport, LaneReport};
 use veract_health::{
     Answer, LaneReadiness, ObjectRepair, Observation, ProblemKind, StatusScan,
-    find_drain_objection, find_spare_shortage,
+    describe_pending_succession, find_drain_objection, find_spare_shortage,
 };
-use veract_protocol::testing::{build_genesis, derive_key};
+use veract_protocol::testing::{build_descriptor, build_genesis, derive_key};
 use veract_protocol::{
-    AdministratorCommand, Hash, LaneId, MembershipChange, NodeId, Parameters, ProcessId, Registry,
-    RegistryChange, ShardId,
+    AdministratorCommand, Hash, LaneId, MembershipChange, NodeId, NodeRole, Parameters, ProcessId,
+    Registry, RegistryChange, ShardId,
 };
 
 fn apply_change(registry: &Registry, change: MembershipChange) -> Registry {
@@ -131,4 +131,24 @@ fn small_tier_needs_no_more_spare_fragments_than_it_can_have() {
             ArchiveReport { spare_fragment_count: Some(spare_count), ..ArchiveReport::default() };
         assert_eq!(find_spare_shortage(&build_drained_tier(member_count).0, &archive), expected);
     }
+}
+
+#[test]
+fn successor_is_not_ready_while_a_lane_counts_the_removed_node() {
+    let (registry, node) = build_drained_tier(2);
+    let added =
+        apply_change(&registry, MembershipChange::Add(build_descriptor(NodeRole::Storage, 7)));
+    let removed = apply_change(&added, MembershipChange::Remove(node));
+    let list_unready = |registry: &Registry, is_changing| {
+        let is_unready = |(id, observation): (NodeId, Observation)| {
+            let mut report = observation.report;
+            report.lanes[0].condition.replica.as_mut().unwrap().is_changing_membership =
+                is_changing;
+            describe_pending_succession(registry, registry.get_node(id).unwrap(), &report).is_some()
+        };
+        Vec::from_iter(build_observations(registry).into_iter().map(is_unready))
+    };
+    assert_eq!(list_unready(&added, true), [false; 3]);
+    assert_eq!(list_unready(&removed, true), [false, false, true]);
+    assert_eq!(list_unready(&removed, false), [false; 3]);
 }

@@ -19,7 +19,7 @@ use veract_compute::{Busiest, StallTracker, WorkloadTracker};
 use veract_config::ArchiveReport;
 use veract_health::{
     Assessment, Assessor, Observation, Problem, ProblemKind, Severity, describe_drain,
-    fetch_answer, list_local_problems,
+    describe_pending_succession, fetch_answer, list_local_problems,
 };
 use veract_log_store::{DirectoryDisk, Store};
 use veract_packets::{Request, Response};
@@ -77,8 +77,8 @@ pub(crate) struct LocalState {
     pub snapshot: Snapshot,
     pub observation: Observation,
     pub problems: Vec<Problem>,
-    /// It takes the node out of service, and is no problem of the network.
-    drain: Option<Problem>,
+    /// A drain or a pending succession. It makes the node unready, and is no problem of the network.
+    membership_change: Option<Problem>,
     /// [`Store::get_damage_count`], on a storage node.
     pub damage_count: Option<u64>,
     start_time: Instant,
@@ -106,7 +106,7 @@ impl LocalState {
             _ => (None, local),
         };
         fault
-            .or(self.drain.as_ref())
+            .or(self.membership_change.as_ref())
             .or(outage)
             .or(unready)
             .or_else(|| assessment.problems.iter().find(is_own))
@@ -259,11 +259,13 @@ impl Monitor {
         snapshot.report.fault = fault.map(Problem::to_string);
         snapshot.report.ready &= fault.is_none();
         let report = snapshot.report.clone();
+        let membership_change =
+            describe_drain(node).or_else(|| describe_pending_succession(&registry, node, &report));
         LocalState {
             snapshot,
             observation: Observation { report, ..observation },
             problems,
-            drain: describe_drain(node),
+            membership_change,
             damage_count: self.storage.as_ref().map(|(store, _)| store.get_damage_count()),
             start_time,
         }

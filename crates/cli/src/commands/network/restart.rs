@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use serde_json::json;
 use veract_cluster::{fetch_report, fetch_reports};
-use veract_config::NodeReport;
+use veract_config::{LaneReport, NodeReport, format_lane};
 use veract_protocol::{Node, NodeStatus, Registry, RegistryVersion};
 
 use super::remove_node::find_node;
@@ -103,6 +103,14 @@ fn find_unready_reason(
     report.map_or_else(Some, |report| match report.node_id == node.id {
         true => report
             .get_unready_reason()
+            .or_else(|| {
+                // An earlier replica set may have no majority without the restarted node.
+                let is_changing = |lane: &&LaneReport| {
+                    lane.condition.replica.is_some_and(|replica| replica.is_changing_membership)
+                };
+                let lane = format_lane(report.lanes.iter().find(is_changing)?.lane);
+                Some(format!("lane {lane} has not certified its latest replica set"))
+            })
             .or_else(|| {
                 let lane = veract_health::list_unready_lanes(registry, &report).pop()?;
                 Some(format!("it is becoming a validator of lane {lane}"))
