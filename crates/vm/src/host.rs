@@ -175,6 +175,14 @@ impl Transaction {
         Ok(written)
     }
 
+    pub fn read_limits(&mut self, memory: &mut [u8], pointer: u32) -> HostCallResult {
+        let limits = self.spawn.limits;
+        let bytes = [limits.fuel_per_message, limits.memory_pages.into()].map(u64::to_le_bytes);
+        let written = write_bytes(memory, pointer, bytes.as_flattened())?;
+        self.charge_fuel(0);
+        Ok(written)
+    }
+
     pub fn read_payload(&mut self, memory: &mut [u8], pointer: u32) -> HostCallResult {
         let written = write_bytes(memory, pointer, &self.call.payload)?;
         self.charge_fuel(written.len());

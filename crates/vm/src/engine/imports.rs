@@ -40,6 +40,7 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
         linker,
         "read_context" => read_context(pointer),
         "read_delay" => read_delay(pointer),
+        "read_limits" => read_limits(pointer),
         "read_payload" => read_payload(pointer),
         "read_payload_prefix" => read_payload_prefix(pointer, length),
         "send" => send_message(target, pointer, length),

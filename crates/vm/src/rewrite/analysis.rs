@@ -262,7 +262,7 @@ fn find_host_function(import: &Import) -> Option<(u32, &'static [ValType])> {
 /// The parameter types of the host function `name`. No host function has a result.
 fn get_host_parameters(name: &str) -> Option<&'static [ValType]> {
     Some(match name {
-        "read_context" | "read_delay" | "read_payload" => &[ValType::I32],
+        "read_context" | "read_delay" | "read_limits" | "read_payload" => &[ValType::I32],
         "read_payload_prefix" | "write_output" | "abort" => &[ValType::I32; 2],
         "send" => &[ValType::I32; 3],
         "spawn" => &[ValType::I32; 5],

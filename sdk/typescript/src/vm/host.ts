@@ -283,6 +283,14 @@ export class HostCall {
     this.#chargeFuel(0);
   }
 
+  readLimits(pointer: number): void {
+    const { fuelPerMessage, memoryPages } = this.transaction.spawn;
+    const view = this.#getView(pointer, 16);
+    view.setBigUint64(0, fuelPerMessage, true);
+    view.setBigUint64(8, BigInt(memoryPages), true);
+    this.#chargeFuel(0);
+  }
+
   setTimer(wakeTime: bigint): void {
     this.defaultWakeTime = wakeTime === 0n ? null : this.#adjustWakeTime(wakeTime);
     this.#chargeFuel(0);
@@ -443,6 +451,7 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
     veract: {
       read_context: (pointer: number) => getCall().readContext(pointer),
       read_delay: (pointer: number) => getCall().readDelay(pointer),
+      read_limits: (pointer: number) => getCall().readLimits(pointer),
       read_payload: (pointer: number) => getCall().readPayload(pointer),
       read_payload_prefix: (pointer: number, length: number) =>
         getCall().readPayload(pointer, length >>> 0),
