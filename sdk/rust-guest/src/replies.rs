@@ -1,7 +1,8 @@
 //! Failure replies, and requests with a timeout.
 //!
 //! The host repeats an attachment in its reply, so a sender keeps no table of open requests. The
-//! SDK's first byte of an attachment says whether the id of a timeout timer follows.
+//! SDK's first byte of an attachment says whether the id of a timeout timer follows. A request that a
+//! JavaScript module awaited before an upgrade also has its own id there.
 
 use std::fmt;
 
@@ -11,6 +12,9 @@ use crate::{Context, Process, ProcessId, Result, TimerId, abi};
 
 const WITHOUT_TIMER: u8 = 0;
 const WITH_TIMER: u8 = 1;
+/// In the first byte of an attachment or of a timer's payload: a request id precedes the user's bytes.
+const AWAITED_FLAG: u8 = 2;
+const REQUEST_ID_BYTES: usize = 7;
 
 /// Why a message had no effect.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -126,6 +130,15 @@ fn call_request_reply(is_failure_only: bool, parts: &[&[u8]]) {
     })
 }
 
+/// Returns the user's part of `bytes`, or `None` if no SDK writes `tag`.
+pub(crate) fn skip_request_id(tag: u8, bytes: &[u8]) -> Option<&[u8]> {
+    match tag & !WITH_TIMER {
+        0 => Some(bytes),
+        AWAITED_FLAG => bytes.get(REQUEST_ID_BYTES..),
+        _ => None,
+    }
+}
+
 fn decode_reply<'a>(
     context: &Context,
     payload: &'a [u8],
@@ -134,13 +147,15 @@ fn decode_reply<'a>(
     let (status, rest) = payload.split_first()?;
     let (length, rest) = rest.split_first_chunk()?;
     let (attachment, output) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let (attachment, is_late) = match attachment.split_first()? {
-        (&WITH_TIMER, rest) => {
-            let (timer, attachment) = rest.split_first_chunk()?;
-            (attachment, !context.cancel_timer(TimerId(*timer)))
+    let (&tag, rest) = attachment.split_first()?;
+    let (rest, is_late) = match tag & WITH_TIMER {
+        WITHOUT_TIMER => (rest, false),
+        _ => {
+            let (timer, rest) = rest.split_first_chunk()?;
+            (rest, !context.cancel_timer(TimerId(*timer)))
         }
-        (_, attachment) => (attachment, false),
     };
+    let attachment = skip_request_id(tag, rest)?;
     let (failure, output) =
         (Failure::from_status(*status), if is_output_omitted { &[] } else { output });
     Some(Reply { attachment, failure, output, is_output_omitted, is_late })
@@ -155,6 +170,6 @@ pub(crate) fn dispatch_reply(
     is_truncated: bool,
 ) -> Result {
     let reply = decode_reply(context, payload, is_truncated)
-        .ok_or("the reply's attachment is not from this SDK")?;
+        .ok_or("the reply's attachment has an unknown format")?;
     process.handle_reply(context, reply)
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use crate::replies::skip_request_id;
 use crate::runtime::pass_concatenation;
 use crate::{Context, Process, Result, TimerId, abi};
 
@@ -109,9 +110,10 @@ pub(crate) fn dispatch_timer(
     context: &Context,
     bytes: &[u8],
 ) -> Result {
-    match bytes {
-        [] => process.handle_timer(context),
-        [TIMEOUT_TAG, attachment @ ..] => process.handle_timeout(context, attachment),
-        [_, payload @ ..] => process.handle_timer_message(context, payload),
+    let Some((&tag, rest)) = bytes.split_first() else { return process.handle_timer(context) };
+    let payload = skip_request_id(tag, rest).ok_or("the timer's payload has an unknown format")?;
+    match tag {
+        MESSAGE_TAG => process.handle_timer_message(context, payload),
+        _ => process.handle_timeout(context, payload),
     }
 }

@@ -9,6 +9,8 @@ use crate::testing::{read_state, write_state};
 use crate::{Context, Process, Result, abi};
 
 const BUFFER_BYTES: usize = 1 << 10;
+/// Starts the export of a JavaScript module whose `exportState` ran while an `await` was pending.
+const PENDING_AWAIT_MARK: &[u8] = b"veract-javascript\x01\x7f\x02B";
 
 /// Receives the state in [`Process::export_state`]. The bytes are outside the process's memory.
 pub struct StateWriter {
@@ -233,6 +235,11 @@ pub(crate) fn migrate_state<P: Process>(context: &Context, payload: &[u8]) -> Re
     // SAFETY: the host writes the four bytes of `size`.
     unsafe { abi::read_state_size(&mut size) };
     let mut reader = StateReader::new(size as usize);
+    crate::ensure!(
+        reader.peek_bytes(PENDING_AWAIT_MARK.len()) != Some(PENDING_AWAIT_MARK),
+        "the old module has a pending await: upgrade once none is, or first to a JavaScript \
+         module that calls previous.abandonAwaits()"
+    );
     let process = P::migrate(context, &mut reader, payload)?;
     let unread_bytes = reader.remaining_bytes();
     crate::ensure!(unread_bytes == 0, "{unread_bytes} bytes of the exported state were not read");
