@@ -152,7 +152,7 @@ declare module "veract" {
   /** What an upgrade could not assign to the new instance. It fails unless `migrate` takes all of it. */
   export interface Previous {
     has(name: string): boolean;
-    /** Returns a field that the new class lacks, or a top-level variable that the old code changed. */
+    /** Returns a field that the new class lacks, or a top-level variable that the old code changed. An error names the other cases. */
     take(name: string): unknown;
     /** Returns the export of a module with `exportState`, or of one in another language. */
     takeBytes(): Uint8Array;
@@ -161,6 +161,12 @@ declare module "veract" {
     /** Accepts the export of an old module that does not declare it lossless. Check its source first. */
     acceptUnmarkedExport(): void;
   }
+
+  /**
+   * The type of a class's `static previousNames`: by the id of an old program, the class or constant
+   * that each of its top-level names means. An upgrade that needs an entry fails with its id and name.
+   */
+  export type PreviousNames = Record<string, Record<string, object>>;
 
   /** Throws unless `bytes` is UTF-8. */
   export function decodeText(bytes: Uint8Array): string;

@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
+use serde::Deserialize;
 use veract_protocol::{Hash, hash_object};
 use wasm_encoder::{ConstExpr, DataSection, MemorySection, MemoryType, RawSection};
 use wasmparser::{Parser, Payload};
 
 use crate::error::{Error, Result};
-use crate::file::{PARSER, ParsedFile, RUNTIME_PREFIX};
+use crate::file::{ParsedFile, RUNTIME_PREFIX};
 use crate::interpreter::run_build;
-
-const ENGINE: &[u8] = include_bytes!("../../../sdk/javascript-guest/engine.wasm");
+use crate::program::Program;
 
 macro_rules! embed_runtime {
     ($($name:literal),*) => {
@@ -19,20 +19,27 @@ macro_rules! embed_runtime {
     };
 }
 
-const RUNTIME_FILES: [(&str, &str); 11] = embed_runtime!(
+const RUNTIME_FILES: [(&str, &str); 16] = embed_runtime!(
+    "constants.js",
     "context.js",
     "globals.js",
     "graph.js",
     "host.js",
     "index.js",
+    "instance.js",
     "main.js",
+    "names.js",
+    "previous.js",
     "replies.js",
     "schema.js",
     "text.js",
     "upgrade.js",
-    "variables.js"
+    "variables.js",
+    "version-1.js"
 );
 
+/// The runtime's file that a build generates.
+const PROGRAM_FILE: &str = "program.js";
 /// The specifier by which the runtime imports the program's entry file.
 const ENTRY_SPECIFIER: &str = "veract:entry";
 /// The stack takes the first bytes of the memory, and is empty between calls.
@@ -43,11 +50,50 @@ const PAGE_COUNT_STEP: usize = 16;
 /// Zeros of this length separate data segments. It keeps a module of 8 MiB within the segment limit.
 const BLOCK_BYTES: usize = 512;
 
-/// Identifies everything that a build depends on, except for the program.
-pub static ENGINE_HASH: LazyLock<Hash> = LazyLock::new(|| {
-    let texts = RUNTIME_FILES.iter().map(|(_, text)| text.as_bytes());
-    hash_object(&Vec::from_iter([ENGINE, PARSER].into_iter().chain(texts)).concat())
+/// Everything that a build depends on, except for the program.
+pub struct Engine {
+    /// The version of its modules' source sections and exports.
+    pub version: u32,
+    code: &'static [u8],
+    pub parser: &'static [u8],
+    /// The texts by file name.
+    runtime: BTreeMap<String, String>,
+}
+
+pub static CURRENT_ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine {
+    version: 2,
+    code: include_bytes!("../../../sdk/javascript-guest/engine.wasm"),
+    parser: include_bytes!("../../../sdk/javascript-guest/parser.wasm"),
+    runtime: RUNTIME_FILES.map(|(name, text)| (name.to_owned(), text.to_owned())).into(),
 });
+
+/// The unchanged files of release `e4fe83b4`, with which the modules of that release are checked.
+pub static VERSION_1_ENGINE: LazyLock<Engine> = LazyLock::new(|| Engine {
+    version: 1,
+    code: include_bytes!("../engines/v1/engine.wasm"),
+    parser: include_bytes!("../engines/v1/parser.wasm"),
+    runtime: serde_json::from_str(include_str!("../engines/v1/runtime.json"))
+        .expect("the file maps names to texts"),
+});
+
+impl Engine {
+    pub fn compute_hash(&self) -> Hash {
+        let texts = self.runtime.values().map(String::as_bytes);
+        hash_object(&Vec::from_iter([self.code, self.parser].into_iter().chain(texts)).concat())
+    }
+}
+
+/// What `runtime/main.js` reports about a program.
+#[derive(Default, Deserialize)]
+pub struct BuildReport {
+    /// The interface description. It is empty if the program has none.
+    pub interface: String,
+    /// Whether an export of version 1 may be incomplete.
+    pub accepts_state_loss: bool,
+    /// What an export of version 1 would omit.
+    pub export_gaps: Vec<String>,
+    pub has_generated_class_names: bool,
+}
 
 fn explain_failure(mut text: String) -> Error {
     if text.starts_with("SyntaxError: Could not find export") {
@@ -58,39 +104,55 @@ fn explain_failure(mut text: String) -> Error {
 
 /// The engine after it has evaluated a program.
 pub struct Snapshot {
+    code: &'static [u8],
     memory: Vec<u8>,
-    /// The interface description. It is empty if the program has none.
-    pub interface_section: Vec<u8>,
+    pub report: BuildReport,
 }
 
 impl Snapshot {
-    pub fn evaluate(entry: &str, mut files: BTreeMap<String, ParsedFile>) -> Result<Self> {
-        let get_path = |name| format!("{RUNTIME_PREFIX}{name}");
+    pub fn evaluate(
+        engine: &Engine,
+        program: &Program,
+        mut files: BTreeMap<String, ParsedFile>,
+    ) -> Result<Self> {
+        let mut runtime = engine.runtime.clone();
+        if engine.version > 1 {
+            let code = format!("export const PROGRAM_ID = {:?};", program.compute_id());
+            runtime.insert(PROGRAM_FILE.to_owned(), code);
+        }
+        let get_path = |name: &str| format!("{RUNTIME_PREFIX}{name}");
         let mut imports =
-            BTreeMap::from(RUNTIME_FILES.map(|(name, _)| (format!("./{name}"), get_path(name))));
-        imports.insert(ENTRY_SPECIFIER.to_owned(), entry.to_owned());
-        for (name, code) in RUNTIME_FILES {
-            files.insert(
-                get_path(name),
-                ParsedFile { code: code.to_owned(), imports: imports.clone() },
-            );
+            BTreeMap::from_iter(runtime.keys().map(|name| (format!("./{name}"), get_path(name))));
+        imports.insert(ENTRY_SPECIFIER.to_owned(), program.entry.clone());
+        for (name, code) in runtime {
+            files.insert(get_path(&name), ParsedFile { code, imports: imports.clone() });
         }
         let files_json = serde_json::to_vec(&files).expect("the keys are strings");
-        let (memory, interface_section) = run_build(ENGINE, files_json).map_err(explain_failure)?;
-        Ok(Self { memory, interface_section })
+        let (memory, output) = run_build(engine.code, files_json).map_err(explain_failure)?;
+        let report = match engine.version {
+            1 => BuildReport {
+                interface: String::from_utf8_lossy(&output).into_owned(),
+                ..BuildReport::default()
+            },
+            _ => serde_json::from_slice(&output)
+                .map_err(|error| Error::Evaluation(format!("the build's report: {error}")))?,
+        };
+        Ok(Self { code: engine.code, memory, report })
     }
 
     /// Returns the engine's module with this memory as its initial one.
     pub fn encode_module(&self) -> wasm_encoder::Module {
         let mut module = wasm_encoder::Module::new();
         for payload in
-            Parser::new(0).parse_all(ENGINE).map(|payload| payload.expect("the engine is valid"))
+            Parser::new(0).parse_all(self.code).map(|payload| payload.expect("the engine is valid"))
         {
             match (&payload, payload.as_section()) {
                 (Payload::MemorySection(_), _) => module.section(&self.build_memory_section()),
                 (Payload::DataSection(_), _) => module.section(&self.build_data_section()),
                 (Payload::DataCountSection { .. }, _) | (_, None) => continue,
-                (_, Some((id, range))) => module.section(&RawSection { id, data: &ENGINE[range] }),
+                (_, Some((id, range))) => {
+                    module.section(&RawSection { id, data: &self.code[range] })
+                }
             };
         }
         module

@@ -1,4 +1,4 @@
-//! Why a program has no module, or a module no verified source.
+//! Why a program has no module, or a module no verified source, or an upgrade is refused.
 
 use std::io;
 use std::path::PathBuf;
@@ -27,6 +27,8 @@ pub enum Error {
         "the module differs from the one that its source builds, so that source is not its code"
     )]
     Mismatch,
+    #[error("the upgrade could lose state, because {0}")]
+    StateLoss(String),
 }
 
 pub type Result<T> = std::result::Result<T, Error>;

@@ -7,8 +7,6 @@ use serde::Serialize;
 use crate::error::{Error, Result};
 use crate::interpreter::run_build;
 
-pub const PARSER: &[u8] = include_bytes!("../../../sdk/javascript-guest/parser.wasm");
-
 /// The name by which a program imports the SDK, and the runtime's file for it.
 const SDK_SPECIFIER: &str = "veract";
 const SDK_PATH: &str = "veract:index.js";
@@ -32,19 +30,19 @@ impl ParsedFile {
 
 /// Returns whether `path` names TypeScript, or `None` if it is not a source file.
 pub fn is_typescript(path: &str) -> Option<bool> {
-    match path.rsplit_once('.')?.1 {
+    match path.rsplit_once('.')?.1.to_ascii_lowercase().as_str() {
         "js" | "mjs" => Some(false),
         "ts" | "mts" => Some(true),
         _ => None,
     }
 }
 
-pub fn parse_file(path: &str, text: &str) -> Result<ParsedFile> {
+pub fn parse_file(parser: &[u8], path: &str, text: &str) -> Result<ParsedFile> {
     /// A byte offset in the file, and a specifier or the cause of an error.
     type Located = (usize, String);
     let locate = |(offset, message): Located| Error::from_offset(path, text, offset, message);
     let payload = [&[u8::from(is_typescript(path) == Some(true))], text.as_bytes()].concat();
-    let (_, output) = run_build(PARSER, payload).map_err(|cause| locate((0, cause)))?;
+    let (_, output) = run_build(parser, payload).map_err(|cause| locate((0, cause)))?;
     let parsed: std::result::Result<(String, Vec<Located>), Located> =
         serde_json::from_slice(&output).expect("the parser writes this type");
     let (code, specifiers) = parsed.map_err(locate)?;

@@ -10,7 +10,9 @@ mod file;
 mod interpreter;
 mod program;
 mod source;
+mod transfer;
 
 pub use error::{Error, Result};
 pub use program::{Program, is_source_path};
-pub use source::{build_module, verify_source};
+pub use source::{build_module, build_version_1_module, verify_source};
+pub use transfer::{check_state_transfer, needs_transfer_check};

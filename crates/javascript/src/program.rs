@@ -6,7 +6,9 @@ use std::io::{self, Read};
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use veract_protocol::hash_object;
 
+use crate::engine::{CURRENT_ENGINE, Engine};
 use crate::error::{Error, Result};
 use crate::file::{ParsedFile, is_typescript, parse_file};
 
@@ -35,7 +37,7 @@ impl Program {
         for root in path.ancestors().skip(1) {
             let entry = path.strip_prefix(root).unwrap_or(&path).to_string_lossy().into_owned();
             let (mut files, mut is_contained) = (BTreeMap::new(), true);
-            let result = parse_imported_files(&entry, |path| {
+            let result = parse_imported_files(&CURRENT_ENGINE, &entry, |path| {
                 is_contained &= !path.starts_with("../");
                 let path_on_disk = root.join(path);
                 let text = read_text(&path_on_disk)
@@ -56,12 +58,19 @@ impl Program {
         Self { entry: path.to_owned(), files: [(path.to_owned(), text.to_owned())].into() }
     }
 
+    /// Returns the id by which a later version's `previousNames` refers to this one. It ignores paths.
+    pub(crate) fn compute_id(&self) -> String {
+        let texts =
+            serde_json::to_vec(&Vec::from_iter(self.files.values())).expect("a list of texts");
+        hash_object(&texts).to_string()[..16].to_owned()
+    }
+
     /// Parses every file. It refuses a path that could leave a directory, and a file that nothing imports,
     /// which a reader would mistake for code that runs.
-    pub(crate) fn parse_files(&self) -> Result<BTreeMap<String, ParsedFile>> {
+    pub(crate) fn parse_files(&self, engine: &Engine) -> Result<BTreeMap<String, ParsedFile>> {
         let refuse =
             |path: &str, cause: &str| Error::InvalidSection(format!("file {path:?} {cause}"));
-        let parsed = parse_imported_files(&self.entry, |path| {
+        let parsed = parse_imported_files(engine, &self.entry, |path| {
             let is_relative =
                 path.split('/').all(|component| !["", ".", ".."].contains(&component));
             if !is_relative || path.contains([':', '\0']) || is_typescript(path).is_none() {
@@ -86,6 +95,7 @@ fn read_text(path: &Path) -> io::Result<String> {
 }
 
 fn parse_imported_files(
+    engine: &Engine,
     entry: &str,
     mut read_file: impl FnMut(&str) -> Result<String>,
 ) -> Result<BTreeMap<String, ParsedFile>> {
@@ -100,7 +110,7 @@ fn parse_imported_files(
         if byte_count > MAX_SOURCE_BYTES {
             return Err(Error::TooLarge { subject: "the source", max_bytes: MAX_SOURCE_BYTES });
         }
-        let file = parse_file(&path, &text)?;
+        let file = parse_file(engine.parser, &path, &text)?;
         pending_paths.extend(file.list_imported_paths().cloned());
         files.insert(path, file);
     }

@@ -7,26 +7,28 @@ use veract_protocol::limits::MAX_MODULE_BYTES;
 use wasm_encoder::CustomSection;
 use wasmparser::{Parser, Payload};
 
-use crate::engine::{ENGINE_HASH, Snapshot};
+use crate::engine::{CURRENT_ENGINE, Engine, Snapshot, VERSION_1_ENGINE};
 use crate::error::{Error, Result};
 use crate::program::Program;
 
 const SECTION_NAME: &str = "veract:source";
-const SECTION_VERSION: u32 = 1;
 
 /// The JSON of the custom section.
 #[derive(Serialize, Deserialize)]
-struct SourceSection {
-    version: u32,
+pub(crate) struct SourceSection {
+    pub version: u32,
     engine: Hash,
     /// The release that built the module.
     release: String,
+    /// Whether the class declares `acceptsStateLoss`. Version 1 lacks it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub accepts_state_loss: bool,
     #[serde(flatten)]
-    program: Program,
+    pub program: Program,
 }
 
 impl SourceSection {
-    fn find(module: &[u8]) -> Result<Self> {
+    pub fn find(module: &[u8]) -> Result<Self> {
         let mut payloads = Parser::new(0).parse_all(module).map_while(std::result::Result::ok);
         let json = payloads.find_map(|payload| match payload {
             Payload::CustomSection(section) if section.name() == SECTION_NAME => {
@@ -37,41 +39,52 @@ impl SourceSection {
         serde_json::from_slice(json.ok_or(Error::NoSource)?)
             .map_err(|error| Error::InvalidSection(error.to_string()))
     }
+}
 
-    fn build_module(&self) -> Result<Vec<u8>> {
-        let files = self.program.parse_files()?;
-        let snapshot = Snapshot::evaluate(&self.program.entry, files)?;
-        let mut module = snapshot.encode_module();
-        let mut add_section = |name: &str, data: &[u8]| {
-            module.section(&CustomSection { name: name.into(), data: data.into() });
-        };
-        if !snapshot.interface_section.is_empty() {
-            Interface::parse(&snapshot.interface_section)
-                .map_err(|error| Error::Evaluation(error.to_string()))?;
-            add_section(veract_interface::SECTION_NAME, &snapshot.interface_section);
-        }
-        add_section(SECTION_NAME, &serde_json::to_vec(self).expect("the keys are strings"));
-        match module.len() > MAX_MODULE_BYTES {
-            true => Err(Error::TooLarge { subject: "the module", max_bytes: MAX_MODULE_BYTES }),
-            false => Ok(module.finish()),
-        }
+fn build_with_engine(engine: &Engine, release: &str, program: &Program) -> Result<Vec<u8>> {
+    let snapshot = Snapshot::evaluate(engine, program, program.parse_files(engine)?)?;
+    let mut module = snapshot.encode_module();
+    let mut add_section = |name: &str, data: &[u8]| {
+        module.section(&CustomSection { name: name.into(), data: data.into() });
+    };
+    let interface = snapshot.report.interface.as_bytes();
+    if !interface.is_empty() {
+        Interface::parse(interface).map_err(|error| Error::Evaluation(error.to_string()))?;
+        add_section(veract_interface::SECTION_NAME, interface);
+    }
+    let section = SourceSection {
+        version: engine.version,
+        engine: engine.compute_hash(),
+        release: release.to_owned(),
+        accepts_state_loss: snapshot.report.accepts_state_loss,
+        program: program.clone(),
+    };
+    add_section(SECTION_NAME, &serde_json::to_vec(&section).expect("the keys are strings"));
+    match module.len() > MAX_MODULE_BYTES {
+        true => Err(Error::TooLarge { subject: "the module", max_bytes: MAX_MODULE_BYTES }),
+        false => Ok(module.finish()),
     }
 }
 
 /// Returns the module of `program`. Its bytes depend only on `program` and on this release.
 pub fn build_module(program: &Program) -> Result<Vec<u8>> {
-    let (release, program) = (env!("CARGO_PKG_VERSION").to_owned(), program.clone());
-    SourceSection { version: SECTION_VERSION, engine: *ENGINE_HASH, release, program }
-        .build_module()
+    build_with_engine(&CURRENT_ENGINE, env!("CARGO_PKG_VERSION"), program)
 }
 
-/// Returns the source in `module`, if building it gives exactly `module`.
+/// Returns the module that release `e4fe83b4` builds of `program`, for tests of upgrades from it.
+#[doc(hidden)]
+pub fn build_version_1_module(program: &Program) -> Result<Vec<u8>> {
+    build_with_engine(&VERSION_1_ENGINE, "0.1.0", program)
+}
+
+/// Returns the source in `module`, if building it with the engine that it names gives exactly `module`.
 pub fn verify_source(module: &[u8]) -> Result<Program> {
     let section = SourceSection::find(module)?;
-    if (section.version, section.engine) != (SECTION_VERSION, *ENGINE_HASH) {
+    let engine = if section.version == 1 { &VERSION_1_ENGINE } else { &CURRENT_ENGINE };
+    if (section.version, section.engine) != (engine.version, engine.compute_hash()) {
         return Err(Error::OtherEngine { release: section.release });
     }
-    match section.build_module() {
+    match build_with_engine(engine, &section.release, &section.program) {
         Ok(built) if built == module => Ok(section.program),
         _ => Err(Error::Mismatch),
     }

@@ -9,7 +9,7 @@ import { host } from "./host.js";
 const { getClassId } = host;
 
 const CONFIGURABLE_FLAG = 1;
-const WRITABLE_FLAG = 2;
+export const WRITABLE_FLAG = 2;
 export const ENUMERABLE_FLAG = 4;
 export const ACCESSOR_FLAGS = 48;
 export const PRIVATE_FLAG = 64;
@@ -83,12 +83,12 @@ export function listFields(object) {
       flags,
     });
   }
-  // A class and its base can each have a private field of one name.
-  const privateFields = fields.filter(({ flags }) => flags & PRIVATE_FLAG);
-  if (privateFields.length < 2) return fields;
-  for (const [name, group] of Map.groupBy(privateFields, (field) => field.name)) {
+  // A class and its base can each have a private field of one name, and two symbols one description.
+  const isSpecial = ({ flags }) => flags & (PRIVATE_FLAG | SYMBOL_FLAG);
+  if (!fields.some(isSpecial)) return fields;
+  for (const [name, group] of Map.groupBy(fields, (field) => field.name)) {
     for (const [index, field] of group.length > 1 ? group.entries() : [])
-      field.name = `${name} (${index + 1} of ${group.length})`;
+      if (isSpecial(field)) field.name = `${name} (${index + 1} of ${group.length})`;
   }
   return fields;
 }
@@ -101,18 +101,24 @@ export function describeSpecialField(name, flags) {
   return flags & SYMBOL_FLAG ? `the symbol key ${name}` : undefined;
 }
 
-export function defineField(object, key, value, flags) {
-  const [configurable, writable, enumerable] = [
-    flags & CONFIGURABLE_FLAG,
-    flags & WRITABLE_FLAG,
-    flags & ENUMERABLE_FLAG,
-  ];
-  Object.defineProperty(object, key, { value, configurable, writable, enumerable });
-}
+const decodeFlags = (flags) => ({
+  configurable: flags & CONFIGURABLE_FLAG,
+  enumerable: flags & ENUMERABLE_FLAG,
+  ...(flags & ACCESSOR_FLAGS ? {} : { writable: flags & WRITABLE_FLAG }),
+});
 
-/** Writes `root`. A reference to one of `knownObjects` is read as one to the reader's at that index. */
-export function writeGraph(root, knownObjects, classNames) {
-  host.writeGraph(root, knownObjects, (value) => {
+export const defineAttributes = (object, key, flags) =>
+  Object.defineProperty(object, key, decodeFlags(flags));
+
+export const defineField = (object, key, value, flags) =>
+  Object.defineProperty(object, key, { value, ...decodeFlags(flags) });
+
+/**
+ * Writes `root`. A reference to one of `knownObjects` is read as one to the reader's at that index.
+ * A compact graph keeps shared strings, and needs less memory. It must be the call's last one.
+ */
+export function writeGraph(root, knownObjects, classNames, isCompact = false) {
+  function getHeader(value) {
     const name = KIND_NAMES.get(getClassId(value));
     if (!name || KINDS[name].isSupported?.(value) === false)
       return [UNSUPPORTED_KIND, null, describeUnsupported(value)];
@@ -121,48 +127,49 @@ export function writeGraph(root, knownObjects, classNames) {
       classNames.get(Object.getPrototypeOf(value)),
       ...(KINDS[name].getArguments?.(value) ?? []),
     ];
-  });
+  }
+  host.writeGraph(root, knownObjects, getHeader, isCompact);
 }
 
 /** Returns the `root` of `writeGraph`. It adds to `defects` what each object that is not exact stands for. */
-export function readGraph(knownObjects, prototypes, defects) {
-  const markDefect = (object, description) => (defects.set(object, description), object);
+export function readGraph(knownObjects, mapping, defects, isCompact = false) {
+  const markDefect = (object, defect) => (defects.set(object, defect), object);
   function getFactory(name, className, ...values) {
-    if (name === UNSUPPORTED_KIND) return () => markDefect({}, values[0]);
+    if (name === UNSUPPORTED_KIND) return () => markDefect({}, { description: values[0] });
+    const { prototypes } = mapping;
     const [Builtin, prototype] = [prototypes.get(name).constructor, prototypes.get(className)];
     const create =
       KINDS[name].create?.bind(null, ...values) ?? Reflect.construct.bind(null, Builtin, values);
     if (prototype === Builtin.prototype) return create;
     if (prototype !== undefined) return () => Object.setPrototypeOf(create(), prototype);
-    const description =
-      className === undefined
-        ? "an object whose class was not declared at the top level of a file"
-        : `an object of ${className}, which the new code does not declare`;
-    return () => markDefect(create(), description);
+    const defect = mapping.describeMissingClass(className);
+    return () => markDefect(create(), defect);
   }
-  return host.readGraph(knownObjects, {
+  const hooks = {
     getFactory,
     parseBigInt: BigInt,
     setInMap: Map.prototype.set,
     addToSet: Set.prototype.add,
     markSpecialField(object, name, flags) {
       if (!defects.has(object))
-        markDefect(object, `an object with ${describeSpecialField(name, flags)}`);
+        markDefect(object, { description: `an object with ${describeSpecialField(name, flags)}` });
     },
-  });
+  };
+  return host.readGraph(knownObjects, hooks, isCompact);
 }
 
-/** Returns the `path` and `description` of a key of `defects` that `process` refers to, if there is one. */
-export function findDefect(process, defects) {
-  const objects = host.findPath(process, [...defects.keys()]).reverse();
+/** Returns the `path` and the defect of a key of `defects` that one of the named `roots` leads to, if there is one. */
+export function findDefect(roots, defects) {
+  const values = roots.map(([, value]) => value);
+  const objects = host
+    .findPath(values, [...defects.keys()], [])
+    .reverse()
+    .slice(1);
+  if (objects.length === 0) return undefined;
   const getStep = (child, index) => {
     const field = listFields(objects[index]).find(({ value }) => value === child);
     return field ? `.${field.name}` : "[...]";
   };
-  return (
-    objects.length > 0 && {
-      path: `this${objects.slice(1).map(getStep).join("")}`,
-      description: defects.get(objects.at(-1)),
-    }
-  );
+  const [name] = roots[values.indexOf(objects[0])];
+  return { path: name + objects.slice(1).map(getStep).join(""), ...defects.get(objects.at(-1)) };
 }

@@ -3,6 +3,9 @@
 import "./globals.js";
 import { Context, Sender } from "./context.js";
 import { host } from "./host.js";
+import { Instance } from "./instance.js";
+import { hasGeneratedClassNames, recordNames } from "./names.js";
+import { migrateState } from "./previous.js";
 import {
   awaitingHandlerCount,
   trackHandler,
@@ -10,9 +13,12 @@ import {
   dispatchTimer,
   getHandler,
   pendingRequests,
+  startMigrationRequests,
 } from "./replies.js";
 import { describeInterface } from "./schema.js";
-import { exportState, migrateState, recordInitialState } from "./upgrade.js";
+import { exportState } from "./upgrade.js";
+import { recordVariables } from "./variables.js";
+import { listExportGaps } from "./version-1.js";
 import * as program from "veract:entry";
 
 const SENDER_KINDS = ["none", "key", "process"];
@@ -25,9 +31,27 @@ if (Process.length > 0)
     "the constructor gets no arguments: move its parameters to a method init(context, payload)",
   );
 
-const process = new Process();
-recordInitialState(process);
-if (Process.interface) host.writeOutput(describeInterface(Process.interface));
+/** Records what the top-level code and the constructor have created. */
+function createInstance() {
+  let process;
+  const createdObjects = host.listCreatedObjects(() => (process = new Process()));
+  const instance = new Instance(process);
+  recordVariables(instance, createdObjects);
+  recordNames(Process, instance);
+  return instance;
+}
+
+const instance = createInstance();
+const { process } = instance;
+// crates/javascript reads this as `BuildReport`.
+host.writeOutput(
+  JSON.stringify({
+    interface: Process.interface ? describeInterface(Process.interface) : "",
+    accepts_state_loss: Process.acceptsStateLoss === true,
+    export_gaps: listExportGaps(instance),
+    has_generated_class_names: hasGeneratedClassNames,
+  }),
+);
 
 function runQuery(context, payload) {
   // The query's effects are discarded, so its own requests are the only pending ones.
@@ -48,8 +72,11 @@ const HANDLERS = [
   (context, payload) => getHandler(process, "handleMessage").call(process, context, payload),
   (context, payload) => dispatchTimer(process, context, payload),
   runQuery,
-  (context) => exportState(process, context, awaitingHandlerCount),
-  (context, payload) => migrateState(process, context, payload),
+  (context) => exportState(instance, context, awaitingHandlerCount),
+  (context, payload) => {
+    startMigrationRequests();
+    migrateState(instance, Process, context, payload);
+  },
   (context, payload) => dispatchReply(process, context, payload),
 ];
 

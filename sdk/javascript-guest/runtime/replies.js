@@ -1,7 +1,7 @@
 // Replies, timeouts and awaited requests.
 //
 // The host repeats an attachment in its reply, and a payload in its timer. Their first byte is a
-// tag. The tags 0 and 1 are those of the Rust SDK, so open requests survive an upgrade between both.
+// tag. The Rust SDK reads the same tags, so open requests survive an upgrade between both.
 
 import { host } from "./host.js";
 import { concatenateBytes, toBytes } from "./text.js";
@@ -14,6 +14,8 @@ const TIMER_ID_BYTES = 16;
 const REQUEST_ID_BYTES = 7;
 /** No slot sends this many messages, so a request id is unique across upgrades. */
 const REQUEST_IDS_PER_SLOT = 1 << 14;
+/** The old module's timers can run in the slot of an upgrade, and send at most 8,192 messages. */
+const FIRST_MIGRATION_REQUEST_ID = 3 << 12;
 const MAX_ATTACHMENT_BYTES = 1_000;
 const MAX_TIME_US = 2n ** 64n - 1n;
 
@@ -33,21 +35,24 @@ const FAILURES = [
   "retired",
 ];
 
-/** The `promise`, `resolve`, `reject` and `slot` of each awaited request, by id. */
+/** The `resolve`, `reject` and `slot` of each awaited request, by id. */
 export const pendingRequests = new Map();
 let lastRequestId = 0;
 export let awaitingHandlerCount = 0;
 
+export function startMigrationRequests() {
+  lastRequestId = host.getSlot() * REQUEST_IDS_PER_SLOT + FIRST_MIGRATION_REQUEST_ID - 1;
+}
+
 /** Counts a handler until its `promise` is fulfilled. Its own error always rolls the slot back. */
 export async function trackHandler(promise) {
-  awaitingHandlerCount++;
+  host.setHasUnfinishedHandler(++awaitingHandlerCount > 0);
   try {
     await promise;
   } catch (error) {
-    host.keepRejections(false);
-    throw error;
+    host.abortCall(error);
   }
-  if (--awaitingHandlerCount === 0) host.keepRejections(false);
+  host.setHasUnfinishedHandler(--awaitingHandlerCount > 0);
 }
 
 export class RequestError extends Error {
@@ -91,6 +96,9 @@ export function requestReply(isFailureOnly, attachment, deadlineUs, requestId) {
   const tag = [
     (deadlineUs === undefined ? 0 : TIMEOUT_FLAG) | (requestId === undefined ? 0 : AWAITED_FLAG),
   ];
+  // After a pause, the VM would take a timer that the script has just started for this request's timeout.
+  if (deadlineUs === undefined && !isFailureOnly && host.getDelay() > 0)
+    host.cancelTimer(host.startTimer(MAX_TIME_US, ""));
   const timer =
     deadlineUs === undefined
       ? ""
@@ -114,28 +122,24 @@ export function awaitReply(options, sendMessage) {
   const id = (lastRequestId = Math.max(lastRequestId + 1, slot * REQUEST_IDS_PER_SLOT));
   requestReply(false, attachmentBytes, deadlineUs, id);
   const { promise, resolve, reject } = Promise.withResolvers();
-  pendingRequests.set(id, { promise, resolve, reject, slot });
+  pendingRequests.set(id, { resolve, reject, slot });
   return promise;
 }
 
-/**
- * Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment.
- *
- * Any unfinished handler may still await a promise that fails in this slot. A rollback would discard
- * the reply, and leave that `await` pending for ever.
- */
+/** Removes the request whose id starts `bytes`. Returns it if it was pending, and the attachment. */
 function takeRequest(tag, bytes) {
   if (!(tag & AWAITED_FLAG)) return { attachment: bytes.slice() };
   const id = parseInt(bytes.subarray(0, REQUEST_ID_BYTES).toHex(), 16);
   const request = pendingRequests.get(id);
-  if (pendingRequests.delete(id)) host.keepRejections(awaitingHandlerCount > 0);
+  pendingRequests.delete(id);
   return { request, attachment: bytes.slice(REQUEST_ID_BYTES) };
 }
 
-/** A request's failure is never an unhandled rejection: a later handler may await it. */
-function rejectRequest({ promise, reject }, error) {
-  promise.catch(() => {});
-  reject(error);
+/** The engine decides by the settlement whether an unhandled rejection rolls the slot back. */
+function settleRequest({ resolve, reject }, error, output) {
+  host.recordSettlement(!error);
+  if (error) reject(error);
+  else resolve(output);
 }
 
 export function getHandler(process, name) {
@@ -151,12 +155,10 @@ export function dispatchReply(process, context, payload) {
   const timerEnd = 6 + (tag & TIMEOUT_FLAG ? TIMER_ID_BYTES : 0);
   const isLate = timerEnd > 6 && !host.cancelTimer(payload.subarray(6, timerEnd).toHex());
   const { request, attachment } = takeRequest(tag, payload.subarray(timerEnd, outputStart));
-  if (request)
-    return failure
-      ? rejectRequest(request, new RequestError(failure, output))
-      : request.resolve(output);
+  if (request) return settleRequest(request, failure && new RequestError(failure, output), output);
   // The `await` has already thrown its TimeoutError.
-  if (isLate && tag & AWAITED_FLAG && !process.handleReply) return undefined;
+  if (isLate && tag & AWAITED_FLAG && !process.handleReply)
+    return failure && host.reportError(new RequestError(failure, output));
   return getHandler(process, "handleReply").call(process, context, {
     attachment,
     failure,
@@ -169,7 +171,7 @@ export function dispatchTimer(process, context, payload) {
   if (payload.length === 0) return getHandler(process, "handleTimer").call(process, context);
   const { request, attachment } = takeRequest(payload[0], payload.subarray(1));
   if (request)
-    return rejectRequest(
+    return settleRequest(
       request,
       new TimeoutError("the request has no reply yet, and may still succeed"),
     );

@@ -7,15 +7,18 @@ export const encodeText = host.encodeText;
 export const decodeText = (bytes) => host.decodeText(bytes, true);
 
 function checkInteger(key, value, { source }) {
-  if (typeof value === "number" && !Number.isSafeInteger(value) && /^-?\d+$/.test(source))
-    throw new RangeError(`${source} is not a safe integer: send it as a string, for BigInt()`);
-  return value;
+  if (typeof value !== "number" || Math.abs(value) <= Number.MAX_SAFE_INTEGER) return value;
+  // JSON writes a large float as 1.5e+21. Such a number is right if the float has the same digits.
+  const getDigits = (text) => text.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
+  if (/e/i.test(source) && getDigits(source) === getDigits(value.toExponential())) return value;
+  throw new RangeError(`${source} is not a safe integer: send it as a string, for BigInt()`);
 }
 
 export function decodeJson(bytes) {
-  const text = host.decodeText(bytes, true);
+  const decoded = host.decodeText(bytes, true);
+  const text = decoded[0] === "\ufeff" ? decoded.slice(1) : decoded;
   // A reviver is slow, and an integer that `JSON.parse` rounds has at least 16 digits.
-  return JSON.parse(text, /\d{16}/.test(text) ? checkInteger : undefined);
+  return JSON.parse(text, /[\d.]{16}/.test(text) ? checkInteger : undefined);
 }
 
 /** Returns `data`, which is optional, as bytes. */

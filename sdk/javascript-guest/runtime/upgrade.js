@@ -1,68 +1,20 @@
-// Carries the fields of a process's instance to the next module, or fails.
+// Exports the state of a process's instance for the next module, which previous.js reads it in.
 
-import { Context, Sender } from "./context.js";
-import {
-  ACCESSOR_FLAGS,
-  defineField,
-  describeSpecialField,
-  findDefect,
-  listFields,
-  PRIVATE_FLAG,
-  readGraph,
-  writeGraph,
-} from "./graph.js";
+import { listConstants } from "./constants.js";
+import { writeGraph } from "./graph.js";
 import { host } from "./host.js";
-import { pendingRequests, RequestError, TimeoutError } from "./replies.js";
-import {
-  compareVariables,
-  listConstants,
-  listDeclarations,
-  recordVariables,
-  resolveConstants,
-} from "./variables.js";
+import { classNames, computeFunctionFingerprint, programDescription } from "./names.js";
+import { pendingRequests } from "./replies.js";
+import { capturedFields, compareVariables } from "./variables.js";
 
-/** The first bytes of an export. The last one is its version. */
-const FORMAT_MARK = "veract-javascript\x01";
+/** The first bytes of an export of version 1. */
+export const VERSION_1_MARK = "veract-javascript\x01";
+/** A module of version 1 would pass other bytes to `takeBytes`. With these, it fails at the tag 0x7f. */
+const VERSION_2_MARK = `${VERSION_1_MARK}\x7f\x02`;
+export const FIELDS_MARK = `${VERSION_2_MARK}F`;
+/** Precedes the bytes of `exportState` only while an `await` is pending. The Rust SDK refuses it. */
+export const BYTES_MARK = `${VERSION_2_MARK}B`;
 const MAX_LISTED_SLOT_COUNT = 5;
-
-/** The prototype of each class by the name that an export gives it, and the reverse. */
-const prototypes = new Map([["null", null]]);
-const classNames = new Map([[null, "null"]]);
-/** What the build left: the instance's fields by name, its prototype, and whether it is extensible. */
-let initialFields;
-let initialPrototype;
-let wasExtensible;
-
-function registerClass(name, Class) {
-  if (typeof Class !== "function" || typeof Class.prototype !== "object") return;
-  prototypes.set(name, Class.prototype);
-  if (!classNames.has(Class.prototype)) classNames.set(Class.prototype, name);
-}
-
-for (const name of Object.getOwnPropertyNames(globalThis)) registerClass(name, globalThis[name]);
-for (const [name, Class] of Object.entries({ Context, RequestError, Sender, TimeoutError }))
-  registerClass(name, Class);
-
-/** Functions, accessors and private methods that the constructor defined are code, not state. */
-const isCode = ({ name, value, flags }) =>
-  initialFields.has(name) &&
-  initialFields.get(name).value === value &&
-  (typeof value === "function" || (describeSpecialField(name, flags) && !name.startsWith("#")));
-
-/** Records what the program's top-level code and the constructor have created. */
-export function recordInitialState(process) {
-  for (const [name, value] of listDeclarations()) registerClass(`class ${name}`, value);
-  initialFields = new Map(listFields(process).map((field) => [field.name, field]));
-  [initialPrototype, wasExtensible] = [
-    Object.getPrototypeOf(process),
-    Object.isExtensible(process),
-  ];
-  const getCode = ({ key, name, value, flags }) => [
-    `this.${name}`,
-    flags & ACCESSOR_FLAGS ? Object.getOwnPropertyDescriptor(process, key) : value,
-  ];
-  recordVariables(process, [...initialFields.values().filter(isCode).map(getCode)]);
-}
 
 function describeAwaits(awaitingHandlerCount) {
   if (pendingRequests.size === 0)
@@ -75,122 +27,50 @@ function describeAwaits(awaitingHandlerCount) {
   return `an await is pending for ${pendingRequests.size} of the old code's requests, the first from slot ${slots.join(", ")}`;
 }
 
-export function exportState(process, context, awaitingHandlerCount) {
+/** Returns what identifies the function in a field across versions. */
+export const describeFunction = (value) =>
+  typeof value === "function"
+    ? { name: String(value.name), fingerprint: computeFunctionFingerprint(value) }
+    : undefined;
+
+function describeInstance(instance) {
+  const { initialFields, target } = instance;
+  const [current, fields, code] = [instance.listFields(), [], []];
+  for (const field of current) {
+    const { name, flags, value } = field;
+    if (!instance.isCode(field)) fields.push([name, flags, initialFields.has(name), value]);
+    else code.push([name, flags, initialFields.get(name).flags, describeFunction(value)]);
+  }
+  const names = new Set(current.map((field) => field.name));
+  return {
+    fields,
+    code,
+    deletedNames: [...initialFields.keys()].filter((name) => !names.has(name)),
+    capturedNames: capturedFields.map(({ field }) => field),
+    isSealed: instance.wasExtensible && !Object.isExtensible(target),
+    kind: instance.kind,
+    items: host.listItems(target),
+  };
+}
+
+export function exportState(instance, context, awaitingHandlerCount) {
+  const { process, target, knownObjects } = instance;
   const awaits = describeAwaits(awaitingHandlerCount);
   if (process.exportState) {
-    if (awaits) throw new Error(`${awaits}, and exportState cannot keep that`);
-    return host.writeRawState(process.exportState(context));
+    const bytes = process.exportState(context);
+    if (awaits) {
+      host.writeRawState(BYTES_MARK);
+      writeGraph(awaits, [], classNames);
+    }
+    return host.writeRawState(bytes);
   }
-  const current = listFields(process);
-  const fields = current
-    .filter((field) => !isCode(field))
-    .map(({ name, flags, value }) => [name, flags, initialFields.has(name), value]);
-  const names = new Set(current.map((field) => field.name));
-  const deletedNames = [...initialFields.keys()].filter((name) => !names.has(name));
   const { changed: variables, intact } = compareVariables();
-  if (Object.getPrototypeOf(process) !== initialPrototype)
-    variables.push(["this.__proto__", classNames.get(Object.getPrototypeOf(process))]);
-  const isSealed = wasExtensible && !Object.isExtensible(process);
-  const root = { fields, deletedNames, variables, awaits, isSealed };
-  const constants = listConstants(root, process, intact, classNames);
-  host.writeRawState(FORMAT_MARK);
-  writeGraph(constants, [process], classNames);
-  writeGraph(root, [process, ...constants.map(({ object }) => object)], classNames);
-}
-
-const describeChange = (name) =>
-  name.startsWith("this.")
-    ? `${name}, or a variable in its closure, has changed`
-    : `the top-level variable ${name} has changed`;
-
-/** What the new instance did not receive. The migration fails unless `migrate` takes all of it. */
-class Previous {
-  /** The `value` of each name, and the `cause` that it was not kept. */
-  #values = new Map();
-  #awaits;
-  #bytes;
-  #defects = new Map();
-
-  constructor(process) {
-    const size = host.getStateSize();
-    if (
-      host.decodeText(host.readRawState(0, Math.min(size, FORMAT_MARK.length)), false) !==
-      FORMAT_MARK
-    ) {
-      this.#bytes = host.readRawState(0, size);
-      return;
-    }
-    const constants = readGraph([process], prototypes, this.#defects);
-    const objects = resolveConstants(constants, process, classNames, this.#defects);
-    const root = readGraph([process, ...objects], prototypes, this.#defects);
-    this.#awaits = root.awaits;
-    for (const name of root.deletedNames) delete process[name];
-    for (const [name, value] of root.variables)
-      this.#values.set(name, { value, cause: describeChange(name) });
-    for (const [name, flags, wasDeclared, value] of root.fields) {
-      const [declaration, specialField] = [
-        initialFields.get(name),
-        describeSpecialField(name, flags),
-      ];
-      if (declaration && flags & PRIVATE_FLAG) process[declaration.key] = value;
-      else if (wasDeclared && !declaration)
-        this.#values.set(name, { value, cause: `the new class has no field ${name}` });
-      else if (specialField)
-        this.#values.set(name, { value, cause: `an upgrade cannot keep ${specialField}` });
-      else defineField(process, name, value, flags);
-    }
-    if (root.isSealed) Object.preventExtensions(process);
-  }
-
-  has(name) {
-    return this.#values.has(name);
-  }
-
-  take(name) {
-    const item = this.#values.get(name);
-    if (!this.#values.delete(name))
-      throw new Error(`the old state has no removed field or changed variable ${name}`);
-    return item.value;
-  }
-
-  takeBytes() {
-    const bytes = this.#bytes;
-    if (!bytes) throw new Error("the old module exported its fields, not bytes");
-    this.#bytes = undefined;
-    return bytes;
-  }
-
-  abandonAwaits() {
-    this.#awaits = undefined;
-  }
-
-  acceptUnmarkedExport() {
-    host.acceptUnmarkedExport();
-  }
-
-  static checkComplete(previous, process) {
-    if (previous.#bytes)
-      throw new Error(
-        "the old module exported bytes: read them in migrate with previous.takeBytes()",
-      );
-    if (previous.#awaits) {
-      throw new Error(
-        `${previous.#awaits}: upgrade once none is, or call previous.abandonAwaits() in migrate and implement handleReply`,
-      );
-    }
-    for (const [name, { cause }] of previous.#values)
-      throw new Error(`${cause}: call previous.take(${JSON.stringify(name)}) in migrate`);
-    const defect = previous.#defects.size > 0 && findDefect(process, previous.#defects);
-    if (defect)
-      throw new Error(
-        `${defect.path} was ${defect.description}, so an upgrade cannot keep it: replace it in migrate`,
-      );
-  }
-}
-
-export function migrateState(process, context, payload) {
-  const previous = new Previous(process);
-  if (process.migrate?.(context, previous, payload) instanceof Promise)
-    throw new TypeError("migrate must not be async");
-  Previous.checkComplete(previous, process);
+  if (Object.getPrototypeOf(target) !== instance.initialPrototype)
+    variables.push(["this.__proto__", classNames.get(Object.getPrototypeOf(target))]);
+  const root = { ...describeInstance(instance), variables, awaits };
+  const constants = listConstants(root, instance, intact, classNames);
+  host.writeRawState(FIELDS_MARK);
+  writeGraph(programDescription, [], classNames);
+  writeGraph(constants, knownObjects, classNames);
+  writeGraph(root, [...knownObjects, ...constants.map(({ object }) => object)], classNames, true);
 }

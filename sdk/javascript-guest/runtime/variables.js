@@ -1,30 +1,34 @@
 // The state outside the instance's fields: top-level variables, static fields, globals, built-in
 // objects and closures.
 //
-// An upgrade runs the new top-level code, so it must detect each change to this state. A field can also
-// refer to an object of it, a constant. That reference moves to the new code's equal object.
+// An upgrade runs the new top-level code, so it must detect each change to this state.
 
 import { Context, Sender } from "./context.js";
-import { ENUMERABLE_FLAG, listFields, PRIVATE_FLAG, writeGraph } from "./graph.js";
+import { ACCESSOR_FLAGS, ENUMERABLE_FLAG, listFields, PRIVATE_FLAG } from "./graph.js";
 import { host } from "./host.js";
 import * as sdk from "./index.js";
+import { Type } from "./schema.js";
 
-/** By name: the `value` that the build left, two `groups` of the objects that it owns, and their `fingerprint`. */
-const initialVariables = new Map();
-/** The values of the instance's initial fields that are code, by the names that errors give them. */
+/** By name: the `value` that the build left, three `groups` of the objects that it owns, and their `fingerprint`. */
+export const initialVariables = new Map();
+/** Each `field` whose initial value has `objects` that the constructor also gave to a `variable` or closure. */
+export const capturedFields = [];
+/** The instance's initial fields that are code, and the other objects that no variable may lead to. */
 let codeFields;
+let otherRoots;
 
-/** Returns the program's top-level variables by name. The path precedes a name that two files have. */
+/** Returns the `path`, `name` and `value` of each top-level variable. Its `label` has the path if two files have the name. */
 export function listDeclarations() {
-  const [items, counts, declarations] = [host.listVariables(), new Map(), new Map()];
-  const indexes = [...items.keys()].filter(
-    (index) => index % 3 === 0 && !items[index].startsWith("veract:"),
-  );
-  for (const index of indexes) counts.set(items[index + 1], counts.has(items[index + 1]));
-  for (const index of indexes) {
-    const [path, name, value] = items.slice(index, index + 3);
-    declarations.set(counts.get(name) ? `${path}:${name}` : name, value);
+  const [items, isRepeated, declarations] = [host.listVariables(), new Map(), []];
+  for (let index = 0; index < items.length; index += 3) {
+    const [path, name, value] = [items[index], items[index + 1], items[index + 2]];
+    if (path.startsWith("veract:")) continue;
+    isRepeated.set(name, isRepeated.has(name));
+    declarations.push({ label: name, path, name, value });
   }
+  for (const declaration of declarations)
+    if (isRepeated.get(declaration.name))
+      declaration.label = `${declaration.path}:${declaration.name}`;
   return declarations;
 }
 
@@ -44,6 +48,7 @@ const HIDDEN_PROTOTYPES = [
   async function () {},
   function* () {},
   async function* () {},
+  Object.getPrototypeOf(async function* () {}).prototype,
 ].map(Object.getPrototypeOf);
 
 /** Returns the name and value of each built-in object. A handler can change those like any other. */
@@ -57,16 +62,16 @@ function listBuiltins() {
     ["globalThis.__proto__", Object.getPrototypeOf(globalThis)],
     ["Error.stackTraceLimit", Error.stackTraceLimit],
     ["Error.prepareStackTrace", Error.prepareStackTrace],
-    ...Object.entries({ ...sdk, Context, Sender }).map(([name, value]) => [
+    ...Object.entries({ ...sdk, Context, Sender, Type }).map(([name, value]) => [
       `veract.${name}`,
       value,
     ]),
   ];
 }
 
-/** Returns the `variables` by name, the `builtins` among them, and the `owners`: the functions whose static fields are among them. */
-function listVariables() {
-  const [variables, owners] = [listDeclarations(), new Set()];
+/** Returns the top-level variables, static fields and globals by name. It adds each with static fields to `owners`. */
+export function listProgramVariables(owners = new Set()) {
+  const variables = new Map(listDeclarations().map(({ label, value }) => [label, value]));
   for (const [owner, object] of [...variables, ["globalThis", globalThis]]) {
     if (typeof object !== "function" && object !== globalThis) continue;
     owners.add(object);
@@ -74,67 +79,74 @@ function listVariables() {
       if (flags & (ENUMERABLE_FLAG | PRIVATE_FLAG)) variables.set(`${owner}.${name}`, value);
     }
   }
-  const builtins = new Map(listBuiltins());
-  return { variables: new Map([...variables, ...codeFields, ...builtins]), owners, builtins };
+  return variables;
+}
+
+const listVariables = (owners) =>
+  new Map([...listProgramVariables(owners), ...codeFields, ...listBuiltins(), ...otherRoots]);
+
+function listOtherRoots({ initialPrototype, proxyHandlers }) {
+  const roots = [["this.__proto__", initialPrototype]];
+  if (proxyHandlers.length > 0) roots.push(["the proxy's handler", proxyHandlers]);
+  const modules = host.listModuleMetadata();
+  for (let index = 0; index < modules.length; index += 2) {
+    if (!modules[index].startsWith("veract:"))
+      roots.push([`${modules[index]}:import.meta`, modules[index + 1]]);
+  }
+  for (const { key, name, flags } of listFields(globalThis)) {
+    const { get, set } =
+      flags & ACCESSOR_FLAGS ? Object.getOwnPropertyDescriptor(globalThis, key) : {};
+    if (get) roots.push([`get globalThis.${name}`, get]);
+    if (set) roots.push([`set globalThis.${name}`, set]);
+  }
+  return roots;
 }
 
 const computeFingerprint = ({ groups, owner }) =>
-  groups[0].length > 0 &&
+  groups.some((group) => group.length > 0) &&
   host.computeStreamDigest(() => host.writeFingerprint(groups.flat(), owner));
 
-export function recordVariables(process, code) {
-  codeFields = code;
-  const { variables, owners } = listVariables();
-  const partition = host.partitionObjects([...variables.values()], process);
+function recordCapturedFields(instance, createdObjects) {
+  const fields = instance.listFields().filter(({ value }) => typeof value === "object" && value);
+  if (fields.length === 0) return;
+  const created = new Set(createdObjects);
+  for (const [variable, { groups }] of initialVariables) {
+    const objects = groups.flat().filter((item) => created.has(item) && typeof item === "object");
+    for (const { name: field, value } of objects.length > 0 ? fields : []) {
+      if (host.findReferences([value], instance.knownObjects, [objects]).length > 0)
+        capturedFields.push({ field, variable, objects });
+    }
+  }
+}
+
+/** Records what the program's top-level code and the constructor, which made `createdObjects`, have left. */
+export function recordVariables(instance, createdObjects) {
+  [codeFields, otherRoots] = [instance.listCode(), listOtherRoots(instance)];
+  const owners = new Set();
+  const variables = listVariables(owners);
+  const partition = host.partitionObjects(
+    [...variables.values()],
+    instance.layers,
+    variables.size - otherRoots.length,
+  );
   for (const [name, value] of variables) {
     const groups = partition[initialVariables.size];
     const variable = { value, groups, owner: owners.has(value) && value };
     variable.fingerprint = computeFingerprint(variable);
     initialVariables.set(name, variable);
   }
+  recordCapturedFields(instance, createdObjects);
 }
 
-/** Returns the name and value of each variable in `changed`, and the program's names whose objects are `intact`. */
+/** Returns the name and value of each variable in `changed`, and the names whose objects are `intact`. */
 export function compareVariables() {
-  const [{ variables, builtins }, changed, intact] = [listVariables(), [], []];
+  const [variables, changed, intact] = [listVariables(), [], []];
   for (const [name, initial] of initialVariables) {
     const isIntact = computeFingerprint(initial) === initial.fingerprint;
-    if (isIntact && !builtins.has(name)) intact.push(name);
+    if (isIntact) intact.push(name);
     if (!isIntact || !Object.is(variables.get(name), initial.value))
       changed.push([name, variables.get(name)]);
   }
   changed.push(...variables.entries().filter(([name]) => !initialVariables.has(name)));
   return { changed, intact };
-}
-
-/** Returns a function that gives the digest of a group's data, which other code can compare. */
-function createDigestCache(process, classNames) {
-  const digests = new Map();
-  const computeDigest = (group) =>
-    host.computeStreamDigest(() => writeGraph(group, [process], classNames));
-  return (group) => digests.getOrInsertComputed(group, computeDigest);
-}
-
-/** Describes each object of the variables `names` that `root` refers to. `object` is its value. */
-export function listConstants(root, process, names, classNames) {
-  const groups = names.flatMap((name) => initialVariables.get(name).groups);
-  const getDigest = createDigestCache(process, classNames);
-  return host.findReferences(root, process, groups).map(([position, index]) => ({
-    name: names[position >> 1],
-    groupIndex: position & 1,
-    index,
-    digest: getDigest(groups[position]),
-    object: groups[position][index],
-  }));
-}
-
-/** Returns this code's object for each of `constants`. Without an equal one, it adds a copy to `defects`. */
-export function resolveConstants(constants, process, classNames, defects) {
-  const getDigest = createDigestCache(process, classNames);
-  return constants.map(({ name, groupIndex, index, digest, object }) => {
-    const group = initialVariables.get(name)?.groups[groupIndex];
-    if (group && getDigest(group) === digest) return group[index];
-    defects.set(object, `an object of ${name}, which the new code ${group ? "changes" : "lacks"}`);
-    return object;
-  });
 }

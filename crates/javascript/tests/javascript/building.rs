@@ -30,6 +30,33 @@ fn line_separator_in_a_comment_ends_a_statement_in_both_languages() {
 }
 
 #[test]
+fn erased_cast_or_mark_does_not_regroup_the_code_around_it() {
+    let build = |body: &str| {
+        let query = "handleQuery(context) { context.writeOutput(`${run()}`) }";
+        build_text(
+            "a.TS",
+            &format!("function run() {{ {body} }} export default class {{ {query} }}"),
+        )
+    };
+    for body in ["3 << 2 as number\n + 5", "2 ** 3 as number ** 2", "3 << 2 as any as number\n - 1"]
+    {
+        let error = build(&format!("return {body}")).map(drop).expect_err(body).to_string();
+        assert!(error.contains("put the cast in parentheses"), "{error}");
+    }
+    for (body, expected) in [
+        ("return 3 * 2 as number\n + 5", "11"),
+        ("return (3 << 2 as number)\n + 5", "17"),
+        ("const a = String as any\n\u{a0}\u{b}(1); return typeof a", "function"),
+        (
+            "class A { static?\n get?\n size() {} } return [Object.keys(new A()), typeof new A().size]",
+            "static,get,function",
+        ),
+    ] {
+        assert_eq!(query_module(&build(body).unwrap()), expected, "{body}");
+    }
+}
+
+#[test]
 fn module_is_the_same_in_every_directory_and_has_its_imports() {
     let build_in_new_directory = || {
         let directory = tempfile::tempdir().unwrap();

@@ -1,8 +1,13 @@
+mod awaits;
 mod building;
 mod code_sharing;
+mod collector;
+mod first_engine;
 mod large_states;
 mod market;
+mod new_versions;
 mod outside_state;
 mod payloads;
+mod random_programs;
 mod scenarios;
 mod support;

@@ -61,6 +61,7 @@ fn change_outside_the_fields_fails_the_upgrade_until_it_is_taken() {
         ("bytes[0] = 5", "bytes"),
         ("models.Order.count++", "models"),
         ("ready.resolve(5)", "ready"),
+        ("ready.promise.then(() => this.limit++)", "ready"),
         ("start.setTime(5)", "start"),
         ("symbol = SYMBOLS[1]", "symbol"),
         ("strategy = generateIds", "strategy"),
@@ -82,7 +83,7 @@ fn reading_or_restoring_a_value_outside_the_fields_is_no_change() {
     let mut fixture = Fixture::new();
     let process = fixture.spawn(
         "new Legacy(); nextId(); nextId(-1); secrets.get(this); this.countEntries(); createCounter()();
-         OPEN.name = ['op', 'en'].join(''); ready.promise.then(() => {}); generateIds().next()",
+         OPEN.name = ['op', 'en'].join(''); generateIds().next()",
     );
     assert_eq!(fixture.upgrade(process, fixture.module, "1"), Ok("1".to_owned()));
 }

@@ -15,14 +15,19 @@ s/^#define JS_ARENA_LARGE_BLOCKS_ONLY 0$/#define JS_ARENA_LARGE_BLOCKS_ONLY 1/
 # The cycle collector sees only young objects, and must not take an old one for its own garbage.
 /^static void js_trigger_gc(/,/^}/ {
   s/^static void js_trigger_gc(/#include "collector.h"\n&/
-  s/JS_RunGC(rt);/collect_young_cycles(rt, false); return;/
+  s/bool force_gc;/collect_if_due(rt); return; &/
 }
+s/^    size_t malloc_gc_threshold;$/& size_t remaining_allocation_count;/
 /^static void gc_scan_incref_child(/,/^}/ s/JS_REF_COUNT(p) == 1/& \&\& JS_GC_MARK(p)/
 /^static void js_free_value_rt(JSRuntime \*rt, JSValue v)$/,/^}/ s/if (rt->gc_phase != JS_GC_PHASE_REMOVE_CYCLES) {/free_with_cycles(rt, p); &/
 
 # The atoms of the image have no reference counts, which would be process state. See pin_atoms.
 s/^static inline bool __JS_AtomIsConst(/static int pinned_atom_count = JS_ATOM_END;\n&/
 s/return (int32_t)v < JS_ATOM_END;/return (int32_t)v < pinned_atom_count;/
+
+# The functions of the runtime keep no source, which would take a tenth of the least memory.
+s/^    b->source = fd->source;$/    if (is_runtime_file(ctx, fd->filename)) { js_free(ctx, fd->source); fd->source = NULL; fd->source_len = 0; }\n&/
+s/^static JSValue js_create_function(/static bool is_runtime_file(JSContext *context, JSAtom path);\n&/
 
 # hidden-state.h tells the variables of a module from those of a closure.
 /^static JSVarRef \*js_create_module_var(/,/^}/ {
@@ -32,3 +37,4 @@ s/return (int32_t)v < JS_ATOM_END;/return (int32_t)v < pinned_atom_count;/
 
 $ a #include "internals.h"
 $ a #include "hidden-state.h"
+$ a #include "queue.h"

@@ -44,8 +44,8 @@ static void visit_hidden_properties(JSContext *context, JSValue value, Visitor *
         visit_shape(context, object, visit, closure);
 }
 
-// Visits all that `visit_items` and `visit_properties` omit, except for the prototype, the bytes of
-// `get_hidden_bytes`, and the top-level variables that a function captures.
+// Visits all that `visit_items` and `visit_properties` omit, except for `visit_inherited_state`, the bytes
+// of `get_hidden_bytes`, and the top-level variables that a function captures.
 void visit_hidden_state(JSContext *context, JSValue value, Visitor *visit, void *closure)
 {
     JSObject *object = JS_VALUE_GET_OBJ(value);
@@ -65,6 +65,12 @@ void visit_hidden_state(JSContext *context, JSValue value, Visitor *visit, void 
     } else if (class_id == JS_CLASS_PROMISE) {
         visit_slot(visit, closure, js_int32(object->u.promise_data->promise_state));
         visit_slot(visit, closure, object->u.promise_data->promise_result);
+        struct list_head *link;
+        list_for_each(link, &object->u.promise_data->promise_reactions[0])
+            visit_slot(visit, closure, JS_TRUE);
+    } else if (class_id == JS_CLASS_REGEXP) {
+        // `compile` replaces the bytecode, which includes the flags.
+        visit_slot(visit, closure, JS_MKPTR(JS_TAG_STRING, object->u.regexp.bytecode));
     } else if (class_id == JS_CLASS_GENERATOR) {
         if (object->u.generator_data->state != JS_GENERATOR_STATE_COMPLETED)
             visit_suspended_frame(visit, closure, &object->u.generator_data->func_state.frame);
@@ -81,7 +87,42 @@ void visit_hidden_state(JSContext *context, JSValue value, Visitor *visit, void 
     }
 }
 
-// Returns the contents of a buffer or the position of an iterator, and sets their `length`.
+// Visits the prototype, the object whose prototype `super` means, and the function of a generator.
+void visit_inherited_state(JSContext *context, JSValue value, Visitor *visit, void *closure)
+{
+    JSObject *object = JS_VALUE_GET_OBJ(value);
+    JSClassID class_id = object->class_id;
+    if (object->shape->proto)
+        visit_slot(visit, closure, JS_MKPTR(JS_TAG_OBJECT, object->shape->proto));
+    if (js_class_has_bytecode(class_id) && object->u.func.home_object)
+        visit_slot(visit, closure, JS_MKPTR(JS_TAG_OBJECT, object->u.func.home_object));
+    if (class_id == JS_CLASS_GENERATOR && object->u.generator_data->state != JS_GENERATOR_STATE_COMPLETED)
+        visit_slot(visit, closure, object->u.generator_data->func_state.frame.cur_func);
+    if (class_id == JS_CLASS_ASYNC_GENERATOR &&
+        object->u.async_generator_data->state < JS_ASYNC_GENERATOR_STATE_AWAITING_RETURN)
+        visit_slot(visit, closure, object->u.async_generator_data->func_state.frame.cur_func);
+}
+
+// Returns the name of a variable that a function captures, or undefined. Top-level variables do not
+// count, nor do the compiler's own and private names.
+JSValue find_captured_name(JSContext *context, JSValue value)
+{
+    if (!js_class_has_bytecode(JS_GetClassID(value)))
+        return JS_UNDEFINED;
+    JSObject *function = JS_VALUE_GET_OBJ(value);
+    JSFunctionBytecode *code = function->u.func.function_bytecode;
+    for (int index = 0; index < code->closure_var_count; index++) {
+        JSVarRef *variable = function->u.func.var_refs[index];
+        char buffer[ATOM_GET_STR_BUF_SIZE];
+        const char *name = JS_AtomGetStr(context, buffer, sizeof(buffer), code->closure_var[index].var_name);
+        if (variable && variable->is_detached != TOP_LEVEL_VARIABLE_MARK && name[0] != '<' && name[0] != '#')
+            return JS_AtomToString(context, code->closure_var[index].var_name);
+    }
+    return JS_UNDEFINED;
+}
+
+// Returns the contents of a buffer, or the status of an iterator, proxy or disposable stack, and sets
+// their `length`.
 const uint8_t *get_hidden_bytes(JSContext *context, JSValue value, size_t *length)
 {
     JSObject *object = JS_VALUE_GET_OBJ(value);
@@ -89,8 +130,10 @@ const uint8_t *get_hidden_bytes(JSContext *context, JSValue value, size_t *lengt
         *length = object->u.array_buffer->byte_length;
         return object->u.array_buffer->data;
     }
-    bool is_iterator = object->class_id >= JS_CLASS_ITERATOR_CONCAT &&
-                       object->class_id <= JS_CLASS_REGEXP_STRING_ITERATOR;
-    *length = is_iterator && object->u.opaque ? js_malloc_usable_size(context, object->u.opaque) : 0;
+    JSClassID class_id = object->class_id;
+    bool has_status = (class_id >= JS_CLASS_ITERATOR_CONCAT && class_id <= JS_CLASS_REGEXP_STRING_ITERATOR) ||
+                      class_id == JS_CLASS_PROXY || class_id == JS_CLASS_DISPOSABLE_STACK ||
+                      class_id == JS_CLASS_ASYNC_DISPOSABLE_STACK;
+    *length = has_status && object->u.opaque ? js_malloc_usable_size(context, object->u.opaque) : 0;
     return object->u.opaque;
 }

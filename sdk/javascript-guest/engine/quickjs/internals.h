@@ -35,6 +35,12 @@ void pin_atoms(JSRuntime *runtime)
     }
 }
 
+static bool is_runtime_file(JSContext *context, JSAtom path)
+{
+    char buffer[ATOM_GET_STR_BUF_SIZE];
+    return js__strstart(JS_AtomGetStr(context, buffer, sizeof(buffer), path), "veract:", NULL);
+}
+
 static void append_item(JSContext *context, JSValue list, JSValue item)
 {
     JS_SetPropertyUint32(context, list, JS_VALUE_GET_OBJ(list)->u.array.count, item);
@@ -112,10 +118,62 @@ JSValue list_properties(JSContext *context, JSValue object)
     return properties.list;
 }
 
-// A symbol counts as shared.
-int count_references(JSValue value)
+// `value` is an object, a symbol or a string.
+int count_references(JSValue value) { return JS_REF_COUNT(JS_VALUE_GET_PTR(value)); }
+
+// Returns one of the two strings that a rope concatenates, borrowed.
+JSValue get_rope_part(JSValue rope, bool is_right)
 {
-    return JS_IsObject(value) ? JS_REF_COUNT(JS_VALUE_GET_OBJ(value)) : 2;
+    return is_right ? JS_VALUE_GET_STRING_ROPE(rope)->right : JS_VALUE_GET_STRING_ROPE(rope)->left;
+}
+
+// Takes both references.
+JSValue concatenate_strings(JSContext *context, JSValue left, JSValue right)
+{
+    return JS_ConcatString(context, left, right);
+}
+
+// Returns the source of a function and sets its `length`, which is 0 for any other value.
+const char *get_function_source(JSValue value, size_t *length)
+{
+    bool has_bytecode = js_class_has_bytecode(JS_GetClassID(value));
+    JSFunctionBytecode *code = has_bytecode ? JS_VALUE_GET_OBJ(value)->u.func.function_bytecode : NULL;
+    *length = code && code->source ? code->source_len : 0;
+    return code ? code->source : NULL;
+}
+
+// Returns the target and the handler of a proxy, or undefined.
+JSValue list_proxy_parts(JSContext *context, JSValue value)
+{
+    JSProxyData *proxy = JS_GetOpaque(value, JS_CLASS_PROXY);
+    if (!proxy)
+        return JS_UNDEFINED;
+    JSValue list = JS_NewArray(context);
+    append_item(context, list, js_dup(proxy->target));
+    append_item(context, list, js_dup(proxy->handler));
+    return list;
+}
+
+// Calls `function`, and returns the objects that it has created and that are still in use. It works only
+// in a build, where no collection promotes an object.
+JSValue list_created_objects(JSContext *context, JSValue function)
+{
+    JSRuntime *runtime = context->rt;
+    JSValue list = JS_NewArray(context);
+    collect_young_cycles(runtime);
+    promote_all_objects(runtime);
+    JSValue result = JS_Call(context, function, JS_UNDEFINED, 0, NULL);
+    if (JS_IsException(result))
+        return result;
+    JS_FreeValue(context, result);
+    collect_young_cycles(runtime);
+    struct list_head *link;
+    list_for_each(link, &runtime->gc_obj_list) {
+        JSGCObjectHeader *header = list_entry(link, JSGCObjectHeader, link);
+        if (JS_GC_TYPE(header) == JS_GC_OBJ_TYPE_JS_OBJECT)
+            append_item(context, list, js_dup(JS_MKPTR(JS_TAG_OBJECT, header)));
+    }
+    return list;
 }
 
 // Returns a number that is equal for objects of the same built-in class and prototype.
@@ -144,6 +202,19 @@ JSValue list_variables(JSContext *context)
             append_item(context, list, JS_AtomToString(context, code->closure_var[index].var_name));
             append_item(context, list, JS_IsUninitialized(value) ? JS_UNDEFINED : js_dup(value));
         }
+    }
+    return list;
+}
+
+// Returns the name and the `import.meta` of each module.
+JSValue list_module_metadata(JSContext *context)
+{
+    JSValue list = JS_NewArray(context);
+    struct list_head *link;
+    list_for_each(link, &context->loaded_modules) {
+        JSModuleDef *module = list_entry(link, JSModuleDef, link);
+        append_item(context, list, JS_AtomToString(context, module->module_name));
+        append_item(context, list, JS_GetImportMeta(context, module));
     }
     return list;
 }

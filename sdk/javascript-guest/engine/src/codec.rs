@@ -1,19 +1,21 @@
 //! Encodes JavaScript values by the types of an interface description. `runtime/schema.js` defines
 //! the types.
 
-use alloc::boxed::Box;
 use alloc::format;
+use alloc::rc::Rc;
 use alloc::string::String;
 use alloc::vec::Vec;
 
-use rquickjs_sys::{JS_IsArray, JS_IsStrictEqual, JS_TAG_BOOL, JSAtom};
+use rquickjs_sys::*;
 
 use crate::host::NativeFunction;
 use crate::internals::create_object_like;
+use crate::memory::is_building;
 use crate::value::{Global, Result, Thrown, Value, get_context, throw_type_error};
 
-/// Every type that the script has defined, by handle. None is ever freed.
-static TYPES: Global<Vec<&'static Type>> = Global::new(Vec::new());
+/// The types of the build, by handle. A later type's handle is an object, which frees it.
+static TYPES: Global<Vec<Rc<Type>>> = Global::new(Vec::new());
+static HANDLE_CLASS_ID: Global<JSClassID> = Global::new(0);
 
 /// A list of values without bytes, such as units, may not be longer.
 const MAX_EMPTY_ITEM_COUNT: usize = 1 << 10;
@@ -21,7 +23,14 @@ const MAX_EMPTY_ITEM_COUNT: usize = 1 << 10;
 struct Member {
     name: Value,
     atom: JSAtom,
-    value_type: &'static Type,
+    value_type: Rc<Type>,
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        // SAFETY: the member owns a reference.
+        unsafe { JS_FreeAtom(get_context(), self.atom) }
+    }
 }
 
 /// The names of an object's properties, and an object with its shape.
@@ -42,15 +51,15 @@ enum Type {
     String,
     Bytes,
     FixedBytes(usize),
-    Option(&'static Type),
-    List(&'static Type),
+    Option(Rc<Type>),
+    List(Rc<Type>),
     Tuple(Vec<Member>),
     Struct(Layout),
     /// The layout is that of `{ kind, value }`.
     Enum(Vec<Member>, Layout),
     /// A type whose values two JavaScript functions convert, such as a `Map` to a list of pairs.
     Converted {
-        encoded_type: &'static Type,
+        encoded_type: Rc<Type>,
         encode: Value,
         decode: Value,
     },
@@ -349,9 +358,17 @@ impl Type {
     }
 }
 
-fn find_type(handle: &Value) -> Result<&'static Type> {
+fn find_type(handle: &Value) -> Result<Rc<Type>> {
+    // SAFETY: the opaque value of such an object is a reference from `create_handle`.
+    unsafe {
+        let pointer = JS_GetOpaque(handle.as_raw(), HANDLE_CLASS_ID.with(|id| *id)).cast::<Type>();
+        if !pointer.is_null() {
+            Rc::increment_strong_count(pointer);
+            return Ok(Rc::from_raw(pointer));
+        }
+    }
     let index: usize = handle.to_unsigned("a type's handle")?;
-    let found = TYPES.with(|types| types.get(index).copied());
+    let found = TYPES.with(|types| types.get(index).cloned());
     found.ok_or_else(|| handle.throw_mismatch("a type's handle", "defined"))
 }
 
@@ -389,11 +406,32 @@ fn define_type(arguments: &[Value]) -> Result {
             decode: arguments[3].clone(),
         },
     };
-    let handle = TYPES.with(|types| {
-        types.push(Box::leak(Box::new(value_type)));
-        types.len() - 1
-    });
-    Ok(Value::from_number(handle as f64))
+    create_handle(Rc::new(value_type))
+}
+
+fn create_handle(value_type: Rc<Type>) -> Result {
+    unsafe extern "C" fn free_type(_: *mut JSRuntime, handle: JSValue) {
+        unsafe { drop(Rc::from_raw(JS_GetOpaque(handle, JS_GetClassID(handle)).cast::<Type>())) }
+    }
+    // SAFETY: the runtime is live, and the object takes the reference that `free_type` drops.
+    unsafe {
+        let class_id = HANDLE_CLASS_ID.with(|id| {
+            if *id == 0 {
+                let (runtime, class_name) = (JS_GetRuntime(get_context()), c"Type".as_ptr());
+                let class =
+                    JSClassDef { class_name, finalizer: Some(free_type), ..core::mem::zeroed() };
+                JS_NewClass(runtime, JS_NewClassID(runtime, id), &class);
+            }
+            *id
+        });
+        if is_building() {
+            TYPES.with(|types| types.push(value_type));
+            return Ok(Value::from_number(TYPES.with(|types| types.len() - 1) as f64));
+        }
+        let handle = Value::from_raw(JS_NewObjectClass(get_context(), class_id))?;
+        JS_SetOpaque(handle.as_raw(), Rc::into_raw(value_type).cast_mut().cast());
+        Ok(handle)
+    }
 }
 
 pub const FUNCTIONS: &[NativeFunction] = &[

@@ -1,5 +1,6 @@
-//! Ends a transaction with the text and stack of an error that no script caught.
+//! Ends a transaction with the text and stack of an error that no script caught, or reports it.
 
+use alloc::collections::BTreeMap;
 use alloc::format;
 use alloc::string::String;
 use alloc::vec::Vec;
@@ -8,20 +9,51 @@ use core::ptr::null_mut;
 
 use rquickjs_sys::*;
 
-use crate::host::NativeFunction;
-use crate::internals::abort_with_text;
+use crate::host::{NativeFunction, emit_event};
+use crate::internals::{abort_with_text, count_references};
 use crate::value::{Global, Result, Value, get_context};
 
-/// The rejected promises without a handler, each with its reason.
+const REPORT_TAG: &str = "unhandled_rejection";
+const MAX_REPORT_BYTES: usize = 1 << 10;
+/// Bounds the work and the events that kept promises add to one call.
+const MAX_CHECKED_PROMISE_COUNT: usize = 16;
+
+/// This call's rejected promises without a handler, each with its reason.
 static REJECTIONS: Global<Vec<(Value, Value)>> = Global::new(Vec::new());
+/// Such promises whose call has committed, by address, until they are handled or reported.
+static KEPT_REJECTIONS: Global<BTreeMap<JSValue, (Value, Value)>> = Global::new(BTreeMap::new());
+/// The key of [`KEPT_REJECTIONS`] from which the next call checks them.
+static NEXT_CHECKED_KEY: Global<JSValue> = Global::new(0);
 
-/// Whether this call's rejected promises keep their errors for a later `await`, instead of aborting it.
-static KEEPS_REJECTIONS: Global<bool> = Global::new(false);
+/// What the current call does for a request that the script awaited.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Settlement {
+    #[default]
+    None,
+    Success,
+    Failure,
+}
 
-pub const FUNCTIONS: &[NativeFunction] = &[(c"keepRejections", 1, |arguments| {
-    KEEPS_REJECTIONS.with(|keeps_rejections| *keeps_rejections = arguments[0].is_true());
-    Ok(Value::UNDEFINED)
-})];
+static SETTLEMENT: Global<Settlement> = Global::new(Settlement::None);
+static HAS_UNFINISHED_HANDLER: Global<bool> = Global::new(false);
+
+pub const FUNCTIONS: &[NativeFunction] = &[
+    (c"recordSettlement", 1, |arguments| {
+        let settlement =
+            if arguments[0].is_true() { Settlement::Success } else { Settlement::Failure };
+        SETTLEMENT.with(|current| *current = settlement);
+        Ok(Value::UNDEFINED)
+    }),
+    (c"setHasUnfinishedHandler", 1, |arguments| {
+        HAS_UNFINISHED_HANDLER.with(|current| *current = arguments[0].is_true());
+        Ok(Value::UNDEFINED)
+    }),
+    (c"abortCall", 1, |arguments| abort_with_error(&arguments[0])),
+    (c"reportError", 1, |arguments| {
+        report_error(&arguments[0]);
+        Ok(Value::UNDEFINED)
+    }),
+];
 
 pub unsafe extern "C" fn track_rejection(
     _: *mut JSContext,
@@ -37,6 +69,8 @@ pub unsafe extern "C" fn track_rejection(
             rejections.iter().rposition(|(other, _)| other.as_raw() == promise)
         {
             rejections.remove(index);
+        } else {
+            KEPT_REJECTIONS.with(|kept| kept.remove(&promise));
         }
     });
 }
@@ -59,10 +93,45 @@ fn format_error(error: &Value) -> Result<String> {
     Ok(text)
 }
 
+fn describe_error(error: &Value) -> String {
+    format_error(error).unwrap_or_else(|_| {
+        drop(Value::take_exception());
+        format!("uncaught {}", error.describe())
+    })
+}
+
 pub fn abort_with_error(error: &Value) -> ! {
-    abort_with_text(
-        &format_error(error).unwrap_or_else(|_| format!("uncaught {}", error.describe())),
-    )
+    abort_with_text(&describe_error(error))
+}
+
+/// Emits an event with the text of `error`, in a call that commits nevertheless.
+fn report_error(error: &Value) {
+    let text = describe_error(error);
+    let length = text.floor_char_boundary(MAX_REPORT_BYTES);
+    // SAFETY: the host only reads both ranges.
+    unsafe { emit_event(REPORT_TAG.as_ptr(), REPORT_TAG.len(), text.as_ptr(), length) }
+}
+
+/// Whether an unfinished handler may still await `promise`. The caller holds one reference to it.
+fn can_be_awaited(promise: &Value) -> bool {
+    // SAFETY: the promise is live.
+    HAS_UNFINISHED_HANDLER.with(|flag| *flag) && unsafe { count_references(promise.as_raw()) } > 1
+}
+
+/// Reports the kept rejections that no handler can await any more.
+pub fn report_rejections() {
+    let unread = KEPT_REJECTIONS.with(|kept| {
+        if kept.is_empty() {
+            return Vec::new();
+        }
+        let start = NEXT_CHECKED_KEY.with(|key| *key);
+        let entries = kept.range(start..).chain(kept.range(..start));
+        let keys = Vec::from_iter(entries.map(|(key, _)| *key).take(MAX_CHECKED_PROMISE_COUNT));
+        NEXT_CHECKED_KEY.with(|key| *key = keys[keys.len() - 1] + 1);
+        let take_unread = |key| (!can_be_awaited(&kept[&key].0)).then(|| kept.remove(&key))?;
+        Vec::from_iter(keys.into_iter().filter_map(take_unread))
+    });
+    unread.iter().for_each(|(_, reason)| report_error(reason));
 }
 
 /// Runs all promise jobs after the call that gave `result`, and aborts if an error is uncaught.
@@ -76,10 +145,14 @@ pub fn finish_call(result: Result) {
     if status < 0 {
         abort_with_error(&Value::take_exception());
     }
-    let keeps_rejections = KEEPS_REJECTIONS.with(core::mem::take);
-    if let Some((_, reason)) = REJECTIONS.with(core::mem::take).first()
-        && !keeps_rejections
-    {
-        abort_with_error(reason);
+    let settlement = SETTLEMENT.with(core::mem::take);
+    for (promise, reason) in REJECTIONS.with(core::mem::take) {
+        // A rollback would discard the reply, and with it a refund or the rest of a handler.
+        match settlement {
+            Settlement::Failure => {}
+            Settlement::Success if can_be_awaited(&promise) => {}
+            _ => abort_with_error(&reason),
+        }
+        KEPT_REJECTIONS.with(|kept| kept.insert(promise.as_raw(), (promise, reason)));
     }
 }

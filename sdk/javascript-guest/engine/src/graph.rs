@@ -3,11 +3,14 @@
 //! An object's first occurrence has only the header that creates it, which `runtime/graph.js` defines.
 //! The contents of all objects follow in that order, so neither side recurses.
 //!
+//! In a compact graph, only the objects and strings after `SHARED_TAG` have an index. Otherwise, as in
+//! version 1 of the export, every object has one and no string, so the bytes depend only on the values.
+//!
 //! In every unsafe block, the callee gets live values. No script runs during a write.
 
 use alloc::collections::BTreeMap;
+use alloc::format;
 use alloc::vec::Vec;
-use alloc::{format, vec};
 use core::ffi::c_void;
 use core::mem::ManuallyDrop;
 
@@ -15,9 +18,11 @@ use rquickjs_sys::*;
 
 use crate::host::NativeFunction;
 use crate::internals::{
-    VisitFunction, count_references, get_type_key, visit_items, visit_properties,
+    VisitFunction, concatenate_strings, count_references, get_rope_part, get_string_mark,
+    get_type_key, visit_items, visit_properties,
 };
-use crate::stream::{read_array, read_sized, write_bytes, write_sized, write_tagged};
+use crate::queue::Queue;
+use crate::stream::{read_array, read_bytes, read_sized, write_bytes, write_sized, write_tagged};
 use crate::value::{Result, Thrown, Value, get_context, throw_type_error};
 
 const UNDEFINED_TAG: u8 = 0;
@@ -41,7 +46,13 @@ const REPEATED_HEADER_TAG: u8 = 12;
 const REPEATED_NAME_TAG: u8 = 13;
 /// Ends an object's items. After its properties, `TRUE_TAG` or `FALSE_TAG` says whether it is extensible.
 const END_TAG: u8 = 14;
+/// The value that follows gets the next index.
+const SHARED_TAG: u8 = 15;
+/// Two strings follow, whose concatenation is the value.
+const ROPE_TAG: u8 = 16;
 
+/// The reader's table has blocks of this length, so that it never copies itself.
+const TABLE_BLOCK_LENGTH: usize = 1 << 10;
 const REPEATABLE_HEADER_LENGTH: u32 = 2;
 const MAX_REPEATED_NAME_COUNT: usize = 1 << 12;
 /// The flags of a property that is an accessor, is private or has a symbol as its key.
@@ -82,31 +93,14 @@ pub fn read_elements(array: &Value) -> Result<Vec<Value>> {
     (0..array.get_length()?).map(|index| array.get_element(index)).collect()
 }
 
-/// The values that a traversal has reached, in order.
-#[derive(Default)]
-pub struct Queue {
-    pub values: Vec<Value>,
-    /// A value with one reference is reached only once, so it needs no entry.
-    shared_indexes: BTreeMap<JSValue, u32>,
-}
-
-impl Queue {
-    pub fn find_index(&self, value: &Value) -> Option<u32> {
-        let is_shared = unsafe { count_references(value.as_raw()) } > 1;
-        is_shared.then(|| self.shared_indexes.get(&value.as_raw()).copied()).flatten()
-    }
-
-    pub fn push(&mut self, value: &Value) {
-        if unsafe { count_references(value.as_raw()) } > 1 {
-            self.shared_indexes.insert(value.as_raw(), self.values.len() as u32);
-        }
-        self.values.push(value.clone());
-    }
-}
-
 struct Writer<'a> {
     get_header: &'a Value,
+    is_compact: bool,
+    /// An object's number is its index.
     queue: Queue,
+    index_count: u32,
+    /// The index of each symbol, and of each shared rope.
+    other_indexes: BTreeMap<JSValue, u32>,
     header_indexes: BTreeMap<u64, u32>,
     header_count: u32,
     name_indexes: BTreeMap<JSAtom, u32>,
@@ -127,14 +121,57 @@ impl Writer<'_> {
                 }
                 _ => value.with_text(|digits| write_sized(DECIMAL_BIGINT_TAG, digits))?,
             },
-            _ if value.is_string() => value.with_text(|bytes| write_sized(STRING_TAG, bytes))?,
-            _ => match self.queue.find_index(value) {
+            _ => match self.find_index(value) {
                 Some(index) => write_tagged(REFERENCE_TAG, &index.to_le_bytes()),
-                None => {
-                    self.write_header(value)?;
-                    self.queue.push(value);
-                }
+                None => self.write_first_occurrence(value)?,
             },
+        }
+        Ok(())
+    }
+
+    fn find_index(&self, value: &Value) -> Option<u32> {
+        match value.get_tag() {
+            JS_TAG_OBJECT => Queue::find_number(value),
+            JS_TAG_STRING if self.is_compact => {
+                unsafe { *get_string_mark(value.as_raw()) }.checked_sub(1)
+            }
+            _ => self.other_indexes.get(&value.as_raw()).copied(),
+        }
+    }
+
+    fn write_first_occurrence(&mut self, value: &Value) -> Result<()> {
+        let (raw, tag) = (value.as_raw(), value.get_tag());
+        let is_shared = self.is_compact && unsafe { count_references(raw) } > 1;
+        if is_shared {
+            write_bytes(&[SHARED_TAG]);
+        }
+        if tag == JS_TAG_STRING_ROPE && self.is_compact {
+            write_bytes(&[ROPE_TAG]);
+            for is_right in [false, true] {
+                self.write_value(&borrow_value(unsafe { get_rope_part(raw, is_right) }))?;
+            }
+        } else if value.is_string() {
+            value.with_text(|bytes| write_sized(STRING_TAG, bytes))?;
+        } else {
+            self.write_header(value)?;
+        }
+        let index = self.index_count;
+        if tag == JS_TAG_OBJECT {
+            self.queue.push(value, index);
+        } else if !value.is_string() {
+            // The reader creates an object for a symbol, and expects its contents.
+            let placeholder = Value::create_object()?;
+            unsafe { JS_PreventExtensions(get_context(), placeholder.as_raw()) };
+            self.queue.push(&placeholder, index);
+        }
+        if is_shared || !(self.is_compact || value.is_string()) {
+            self.index_count += 1;
+            match tag {
+                JS_TAG_OBJECT => {}
+                // The string must outlive its mark, and the call's memory is discarded.
+                JS_TAG_STRING => unsafe { *get_string_mark(value.clone().into_raw()) = index + 1 },
+                _ => _ = self.other_indexes.insert(raw, index),
+            }
         }
         Ok(())
     }
@@ -177,16 +214,22 @@ impl Writer<'_> {
     }
 }
 
-/// The arguments are the root, the objects that the reader has too, and the function that returns a
-/// value's header.
+/// The arguments are the root, the objects that the reader has too, the function that returns a value's
+/// header, and whether the graph is compact. Only the last graph of an export can be.
 fn write_graph(arguments: &[Value]) -> Result {
-    let (header_indexes, name_indexes, queue) = Default::default();
-    let mut writer =
-        Writer { get_header: &arguments[2], queue, header_indexes, header_count: 0, name_indexes };
-    read_elements(&arguments[1])?.iter().for_each(|object| writer.queue.push(object));
-    let mut index = writer.queue.values.len();
+    let known_objects = read_elements(&arguments[1])?;
+    let mut writer = Writer {
+        get_header: &arguments[2],
+        is_compact: arguments[3].is_true(),
+        queue: Queue::from_visited(&known_objects),
+        index_count: known_objects.len() as u32,
+        other_indexes: BTreeMap::new(),
+        header_indexes: BTreeMap::new(),
+        header_count: 0,
+        name_indexes: BTreeMap::new(),
+    };
     writer.write_value(&arguments[0])?;
-    while let Some(object) = writer.queue.values.get(index).map(Value::as_raw) {
+    while let Some(object) = writer.queue.advance() {
         visit_contents(visit_items, object, |item, _, _| writer.write_value(item))?;
         write_bytes(&[END_TAG]);
         visit_contents(visit_properties, object, |value, name, flags| {
@@ -195,25 +238,39 @@ fn write_graph(arguments: &[Value]) -> Result {
         let is_fixed =
             unsafe { !JS_IsProxy(object) && JS_IsExtensible(get_context(), object) == 0 };
         write_bytes(&[if is_fixed { FALSE_TAG } else { TRUE_TAG }]);
-        index += 1;
     }
     Ok(Value::UNDEFINED)
 }
 
 struct Reader<'a> {
     hooks: &'a Value,
-    objects: Vec<Value>,
+    is_compact: bool,
+    queue: Queue,
+    /// The values that have an index, in blocks.
+    table: Vec<Vec<Value>>,
     /// For each repeatable header, the function that creates an object.
     factories: Vec<Value>,
     names: Vec<Value>,
 }
 
-fn read_indexed(values: &[Value]) -> Result {
-    let value = values.get(usize::from_le_bytes(read_array()));
+fn check_index(value: Option<&Value>) -> Result {
     value.cloned().ok_or_else(|| throw_type_error("the exported state has an invalid index"))
 }
 
+fn read_indexed(values: &[Value]) -> Result {
+    check_index(values.get(usize::from_le_bytes(read_array())))
+}
+
 impl Reader<'_> {
+    fn assign_index(&mut self, value: Value) -> Value {
+        if self.table.last().is_none_or(|block| block.len() == TABLE_BLOCK_LENGTH) {
+            self.table.push(Vec::with_capacity(TABLE_BLOCK_LENGTH));
+        }
+        let last_index = self.table.len() - 1;
+        self.table[last_index].push(value.clone());
+        value
+    }
+
     fn read_value(&mut self) -> Result {
         self.read_tagged(u8::from_le_bytes(read_array()))
     }
@@ -226,7 +283,7 @@ impl Reader<'_> {
             INTEGER_TAG => return Ok(Value::from_number(i32::from_le_bytes(read_array()).into())),
             FLOAT_TAG => return Ok(Value::from_number(f64::from_le_bytes(read_array()))),
             STRING_TAG => return Value::from_text(&read_sized()),
-            BYTES_TAG => return Value::from_bytes(&read_sized()),
+            BYTES_TAG => return read_bytes(usize::from_le_bytes(read_array())),
             SMALL_BIGINT_TAG => {
                 return Value::from_raw(unsafe {
                     JS_NewBigInt64(get_context(), i64::from_le_bytes(read_array()))
@@ -238,7 +295,16 @@ impl Reader<'_> {
                     .get_property(c"parseBigInt")?
                     .call(&[Value::from_text(&read_sized())?]);
             }
-            REFERENCE_TAG => return read_indexed(&self.objects),
+            REFERENCE_TAG => {
+                let index = usize::from_le_bytes(read_array());
+                let block = self.table.get(index / TABLE_BLOCK_LENGTH);
+                return check_index(block.and_then(|block| block.get(index % TABLE_BLOCK_LENGTH)));
+            }
+            SHARED_TAG => return self.read_value().map(|value| self.assign_index(value)),
+            ROPE_TAG => {
+                let (left, right) = (self.read_value()?.into_raw(), self.read_value()?.into_raw());
+                return Value::from_raw(unsafe { concatenate_strings(get_context(), left, right) });
+            }
             REPEATED_HEADER_TAG => read_indexed(&self.factories)?,
             HEADER_TAG => {
                 let length = u32::from_le_bytes(read_array());
@@ -255,13 +321,15 @@ impl Reader<'_> {
             }
         };
         let object = factory.call(&[])?;
-        self.objects.push(object.clone());
-        Ok(object)
+        self.queue.push(&object, 0);
+        Ok(if self.is_compact { object } else { self.assign_index(object) })
     }
 
     fn read_items(&mut self, object: &Value) -> Result<()> {
         let (mut index, mut add_item) = (0, None);
-        while let [tag @ ..END_TAG] = read_array() {
+        while let [tag] = read_array()
+            && tag != END_TAG
+        {
             let (item, raw) = (self.read_tagged(tag)?, object.as_raw());
             if unsafe { JS_IsArray(raw) } {
                 object.define_element(index, item);
@@ -325,53 +393,23 @@ fn check_status(status: i32) -> Result<()> {
     if status < 0 { Err(Thrown) } else { Ok(()) }
 }
 
-/// The arguments are the objects that the writer had too, and the hooks. It returns the root.
+/// The arguments are the objects that the writer had too, the hooks, and whether the graph is compact.
+/// It returns the root.
 fn read_graph(arguments: &[Value]) -> Result {
-    let objects = read_elements(&arguments[0])?;
-    let mut reader =
-        Reader { hooks: &arguments[1], objects, factories: Vec::new(), names: Vec::new() };
-    let mut index = reader.objects.len();
+    let (table, factories, names) = Default::default();
+    let (hooks, is_compact) = (&arguments[1], arguments[2].is_true());
+    let queue = Queue::for_new_objects();
+    let mut reader = Reader { hooks, is_compact, queue, table, factories, names };
+    for object in read_elements(&arguments[0])? {
+        reader.assign_index(object);
+    }
     let root = reader.read_value()?;
-    while let Some(object) = reader.objects.get(index).cloned() {
+    while let Some(object) = reader.queue.advance().map(borrow_value) {
         reader.read_items(&object)?;
         reader.read_properties(&object)?;
-        index += 1;
     }
     Ok(root)
 }
 
-/// The arguments are a root and an array. It returns the objects on a path from an element of that
-/// array back to the root, or an empty array.
-fn find_path(arguments: &[Value]) -> Result {
-    let targets = (0..arguments[1].get_length()?)
-        .map(|index| Ok((arguments[1].get_element(index)?.as_raw(), ())));
-    let targets = targets.collect::<Result<BTreeMap<_, _>>>()?;
-    let (mut queue, mut parent_indexes, path) = (Queue::default(), vec![0], Value::create_array()?);
-    queue.push(&arguments[0]);
-    let mut index = 0;
-    while let Some(object) = queue.values.get(index).map(Value::as_raw) {
-        if targets.contains_key(&object) {
-            let indexes = core::iter::successors(Some(index), |&index| {
-                (index > 0).then(|| parent_indexes[index])
-            });
-            (0..)
-                .zip(indexes)
-                .for_each(|(depth, index)| path.define_element(depth, queue.values[index].clone()));
-            break;
-        }
-        for list in [visit_items, visit_properties] {
-            visit_contents(list, object, |child, _, _| {
-                if child.is_object() && queue.find_index(child).is_none() {
-                    queue.push(child);
-                    parent_indexes.push(index);
-                }
-                Ok(())
-            })?;
-        }
-        index += 1;
-    }
-    Ok(path)
-}
-
 pub const FUNCTIONS: &[NativeFunction] =
-    &[(c"writeGraph", 3, write_graph), (c"readGraph", 2, read_graph), (c"findPath", 2, find_path)];
+    &[(c"writeGraph", 4, write_graph), (c"readGraph", 3, read_graph)];

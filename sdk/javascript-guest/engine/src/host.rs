@@ -36,7 +36,7 @@ unsafe extern "C" {
     );
     fn control(target: *const u8, pointer: *const u8, length: usize);
     fn request_reply(is_failure_only: u32, pointer: *const u8, length: usize);
-    fn emit_event(tag: *const u8, tag_length: usize, pointer: *const u8, length: usize);
+    pub fn emit_event(tag: *const u8, tag_length: usize, pointer: *const u8, length: usize);
     fn start_timer(wake_time_us: u64, pointer: *const u8, length: usize, id: *mut u8);
     fn cancel_timer(id: *const u8, was_pending: *mut u8);
     fn retire();

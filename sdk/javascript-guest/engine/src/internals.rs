@@ -35,6 +35,24 @@ unsafe extern "C" {
         visit: Visitor,
         closure: *mut c_void,
     );
+    pub fn visit_inherited_state(
+        context: *mut JSContext,
+        value: JSValue,
+        visit: Visitor,
+        closure: *mut c_void,
+    );
+    pub fn find_captured_name(context: *mut JSContext, value: JSValue) -> JSValue;
+    pub fn get_function_source(value: JSValue, length: *mut usize) -> *const u8;
+    pub fn get_rope_part(rope: JSValue, is_right: bool) -> JSValue;
+    pub fn concatenate_strings(context: *mut JSContext, left: JSValue, right: JSValue) -> JSValue;
+    pub fn list_proxy_parts(context: *mut JSContext, value: JSValue) -> JSValue;
+    pub fn list_created_objects(context: *mut JSContext, function: JSValue) -> JSValue;
+    pub fn list_module_metadata(context: *mut JSContext) -> JSValue;
+    pub fn enqueue_object(last: JSValue, object: JSValue, number: u32);
+    pub fn find_queued_number(object: JSValue) -> i64;
+    pub fn get_next_queued(object: JSValue) -> JSValue;
+    pub fn release_queue(context: *mut JSContext, first: JSValue, is_young: bool);
+    pub fn get_string_mark(value: JSValue) -> *mut u32;
     pub fn get_hidden_bytes(
         context: *mut JSContext,
         value: JSValue,
@@ -43,7 +61,9 @@ unsafe extern "C" {
     pub fn count_references(value: JSValue) -> i32;
     pub fn get_type_key(value: JSValue) -> u64;
     pub fn pin_atoms(runtime: *mut JSRuntime);
-    pub fn collect_young_cycles(runtime: *mut JSRuntime, should_promote: bool);
+    pub fn collect_young_cycles(runtime: *mut JSRuntime);
+    pub fn promote_all_objects(runtime: *mut JSRuntime);
+    pub fn count_heap_bytes(runtime: *mut JSRuntime) -> usize;
     pub fn list_variables(context: *mut JSContext) -> JSValue;
     pub fn create_object_like(
         context: *mut JSContext,

@@ -15,6 +15,8 @@ mod host;
 mod internals;
 mod loader;
 mod memory;
+mod queue;
+mod reflection;
 mod stream;
 mod value;
 mod variables;
@@ -32,14 +34,18 @@ use crate::value::{CONTEXT, Global, Result, Value, get_context, throw_type_error
 /// Stack that QuickJS leaves for the frames between two of its checks.
 const STACK_RESERVE_BYTES: usize = 16 << 10;
 
+const QUERY_KIND: u32 = 3;
+const EXPORT_KIND: u32 = 4;
+
 /// Undefined during the build.
 static DISPATCH: Global<Value> = Global::new(Value::UNDEFINED);
 
-const FUNCTION_GROUPS: [&[NativeFunction]; 7] = [
+const FUNCTION_GROUPS: [&[NativeFunction]; 8] = [
     errors::FUNCTIONS,
     host::FUNCTIONS,
     stream::FUNCTIONS,
     graph::FUNCTIONS,
+    reflection::FUNCTIONS,
     variables::FUNCTIONS,
     codec::FUNCTIONS,
     &[(c"register", 1, |arguments| {
@@ -135,7 +141,7 @@ fn create_context() -> Result<()> {
     Ok(())
 }
 
-/// Evaluates the files in the payload. The output is the interface description, if there is one.
+/// Evaluates the files in the payload. The output is a report, which `runtime/main.js` defines.
 #[unsafe(no_mangle)]
 extern "C" fn veract_build(payload_length: usize) {
     unsafe extern "C" {
@@ -153,10 +159,11 @@ extern "C" fn veract_build(payload_length: usize) {
     // SAFETY: the runtime is live. The objects of the image become old, so no collection writes to them.
     unsafe {
         let runtime = JS_GetRuntime(get_context());
-        internals::collect_young_cycles(runtime, true);
+        internals::collect_young_cycles(runtime);
+        internals::promote_all_objects(runtime);
         internals::pin_atoms(runtime);
+        memory::finish_image(internals::count_heap_bytes(runtime));
     }
-    memory::fill_free_blocks();
 }
 
 #[inline(never)]
@@ -172,7 +179,14 @@ fn dispatch_call(kind: u32, payload_length: usize) {
             Value::from_hex_of(&context.sender[..sender_length])?,
         ])
     };
+    if kind == EXPORT_KIND {
+        memory::free_reserve();
+    }
     errors::finish_call(call());
+    if kind != QUERY_KIND && kind != EXPORT_KIND {
+        errors::report_rejections();
+        memory::ensure_reserve();
+    }
 }
 
 #[unsafe(no_mangle)]

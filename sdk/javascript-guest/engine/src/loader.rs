@@ -27,7 +27,11 @@ fn evaluate_file(path: &CStr, flags: u32) -> Result {
         let flags = (JS_EVAL_TYPE_MODULE | flags) as i32;
         JS_Eval(get_context(), code.as_ptr().cast(), code.len() as size_t, path.as_ptr(), flags)
     };
-    Value::from_raw(find_file(path)?.get_property(c"code")?.with_text(evaluate)?)
+    let file = find_file(path)?;
+    let code = file.get_property(c"code")?;
+    // Later files reuse the text's memory, which keeps the image small.
+    unsafe { JS_SetPropertyStr(get_context(), file.as_raw(), c"code".as_ptr(), JS_UNDEFINED) };
+    Value::from_raw(code.with_text(evaluate)?)
 }
 
 unsafe extern "C" fn resolve_specifier(

@@ -3,13 +3,115 @@
 
 use core::alloc::{GlobalAlloc, Layout};
 use core::ffi::c_void;
+use core::ptr::null_mut;
 
 use rquickjs_sys::{JSMallocFunctions, size_t};
 
 use crate::internals::abort_with_text;
+use crate::value::Global;
 
 /// The stack occupies the first bytes of the memory, and grows downwards.
 pub const STACK_BYTES: usize = 256 << 10;
+
+const PAGE_BYTES: usize = 1 << 16;
+/// `crates/javascript` rounds the initial memory up to a multiple of this.
+const IMAGE_STEP_BYTES: usize = 16 * PAGE_BYTES;
+const MAX_RESERVE_BYTES: usize = 512 << 10;
+/// Small blocks also fit into the gaps that a migration leaves.
+const RESERVE_BLOCK_BYTES: usize = 8 << 10;
+
+/// It is `None` during the build.
+static IMAGE: Global<Option<Image>> = Global::new(None);
+/// A list of unused blocks that an export frees, so that a process with a full memory can be upgraded.
+static RESERVE: Global<*mut c_void> = Global::new(null_mut());
+
+#[derive(Clone, Copy, Default)]
+struct Image {
+    memory_bytes: usize,
+    /// The part that the heap of QuickJS neither has nor can get.
+    unavailable_bytes: usize,
+}
+
+#[derive(Default)]
+#[repr(C)]
+struct Limits {
+    fuel_per_message: u64,
+    memory_pages: u64,
+}
+
+#[link(wasm_import_module = "veract")]
+unsafe extern "C" {
+    fn read_limits(limits: *mut Limits);
+}
+
+impl Limits {
+    fn read() -> Self {
+        let mut limits = Self::default();
+        // SAFETY: the host writes that type.
+        unsafe { read_limits(&mut limits) };
+        limits
+    }
+}
+
+#[unsafe(no_mangle)]
+pub extern "C" fn is_building() -> bool {
+    IMAGE.with(|image| image.is_none())
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn get_fuel_limit() -> u64 {
+    Limits::read().fuel_per_message
+}
+
+fn get_memory_bytes() -> usize {
+    core::arch::wasm32::memory_size(0).saturating_mul(PAGE_BYTES)
+}
+
+/// Returns the most bytes that the heap may have, and the size of the reserve beside it.
+fn divide_memory() -> (usize, usize) {
+    let limit_bytes = (Limits::read().memory_pages as usize).saturating_mul(PAGE_BYTES);
+    let image = IMAGE.with(|image| image.unwrap_or_default());
+    let reserve_bytes = MAX_RESERVE_BYTES.min((limit_bytes - image.memory_bytes) / 8);
+    (limit_bytes - image.unavailable_bytes - reserve_bytes, reserve_bytes)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn get_heap_limit() -> usize {
+    divide_memory().0
+}
+
+/// Allocates the reserve once the memory has grown to half of its limit. The call fails if not even half
+/// of it fits.
+pub fn ensure_reserve() {
+    let memory_bytes = get_memory_bytes();
+    let has_grown =
+        IMAGE.with(|image| image.is_some_and(|image| memory_bytes > image.memory_bytes));
+    if !has_grown || !RESERVE.with(|first| first.is_null()) {
+        return;
+    }
+    let (heap_limit, reserve_bytes) = divide_memory();
+    let block_count =
+        if memory_bytes > heap_limit / 2 { reserve_bytes / RESERVE_BLOCK_BYTES } else { 0 };
+    for index in 0..block_count {
+        let block = unsafe { malloc(RESERVE_BLOCK_BYTES) };
+        if block.is_null() && index >= block_count / 2 {
+            break;
+        }
+        // SAFETY: the block holds a pointer.
+        RESERVE.with(|first| unsafe {
+            *check_allocation(block).cast() = core::mem::replace(first, block);
+        });
+    }
+}
+
+pub fn free_reserve() {
+    RESERVE.with(|first| {
+        while !first.is_null() {
+            // SAFETY: `ensure_reserve` has allocated and linked the block.
+            unsafe { free(core::mem::replace(first, *first.cast())) }
+        }
+    });
+}
 
 unsafe extern "C" {
     fn malloc(size: usize) -> *mut c_void;
@@ -72,8 +174,8 @@ unsafe impl GlobalAlloc for Allocator {
 }
 
 /// Allocates and zeroes every free block below the end of the heap, so that the objects of a process
-/// are adjacent instead of scattered over the image.
-pub fn fill_free_blocks() {
+/// are adjacent instead of scattered over the image. QuickJS has allocated `heap_bytes`.
+pub fn finish_image(heap_bytes: usize) {
     const PROBE_BYTES: usize = 64 << 10;
     // SAFETY: each block is only written within its size, and freed at most once.
     unsafe {
@@ -90,6 +192,15 @@ pub fn fill_free_blocks() {
         }
         let block = core::hint::black_box(calloc(1, PROBE_BYTES));
         free(block);
+        // `malloc` would not use the pages that the rounding adds.
+        while !get_memory_bytes().is_multiple_of(IMAGE_STEP_BYTES) {
+            size += PAGE_BYTES / 2;
+            free(core::hint::black_box(malloc(size)));
+        }
+        let unavailable_bytes = (heap_end as usize).saturating_sub(heap_bytes);
+        IMAGE.with(|image| {
+            *image = Some(Image { memory_bytes: get_memory_bytes(), unavailable_bytes })
+        });
     }
 }
 

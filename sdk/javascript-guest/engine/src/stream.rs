@@ -1,15 +1,14 @@
-//! The byte stream of an upgrade, and the reflection that `runtime/upgrade.js` needs.
+//! The byte stream of an upgrade.
 //!
 //! In every unsafe block, the callee accesses only live ranges and values.
 
 use alloc::vec;
 use alloc::vec::Vec;
 
-use rquickjs_sys::JS_GetClassID;
+use rquickjs_sys::JS_NewUint8ArrayCopy;
 use sha2::{Digest, Sha256};
 
 use crate::host::NativeFunction;
-use crate::internals::{list_properties, list_variables};
 use crate::value::{Global, Result, Value, get_context};
 
 #[link(wasm_import_module = "veract")]
@@ -62,12 +61,15 @@ pub fn read_sized() -> Vec<u8> {
     bytes
 }
 
-fn check_object(value: &Value) -> Result<rquickjs_sys::JSValue> {
-    if value.is_object() {
-        Ok(value.as_raw())
-    } else {
-        Err(value.throw_mismatch("value", "an object"))
+/// Reads `length` bytes directly into a `Uint8Array`, because the memory may not hold them twice.
+pub fn read_bytes(length: usize) -> Result {
+    // Without a source, QuickJS zeroes the array.
+    let array = unsafe { JS_NewUint8ArrayCopy(get_context(), core::ptr::null(), length as _) };
+    let array = Value::from_raw(array)?;
+    if let Some(bytes) = array.as_bytes() {
+        read_into(bytes.as_ptr().cast_mut(), length);
     }
+    Ok(array)
 }
 
 pub const FUNCTIONS: &[NativeFunction] = &[
@@ -89,18 +91,12 @@ pub const FUNCTIONS: &[NativeFunction] = &[
         let [offset, length] =
             [arguments[0].to_unsigned("offset")?, arguments[1].to_unsigned("length")?];
         READ_OFFSET.with(|current| *current = offset);
-        Value::build_bytes(length, |pointer| read_into(pointer, length))
+        read_bytes(length)
     }),
+    (c"getReadOffset", 0, |_| Ok(Value::from_number(READ_OFFSET.with(|offset| *offset) as f64))),
     (c"getStateSize", 0, |_| {
         let mut size = 0;
         unsafe { read_state_size(&mut size) };
         Ok(Value::from_number(size as f64))
     }),
-    (c"getClassId", 1, |arguments| {
-        Ok(Value::from_number(unsafe { JS_GetClassID(arguments[0].as_raw()) }.into()))
-    }),
-    (c"listProperties", 1, |arguments| {
-        Value::from_raw(unsafe { list_properties(get_context(), check_object(&arguments[0])?) })
-    }),
-    (c"listVariables", 0, |_| Value::from_raw(unsafe { list_variables(get_context()) })),
 ];

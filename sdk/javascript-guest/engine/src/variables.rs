@@ -7,41 +7,52 @@ use alloc::vec::Vec;
 
 use rquickjs_sys::*;
 
-use crate::graph::{Queue, read_elements, visit_contents};
+use crate::graph::{read_elements, visit_contents};
 use crate::host::NativeFunction;
 use crate::internals::{
-    VisitFunction, get_hidden_bytes, get_type_key, visit_hidden_state, visit_items,
-    visit_properties,
+    VisitFunction, count_references, get_hidden_bytes, get_type_key, visit_hidden_state,
+    visit_inherited_state, visit_items, visit_properties,
 };
+use crate::queue::Queue;
+use crate::reflection::{build_array, write_source_outline};
 use crate::stream::{write_bytes, write_sized, write_tagged};
 use crate::value::{Result, Value, get_context};
 
 const DATA_VISITS: &[VisitFunction] = &[visit_items, visit_properties];
 /// `visit_hidden_state` is first, because it creates an object's lazy properties.
-const ALL_VISITS: &[VisitFunction] = &[visit_hidden_state, visit_items, visit_properties];
+const OWN_VISITS: &[VisitFunction] = &[visit_hidden_state, visit_items, visit_properties];
+const ALL_VISITS: &[VisitFunction] =
+    &[visit_hidden_state, visit_items, visit_properties, visit_inherited_state];
 /// The flags of a property that is enumerable or private. On a function, it is a static field.
 const STATIC_FIELD_FLAGS: u8 = 0x44;
 
-fn build_array(values: impl IntoIterator<Item = Value>) -> Result {
-    let array = Value::create_array()?;
-    (0..).zip(values).for_each(|(index, value)| array.define_element(index, value));
-    Ok(array)
-}
-
-/// The arguments are an array of values and the process. It gives each object that the values reach
-/// to one of them, and returns two arrays for each value: the objects that it reaches through
-/// properties and items, and those that only closures and other hidden state refer to.
+/// The arguments are an array of roots, an array of objects to skip, and the index of the first root
+/// that only the last pass uses. It gives each object that the roots reach to one of them, and returns
+/// three arrays for each root: the objects that it reaches through properties and items, those that need
+/// closures or other hidden state, and those that need a prototype. Version 1 of the export has the first two.
 fn partition_objects(arguments: &[Value]) -> Result {
-    let mut seen = BTreeSet::from([arguments[1].as_raw()]);
+    let mut seen = BTreeSet::from_iter(read_elements(&arguments[1])?.iter().map(Value::as_raw));
     let mut claim_object =
         |value: &Value| (value.is_object() && seen.insert(value.as_raw())).then(|| value.clone());
     let roots = read_elements(&arguments[0])?;
-    let mut groups = Vec::from_iter(roots.iter().map(|root| Vec::from_iter(claim_object(root))));
-    let mut extend_groups = |groups: &mut [Vec<Value>], visits: &[VisitFunction]| {
-        for group in groups {
+    let early_root_count = arguments[2].to_unsigned("the index")?;
+    let mut groups = Vec::from_iter(roots.iter().map(|_| (Vec::new(), [0; 3])));
+    let passes = [
+        (DATA_VISITS, early_root_count),
+        (OWN_VISITS, early_root_count),
+        (ALL_VISITS, roots.len()),
+    ];
+    for (pass_index, (visits, root_count)) in passes.into_iter().enumerate() {
+        for (root, (group, starts)) in roots.iter().zip(&mut groups).take(root_count) {
+            starts[pass_index] = group.len();
+            group.extend(claim_object(root));
+        }
+        for (group, starts) in &mut groups {
             let mut index = 0;
             while let Some(object) = group.get(index).map(Value::as_raw) {
-                for visit in visits {
+                // The last pass repeats only its own visit for the objects of earlier ones.
+                let is_visited = pass_index == 2 && index < starts[2];
+                for visit in &visits[if is_visited { OWN_VISITS.len() } else { 0 }..] {
                     visit_contents(*visit, object, |child, _, _| {
                         group.extend(claim_object(child));
                         Ok(())
@@ -50,16 +61,12 @@ fn partition_objects(arguments: &[Value]) -> Result {
                 index += 1;
             }
         }
-        Result::<()>::Ok(())
+    }
+    let split_group = |(mut group, starts): (Vec<Value>, [usize; 3])| {
+        let (inherited, hidden) = (group.split_off(starts[2]), group.split_off(starts[1]));
+        build_array([build_array(group)?, build_array(hidden)?, build_array(inherited)?])
     };
-    extend_groups(&mut groups, DATA_VISITS)?;
-    let data_counts = Vec::from_iter(groups.iter().map(Vec::len));
-    extend_groups(&mut groups, ALL_VISITS)?;
-    let split_group = |(mut group, data_count): (Vec<Value>, usize)| {
-        let hidden = group.split_off(data_count);
-        build_array([build_array(group)?, build_array(hidden)?])
-    };
-    build_array(groups.into_iter().zip(data_counts).map(split_group).collect::<Result<Vec<_>>>()?)
+    build_array(groups.into_iter().map(split_group).collect::<Result<Vec<_>>>()?)
 }
 
 /// A string or a large `BigInt` counts by its text, and any other value by its bits or address.
@@ -106,8 +113,26 @@ fn write_fingerprint(arguments: &[Value]) -> Result {
     Ok(Value::UNDEFINED)
 }
 
-/// The arguments are a root, the process, and an array of arrays of objects. For each of those objects
-/// that the root refers to, not through another one, it returns the index of its array and its own.
+/// Writes what an export of each object of an array omits, in a form that another module can compare:
+/// the functions that it refers to, and the primitives in its closures.
+fn write_code_outline(arguments: &[Value]) -> Result {
+    for object in read_elements(&arguments[0])?.iter().map(Value::as_raw) {
+        for visit in OWN_VISITS {
+            visit_contents(*visit, object, |value, _, _| {
+                match value.get_tag() {
+                    JS_TAG_OBJECT | JS_TAG_SYMBOL => write_source_outline(value),
+                    _ => write_slot(value)?,
+                }
+                Ok(())
+            })?;
+        }
+    }
+    Ok(Value::UNDEFINED)
+}
+
+/// The arguments are a root, an array of objects to skip, and an array of arrays of objects. For each
+/// object of those arrays that the root refers to, not through another one, it returns the index of its
+/// array and its own.
 fn find_references(arguments: &[Value]) -> Result {
     let mut candidates = BTreeMap::new();
     for (group_index, group) in (0_u32..).zip(read_elements(&arguments[2])?) {
@@ -117,31 +142,65 @@ fn find_references(arguments: &[Value]) -> Result {
             }
         }
     }
-    let (mut queue, mut references) = (Queue::default(), BTreeSet::new());
-    queue.push(&arguments[1]);
-    queue.push(&arguments[0]);
-    let mut index = 1;
-    while let Some(object) = queue.values.get(index).map(Value::as_raw) {
+    let mut references = BTreeSet::new();
+    let mut queue = Queue::from_visited(&read_elements(&arguments[1])?);
+    queue.push(&arguments[0], 0);
+    while let Some(object) = queue.advance() {
         for visit in DATA_VISITS {
             visit_contents(*visit, object, |child, _, _| {
-                if child.is_object() && queue.find_index(child).is_none() {
-                    match candidates.get(&child.as_raw()) {
+                if child.is_object() && Queue::find_number(child).is_none() {
+                    // A candidate has a second reference, from its array.
+                    let is_shared = unsafe { count_references(child.as_raw()) } > 1;
+                    match is_shared.then(|| candidates.get(&child.as_raw())).flatten() {
                         Some(indexes) => _ = references.insert(*indexes),
-                        None => queue.push(child),
+                        None => queue.push(child, 0),
                     }
                 }
                 Ok(())
             })?;
         }
-        index += 1;
     }
+    drop(queue);
     let convert_indexes =
         |indexes: [u32; 2]| build_array(indexes.map(|index| Value::from_number(index.into())));
     build_array(references.into_iter().map(convert_indexes).collect::<Result<Vec<_>>>()?)
 }
 
+/// The arguments are a root, an array of targets, and an array of objects to skip. It returns the objects
+/// on a path from a target back to the root, or an empty array.
+fn find_path(arguments: &[Value]) -> Result {
+    let targets = BTreeSet::from_iter(read_elements(&arguments[1])?.iter().map(Value::as_raw));
+    // An object's number is half the address of its parent, or 0 for the root.
+    let get_parent = |child: &Value| {
+        let address = Queue::find_number(child).filter(|number| *number > 0)? << 1;
+        Some(Value::from_borrowed(JS_MKPTR(JS_TAG_OBJECT, address as *mut _)))
+    };
+    let mut queue = Queue::from_visited(&read_elements(&arguments[2])?);
+    queue.push(&arguments[0], 0);
+    while let Some(object) = queue.advance() {
+        if targets.contains(&object) {
+            return build_array(core::iter::successors(
+                Some(Value::from_borrowed(object)),
+                get_parent,
+            ));
+        }
+        let number = unsafe { JS_VALUE_GET_PTR(object) } as u32 >> 1;
+        for visit in OWN_VISITS {
+            visit_contents(*visit, object, |child, _, _| {
+                if child.is_object() && Queue::find_number(child).is_none() {
+                    queue.push(child, number);
+                }
+                Ok(())
+            })?;
+        }
+    }
+    Value::create_array()
+}
+
 pub const FUNCTIONS: &[NativeFunction] = &[
-    (c"partitionObjects", 2, partition_objects),
+    (c"partitionObjects", 3, partition_objects),
     (c"writeFingerprint", 2, write_fingerprint),
+    (c"writeCodeOutline", 1, write_code_outline),
     (c"findReferences", 3, find_references),
+    (c"findPath", 3, find_path),
 ];

@@ -76,13 +76,18 @@ impl Eraser {
         }
     }
 
-    /// Erases `span` after an expression. Where TypeScript ends a statement at the line break that
-    /// follows, JavaScript would continue it.
-    fn erase_suffix(&mut self, span: Span) {
+    /// Erases the cast from the end of `operand` to `end`. Where TypeScript ends a statement at the line
+    /// break that follows, JavaScript would continue it.
+    fn erase_cast(&mut self, operand: &Expression, end: u32) {
+        let span = Span::new(operand.span().end, end);
         self.erase(span);
-        let next = self.bytes[span.end as usize..].iter().find(|byte| !byte.is_ascii_whitespace());
-        if next.is_some_and(|byte| b"([`".contains(byte)) {
-            self.bytes[span.end as usize - 1] = b';';
+        let rest = skip_whitespace(&self.bytes[end as usize..]);
+        let is_regrouped =
+            find_operator(operand).is_some_and(|operator| binds_tighter(rest, operator));
+        if rest.first().is_some_and(|byte| b"([`".contains(byte)) {
+            self.bytes[end as usize - 1] = b';';
+        } else if is_regrouped {
+            self.refuse(span, "a cast between these operators", "put the cast in parentheses");
         }
     }
 
@@ -123,6 +128,40 @@ impl Eraser {
             b"?!".iter().for_each(|mark| self.erase_next_token(key.span().end, *mark));
         }
     }
+}
+
+fn skip_whitespace(mut bytes: &[u8]) -> &[u8] {
+    let read_character =
+        |bytes: &[u8]| bytes[..bytes.len().min(4)].utf8_chunks().next()?.valid().chars().next();
+    while let Some(character) =
+        read_character(bytes).filter(|next| next.is_whitespace() || *next == '\u{feff}')
+    {
+        bytes = &bytes[character.len_utf8()..];
+    }
+    bytes
+}
+
+/// Returns the outermost binary operator that `expression` has without its casts.
+fn find_operator(expression: &Expression) -> Option<&'static str> {
+    match expression {
+        Expression::TSAsExpression(cast) => find_operator(&cast.expression),
+        Expression::TSSatisfiesExpression(cast) => find_operator(&cast.expression),
+        Expression::BinaryExpression(binary) => Some(binary.operator.as_str()),
+        Expression::PrivateInExpression(_) => Some("in"),
+        _ => None,
+    }
+}
+
+/// Whether `text` starts with an operator that would take the right operand of `operator`.
+fn binds_tighter(text: &[u8], operator: &str) -> bool {
+    const LEVELS: [&[&str]; 4] = [&["**"], &["*", "/", "%"], &["+", "-"], &["<<", ">>"]];
+    let find_level = |text: &[u8]| {
+        let is_prefix = |operator: &&str| text.starts_with(operator.as_bytes());
+        LEVELS.iter().position(|level| level.iter().any(is_prefix)).unwrap_or(LEVELS.len())
+    };
+    let is_next_statement = text.starts_with(b"++") || text.starts_with(b"--");
+    // `**` groups to the right.
+    !is_next_statement && find_level(text) < find_level(operator.as_bytes()).max(1)
 }
 
 fn is_type_declaration(declaration: &Declaration) -> bool {
@@ -188,8 +227,10 @@ impl<'a> Visit<'a> for Eraser {
     fn leave_node(&mut self, node: AstKind<'a>) {
         let get_suffix = |inner: &Expression| Span::new(inner.span().end, node.span().end);
         match node {
-            AstKind::TSAsExpression(cast) => self.erase_suffix(get_suffix(&cast.expression)),
-            AstKind::TSSatisfiesExpression(cast) => self.erase_suffix(get_suffix(&cast.expression)),
+            AstKind::TSAsExpression(cast) => self.erase_cast(&cast.expression, cast.span.end),
+            AstKind::TSSatisfiesExpression(cast) => {
+                self.erase_cast(&cast.expression, cast.span.end)
+            }
             AstKind::TSNonNullExpression(cast) => self.erase(get_suffix(&cast.expression)),
             AstKind::ArrowFunctionExpression(arrow) => self.erase_arrow_types(arrow),
             AstKind::Class(class) => self.erase_class_header(class),
@@ -203,10 +244,12 @@ impl<'a> Visit<'a> for Eraser {
                     field.optional || field.definite,
                 );
                 // Otherwise a field such as `get: T` could become a modifier of the next member.
-                if let Some(annotation) =
-                    field.type_annotation.as_ref().filter(|_| field.value.is_none())
-                {
-                    self.bytes[annotation.span.start as usize] = b';';
+                if field.value.is_none() {
+                    match &field.type_annotation {
+                        Some(annotation) => self.bytes[annotation.span.start as usize] = b';',
+                        None if field.optional => self.bytes[field.span.end as usize - 1] = b';',
+                        None => {}
+                    }
                 }
             }
             AstKind::VariableDeclarator(variable) if variable.definite => {

@@ -1,6 +1,6 @@
 // A tally. Anyone can add to it; its creator can transfer part of it, or schedule a reset.
 
-import { type Context, decodeText, type Process } from "veract";
+import { type Context, decodeText, type Process, type Reply } from "veract";
 
 function parseAmount(text: string): bigint {
   if (!/^\d+$/.test(text)) throw new Error(`amount must be a whole number, found "${text}"`);
@@ -37,6 +37,11 @@ export default class Tally implements Process {
     this.total = 0n;
   }
 
+  /** Gets the reply to a transfer whose `await` an upgrade has abandoned. */
+  handleReply(_context: Context, { failure, attachment }: Reply) {
+    if (failure) this.total += BigInt(decodeText(attachment));
+  }
+
   handleQuery(context: Context) {
     context.writeOutput(String(this.total));
   }
@@ -47,7 +52,7 @@ export default class Tally implements Process {
 
   private async transferAmount(context: Context, amount: bigint, target: string) {
     if (amount > this.total) throw new Error(`amount ${amount} exceeds total ${this.total}`);
-    const reply = context.request(target, `add ${amount}`);
+    const reply = context.request(target, `add ${amount}`, { attachment: String(amount) });
     // Other messages run before the reply arrives, so the amount leaves the total first.
     this.total -= amount;
     context.writeOutput(String(this.total));
