@@ -25,7 +25,8 @@ impl Client {
     }
 
     /// Replaces the code of `process` by the uploaded `module`, whose migration receives `payload`.
-    /// It first calls [`Self::check_upgrade`], and [`Self::check_upgradable`] unless the migration must fail.
+    /// It first calls [`Self::check_upgrade`] and [`Self::check_state_transfer`], and
+    /// [`Self::check_upgradable`] unless the migration must fail.
     pub async fn upgrade_process(
         &self,
         key: &dyn Signer,
@@ -41,6 +42,7 @@ impl Client {
                 Self::check_upgradable(&module)?;
             }
             self.check_upgrade(process, &module).await?;
+            self.check_state_transfer(process, &module).await?;
         }
         self.upgrade_process_unchecked(key, process, module, payload).await
     }
@@ -61,6 +63,22 @@ impl Client {
         let current = self.read_interface(process, None).await?;
         veract_interface::check_upgrade(current.as_ref(), parse_interface(module)?.as_ref())
             .map_err(|error| ClientError::Rejected(Error::Refused(error.to_string())))
+    }
+
+    /// Refuses `module` as the next code of `process` if the upgrade could succeed and lose state, as
+    /// one from a JavaScript module of release `e4fe83b4` can. The error says how to proceed.
+    pub async fn check_state_transfer(&self, process: ProcessId, module: &[u8]) -> Result<()> {
+        if process.is_immutable() || !veract_javascript::needs_transfer_check(module) {
+            return Ok(());
+        }
+        let Some(current) = self.find_module(process, None).await? else { return Ok(()) };
+        let (current, next) = (self.get_blob(current).await?, module.to_vec());
+        tokio::task::spawn_blocking(move || {
+            veract_javascript::check_state_transfer(&current, &next)
+        })
+        .await
+        .expect("the check does not panic")
+        .map_err(|error| ClientError::Rejected(Error::Refused(error.to_string())))
     }
 
     /// Like [`Self::upgrade_process`], without its checks.

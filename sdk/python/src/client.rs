@@ -275,6 +275,7 @@ impl Client {
             if !allow_incompatible {
                 client.check_upgrade(process.0, &module).await?;
             }
+            client.check_state_transfer(process.0, &module).await?;
             let body = Body::new(Action::Upgrade(hash), payload.0);
             wrap_message(client.sign_body_with(&*key, process.0, body).await?)
         })

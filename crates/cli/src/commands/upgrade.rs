@@ -55,6 +55,7 @@ pub fn run(
                 let check = client.check_upgrade(process, &module).await;
                 suggest_override(check, "--allow-incompatible upgrades nevertheless")?;
             }
+            client.check_state_transfer(process, &module).await?;
             if !allow_final && veract_interface::can_migrate(&module) {
                 check_upgradable(&module)?;
             }

@@ -11,6 +11,7 @@ mod gateway;
 mod indexer;
 mod interfaces;
 mod invalid_input;
+mod javascript;
 mod keys;
 mod outputs;
 mod pauses;

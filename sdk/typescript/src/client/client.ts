@@ -85,6 +85,7 @@ import {
   SPAWN_OPTIONS,
   type SpawnOptions,
 } from "./signing.js";
+import { checkStateTransfer } from "./state-transfer.js";
 import { type OwnerTransfer, transferOwner } from "./transfer.js";
 
 const MAX_TRACKED_PROCESS_COUNT = 100_000;
@@ -249,6 +250,7 @@ export class Client {
     });
     [module, options] = copyArguments(module, options);
     if (!options.allowIncompatible) await checkUpgrade(this, process, module);
+    await checkStateTransfer(this, process, module);
     const hash = typeof module === "string" ? module : await this.uploadModule(module, key);
     if (!options.allowFinal) await checkUpgradable(this, module, { isUpgrade: true });
     const signing = await this.#prepareSigning(selectOptions(options, CONTROL_OPTIONS), process);

@@ -66,7 +66,7 @@ export class ModuleInterface {
   /** Returns the description in `module`, or undefined if it has none. */
   static fromModule(module: Uint8Array): ModuleInterface | undefined {
     const description = runWithin(SECTION_NAME, () => {
-      const [section, ...others] = findSections(module);
+      const [section, ...others] = findSections(module, SECTION_NAME);
       ensure(others.length === 0, "the module has two such sections");
       ensureAtMost("size in bytes", section?.length ?? 0, MAX_SECTION_BYTES);
       return section && parseDescriptionText(decodeText(section) ?? "");
@@ -107,14 +107,15 @@ export class ModuleInterface {
   }
 }
 
-function findSections(module: Uint8Array): Uint8Array[] {
+/** Returns the contents of each custom section `name`. */
+export function findSections(module: Uint8Array, name: string): Uint8Array[] {
   const reader = new Reader(module);
   const sections = [];
   reader.skipBytes(MODULE_HEADER_BYTES);
   while (reader.remainingLength > 0) {
     const id = reader.readByte();
     const section = new Reader(readSized(reader));
-    if (id === CUSTOM_SECTION_ID && decodeText(readSized(section)) === SECTION_NAME)
+    if (id === CUSTOM_SECTION_ID && decodeText(readSized(section)) === name)
       sections.push(section.readBytes(section.remainingLength));
   }
   return sections;
