@@ -159,6 +159,8 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [state-encoding](decisions/state-encoding.md): The encoding and limits of the state that an upgrade transfers.
 - [upgrade-compatibility](decisions/upgrade-compatibility.md): Where an incompatible upgrade is refused.
 - [self-retirement](decisions/self-retirement.md): A process can retire itself.
+- [javascript-collector](decisions/javascript-collector.md): A collection's work follows the process's fuel limit.
+- [javascript-names-and-old-exports](decisions/javascript-names-and-old-exports.md): How an upgrade identifies bundled classes, and treats an exporter that it cannot replace.
 - [javascript-engine](decisions/javascript-engine.md): How QuickJS fits the VM's stack, fuel and compiler.
 - [javascript-modules](decisions/javascript-modules.md): A JavaScript module is a snapshot of the engine, with its source.
 - [compute-tasks](decisions/compute-tasks.md): How a unit without I/O runs work of many steps.
