@@ -252,6 +252,19 @@ impl Executor {
         let LoadTicket { key, owner, is_fetched } = ticket;
         let Loader { fetched, unfetched, .. } = &mut self.loader;
         if is_fetched { fetched } else { unfetched }.finish_load(owner);
+        // An immediate turn would skip the lookup again, so no pause by the owner could end the attempts.
+        let needs_lookup = loaded.is_none()
+            && self.policy.has_restrictions()
+            && self.records.get(key).is_some_and(|record| {
+                record.owner == self.owners.unknown
+                    && record.has_backlog()
+                    && !record.is_head_tentative
+            });
+        if needs_lookup {
+            self.loader.planned.decrement_count(owner);
+            self.enqueue_load(key, true);
+            return self.start_owner_lookups();
+        }
         self.apply_load(key, owner, loaded.map(|loaded| *loaded));
     }
 

@@ -49,6 +49,22 @@ fn load_that_does_not_end_is_a_stall_unless_its_process_is_paused() {
 }
 
 #[test]
+fn pause_by_the_owner_ends_a_load_that_never_shows_the_owner() {
+    let (mut harness, process, tracker) = start_committee();
+    harness.run_for(3 * SECOND);
+    harness.list_members(process).into_iter().for_each(|unit| harness.restart_unit(unit));
+    harness.run_for(SECOND);
+    harness.is_lost = Box::new(
+        |_, _, packet| matches!(packet, Packet::Request { request, .. } if !matches!(**request, Request::GetStatus | Request::GetHeads(_))),
+    );
+    harness.send_command(process, "echo");
+    harness.run_for(8 * SECOND);
+    assert_eq!(list_causes(&tracker), [(process, StallCause::Load)]);
+    harness.change_policy("owner", PolicyAction::Pause(Scope::Process(process)));
+    harness.run_until(60 * SECOND, |_| list_causes(&tracker).is_empty());
+}
+
+#[test]
 fn message_that_gets_no_slot_is_a_stall_of_its_source() {
     let (mut harness, process, tracker) = start_committee();
     harness.drop_deliveries(true);
