@@ -8,8 +8,12 @@
 
 **Fix.** A thread iterates the input, bounded by count and by bytes, and wakes the reader. The reader still submits, so a signer runs where it did. Outcomes free their capacity at once, and a message is signed only when there is some.
 
+An independent model tester showed that the first version read ahead of an invalid item, and dropped 735 of 1,000 later ones. The thread now checks each item, and for a signer, which may fail, reads one at a time.
+
+**Limit.** Nothing can cancel a `next()` that blocks, so a stream that is closed meanwhile still takes one more message. It logs that message and does not send it: an order after `close` could be worse than none.
+
 **Rejected.** Yielding all outcomes before the next `next()` needs no thread, but keeps one message in flight. No check can tell in advance whether an iterator will block.
 
-**Tests.** `test_outcome_arrives_while_the_input_blocks` and `test_taken_messages_run_while_the_reader_pauses`.
+**Tests.** `test_outcome_arrives_while_the_input_blocks`, `test_no_message_is_taken_after_an_invalid_item_or_a_failed_signature` and `test_taken_messages_run_while_the_reader_pauses`.
 
 **Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step. In four alternating runs of 100,000 messages on a heavily loaded machine, the client took 83 to 86 µs of CPU time for each with the earlier loop, and 82 to 92 µs with the thread.

@@ -179,6 +179,36 @@ class StreamTest(ClusterTest):
         self.assertEqual(next(stream).index, 0)
         self.assertRaises(ZeroDivisionError, next, stream)
 
+    def test_no_message_is_taken_after_an_invalid_item_or_a_failed_signature(self):
+        process = self.spawn_counter()
+        failing_signer = mock.Mock(public_key=self.key.public_key, **{"sign.side_effect": ZeroDivisionError})
+        for key, first_item, error_type in [
+            (self.key, ("typo", ""), InvalidInputError),
+            (self.key, (process, 1), TypeError),
+            (None, (process, ""), InvalidInputError),
+            (failing_signer, (process, ""), ZeroDivisionError),
+        ]:
+            messages = iter([first_item] + [(process, "")] * 100)
+            self.assertRaises(error_type, list, self.client.stream(key, messages))
+            self.assertEqual(len(list(messages)), 100)
+
+    def test_closed_stream_names_the_message_that_its_waiting_input_returns(self):
+        process, messages, is_waiting = self.spawn_counter(), queue.Queue(), threading.Event()
+
+        def generate_messages():
+            yield process, "sent"
+            is_waiting.set()
+            yield messages.get()
+
+        stream = self.client.stream(self.key, generate_messages())
+        next(stream)
+        self.assertTrue(is_waiting.wait(30))
+        stream.close()
+        with self.assertLogs("veract", "WARNING") as logs:
+            messages.put((process, "late"))
+            stream._reader._thread.join(30)
+        self.assertIn("'late'", logs.output[0])
+
     def test_input_may_reuse_its_buffer(self):
         process, buffer = self.spawn_counter(), bytearray(1)
 

@@ -86,16 +86,17 @@ class Stream(Feed[Submission]):
         self._input, call = client.open_stream(settle, capacity)
         super().__init__(call)
         self._client, self._key = client, key
-        self._reader = InputReader(messages, self._input.wake_reader)
+        self._reader = InputReader(messages, key is not None, self._input.wake_reader)
         weakref.finalize(self, self._reader.stop)
         # The messages beyond the native capacity wait for it, so it stays in use while Python handles a page.
         # Those of a signer would expire there, because only this thread can have them signed.
-        self._max_pending_count = 2 * capacity if key is None or isinstance(key, SecretKey) else capacity
+        self._has_signer = not (key is None or isinstance(key, SecretKey))
+        self._max_pending_count = capacity if self._has_signer else 2 * capacity
         self._pending_count = 0
         self._outcome_count = 0
         self._last_page_size = 0
-        # The first invalid item. Like an error of the input, it is raised once every earlier message has its outcome.
-        self._item_error: Exception | None = None
+        # That of the signer. Like an error of the input, it is raised once every earlier message has its outcome.
+        self._signing_error: Exception | None = None
 
     def close(self) -> None:
         self._reader.stop()
@@ -103,16 +104,20 @@ class Stream(Feed[Submission]):
 
     async def _read_page(self, wait: Wait) -> Any:
         reader = self._reader
-        if self._item_error is None:
+        if self._signing_error is None:
             try:
                 await self._submit_messages(wait)
             except Exception as error:  # noqa: BLE001
-                self._item_error = error
+                self._signing_error = error
                 reader.stop()
-            reader.request_messages(self._outcome_count + self._max_pending_count)
+            # A signer may fail, and no message must have been taken beyond that one.
+            count = (
+                min(self._pending_count + 1, self._max_pending_count) if self._has_signer else self._max_pending_count
+            )
+            reader.request_messages(self._outcome_count + count)
         if self._pending_count == 0:
-            if self._item_error is not None:
-                raise self._item_error
+            if self._signing_error is not None:
+                raise self._signing_error
             if reader.is_finished and not reader.items:
                 if reader.error is not None:
                     raise reader.error
@@ -137,11 +142,10 @@ class Stream(Feed[Submission]):
             item, _ = reader.items[0]
             if isinstance(item, SignedMessage):
                 queue.push_signed(item)
-            elif key is None:
-                raise InvalidInputError("a stream without a key takes only values of SignedMessage")
             elif isinstance(key, SecretKey):
                 queue.push_unsigned(key, *item)
             else:
+                assert key is not None
                 process, payload = item
                 signing = self._client.sign_message(pack_key(key), process, (payload, None))
                 queue.push_signed(await complete_call(wait, signing, key))

@@ -1,40 +1,48 @@
 """Reads the input of a stream, so that an input that blocks withholds no outcome."""
 
 import contextvars
+import logging
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 from ._interface import Payload
-from ._native import SignedMessage
+from ._native import SignedMessage, StreamInput
+from .errors import InvalidInputError
 
 StreamItem = tuple[str, Payload] | SignedMessage
+
+logger = logging.getLogger("veract")
 
 # The payloads that may wait in `items`.
 _MAX_BUFFERED_BYTES = 4 << 20
 
 
-def _copy_item(item: StreamItem) -> tuple[StreamItem, int]:
-    """Returns `item` with its size in bytes. The input may reuse a `bytearray` for its next item."""
+def _check_item(item: StreamItem, has_key: bool) -> tuple[StreamItem, int]:
+    """Returns a copy of the valid `item`, and its size in bytes. The input may reuse a `bytearray`."""
     if isinstance(item, SignedMessage):
         return item, len(bytes(item))
+    if not has_key:
+        raise InvalidInputError("a stream without a key takes only values of SignedMessage")
     process, payload = item
     if isinstance(payload, bytearray):
         payload = bytes(payload)
-    # The native module refuses a payload of another type, and names the remedy.
-    return (process, payload), len(payload) if isinstance(payload, (bytes, str)) else 0
+    return (process, payload), StreamInput.measure_unsigned(process, payload)
 
 
 class InputReader:
-    """Moves messages to `items` on a thread of its own, and calls `wake` when a waiting reader has work."""
+    """Moves messages to `items` on a thread of its own, and calls `wake` when a waiting reader has work.
 
-    def __init__(self, messages: Iterable[StreamItem], wake: Callable[[], None]) -> None:
+    It takes no message after an invalid one, so the caller can continue with the same iterator.
+    """
+
+    def __init__(self, messages: Iterable[StreamItem], has_key: bool, wake: Callable[[], None]) -> None:
         self.items: deque[tuple[StreamItem, int]] = deque()
         """Each message with its size."""
         self.is_finished = False
         """Whether `items` gets no further message."""
         self.error: BaseException | None = None
-        self._wake = wake
+        self._has_key, self._wake = has_key, wake
         self._has_room = threading.Event()
         # Each of these has one writing thread.
         self._max_count = self._read_count = self._read_bytes = self._removed_bytes = 0
@@ -67,7 +75,10 @@ class InputReader:
                     self._has_room.wait()
                     self._has_room.clear()
                     continue
-                item, byte_count = _copy_item(next(messages))
+                item, byte_count = _check_item(next(messages), self._has_key)
+                if self.is_finished:
+                    logger.warning("a closed stream was waiting for its input, and drops this message: %.200r", item)
+                    break
                 self._read_count += 1
                 self._read_bytes += byte_count
                 self.items.append((item, byte_count))
