@@ -36,6 +36,8 @@ pub(crate) struct Header {
     pub certified_generation: GenerationNumber,
     pub is_ready: bool,
     pub can_lead: bool,
+    /// Whether it could lead, demoted or not. It then does so if no other replica can.
+    pub is_operational: bool,
     /// Recent microseconds from a write to the handling of its fsync; 0 on an idle lane.
     pub sync_latency: u32,
     /// Microseconds in which the sender reacts and hears from a majority, as its probes measure them.

@@ -9,7 +9,7 @@ use super::Replica;
 use crate::{
     clock::Uptime,
     timing::{HEARTBEAT_INTERVAL, STABILITY_PERIOD},
-    wire::RaftBody,
+    wire::{Header, RaftBody},
 };
 
 /// The longest pause that each step of a failed transfer causes, apart from round trips.
@@ -58,12 +58,15 @@ fn is_slow(latency: u64, reference: u64) -> bool {
 impl Replica {
     /// Returns whether this replica would accept a transfer of leadership.
     pub(super) fn can_lead(&self) -> bool {
+        self.is_operational() && self.clock.uptime >= self.balancer.demoted_until
+    }
+
+    pub(super) fn is_operational(&self) -> bool {
         self.is_ready()
             && self.can_campaign()
             && !self.is_backfilling
             && !self.is_disk_full()
             && !self.is_disk_hung()
-            && self.clock.uptime >= self.balancer.demoted_until
     }
 
     /// Returns whether a follower's fsync has taken seconds, and far longer than its leader's do. Disks
@@ -168,10 +171,13 @@ impl Replica {
             && self.membership.ranking.contains(&node_id);
         let has_preferred_leader = !self.membership.is_shared_log;
         let period = if can_stay { STABILITY_PERIOD } else { 0 };
+        let is_preferred =
+            |header: &Header| header.can_lead && !is_slow(header.get_latency(), median_latency);
+        // A slow successor is better than a leader that builds no block.
+        let is_blocked = !can_stay && !self.can_write_blocks(true);
         let is_eligible = |node: &NodeId| {
             self.get_responsive_peer(*node).is_some_and(|peer| {
-                peer.header.can_lead
-                    && !is_slow(peer.header.get_latency(), median_latency)
+                (is_preferred(&peer.header) || is_blocked && peer.header.is_operational)
                     && (!can_stay || peer.header.other_roles.is_empty())
                     && self.clock.get_elapsed(peer.eligible_since.max(started_at)) >= period
             }) && self.is_caught_up(*node)
@@ -187,6 +193,7 @@ impl Replica {
             let header = &self.peers[node].header;
             let roles = header.other_roles;
             (
+                !is_preferred(header),
                 roles.is_excluded,
                 !roles.is_empty(),
                 !is_resigning && header.get_latency() > median_latency,

@@ -148,6 +148,7 @@ impl Replica {
             certified_generation: self.certified_generation,
             is_ready: self.is_ready(),
             can_lead: self.can_lead(),
+            is_operational: self.is_operational(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
             delay: self.prober.get_delay(),
             other_roles: self.other_roles,

@@ -12,13 +12,20 @@ impl Replica {
     }
 
     /// On the leader, returns the processes of the latest replica set that could lead. The fastest
-    /// come first, and the leader of the other shared log last.
+    /// come first, and the leader of the other shared log last. Demoted ones count if there is no other.
     pub fn list_candidates(&self) -> Vec<LeaderInstance> {
         let can_lead = |node: &NodeId| match *node == self.identity.node_id {
             true => self.can_lead(),
             false => self.is_caught_up(*node) && self.peers[node].header.can_lead,
         };
         let mut nodes = Vec::from_iter(self.membership.ranking.iter().copied().filter(can_lead));
+        if nodes.is_empty() {
+            let is_operational = |node: &NodeId| match *node == self.identity.node_id {
+                true => self.is_operational(),
+                false => self.is_caught_up(*node) && self.peers[node].header.is_operational,
+            };
+            nodes.extend(self.membership.ranking.iter().copied().filter(is_operational));
+        }
         let plan = self.leadership.as_ref().map(|leadership| &leadership.relay_plan);
         nodes.sort_by_cached_key(|node| {
             let roles =

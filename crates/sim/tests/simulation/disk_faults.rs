@@ -138,6 +138,31 @@ fn leader_that_lags_behind_the_next_generation_stops_leading() {
 }
 
 #[test]
+fn full_cut_leader_yields_to_nodes_that_were_demoted() {
+    let mut simulation =
+        Simulation::with_layout(1, Layout { storage_count: 3, ..Layout::default() });
+    let mut demoted_nodes = Vec::new();
+    for _ in 0..2 {
+        let leader = simulation.world.find_leader(LaneId::CUTS).unwrap();
+        simulation.world.inject_fault(Fault::HungDisk(leader), 6 * SECOND);
+        simulation.run_light_load(12 * SECOND);
+        demoted_nodes.push(leader);
+    }
+    for node in demoted_nodes {
+        assert_eq!(
+            simulation.world.get_gauge(node, LaneId::CUTS, "replication_is_demoted"),
+            Some(1)
+        );
+    }
+    let leader = simulation.world.find_leader(LaneId::CUTS).unwrap();
+    simulation.world.start_fault(DISK_FAULTS[0](leader));
+    simulation.run_light_load(4 * SECOND);
+    simulation.assign_command("", SECOND);
+    simulation.assert_has_no_duties(leader);
+    simulation.heal_and_verify();
+}
+
+#[test]
 fn leaders_keep_serving_reads_while_no_majority_can_write() {
     for build_fault in DISK_FAULTS {
         let mut simulation = Simulation::new(1);
