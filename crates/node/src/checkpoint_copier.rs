@@ -12,11 +12,10 @@ use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Hash, LaneId, NodeId, NodeRole, ProcessId, ShardId, Slot, hash_object,
 };
-use veract_vm::is_retired_root;
 
 use crate::retention::{
-    CheckpointListing, INNER_LEVEL_COUNT, LATEST_CHECKPOINT_COUNT, StateObjects, fetch_listing,
-    is_module_lost, list_state_objects, visit_kept_states,
+    CheckpointListing, INNER_LEVEL_COUNT, LATEST_CHECKPOINT_COUNT, copy_kept_states, fetch_listing,
+    is_module_lost, list_state_objects,
 };
 
 /// About 1 MiB of memory leaves.
@@ -214,42 +213,10 @@ impl<'a> CheckpointCopier<'a> {
         objects.filter(|(_, object)| object.is_none()).map(|(hash, _)| *hash)
     }
 
-    /// Returns whether the destination now has those of the last [`LATEST_CHECKPOINT_COUNT`] checkpoints
-    /// that no retirement supersedes, and each that no replay can recompute.
-    fn copy_checkpoints(&self, mut listing: CheckpointListing) -> Result<bool, StoreError> {
-        let counted = Vec::from_iter(std::mem::take(&mut listing.counted));
+    fn copy_checkpoints(&self, listing: CheckpointListing) -> Result<bool, StoreError> {
         let is_lost = |module| self.module_store.is_some_and(|store| is_module_lost(store, module));
-        let mut latest = &counted[counted.len().saturating_sub(LATEST_CHECKPOINT_COUNT)..];
-        for batch in counted.chunks(OBJECTS_PER_REQUEST) {
-            let roots = self.read_objects(&Vec::from_iter(batch.iter().map(|(_, root)| *root)));
-            for (item, root) in batch.iter().zip(roots) {
-                let Some(root) = root else { continue };
-                listing.counted.insert(*item);
-                listing.add_lost_modules(&root, is_lost);
-                if latest.last() == Some(item) && is_retired_root(&root) {
-                    latest = std::slice::from_ref(item);
-                }
-            }
-        }
-        let mut missing_roots = BTreeSet::from_iter(latest.iter().map(|(_, root)| *root));
-        let all = CheckpointListing { counted: counted.iter().copied().collect(), ..listing };
-        missing_roots.extend(all.list_irreplaceable_roots());
-        // The objects of the last state that the destination is known to have.
-        let mut stored = BTreeSet::new();
-        let copy_state = |root, state: &StateObjects| {
-            let descendants = state.hashes.difference(&stored).filter(|hash| **hash != root);
-            // Compute units take a root as the sign that a holder has its whole state.
-            if !state.is_partial
-                && self.copy_objects(&Vec::from_iter(descendants.copied()))?
-                && self.copy_objects(&[root])?
-            {
-                stored = state.hashes.clone();
-                missing_roots.remove(&root);
-            }
-            Ok(())
-        };
-        visit_kept_states(&listing, |hashes| Ok(self.read_objects(hashes)), copy_state)?;
-        Ok(missing_roots.is_empty())
+        let read_objects = |hashes: &[Hash]| self.read_objects(hashes);
+        copy_kept_states(listing, is_lost, read_objects, |hashes| self.copy_objects(hashes))
     }
 
     /// Returns whether the destination now has all of `hashes`.

@@ -33,6 +33,7 @@ mod registry_fetcher;
 mod registry_log;
 mod report;
 mod requests;
+pub mod retention;
 mod role;
 mod shared_lane;
 mod slot_waiters;

@@ -10,6 +10,7 @@ mod premises;
 mod process;
 mod proposal_links;
 mod refusals;
+mod replays;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

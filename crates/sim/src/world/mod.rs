@@ -2,6 +2,7 @@
 
 mod archive;
 mod archive_deletion;
+mod checkpoints;
 mod connections;
 mod jobs;
 mod node;

@@ -95,6 +95,18 @@ fn validator_with_a_base_starts_from_snapshots_below_it() {
     let mut simulation = Simulation::with_layout(3, layout);
     archive_files(&mut simulation, 14);
     simulation.heal_and_verify();
+    // A validator deletes up to its snapshot, which must precede the last files.
+    let count_files_after_snapshot = |Simulation { world, lane, .. }: &Simulation| {
+        let height = world.get_deleted_height(world.find_leader(*lane).unwrap(), *lane);
+        let files = world.archive.complete_versions.values().map(|version| version.file);
+        files.filter(|file| file.lane == *lane && file.first_height > height).count()
+    };
+    simulation.world.run_for(3 * SECOND);
+    while count_files_after_snapshot(&simulation) < 5 {
+        archive_files(&mut simulation, 1);
+        simulation.heal_and_verify();
+        simulation.world.run_for(3 * SECOND);
+    }
     let (world, lane) = (&mut simulation.world, simulation.lane);
     let validators = world.oracle.registry().get_validators(lane).to_vec();
     let node = *validators.iter().find(|node| Some(**node) != world.find_leader(lane)).unwrap();

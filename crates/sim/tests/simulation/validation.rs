@@ -164,10 +164,10 @@ fn accepted_loss_of_deleted_blocks_ends_while_one_validator_survives() {
     simulation.heal_and_verify();
     let others = Vec::from_iter(nodes.iter().copied().filter(|node| !validators.contains(node)));
     let world = &mut simulation.world;
-    for node in validators[1..].iter().chain(&others[2..]) {
+    for node in validators[1..].iter().chain(&others[1..]) {
         world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
     }
-    world.inject_fault(Fault::Kill(others[..2].to_vec()), SECOND);
+    world.inject_fault(Fault::Kill(others[..1].to_vec()), SECOND);
     // It returns once another node leads the cuts.
     world.inject_fault(Fault::Kill(validators[..1].to_vec()), 3 * SECOND);
     world.start_fault(Fault::GateOverride(nodes.to_vec()));

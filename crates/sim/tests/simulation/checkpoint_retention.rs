@@ -1,0 +1,60 @@
+//! Holders free and copy checkpoints, and every certified slot can still be replayed.
+
+use veract_protocol::{LaneId, MILLISECOND, NodeRole, SECOND};
+use veract_sim::{DiskDamage, Fault, Layout};
+
+use crate::{archive::send_messages_until, support::Simulation};
+
+/// Its process changes so much between two checkpoints that no older one is kept for its own sake.
+fn create_simulation(seed: u64, mut layout: Layout) -> Simulation {
+    layout.parameters.checkpoint_slots = 8;
+    let mut simulation = Simulation::with_layout(seed, layout);
+    simulation.assign_command("grow 256", 5 * SECOND);
+    simulation
+}
+
+fn add_checkpoints(simulation: &mut Simulation) {
+    for _ in 0..40 {
+        simulation.assign_command("dirty 16", 10 * SECOND);
+    }
+    simulation.world.run_for(3 * SECOND);
+}
+
+#[test]
+fn checkpoints_outlast_collections_and_the_replacement_of_each_disk() {
+    let mut simulation = create_simulation(1, Layout::default());
+    for node in simulation.world.list_nodes(NodeRole::Storage) {
+        add_checkpoints(&mut simulation);
+        simulation.world.maintain_checkpoints();
+        let world = &mut simulation.world;
+        world.inject_fault(Fault::DiskDamage(node, DiskDamage::Empty), MILLISECOND);
+        // The units load their processes from what the holders have kept.
+        world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Compute)), MILLISECOND);
+        simulation.heal_and_verify();
+        simulation.world.maintain_checkpoints();
+    }
+    assert!(simulation.world.get_count("sim_freed_object_bytes") > 0);
+    assert!(simulation.world.get_count("sim_replayed_checkpoints") > 0);
+}
+
+#[test]
+fn slots_after_an_accepted_loss_can_be_replayed_after_a_collection() {
+    // A lane needs a snapshot after its lost blocks, and no archive may repair them.
+    let mut layout = Layout::default().with_archive();
+    layout.archive.as_mut().unwrap().min_tier_size = usize::MAX;
+    let mut simulation = create_simulation(2, layout);
+    let (LaneId(lane), process) = (simulation.lane, simulation.process);
+    send_messages_until(&mut simulation, |world| world.oracle.get_last_slot(process) > 300);
+    add_checkpoints(&mut simulation);
+    let world = &mut simulation.world;
+    let nodes = world.list_nodes(NodeRole::Storage);
+    world.inject_fault(Fault::Kill(nodes.clone()), SECOND);
+    for node in &nodes {
+        world.remove_file(*node, &format!("lane-{lane}/segments/0000000000.segment"));
+    }
+    world.start_fault(Fault::GateOverride(nodes));
+    assert!(simulation.is_assigned_within(45 * SECOND));
+    simulation.world.run_for(5 * SECOND);
+    simulation.world.maintain_checkpoints();
+    assert!(simulation.world.get_count("sim_freed_object_bytes") > 0);
+}
