@@ -133,6 +133,7 @@ pub(crate) fn run_dry_run(
     let timestamp = process.timestamp().max(min_timestamp);
     let mut executor = Executor::new(vm, &process.record, slot, timestamp, u64::MAX);
     executor.max_growth_bytes = max_growth_bytes;
+    executor.retained_guest = process.guest.as_ref();
     let input = (Controller::Key(sender), &Body::from_payload(payload));
     // The message would wait, and the deferred ones decide which timers fire before it.
     let has_queue = process.guest.as_ref().is_some_and(|guest| guest.arrival_queue.is_some());
@@ -235,6 +236,8 @@ pub(crate) struct Executor<'a> {
     has_past_wake_time: bool,
     /// The size of the payloads and outputs in `timers`.
     timer_bytes: usize,
+    /// In a dry run, the state that remains afterwards. Instances are cached for it.
+    retained_guest: Option<&'a GuestState>,
 }
 
 impl<'a> Executor<'a> {
@@ -260,6 +263,7 @@ impl<'a> Executor<'a> {
             context,
             fuel_budget,
             max_growth_bytes: usize::MAX,
+            retained_guest: None,
             flags: EntryFlags::default(),
             outbox: Vec::new(),
             timers: Vec::new(),
@@ -367,7 +371,7 @@ impl<'a> Executor<'a> {
         let (outcome, uncommitted) = self.run_call(guest, call)?;
         let Some((mut instance, mut transaction)) = uncommitted else { return Ok(outcome) };
         instance.commit_writes(guest);
-        self.vm.instances.release_instance(guest, instance);
+        self.vm.instances.release_instance(self.retained_guest.unwrap_or(guest), instance);
         self.sent_bytes += transaction.count_sent_bytes();
         self.has_moved_timer |= transaction.timers.has_moved_timer;
         self.has_past_wake_time |= transaction.timers.has_past_wake_time;
@@ -467,7 +471,7 @@ impl<'a> Executor<'a> {
         mut instance: Box<Instance>,
     ) -> Result<(), HostError> {
         instance.roll_back_writes(guest)?;
-        self.vm.instances.release_instance(guest, instance);
+        self.vm.instances.release_instance(self.retained_guest.unwrap_or(guest), instance);
         Ok(())
     }
 }

@@ -27,9 +27,32 @@ const MAX_INSTANCES_PER_POOL: usize = 64;
 const MAX_POOL_BYTES: usize = 64 << 20;
 /// A pool resizes an instance rather than keep more sizes than this for one module.
 const MAX_SIZES_PER_MODULE: usize = 8;
+/// Limit of the physical memory that all residences hold beyond their states, which no caller's budget counts.
+const MAX_SURPLUS_BYTES: usize = 256 << 20;
+/// The surplus of one instance that does not count, so that ordinary calls share no counter.
+const EXEMPT_SURPLUS_BYTES: usize = 64 << 10;
+/// This part of the state does not count either, so that no small call forces a large reload.
+const EXEMPT_SURPLUS_DIVISOR: usize = 8;
 
 /// Instances are boxed so that taking and returning one moves a pointer.
 type InstanceList = Vec<Box<Instance>>;
+
+/// A part of [`MAX_SURPLUS_BYTES`], which dropping returns.
+struct SurplusReservation {
+    total_bytes: Arc<AtomicUsize>,
+    byte_count: usize,
+}
+
+impl Drop for SurplusReservation {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
+    }
+}
+
+struct ResidentInstance {
+    instance: Box<Instance>,
+    _reservation: Option<SurplusReservation>,
+}
 
 /// The instances reserved for one process and its forks.
 #[derive(Default)]
@@ -37,7 +60,7 @@ pub struct Residence(Mutex<ResidenceState>);
 
 #[derive(Default)]
 struct ResidenceState {
-    instances: InstanceList,
+    instances: Vec<ResidentInstance>,
     /// Chunks copied into pooled instances since the last eviction.
     reloaded_chunk_count: usize,
     /// Whether this residence is in the eviction queue, and so may hold instances.
@@ -92,28 +115,32 @@ pub struct InstanceCache {
     /// Promoted residences, in second-chance eviction order.
     residences: Mutex<VecDeque<Weak<Residence>>>,
     max_resident_count: usize,
+    surplus_bytes: Arc<AtomicUsize>,
 }
 
 impl InstanceCache {
     pub fn new(max_resident_count: usize) -> Self {
         let pools = (0..POOL_COUNT).map(|_| Mutex::default()).collect();
-        Self { pools, residences: Mutex::default(), max_resident_count }
+        Self {
+            pools,
+            residences: Mutex::default(),
+            max_resident_count,
+            surplus_bytes: Arc::default(),
+        }
     }
 
     /// Takes an instance reserved for `guest`, preferably one that holds exactly its state.
     pub fn take_resident_instance(guest: &GuestState) -> Option<Box<Instance>> {
         let instances = &mut guest.residence.as_ref()?.0.lock().instances;
-        match instances.iter().position(|instance| instance.is_loaded_with(guest)) {
-            Some(index) => Some(instances.remove(index)),
-            None => instances.pop(),
-        }
+        let index = instances.iter().position(|resident| resident.instance.is_loaded_with(guest));
+        Some(instances.remove(index.or(instances.len().checked_sub(1))?).instance)
     }
 
     pub fn take_pooled_instance(&self, guest: &GuestState) -> Option<Box<Instance>> {
         self.get_thread_pool().lock().take_instance(guest)
     }
 
-    /// Caches `instance`, which has just run a transaction of `guest`.
+    /// Caches `instance`, which has just run a transaction of `guest`, or of a dry run on it.
     pub fn release_instance(&self, guest: &GuestState, instance: Box<Instance>) {
         // Rolled-back writes also occupy physical memory, which only dropping the instance frees.
         let max_state_bytes = guest.memory.tree.get_chunk_count() * CHUNKS_PER_LEAF * CHUNK_BYTES;
@@ -134,7 +161,7 @@ impl InstanceCache {
             }
         }
         if state.instances.len() < MAX_INSTANCES_PER_RESIDENCE {
-            state.instances.push(instance);
+            state.instances.extend(self.reserve_surplus(guest, instance));
         }
         state.is_referenced = true;
         if !std::mem::replace(&mut state.is_promoted, true) {
@@ -155,8 +182,27 @@ impl InstanceCache {
         }
         let residences: Vec<_> = self.residences.lock().iter().filter_map(Weak::upgrade).collect();
         for residence in residences {
-            residence.0.lock().instances.retain(|instance| instance.module_hash != hash);
+            residence.0.lock().instances.retain(|resident| resident.instance.module_hash != hash);
         }
+    }
+
+    /// Drops `instance` if its surplus exceeds what is left of the limit. The process then gets another.
+    fn reserve_surplus(
+        &self,
+        guest: &GuestState,
+        instance: Box<Instance>,
+    ) -> Option<ResidentInstance> {
+        let state_bytes = guest.memory.tree.get_chunk_count() * CHUNK_BYTES;
+        let exempt_bytes = EXEMPT_SURPLUS_BYTES + state_bytes / EXEMPT_SURPLUS_DIVISOR;
+        let byte_count = instance.count_surplus_bytes(guest).saturating_sub(exempt_bytes);
+        if byte_count == 0 {
+            return Some(ResidentInstance { instance, _reservation: None });
+        }
+        let previous_bytes = self.surplus_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        let reservation =
+            SurplusReservation { total_bytes: self.surplus_bytes.clone(), byte_count };
+        (previous_bytes + byte_count <= MAX_SURPLUS_BYTES)
+            .then(|| ResidentInstance { instance, _reservation: Some(reservation) })
     }
 
     /// Adds `residence` to the eviction queue and evicts others beyond `max_resident_count`.
