@@ -119,7 +119,7 @@ impl Subscription {
         is_unsubscribed.then(|| format!("looking for the leader of lane {}", self.io.lane))
     }
 
-    /// Subscribes to `shard`. Its entries are held back until [`Subscription::start_shard`].
+    /// Subscribes to `shard`. Its entries are held back until [`Subscription::start_shards`].
     pub fn add_shard(&mut self, shard: ShardId) {
         self.heights.insert(shard, None);
         self.next_renewal = 0;
@@ -130,14 +130,14 @@ impl Subscription {
         self.next_renewal = 0;
     }
 
-    /// Yields the entries of `shard` above `height` from now on.
-    pub fn start_shard(
+    /// Yields the entries of `shards` above `height` from now on.
+    pub fn start_shards(
         &mut self,
-        shard: ShardId,
+        shards: &[ShardId],
         height: Height,
         sink: &mut impl FnMut(Height, Vec<HashedEntry>),
     ) {
-        self.heights.insert(shard, Some(height));
+        self.heights.extend(shards.iter().map(|shard| (*shard, Some(height))));
         self.drain_buffer(sink);
     }
 

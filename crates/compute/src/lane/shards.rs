@@ -36,15 +36,16 @@ impl LaneUnit {
         self.executor.outbox.apply_registry(now, registry);
         let (followed, served) =
             (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
-        let is_new_committee_membership =
-            |shard: &ShardId| !followed.contains(shard) || self.standby.has_shard(*shard);
+        let is_new_committee_membership = |shard: &ShardId| {
+            followed.binary_search(shard).is_err() || self.standby.has_shard(*shard)
+        };
         let new_committee_memberships: Vec<_> =
             served.iter().copied().filter(is_new_committee_membership).collect();
         let can_return =
             registry.get_node(unit).is_ok_and(|node| node.status <= NodeStatus::Suspended);
         for &shard in &followed {
             let committee = registry.get_committees(shard).last();
-            if served.contains(&shard) {
+            if served.binary_search(&shard).is_ok() {
                 self.standby.remove_lease(shard);
                 if committee.map(|committee| committee.version) > previous_version {
                     self.io.count("compute_committee_changes", 1);
@@ -109,7 +110,7 @@ impl LaneUnit {
         shards.retain(|shard| {
             self.standby.check_prepared(*shard, certified_height, |height| {
                 self.preloader.is_finished(*shard)
-                    && self.subscription.heights().any(|item| item.0 == *shard && item.1 >= height)
+                    && self.subscription.get_height(*shard) >= Some(height)
                     && !self.executor.has_pending_load(*shard, height)
             })
         });
@@ -143,8 +144,8 @@ impl LaneUnit {
 
     pub(super) fn leave_expired_shard(&mut self, context: &Context) {
         let get_lag = |shard| {
-            let height = self.subscription.heights().find(|item| item.0 == shard);
-            height.map_or(0, |item| self.subscription.certified_height().saturating_sub(item.1))
+            let height = self.subscription.get_height(shard);
+            height.map_or(0, |height| self.subscription.certified_height().saturating_sub(height))
         };
         if let Some(shard) = self.standby.pop_expired_shard(context.now, get_lag) {
             self.leave_shard(context.now, shard);
@@ -177,10 +178,8 @@ impl LaneUnit {
         self.cursors.adopt_cursors(context.now, own_cursors);
         self.preloader.add_shards(&shards);
         self.warm_up.add_shards(&self.io, &shards);
-        for shard in shards {
-            let mut sink = build_sink(context.now, &mut self.executor, &mut self.cursors);
-            self.subscription.start_shard(shard, height, &mut sink);
-        }
+        let mut sink = build_sink(context.now, &mut self.executor, &mut self.cursors);
+        self.subscription.start_shards(&shards, height, &mut sink);
     }
 
     /// Divides the memory budget, and tells the tasks which shards are on standby.
@@ -205,7 +204,7 @@ impl LaneUnit {
     /// Starts to follow those of `shards` that are new.
     fn join_shards(&mut self, mut shards: Vec<ShardId>) {
         let followed = self.subscription.list_shards();
-        shards.retain(|shard| !followed.contains(shard));
+        shards.retain(|shard| followed.binary_search(shard).is_err());
         shards.iter().for_each(|shard| self.subscription.add_shard(*shard));
         self.unstarted.append(&mut shards);
     }

@@ -233,3 +233,25 @@ fn outboxes_are_delivered_although_the_feed_since_the_last_cursor_is_lost() {
         .run_until(5 * SECOND, |harness| harness.is_ready() && harness.get_head_slot(target) == 4);
     harness.check_exactly_once();
 }
+
+#[test]
+fn recovery_of_many_shards_passes_over_the_buffered_feeds_once() {
+    let parameters = Parameters { lane_count: 1, shard_count: 8_000, ..Parameters::default() };
+    let mut harness = Harness::with_parameters(parameters, Default::default());
+    let process = harness.spawn_process("owner", 0);
+    harness.is_lost = Box::new(
+        |_, _, packet| matches!(packet, Packet::Request { request, .. } if matches!(**request, Request::GetCursors { .. })),
+    );
+    harness.restart_all_units();
+    for _ in 0..100 {
+        harness.send_command(process, "echo");
+        harness.run_for(2 * MILLISECOND);
+    }
+    harness.drop_deliveries(false);
+    let started_at = std::time::Instant::now();
+    harness.run_until(20 * SECOND, Harness::is_ready);
+    // One pass for each shard takes minutes.
+    assert!(started_at.elapsed().as_secs() < 30, "{:?}", started_at.elapsed());
+    let unit = harness.list_members(process)[0];
+    harness.check_state_root(unit, process, 101);
+}

@@ -58,6 +58,10 @@ impl Harness {
     pub fn with_settings(checkpoint_slots: u64, options: ComputeOptions) -> Self {
         let parameters =
             Parameters { lane_count: 2, shard_count: 4, checkpoint_slots, ..Parameters::default() };
+        Self::with_parameters(parameters, options)
+    }
+
+    pub fn with_parameters(parameters: Parameters, options: ComputeOptions) -> Self {
         let mut harness = Self {
             backend: Backend::new(parameters),
             now: 0,
