@@ -7,7 +7,7 @@ use veract_protocol::{CascadeId, ClientMessage, Error, MessageId, NodeId, Slot, 
 
 use super::Dispatcher;
 use super::resolution::Resolution;
-use super::submission::{ResolutionState, Submission};
+use super::submission::{ExpiryLookup, ResolutionState, Submission};
 use super::timers::MAX_ESCALATED_MESSAGES;
 use crate::attestation::ResultBatch;
 use crate::request::Conflict;
@@ -233,7 +233,7 @@ impl Dispatcher {
                 self.apply_assignment(assigned, now);
                 if let Some(submission) = self.submissions.get_mut(&cascade) {
                     submission.is_pull_queued = true;
-                    self.due_pulls.push_item(submission.message.sender, cascade);
+                    self.due_pulls.push_unlimited(submission.message.sender, 0, cascade);
                     self.start_watch(cascade);
                 }
             }
@@ -243,6 +243,10 @@ impl Dispatcher {
                 self.remove_submission(cascade)
                     .into_iter()
                     .for_each(|submission| submission.refuse(refusal.clone()));
+            }
+            Resolution::Unknown if submission.expiry_lookup == ExpiryLookup::Running => {
+                submission.expiry_lookup = ExpiryLookup::Failed;
+                self.queue_resolution(cascade);
             }
             Resolution::Refused { .. } | Resolution::Unknown => self.schedule_retry(cascade, now),
         }

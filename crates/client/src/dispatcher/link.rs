@@ -14,11 +14,10 @@ use veract_protocol::{
 };
 use veract_transport::FrameSender;
 
-use super::Input;
 use super::congestion::SendWindow;
-use super::fair_queue::FairQueue;
 use super::submission::Submission;
 use super::verification::{Content, Unverified};
+use super::{Input, SenderQueue};
 use crate::Requester;
 use crate::request::encode_frame;
 
@@ -48,7 +47,7 @@ pub(super) struct Link {
     /// New messages to submit, oldest first. Empty unless `backlog` is.
     arrivals: VecDeque<CascadeId>,
     /// Messages that have found the window or the connection full.
-    backlog: FairQueue,
+    backlog: SenderQueue,
     pub new_watches: Vec<CascadeId>,
     pub finished_watches: Vec<CascadeId>,
     /// The window's content: sent messages that await an answer, each with the time of sending.
@@ -99,7 +98,7 @@ impl Link {
     pub fn push_message(&mut self, sender: PublicKey, cascade: CascadeId) {
         match self.backlog.is_empty() {
             true => self.arrivals.push_back(cascade),
-            false => self.backlog.push_item(sender, cascade),
+            false => self.backlog.push_unlimited(sender, 0, cascade),
         }
     }
 
@@ -107,7 +106,12 @@ impl Link {
     pub fn remove_messages(&mut self, is_removed: impl Fn(&CascadeId) -> bool) {
         self.promoted.retain(|cascade| !is_removed(cascade));
         self.arrivals.retain(|cascade| !is_removed(cascade));
-        self.backlog.retain(|cascade| !is_removed(cascade));
+        let mut backlog = std::mem::take(&mut self.backlog);
+        while let Some((sender, cascade)) = backlog.pop_eligible(|_, _| true) {
+            if !is_removed(&cascade) {
+                self.backlog.push_unlimited(sender, 0, cascade);
+            }
+        }
         self.unanswered.retain(|_, (cascade, _)| !is_removed(cascade));
     }
 
@@ -142,15 +146,20 @@ impl Link {
         if now >= self.next_submit_at {
             let (window_size, mut sent_count) = (self.window.update_size(now, step_time), 0);
             while sender.get_queued_bytes() < MAX_QUEUED_BYTES
-                && let Some((messages, watch)) = self.take_run(submissions, window_size, now)
+                && let batches = self.take_messages(submissions, window_size, now)
+                && !batches.iter().all(Vec::is_empty)
             {
-                sent_count += messages.len() as u32;
-                self.enqueue_packet(Packet::Submit { messages, watch });
+                for (messages, watch) in batches.into_iter().zip([false, true]) {
+                    if !messages.is_empty() {
+                        sent_count += messages.len() as u32;
+                        self.enqueue_packet(Packet::Submit { messages, watch });
+                    }
+                }
             }
             self.next_submit_at = now + (VERIFICATION_TIME * sent_count).min(MAX_SUBMIT_INTERVAL);
             for cascade in self.arrivals.drain(..) {
                 if let Some(submission) = submissions.get(&cascade) {
-                    self.backlog.push_item(submission.message.sender, cascade);
+                    self.backlog.push_unlimited(submission.message.sender, 0, cascade);
                 }
             }
         }
@@ -187,26 +196,31 @@ impl Link {
         }
         let share = (size / (counts.len() + 1)).max(1);
         let capacity = (size + size / RESERVE_DIVISOR).saturating_sub(sent_count);
-        let get_quota = |sender: &_| share.saturating_sub(counts.get(sender).copied().unwrap_or(0));
-        self.promoted = self.backlog.take_items(capacity, get_quota).into();
+        while self.promoted.len() < capacity
+            && let Some((sender, cascade)) =
+                self.backlog.pop_eligible(|sender, _| counts.get(&sender) < Some(&share))
+        {
+            *counts.entry(sender).or_default() += 1;
+            self.promoted.push_back(cascade);
+        }
     }
 
     fn pop_message(&mut self, window_size: usize) -> Option<CascadeId> {
         if !self.promoted.is_empty() || self.unanswered.len() >= window_size {
             return self.promoted.pop_front();
         }
-        self.arrivals.pop_front().or_else(|| self.backlog.pop_item())
+        self.arrivals.pop_front().or_else(|| self.backlog.pop())
     }
 
-    /// Takes the next run of unassigned messages that agree on whether they are watched.
-    fn take_run(
+    /// Takes up to a packet of unassigned messages, and returns the unwatched and the watched ones.
+    fn take_messages(
         &mut self,
         submissions: &mut Submissions,
         window_size: usize,
         now: Instant,
-    ) -> Option<(Vec<ClientMessage>, bool)> {
-        let (mut messages, mut byte_count, mut watch) = (Vec::new(), 0, None);
-        while messages.len() < MAX_MESSAGES_PER_PACKET
+    ) -> [Vec<ClientMessage>; 2] {
+        let (mut batches, mut byte_count) = ([Vec::new(), Vec::new()], 0);
+        while batches[0].len() + batches[1].len() < MAX_MESSAGES_PER_PACKET
             && byte_count < TARGET_BATCH_BYTES
             && let Some(cascade) = self.pop_message(window_size)
         {
@@ -215,18 +229,13 @@ impl Link {
             else {
                 continue;
             };
-            let is_watched = submission.tracker.is_some();
-            if *watch.get_or_insert(is_watched) != is_watched {
-                self.promoted.push_front(cascade);
-                break;
-            }
             submission.is_queued = false;
             submission.sent_count += 1;
             self.unanswered.insert(submission.message_id, (cascade, now));
             byte_count += submission.message.body.payload.len();
-            messages.push(submission.message.clone());
+            batches[usize::from(submission.tracker.is_some())].push(submission.message.clone());
         }
-        Some((messages, watch?))
+        batches
     }
 
     fn enqueue_packet(&self, packet: Packet) {

@@ -5,7 +5,6 @@
 
 mod congestion;
 mod events;
-mod fair_queue;
 mod link;
 mod pacing;
 mod pull;
@@ -24,12 +23,13 @@ use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
-    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, Registry, ShardId, Slot, Timestamp,
+    CascadeId, ClientMessage, Error, LaneId, MessageId, NodeId, PublicKey, Registry, ShardId, Slot,
+    Timestamp,
 };
+use veract_state_machine::FairQueue;
 use veract_transport::FrameSender;
 
 use self::congestion::PullBudget;
-use self::fair_queue::FairQueue;
 use self::link::Link;
 use self::pacing::Pacing;
 use self::pull::Puller;
@@ -49,6 +49,8 @@ const MAX_VERIFICATION_TASKS: usize = 8;
 const BACKLOG_DELAY: Duration = Duration::from_millis(1);
 
 type Command = (ClientMessage, Subscriber);
+/// Signing keys take turns, because a gateway's users share its dispatchers.
+type SenderQueue = FairQueue<CascadeId, PublicKey>;
 
 enum Input {
     /// A message to this shard is about to follow.
@@ -109,7 +111,7 @@ struct Dispatcher {
     puller: Puller,
     pull_budget: PullBudget,
     /// Submissions that wait for the budget. One counts only while its `is_pull_queued` is set.
-    due_pulls: FairQueue,
+    due_pulls: SenderQueue,
     /// The submissions whose `retry_at` was set since the last scan, or had not passed then.
     retries: Vec<CascadeId>,
     unverified: Vec<Unverified>,

@@ -3,10 +3,9 @@
 use foldhash::HashMap;
 use veract_protocol::{CascadeId, Error, LaneId, MessageId, ProcessId};
 
-use super::fair_queue::FairQueue;
 use super::resolution::{Resolution, resolve_denial};
-use super::submission::ResolutionState;
-use super::{Dispatcher, Input};
+use super::submission::{ExpiryLookup, ResolutionState};
+use super::{Dispatcher, Input, SenderQueue};
 use crate::Requester;
 
 /// Tasks of one lane that question storage at a time, and the messages of all of them.
@@ -21,7 +20,7 @@ type Lookup = (CascadeId, ProcessId, MessageId);
 #[derive(Default)]
 pub(super) struct Resolver {
     /// A submission in it counts only while its resolution is `Due`.
-    due: FairQueue,
+    due: SenderQueue,
     task_count: usize,
     running_message_count: usize,
 }
@@ -40,7 +39,7 @@ impl Dispatcher {
             && submission.resolution == ResolutionState::Idle
         {
             submission.resolution = ResolutionState::Due;
-            self.resolver.due.push_item(submission.message.sender, cascade);
+            self.resolver.due.push_unlimited(submission.message.sender, 0, cascade);
         }
     }
 
@@ -50,7 +49,7 @@ impl Dispatcher {
         let (mut lookups, mut byte_count) = (Vec::new(), 0);
         while self.resolver.task_count < MAX_TASK_COUNT
             && self.resolver.running_message_count < MAX_RUNNING_MESSAGES
-            && let Some(cascade) = self.resolver.due.pop_item()
+            && let Some(cascade) = self.resolver.due.pop()
         {
             let Some(submission) = (self.submissions.get_mut(&cascade))
                 .filter(|submission| submission.resolution == ResolutionState::Due)
@@ -62,7 +61,11 @@ impl Dispatcher {
             let lookup = (cascade, submission.message.target, submission.message_id);
             let claim = (submission.predict_expiry(self.requester.get_network_time()))
                 .or_else(|| submission.rejection.clone());
-            if let Some(claim) = claim.filter(is_denial) {
+            if matches!(claim, Some(Error::Expired { .. }))
+                && submission.expiry_lookup != ExpiryLookup::Failed
+            {
+                submission.expiry_lookup = ExpiryLookup::Running;
+            } else if let Some(claim) = claim.filter(is_denial) {
                 let (requester, message) = (self.requester.clone(), submission.message.clone());
                 self.spawn_resolution(1, async move {
                     vec![(cascade, resolve_denial(&requester, &message, claim).await)]

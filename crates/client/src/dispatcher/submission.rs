@@ -30,6 +30,7 @@ pub(super) struct Submission {
     pub sent_count: u32,
     pub rejection_count: u32,
     pub resolution: ResolutionState,
+    pub expiry_lookup: ExpiryLookup,
     pub retry_at: Option<Instant>,
     /// The submission, or the last escalation.
     pub escalated_at: Instant,
@@ -52,6 +53,15 @@ pub(super) enum ResolutionState {
     Running,
 }
 
+/// A stored message gets no other answer than its expiry once that has passed. So a look-up, which
+/// many messages share, precedes the proof of that refusal, which each needs by itself.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ExpiryLookup {
+    NotStarted,
+    Running,
+    Failed,
+}
+
 impl Submission {
     pub fn new(message: ClientMessage, subscriber: &Subscriber, now: Instant) -> Self {
         Self {
@@ -66,6 +76,7 @@ impl Submission {
             sent_count: 0,
             rejection_count: 0,
             resolution: ResolutionState::Idle,
+            expiry_lookup: ExpiryLookup::NotStarted,
             retry_at: None,
             escalated_at: now,
             is_escalated: false,

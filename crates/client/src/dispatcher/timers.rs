@@ -12,6 +12,8 @@ use super::submission::{ResolutionState, Submission};
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(5);
 /// Lengthens the interval with the visited submissions, so that scans take a constant share of the time.
 const SCAN_INTERVAL_PER_SUBMISSION: Duration = Duration::from_micros(4);
+/// Visiting a message of a window needs look-ups, and costs this many visits of a full scan.
+const WINDOW_VISIT_COST: usize = 4;
 /// One ignored message suffices to replace a scheduler, so a lane escalates few, and seldom. An
 /// escalation exceeds this number only by messages that were in no earlier one.
 pub(super) const MAX_ESCALATED_MESSAGES: usize = 16;
@@ -70,7 +72,7 @@ impl Dispatcher {
         for cascade in select_earliest(pulled, usize::MAX) {
             if let Some(submission) = self.submissions.get_mut(&cascade) {
                 submission.is_pull_queued = true;
-                self.due_pulls.push_item(submission.message.sender, cascade);
+                self.due_pulls.push_unlimited(submission.message.sender, 0, cascade);
             }
         }
         self.escalate_messages(select_earliest(ignored, self.escalation_limit), now);
@@ -78,12 +80,14 @@ impl Dispatcher {
             self.poll_status(poll_interval, now);
         }
         self.links.values_mut().for_each(|link| link.end_watches(&self.submissions));
+        let finished_at = Instant::now();
         if is_full_scan {
             self.submissions.shrink_to(RETAINED_CAPACITY.max(4 * self.submissions.len()));
-            self.next_full_scan_at = now + get_scan_interval(self.submissions.len());
+            self.next_full_scan_at = finished_at + get_scan_interval(self.submissions.len());
         }
         let sent_count: usize = self.links.values().map(|link| link.list_sent().len()).sum();
-        self.next_scan_at = now + get_scan_interval(sent_count + self.retries.len());
+        let interval = get_scan_interval(WINDOW_VISIT_COST * (sent_count + self.retries.len()));
+        self.next_scan_at = self.next_full_scan_at.min(finished_at + interval);
     }
 
     /// Queues the refused messages whose backoff has passed, oldest first.
@@ -112,7 +116,7 @@ impl Dispatcher {
         while !self.due_pulls.is_empty()
             && self.pull_budget.count_tokens(now) > 0
             && self.puller.has_capacity(self.lane)
-            && let Some(cascade) = self.due_pulls.pop_item()
+            && let Some(cascade) = self.due_pulls.pop()
         {
             if let Some(submission) = self.submissions.get_mut(&cascade)
                 && submission.is_pull_queued

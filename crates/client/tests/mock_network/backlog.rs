@@ -7,7 +7,7 @@ use veract_client::{
 };
 use veract_packets::Request;
 use veract_protocol::testing::derive_key;
-use veract_protocol::{Body, ClientMessage, SECOND};
+use veract_protocol::{Body, ClientMessage, Error, SECOND};
 
 use crate::model::{SchedulerBehavior, build_process};
 use crate::server::MockNetwork;
@@ -88,4 +88,20 @@ async fn large_backlog_does_not_slow_the_resolution_of_sent_messages() {
     }
     // At 64 for each scan of the backlog, this takes 31 s.
     assert!(started_at.elapsed() < Duration::from_secs(15), "{:?}", started_at.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn stored_messages_that_have_expired_need_no_reports() {
+    const STORED_COUNT: u64 = 1_000;
+    let (network, client) = MockNetwork::start();
+    let claim = Error::Expired { expires_at: 0, minimum: 1 };
+    network.update(|model| {
+        (model.behavior, model.max_result_count) = (SchedulerBehavior::Reject(claim), 512)
+    });
+    let messages = sign_messages(&client, STORED_COUNT);
+    store_messages(&network, &messages);
+    assert_eq!(count_settlements(&client, messages).await, STORED_COUNT);
+    let is_report = |request: &&Request| matches!(request, Request::GetReport(_));
+    let report_count = network.update(|model| model.requests.iter().filter(is_report).count());
+    assert!(report_count < STORED_COUNT as usize / 10, "{report_count} requests for reports");
 }
