@@ -93,6 +93,13 @@ pub fn format_refuted(registry: &Registry, refuted: &RefutedMessages) -> String 
     let RefutedMessages { refuted_messages, trusted_source_states, disputed_slots, .. } = refuted;
     let mut text = String::new();
     for message in refuted_messages.iter().take(MAX_LISTED_MESSAGES) {
+        if let Some(original_slot) = message.original_slot {
+            text += &format!(
+                "\nrefuted     slot {}: message {} is a deferred copy of the refuted one in slot {original_slot}",
+                message.slot, message.message_id,
+            );
+            continue;
+        }
         text += &format!(
             "\nrefuted     slot {}: {} attested message {} of cascade {}, which slot {} of process {} did not send",
             message.slot,

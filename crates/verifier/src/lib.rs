@@ -9,6 +9,7 @@ mod channel_order;
 mod code_history;
 mod cursor;
 mod debug;
+mod deferred_copies;
 mod dispute;
 mod effects;
 mod error;

@@ -17,10 +17,14 @@ use veract_vm::Process;
 
 use crate::{
     Error, Level, LogDetail, Result, TrustedState, Verifier,
+    deferred_copies::{DeferredCopies, DeferredCopy, may_copy_disputed},
     parallel::{map_parallel, stream_pages},
 };
 
-/// A scheduled delivery or timer that the replay of its source does not yield.
+/// One read covers the slots of earlier originals that are at most this far apart.
+const MAX_SLOT_GAP: u64 = 64;
+
+/// A scheduled delivery or timer that the replay of its source does not yield, or a deferred copy of one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct RefutedMessage {
     pub slot: Slot,
@@ -31,6 +35,9 @@ pub struct RefutedMessage {
     pub source: ProcessId,
     pub source_slot: Slot,
     pub attesters: Vec<NodeId>,
+    /// For a deferred copy, the slot of the forged message, which the three fields above describe.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub original_slot: Option<Slot>,
 }
 
 impl RefutedMessage {
@@ -43,7 +50,15 @@ impl RefutedMessage {
         };
         let (slot, message_id) = (entry.slot, entry.message_id());
         let cascade = entry.message.get_cascade(message_id);
-        Some(Self { slot, message_id, cascade, source, source_slot, attesters })
+        Some(Self {
+            slot,
+            message_id,
+            cascade,
+            source,
+            source_slot,
+            attesters,
+            original_slot: None,
+        })
     }
 }
 
@@ -80,6 +95,28 @@ impl RefutedMessages {
     }
 }
 
+/// Adds the `copies` of the `refuted` messages to them, and those of the `undecided` slots to these.
+pub(crate) fn extend_verdicts(
+    copies: DeferredCopies,
+    refuted: &mut Vec<RefutedMessage>,
+    undecided: &mut Vec<Slot>,
+) {
+    let mut messages =
+        BTreeMap::from_iter(refuted.drain(..).map(|message| (message.slot, message)));
+    let mut slots = BTreeSet::from_iter(undecided.drain(..));
+    for (slot, DeferredCopy { message_id, cascade, copied_slot }) in copies.into_copies() {
+        if let Some(copied) = messages.get(&copied_slot).cloned() {
+            let original_slot = copied.original_slot.or(Some(copied_slot));
+            let copy = RefutedMessage { slot, message_id, cascade, original_slot, ..copied };
+            messages.insert(slot, copy);
+        } else if slots.contains(&copied_slot) {
+            slots.insert(slot);
+        }
+    }
+    undecided.extend(slots.into_iter().filter(|slot| !messages.contains_key(slot)));
+    refuted.extend(messages.into_values());
+}
+
 /// The verdicts on the disputed messages of one source. A true one is in no list.
 #[derive(Default)]
 struct SourceVerdicts {
@@ -97,20 +134,29 @@ impl Verifier<'_> {
         slots: RangeInclusive<Slot>,
         level: Level,
     ) -> Result<RefutedMessages> {
+        let first_slot = *slots.start();
+        let mut found = self.find_refuted_with_originals(process, slots, level)?;
+        found.refuted_slots.retain(|slot| *slot >= first_slot);
+        found.refuted_messages.retain(|message| message.slot >= first_slot);
+        found.disputed_slots.retain(|slot| *slot >= first_slot);
+        Ok(found)
+    }
+
+    /// Like [`Self::find_refuted_messages`], with the earlier slots that the deferred copies in `slots` repeat.
+    pub(crate) fn find_refuted_with_originals(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+        level: Level,
+    ) -> Result<RefutedMessages> {
         if !self.get_registry().has_disputes() {
             return Ok(RefutedMessages::default());
         }
+        let (disputed, copies) = self.list_disputed_and_copies(process, slots)?;
         let mut sources = BTreeMap::<_, Vec<_>>::new();
-        std::thread::scope(|scope| {
-            let read_page = |slots| self.read_entries(process, slots, LogDetail::Entries);
-            let slots = *slots.start()..slots.end().saturating_add(1);
-            stream_pages(scope, self.thread_count, slots, read_page).try_for_each(|page| {
-                for disputed in self.list_disputed(process, &page?)? {
-                    sources.entry(disputed.source).or_default().push(disputed);
-                }
-                Ok::<_, Error>(())
-            })
-        })?;
+        for message in disputed {
+            sources.entry(message.source).or_default().push(message);
+        }
         let judge_source = |(source, disputed)| self.judge_source(source, disputed, level);
         let mut all = SourceVerdicts::default();
         for verdicts in map_parallel(self.thread_count, sources.into_iter(), judge_source) {
@@ -119,7 +165,52 @@ impl Verifier<'_> {
             all.undecided_slots.extend(undecided_slots);
             all.trusted_states.extend(trusted_states);
         }
+        extend_verdicts(copies, &mut all.refuted, &mut all.undecided_slots);
         Ok(RefutedMessages::new(all.refuted, all.undecided_slots, all.trusted_states))
+    }
+
+    /// Reads `slots`, and then the earlier slots from which their copies descend.
+    fn list_disputed_and_copies(
+        &self,
+        process: ProcessId,
+        slots: RangeInclusive<Slot>,
+    ) -> Result<(Vec<RefutedMessage>, DeferredCopies)> {
+        let (registry, first_slot) = (self.get_registry(), *slots.start());
+        let (mut disputed, mut copies) = (Vec::new(), DeferredCopies::default());
+        let (mut copied_slots, mut ranges) = (BTreeSet::new(), vec![slots]);
+        // Empty while `slots` are read.
+        let mut selected_slots = BTreeSet::new();
+        while !ranges.is_empty() {
+            let mut next_slots = BTreeSet::new();
+            let is_selected = |slot| selected_slots.is_empty() || selected_slots.contains(&slot);
+            let mut add_page = |page: Vec<HashedEntry>| {
+                let found = self.list_disputed(process, &page)?;
+                disputed.extend(found.into_iter().filter(|message| is_selected(message.slot)));
+                for entry in page.iter().filter(|entry| is_selected(entry.slot)) {
+                    if entry.message.spawn().is_some()
+                        || may_copy_disputed(&registry, &entry.message)
+                    {
+                        let copied_slot = copies.add_entry(entry).filter(|slot| *slot < first_slot);
+                        next_slots.extend(copied_slot.filter(|slot| copied_slots.insert(*slot)));
+                    }
+                }
+                Ok::<_, Error>(())
+            };
+            for slots in ranges {
+                std::thread::scope(|scope| {
+                    let read_page = |slots| self.read_entries(process, slots, LogDetail::Entries);
+                    let slots = *slots.start()..slots.end().saturating_add(1);
+                    stream_pages(scope, self.thread_count, slots, read_page)
+                        .try_for_each(|page| add_page(page?))
+                })?;
+            }
+            ranges = Vec::from_iter(next_slots.iter().copied())
+                .chunk_by(|left, right| right - left <= MAX_SLOT_GAP)
+                .map(|run| run[0]..=run[run.len() - 1])
+                .collect();
+            selected_slots = next_slots;
+        }
+        Ok((disputed, copies))
     }
 
     /// Returns the disputed messages among the consecutive `entries` of `process`.

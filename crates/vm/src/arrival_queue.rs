@@ -51,6 +51,11 @@ pub(crate) fn decode_filler(deferral: Deferral) -> Option<Deferral> {
     (sequence >= FIRST_SEQUENCE).then_some(Deferral { sequence, ..deferral })
 }
 
+/// Whether a message with `deferral` only fires timers, and repeats no message.
+pub fn is_filler(deferral: Deferral) -> bool {
+    decode_filler(deferral).is_some()
+}
+
 impl ArrivalQueue {
     pub fn new(timestamp: Timestamp) -> Self {
         let (start, end) = (FIRST_SEQUENCE, FIRST_SEQUENCE);

@@ -22,6 +22,7 @@ mod timers;
 mod trace;
 mod vm;
 
+pub use arrival_queue::is_filler;
 pub use engine::{CompileClass, classify_module};
 pub use error::{HostError, LoadError};
 pub use process::Process;

@@ -1,9 +1,11 @@
 //! `veract results`.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
 use anyhow::anyhow;
+use futures::{StreamExt, stream};
 use veract_client::{
     Client, Cursor, ErrorKind, FeedItem, LogInterfaces, ModuleInterfaces, ProcessFeed,
     ResultFilter, ResultPage,
@@ -18,7 +20,10 @@ use crate::failure::{Classify, CommandResult};
 use crate::json_payload::{DecodedEffects, build_warning_handler};
 use crate::options::GlobalOptions;
 use crate::output::Output;
-use crate::refutations::PageMarks;
+use crate::refutations::{MarkedLine, PageMarks};
+
+/// The processes of a feed's page whose refuted messages are searched at once.
+const MAX_CONCURRENT_SEARCHES: usize = 8;
 
 const EXAMPLES: &str = "Examples:
   veract results $PROCESS --failed
@@ -70,7 +75,7 @@ pub fn run(
         let (processes, after) = (processes.resolve_filter()?, parse_cursor(after)?);
         return timeout.run_client(options, async |client| {
             let feed = client.open_process_feed(processes, filter, after)?;
-            print_feed(options.output, feed, follow, decode.then_some(client)).await
+            print_feed(client, options.output, feed, follow, decode).await
         });
     };
     let after: Option<Cursor> = parse_cursor(after)?;
@@ -117,15 +122,15 @@ fn parse_cursor<T: FromStr<Err: Display>>(text: Option<String>) -> CommandResult
     cursor.map_err(|error| anyhow!("invalid value for --after: {error}")).or_invalid_input()
 }
 
-/// With a `decoding_client`, it adds the JSON of outputs and events.
+/// With `decode`, it adds the JSON of outputs and events.
 async fn print_feed(
+    client: &Client,
     output: Output,
     mut feed: ProcessFeed,
     follow: bool,
-    decoding_client: Option<&Client>,
+    decode: bool,
 ) -> CommandResult {
-    let mut decoder =
-        decoding_client.map(|client| ModuleInterfaces::new(client, build_warning_handler(output)));
+    let mut decoder = decode.then(|| ModuleInterfaces::new(client, build_warning_handler(output)));
     loop {
         let items = match if follow {
             feed.wait_for_page().await.map(Some)
@@ -140,13 +145,15 @@ async fn print_feed(
             }
             Err(error) => return Err(error.into()),
         };
+        let marks = find_feed_marks(client, output, &items).await;
         let format_item = |item: &FeedItem, decoded: &DecodedEffects| {
             let result = &item.row.result;
-            format!("{}  {}", result.process, format_decoded_result(result, decoded))
+            let line = format!("{}  {}", result.process, format_decoded_result(result, decoded));
+            marks[&result.process].mark_text(result.slot, line)
         };
         let Some(decoder) = &mut decoder else {
             let format_item = |item: &FeedItem| format_item(item, &DecodedEffects::default());
-            output.print_lines(&items, |item| FeedItemView::from(item), format_item);
+            output.print_lines(&items, |item| mark_item(&marks, item), format_item);
             continue;
         };
         let mut rows = Vec::with_capacity(items.len());
@@ -156,10 +163,29 @@ async fn print_feed(
         }
         output.print_lines(
             &rows,
-            |(item, decoded)| decoded.annotate(&FeedItemView::from(*item)),
+            |(item, decoded)| decoded.annotate(&mark_item(&marks, item)),
             |(item, decoded)| format_item(item, decoded),
         );
     }
+}
+
+async fn find_feed_marks(
+    client: &Client,
+    output: Output,
+    items: &[FeedItem],
+) -> BTreeMap<ProcessId, PageMarks> {
+    let mut slots = BTreeMap::<_, Vec<_>>::new();
+    for result in items.iter().map(|item| &item.row.result) {
+        slots.entry(result.process).or_default().push(result.slot);
+    }
+    let find_marks =
+        async |(process, slots)| (process, PageMarks::find(client, output, process, slots).await);
+    stream::iter(slots).map(find_marks).buffer_unordered(MAX_CONCURRENT_SEARCHES).collect().await
+}
+
+fn mark_item(marks: &BTreeMap<ProcessId, PageMarks>, item: &FeedItem) -> MarkedLine<FeedItemView> {
+    let result = &item.row.result;
+    marks[&result.process].mark_json(result.slot, FeedItemView::from(item))
 }
 
 fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter, marks: &PageMarks) {

@@ -288,6 +288,9 @@ async fn forged_message_is_corrected_and_named_by_every_reader() {
     assert_eq!(list_marked(&entries, "is_correction"), [4]);
     assert_eq!(list_marked(&entries, "is_refuted"), [3]);
     assert_eq!(list_marked(&results, "is_refuted"), [3]);
+    let feed = fixture.run_text(&["results", "--owner", &key.public_key().to_string(), "--json"]);
+    let feed = Vec::from_iter(feed.lines().map(|line| serde_json::from_str(line).unwrap()));
+    assert_eq!(list_marked(&feed, "is_refuted"), [3]);
     assert!(fixture.run_text(&["log", process]).contains("\nrefuted  3/4"));
     assert!(fixture.run_text(&["verify", process]).contains("\nrefuted     slot 3: compute-"));
 

@@ -4,7 +4,7 @@
 //! Only the replay of its source **refutes** it.
 
 use super::{NodeStatus, Registry};
-use crate::{Message, NodeId, ProcessId, Slot};
+use crate::{Message, NodeId, ProcessId, Slot, Timer};
 
 impl Registry {
     /// Whether any message may be disputed.
@@ -31,6 +31,15 @@ impl Registry {
         let Some(source) = message.source() else { return false };
         let mut committees = self.get_committees(source.shard()).iter();
         committees.any(|committee| self.is_disputed(message, &committee.members))
+    }
+
+    /// Whether any message of `source` may be disputed.
+    pub fn may_have_disputes(&self, source: ProcessId) -> bool {
+        self.may_be_disputed(&Message::Timer(Timer {
+            process: source,
+            source_slot: 0,
+            wake_time: 0,
+        }))
     }
 
     /// Honest units that restore a false checkpoint attest what follows from it.

@@ -188,26 +188,37 @@ impl TestNetwork {
 
     /// Binds `message` to its target's next slot, without checking it.
     pub fn build_entry(&mut self, message: Message) -> HashedEntry {
-        self.build_marked_entry(message, false)
+        self.build_marked_entry(message, false, false)
+    }
+
+    /// Like [`Self::build_entry`], for a process that is paused.
+    pub fn build_paused_entry(&mut self, message: Message) -> HashedEntry {
+        self.build_marked_entry(message, false, true)
     }
 
     /// Schedules `message` as a correction, without checking it.
     pub fn append_correction(&mut self, message: Message) -> HashedEntry {
-        let entry = self.build_marked_entry(message, true);
+        let entry = self.build_marked_entry(message, true, false);
         let proposal = self.build_proposal(vec![entry.clone()]);
         self.append_proposal(proposal);
         entry
     }
 
-    fn build_marked_entry(&mut self, message: Message, is_correction: bool) -> HashedEntry {
+    fn build_marked_entry(
+        &mut self,
+        message: Message,
+        is_correction: bool,
+        is_paused: bool,
+    ) -> HashedEntry {
         let head = self.heads.get_head(message.target()).expect("every row is resident");
         let is_module_missing =
             check_module(&self.registry, self.registry.version(), &message).unwrap_or(false);
         let flags = match self.is_version_5 {
-            true => build_version_5_flags(&message, is_module_missing, false),
+            true => build_version_5_flags(&message, is_module_missing, is_paused),
             false => {
                 (self.registry.get_entry_flags(message.target().shard(), self.registry.version()))
                     .with_flag(EntryFlags::MODULE_MISSING, is_module_missing)
+                    .with_flag(EntryFlags::PAUSED, is_paused)
                     .with_correction(is_correction)
             }
         };

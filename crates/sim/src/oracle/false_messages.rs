@@ -111,7 +111,7 @@ impl Oracle {
         })
     }
 
-    /// Requires that the verifier marks exactly the false messages. All their attesters are convicted.
+    /// Requires that the verifier marks exactly the false messages and their deferred copies. All their attesters are convicted.
     pub(crate) fn check_marks(&self) {
         let find_marks = |verifier: &veract_verifier::Verifier| {
             let mut marks = Vec::new();
@@ -123,7 +123,16 @@ impl Oracle {
             Ok(marks)
         };
         let marks = self.run_verifier(find_marks).unwrap_or_else(|error| panic!("marks: {error}"));
-        let expected = Vec::from_iter(self.false_messages.scheduled.keys().copied());
+        let mut expected = BTreeSet::from_iter(self.false_messages.scheduled.keys().copied());
+        for entry in self.list_blocks().flat_map(|block| block.entries()) {
+            if let Message::Delivery(copy) = &entry.message
+                && copy.body.deferral().is_some_and(|deferral| !veract_vm::is_filler(deferral))
+                && expected.contains(&(copy.source, copy.source_slot))
+            {
+                expected.insert((entry.process(), entry.slot));
+            }
+        }
+        let expected = Vec::from_iter(expected);
         assert!(marks == expected, "marks: {marks:?} are refuted, expected {expected:?}");
     }
 }

@@ -13,17 +13,23 @@ use super::{
     Bundle, Compressed, Context, MAX_CASCADE_BUNDLES, MAX_EXPANDED_BYTES, Proof, Segment, Verdict,
     bundle::is_too_large,
 };
-use crate::{Error, Level, LogDetail, RefutedMessage, RefutedMessages, Result, Verifier};
+use crate::{
+    Error, Level, LogDetail, RefutedMessage, RefutedMessages, Result, Verifier,
+    deferred_copies::{DeferredCopies, get_copied_slot},
+    refuted_messages::extend_verdicts,
+};
 
 /// The tag and version of the object.
 const PREFIX: [u8; 2] = [b'F', 1];
+/// That of an object with a deferred copy. A verifier that knows only [`PREFIX`] ignores it.
+const PREFIX_WITH_COPIES: [u8; 2] = [b'F', 2];
 /// A decoded entry takes several times its encoded size.
 const MAX_OBJECT_BYTES: usize = 64 << 20;
 const MAX_PAGE_COUNT: usize = 4_096;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Refutations {
-    /// The disputed entries in slot order, with provenance.
+    /// The disputed entries and their deferred copies in slot order, with provenance.
     #[borsh(deserialize_with = "deserialize_list::<MAX_PAGE_COUNT, _>")]
     pub pages: Vec<LogPage>,
     /// They replay the senders of those entries from slot 1.
@@ -32,7 +38,9 @@ pub struct Refutations {
 }
 
 pub(super) fn find_refutations(segment: &Segment) -> Option<Bytes> {
-    segment.objects.iter().find(|object| object.starts_with(&PREFIX)).cloned()
+    let has_prefix =
+        |object: &&Bytes| object.starts_with(&PREFIX) || object.starts_with(&PREFIX_WITH_COPIES);
+    segment.objects.iter().find(has_prefix).cloned()
 }
 
 impl Refutations {
@@ -42,7 +50,9 @@ impl Refutations {
     }
 
     pub fn to_object(&self) -> Bytes {
-        encode(&(PREFIX, self)).into()
+        let mut entries = self.pages.iter().flat_map(|page| &page.entries);
+        let has_copy = entries.any(|entry| get_copied_slot(&entry.message).is_some());
+        encode(&(if has_copy { PREFIX_WITH_COPIES } else { PREFIX }, self)).into()
     }
 
     /// Returns the messages of `process` up to `last_slot` that this refutes.
@@ -52,20 +62,24 @@ impl Refutations {
         (process, last_slot): (ProcessId, Slot),
     ) -> Result<RefutedMessages> {
         let (mut disputed, mut previous_slot) = (Vec::new(), 0);
+        let (mut copies, mut listed_slots) = (DeferredCopies::default(), BTreeSet::new());
         for page in self.pages {
             let first_slot = page.entries.first().map_or(0, |entry| entry.slot);
             ensure!(previous_slot < first_slot, InvalidProof, "the refutations are out of order");
             let attesters = page.list_attesters();
             let entries = page.verify(context.registry, process, first_slot, true)?;
             for (entry, attesters) in entries.iter().zip(attesters) {
+                let is_copy =
+                    copies.add_entry(entry).is_some_and(|slot| listed_slots.contains(&slot));
                 ensure!(
                     entry.slot <= last_slot
-                        && context.registry.is_disputed(&entry.message, &attesters),
+                        && (is_copy || context.registry.is_disputed(&entry.message, &attesters)),
                     InvalidProof,
                     "slot {} holds no disputed message up to slot {last_slot}",
                     entry.slot
                 );
-                disputed.extend(RefutedMessage::from_entry(entry, attesters));
+                disputed.extend(RefutedMessage::from_entry(entry, attesters).filter(|_| !is_copy));
+                listed_slots.insert(entry.slot);
                 previous_slot = entry.slot;
             }
         }
@@ -92,9 +106,10 @@ impl Refutations {
                 unreplayed.extract_if(replayed, |_| true).for_each(drop);
             }
         }
-        let (undecided, refuted): (Vec<_>, Vec<_>) = (disputed.into_iter())
+        let (undecided, mut refuted): (Vec<_>, Vec<_>) = (disputed.into_iter())
             .partition(|message| unreplayed.contains(&(message.source, message.source_slot)));
-        let disputed_slots = undecided.iter().map(|message| message.slot).collect();
+        let mut disputed_slots = undecided.iter().map(|message| message.slot).collect();
+        extend_verdicts(copies, &mut refuted, &mut disputed_slots);
         Ok(RefutedMessages::new(refuted, disputed_slots, Vec::new()))
     }
 }
@@ -110,7 +125,7 @@ impl Verifier<'_> {
     ) -> Result<()> {
         let Some((process, slot)) = verdict.get_subject() else { return Ok(()) };
         let slots = slot.saturating_sub(max_slot_count) + 1..=slot;
-        let refuted = self.find_refuted_messages(process, slots, level)?;
+        let refuted = self.find_refuted_with_originals(process, slots, level)?;
         let bundles = match proof {
             Proof::Bundle(bundle) => std::slice::from_mut(&mut **bundle),
             Proof::Cascade(cascade) => &mut cascade.bundles,

@@ -19,12 +19,15 @@ import {
 import type { Registry } from "../protocol/registry.js";
 import { runChecks } from "../protocol/signatures.js";
 import { bundleCodec, replayBundle } from "./bundle.js";
+import { DeferredCopies } from "./deferred-copies.js";
 import { DEFAULT_MAX_FUEL, type ReplayedSlot, type ReplayOptions } from "./replay.js";
 import { MAX_EXPANDED_BYTES, type ReplayedSegment } from "./segment.js";
 import type { TrustedState } from "./start.js";
 
-/** The tag and version of a segment's object that holds refutations. */
-const PREFIX = ["F".charCodeAt(0), 1];
+/** The tag and the versions of a segment's object that holds refutations. */
+const TAG = "F".charCodeAt(0);
+const VERSIONS = [1, 2];
+const PREFIX_LENGTH = 2;
 const MAX_OBJECT_BYTES = 1 << 26;
 const MAX_LIST_LENGTH = 4096;
 
@@ -42,6 +45,8 @@ export interface RefutedMessage {
   source: Hex;
   sourceSlot: bigint;
   attesters: number[];
+  /** For a deferred copy, the slot of the forged message, which the three fields above describe. */
+  originalSlot?: bigint;
 }
 
 /** The refuted messages of one log, in slot order. They keep their slots and their effects. */
@@ -122,25 +127,36 @@ export async function verifyRefutations(
   lastSlot: bigint,
   { maxFuel = DEFAULT_MAX_FUEL, knownConvictions }: ReplayOptions,
 ): Promise<RefutedMessages> {
-  const object = segment.objects.find((bytes) => PREFIX.every((byte, at) => bytes[at] === byte));
+  const object = segment.objects.find(
+    (bytes) => bytes[0] === TAG && VERSIONS.includes(bytes[1] ?? 0),
+  );
   if (!object) return collectRefuted();
   ensureAtMost("size of the refutations in bytes", object.length, MAX_OBJECT_BYTES);
-  const { pages, sources } = decode(refutationsCodec, object.subarray(PREFIX.length));
+  const { pages, sources } = decode(refutationsCodec, object.subarray(PREFIX_LENGTH));
   const disputed: RefutedMessage[] = [];
+  const [copies, listedSlots] = [new DeferredCopies(), new Set<bigint>()];
+  let previousSlot = 0n;
   for (const page of pages) {
     const firstSlot = page.entries[0]?.slot ?? 0n;
-    ensure((disputed.at(-1)?.slot ?? 0n) < firstSlot, "the refutations are out of order");
+    ensure(previousSlot < firstSlot, "the refutations are out of order");
     const entries = await runChecks(registry, (context) => {
       const entries = checkLogPage(context, page, segment.process.id, firstSlot);
       checkProvenance(context, page, entries);
       return entries;
     });
-    const messages = listDisputed(registry, entries, listAttesters(page));
-    ensure(
-      messages.length === entries.length && messages.every(({ slot }) => slot <= lastSlot),
-      `the page from slot ${firstSlot} holds other than disputed messages up to slot ${lastSlot}`,
-    );
-    for (const message of messages) disputed.push(message);
+    const attesters = listAttesters(page);
+    for (const [index, entry] of entries.entries()) {
+      const isCopy = listedSlots.has(copies.addEntry(entry) ?? 0n);
+      const messages = isCopy ? [] : listDisputed(registry, [entry], [attesters[index] ?? []]);
+      ensure(
+        (isCopy || messages.length > 0) && entry.slot <= lastSlot,
+        () =>
+          `the page from slot ${firstSlot} holds other than disputed messages up to slot ${lastSlot}`,
+      );
+      disputed.push(...messages);
+      listedSlots.add(entry.slot);
+      previousSlot = entry.slot;
+    }
   }
   const expandedSize = sources.reduce((sum, { segment }) => sum + segment.expandedSize, 0n);
   ensureAtMost("expanded size of the sources' segments in bytes", expandedSize, MAX_EXPANDED_BYTES);
@@ -164,5 +180,5 @@ export async function verifyRefutations(
   }
   const disputedSlots = new Set(undecided.map(({ slot }) => slot));
   const refuted = disputed.filter(({ slot }) => !disputedSlots.has(slot));
-  return collectRefuted(refuted, [...disputedSlots]);
+  return collectRefuted(...copies.extendVerdicts(refuted, [...disputedSlots]));
 }

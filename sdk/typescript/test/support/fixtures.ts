@@ -41,8 +41,14 @@ export function getFileVector(name: string): Uint8Array {
 }
 
 export function convertRefutedMessage(message: RefutedMessage): object {
-  const { slot, messageId, sourceSlot, ...others } = message;
-  return { slot: Number(slot), message_id: messageId, source_slot: Number(sourceSlot), ...others };
+  const { slot, messageId, sourceSlot, originalSlot, ...others } = message;
+  return {
+    slot: Number(slot),
+    message_id: messageId,
+    source_slot: Number(sourceSlot),
+    ...others,
+    ...(originalSlot !== undefined && { original_slot: Number(originalSlot) }),
+  };
 }
 
 function convertVerdict(verdict: Verdict): object {

@@ -17,7 +17,7 @@ interface Vectors {
   }[];
 }
 
-const files = ["refutations", "disputes"].flatMap((topic) => {
+const files = ["refutations", "disputes", "copies"].flatMap((topic) => {
   const vectors = readJson(`docs/spec/vectors/proof-files-${topic}.json`) as Vectors;
   const genesis = parseGenesis(JSON.stringify(vectors.genesis));
   return vectors.files.map((file) => ({ ...file, genesis }));
