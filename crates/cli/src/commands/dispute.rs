@@ -283,7 +283,12 @@ async fn check_state(
     });
     let investigation = investigation.await?;
     let Investigation { report, agreeing_units, unchecked_units, divergences } = &investigation;
-    output.print_result(&investigation, || {
+    let has_verdict = !agreeing_units.is_empty() || !divergences.is_empty();
+    let mut result = json!(investigation);
+    if let (false, Some(fields)) = (has_verdict, result.as_object_mut()) {
+        fields.remove("valid");
+    }
+    output.print_result(&result, || {
         let mut summary = format!(
             "replay at level {} gives state root {} at slot {}\nagreeing units: [{}]",
             report.level,
@@ -306,7 +311,7 @@ async fn check_state(
         output.print_text(format_args!("wrote       {}", path.display()));
     }
     match divergences.iter().map(|divergence| divergence.first_wrong_slot).min() {
-        None if agreeing_units.is_empty() => Err(Failure::unavailable(anyhow!(
+        None if !has_verdict => Err(Failure::unavailable(anyhow!(
             "no verdict: none of the compute units [{}] gave a valid answer for slot {} and the results up to it",
             format_nodes(&registry, unchecked_units),
             report.slot

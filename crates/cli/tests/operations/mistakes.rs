@@ -167,6 +167,9 @@ fn dispute_check_without_any_answer_gives_no_verdict() {
     cluster.kill_node("compute-1").unwrap();
     cluster.kill_node("compute-2").unwrap();
     assert_failure(path, &check, 3, "no verdict: none of the compute units");
+    let output = build_command(path, &check).arg("--json").output().unwrap();
+    let result: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(result.get("valid").is_none() && result["unchecked_units"].is_array(), "{result}");
 }
 
 #[test]

@@ -262,8 +262,16 @@ impl Reads {
         self.free_snapshots(removed);
         let Self { feed, answers, recent, replayed, snapshots, .. } = self;
         let registry = &context.registry.clone();
-        let sources =
-            ReadSources { registry, executor, subscription, answers, recent, replayed, snapshots };
+        let sources = ReadSources {
+            registry,
+            wall_time: context.wall_time,
+            executor,
+            subscription,
+            answers,
+            recent,
+            replayed,
+            snapshots,
+        };
         for snapshot in feed.flush(context, &sources) {
             self.cache_snapshot(Origin::Read, snapshot);
         }
@@ -283,6 +291,7 @@ impl Reads {
                 }
                 let sources = ReadSources {
                     registry: &context.registry,
+                    wall_time: context.wall_time,
                     executor,
                     subscription,
                     answers: &self.answers,

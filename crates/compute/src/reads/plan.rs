@@ -204,6 +204,7 @@ impl ReadPlan {
 /// What a unit has in memory.
 pub struct ReadSources<'a> {
     pub registry: &'a Registry,
+    pub wall_time: Timestamp,
     pub executor: &'a Executor,
     pub subscription: &'a Subscription,
     pub answers: &'a AnswerCache,
@@ -227,6 +228,7 @@ impl ReadSources<'_> {
                     slots,
                     self.executor,
                     self.subscription,
+                    self.wall_time,
                     plan_replay,
                 ))
             }

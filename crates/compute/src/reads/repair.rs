@@ -12,7 +12,7 @@ use futures::future::join_all;
 use veract_packets::{MAX_REPAIRED_PROCESSES, Response};
 use veract_protocol::{
     Delivery, Height, LaneId, Message, MessageId, Parent, ProcessId, PublicKey, Result, Slot,
-    ensure,
+    Timestamp, ensure,
 };
 
 use crate::{
@@ -36,6 +36,8 @@ pub struct RepairPlan {
     pub replays: Vec<Replay>,
     /// For each of `replays`, the last block whose entries the executor had received.
     followed_heights: Vec<Height>,
+    /// A timer up to this time is due.
+    wall_time: Timestamp,
 }
 
 /// The replayed messages of one process.
@@ -55,6 +57,7 @@ impl RepairPlan {
         requested: &SlotSet,
         executor: &Executor,
         subscription: &Subscription,
+        wall_time: Timestamp,
         plan_replay: impl Fn(ProcessId, Slot, Slot) -> Replay,
     ) -> Self {
         let mut selected = BTreeMap::<_, BTreeSet<Slot>>::new();
@@ -77,12 +80,13 @@ impl RepairPlan {
         };
         let (replays, followed_heights) =
             selected.into_iter().filter_map(build_replay).take(MAX_REPAIRED_PROCESSES).unzip();
-        Self { requested: requested.clone(), replays, followed_heights }
+        Self { requested: requested.clone(), replays, followed_heights, wall_time }
     }
 
     /// Returns the response, and adds to `progress` where each replay that it starts has ended.
     pub async fn execute(self, io: &Io, progress: &mut Vec<ReplayProgress>) -> Result<Response> {
-        let Self { requested: mut unrepaired, mut replays, followed_heights } = self;
+        let Self { requested, mut replays, followed_heights, wall_time } = self;
+        let mut unrepaired = requested.clone();
         check_membership(io, &unrepaired)?;
         let run_small = |replay| run_replay(io, replay, ReplayPermit::for_small_replay());
         let are_large = join_all(replays.iter_mut().map(run_small)).await;
@@ -106,10 +110,16 @@ impl RepairPlan {
                     other != process || slot > last_slot || !collector.slots.contains(&slot)
                 });
                 outboxes.push(ReplayedOutbox { deliveries, origin: snapshot.parent, owner });
-                timers.push(find_current_timer(io, snapshot));
+                let slot = (process, snapshot.slot());
+                timers.push(async move { Some((slot, find_current_timer(io, snapshot).await?)) });
             }
         }
-        leaves.extend(join_all(timers).await.into_iter().flatten());
+        for (slot, leaf) in join_all(timers).await.into_iter().flatten() {
+            // Only a later slot shows that a due timer has fired.
+            let is_due = matches!(leaf.1, Message::Timer(timer) if timer.wake_time <= wall_time);
+            unrepaired.extend((is_due && requested.contains(&slot)).then_some(slot));
+            leaves.push(leaf);
+        }
         let scheduled = find_scheduled(io, &outboxes).await;
         for ReplayedOutbox { mut deliveries, origin, owner } in outboxes {
             deliveries.retain(|(message_id, _)| !scheduled.contains(message_id));

@@ -71,3 +71,17 @@ fn unit_repairs_an_executed_slot_without_an_earlier_spawn() {
     harness.run_for(100 * MILLISECOND);
     assert_eq!(request_repair(&mut harness, (source, 2)), 1);
 }
+
+#[test]
+fn last_slot_stays_unrepaired_while_its_timer_is_due() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    drop_requests(&mut harness, |_| false);
+    harness.send_command(process, "start-timers 1 1000000 echo");
+    harness.run_for(100 * MILLISECOND);
+    let request = Request::RepairOutboxes(vec![(process, 2)]);
+    let response = harness.send_read(harness.list_members(process)[0], process, request);
+    assert!(matches!(&response, Ok(Response::UnrepairedSlots(slots)) if slots.is_empty()));
+    harness.run_for(2 * SECOND);
+    assert_eq!(request_repair(&mut harness, (process, 2)), 2);
+}
