@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use veract_client::{Client, ErrorKind};
+use veract_config::{create_directory_durably, write_file_durably};
 use veract_verifier::{FraudVerdict, Refutation, Resolution, Suspect, Verifier};
 
 use crate::service::{Event, Service};
@@ -50,6 +51,10 @@ impl Service<'_> {
             path.inspect_err(|error| self.warn(format_args!("cannot save a proof: {error}"))).ok();
         let submission =
             self.runtime.block_on(client.with_timeout(SUBMISSION_TIMEOUT).submit_fraud_proof(file));
+        let is_refused =
+            submission.as_ref().is_err_and(|error| error.kind() != ErrorKind::Unavailable);
+        let path = path
+            .map(|path| if is_refused { self.keep_first_refused(&verdict, path) } else { path });
         let receipt = submission.as_ref().ok().copied();
         (self.on_event)(Event::Fraud {
             registry: &client.registry(),
@@ -76,6 +81,20 @@ impl Service<'_> {
         }
     }
 
+    /// Returns the file of the first refused proof with the process and culprits of `verdict`, and removes
+    /// `path` if that is another. One suffices to convict them, and colluders could fill the disk with more.
+    fn keep_first_refused(&self, verdict: &FraudVerdict, path: PathBuf) -> PathBuf {
+        let mut refused_proofs = self.refused_proofs.lock();
+        let key = (verdict.process, verdict.culprits.clone());
+        let first = refused_proofs.entry(key).or_insert(path.clone());
+        if verdict.revokes_checkpoint || !first.exists() {
+            *first = path;
+        } else if *first != path {
+            _ = std::fs::remove_file(path);
+        }
+        first.clone()
+    }
+
     /// A further attempt replaces the file.
     fn save_proof(&self, verdict: &FraudVerdict, file: &[u8]) -> std::io::Result<PathBuf> {
         let FraudVerdict { process, slot, culprits, .. } = verdict;
@@ -84,9 +103,10 @@ impl Service<'_> {
         let directory = &self.options.proof_directory;
         let path = directory.join(format!("{process}-{subject}-{slot}-units-{culprits}.proof"));
         let partial_path = path.with_extension(format!("{:x}.partial", rand::random::<u32>()));
-        std::fs::create_dir_all(directory)?;
-        let outcome = std::fs::write(&partial_path, file)
-            .and_then(|()| std::fs::rename(&partial_path, &path));
+        create_directory_durably(directory)?;
+        let outcome = write_file_durably(&partial_path, file)
+            .and_then(|()| std::fs::rename(&partial_path, &path))
+            .and_then(|()| std::fs::File::open(directory)?.sync_all());
         outcome.map(|()| path).inspect_err(|_| _ = std::fs::remove_file(partial_path))
     }
 }

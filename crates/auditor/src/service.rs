@@ -1,5 +1,6 @@
 //! The auditor's outer loop: it connects again, and opens or discards its store, as failures require.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
 use std::net::SocketAddr;
@@ -13,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::runtime::{Builder, Runtime};
 use veract_client::{Client, ProofReceipt};
 use veract_config::{ConfigError, read_registry};
-use veract_protocol::{LaneShare, RESTORE_REMEDY, Registry};
+use veract_protocol::{LaneShare, NodeId, ProcessId, RESTORE_REMEDY, Registry};
 use veract_verifier::{FollowError, Follower, FollowerOptions, FraudVerdict, StoreError, Vm};
 
 use crate::disk_store::DiskStore;
@@ -80,6 +81,10 @@ pub(crate) struct Service<'a> {
     pub shared: Arc<SharedStatus>,
     /// Held during a pass of repair requests.
     pub repair_lock: Arc<tokio::sync::Mutex<()>>,
+    /// The committees of the sources whose messages the last probe has found missing.
+    pub reported_committees: Mutex<BTreeSet<Vec<NodeId>>>,
+    /// The file of the first proof that the network has refused, by process and culprits.
+    pub refused_proofs: Mutex<BTreeMap<(ProcessId, Vec<NodeId>), PathBuf>>,
     last_warning: Mutex<Option<(String, Instant)>>,
 }
 
@@ -97,9 +102,18 @@ pub fn run_auditor(
     let _context = runtime.enter();
     let vm =
         Vm::new(registry.parameters()).map_err(|error| AuditorError::Host(error.to_string()))?;
-    let (shared, repair_lock, last_warning) = Default::default();
-    let service =
-        Service { options, on_event, runtime: &runtime, shared, repair_lock, last_warning };
+    let (shared, repair_lock, reported_committees, refused_proofs, last_warning) =
+        Default::default();
+    let service = Service {
+        options,
+        on_event,
+        runtime: &runtime,
+        shared,
+        repair_lock,
+        reported_committees,
+        refused_proofs,
+        last_warning,
+    };
     if let Some(address) = options.listen_address {
         let listener = runtime.block_on(tokio::net::TcpListener::bind(address));
         let listener = listener.map_err(|error| AuditorError::Listen(address, error))?;

@@ -1,12 +1,14 @@
 //! The work on one connection to the network, until something fails.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
 use veract_client::{Client, NetworkSource};
+use veract_protocol::Registry;
 use veract_verifier::{
-    FollowError, Follower, Probe, ProbeOutcome, Resolution, Suspect, Verifier, Vm,
+    FollowError, Follower, Probe, ProbeOutcome, Resolution, Suspect, Undelivered, Verifier, Vm,
 };
 
 use crate::service::Service;
@@ -119,27 +121,37 @@ impl Service<'_> {
                 drop(permit);
             });
         }
-        let previous_count = {
-            let mut status = self.shared.status.lock();
-            status.compared_result_count += outcome.compared_count;
-            status.overdue_delivery_count = outcome.overdue_count;
-            std::mem::replace(&mut status.missing_delivery_count, outcome.missing.len())
-        };
-        if let (0, Some(first)) = (previous_count, outcome.missing.first()) {
-            let registry = client.registry();
-            let members = registry.get_committee(first.source.shard()).iter();
+        let mut status = self.shared.status.lock();
+        status.compared_result_count += outcome.compared_count;
+        status.overdue_delivery_count = outcome.overdue_count;
+        status.missing_delivery_count = outcome.missing.len();
+        drop(status);
+        self.report_missing(&client.registry(), &outcome.missing);
+        outcome
+    }
+
+    /// Names each committee of the sources of `missing` that the previous call has not found.
+    fn report_missing(&self, registry: &Registry, missing: &[Undelivered]) {
+        let mut committees = BTreeMap::new();
+        for item in missing {
+            let committee = registry.get_committee(item.source.shard());
+            committees.entry(committee).or_insert((item, 0)).1 += 1;
+        }
+        let current = committees.keys().map(|committee| committee.to_vec()).collect();
+        let previous = std::mem::replace(&mut *self.reported_committees.lock(), current);
+        committees.retain(|committee, _| !previous.contains(*committee));
+        for (committee, (first, count)) in committees {
+            let members = committee.iter();
             let members = members.filter_map(|unit| Some(&*registry.get_node(*unit).ok()?.name));
             self.warn(format_args!(
-                "{} messages or timers are missing, the first of process {} slot {}, whose committee is {}; \
+                "{count} messages or timers are missing, the first of process {} slot {}, whose committee is {}; \
                  an outage or overload delays deliveries, so run `veract network status`; if they stay \
                  missing on a healthy network, replace that committee with `veract network drain-node`",
-                outcome.missing.len(),
                 first.source,
                 first.source_slot,
                 Vec::from_iter(members).join(", "),
             ));
         }
-        outcome
     }
 
     pub fn update_status(&self, follower: &mut Follower) {

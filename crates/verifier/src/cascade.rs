@@ -223,11 +223,16 @@ impl Verifier<'_> {
         Ok(())
     }
 
+    /// Whether the replay of the source slot of `timer` sets it.
+    pub(crate) fn is_timer_set(&self, timer: Timer, level: Level) -> Result<bool> {
+        Ok(self.load_state(timer.process, timer.source_slot, level)?.0.timer() == Some(timer))
+    }
+
     /// Checks that the replay of the source slot of `timer` sets it.
     fn check_timer(&self, timer: Timer, message_id: MessageId, level: Level) -> Result<()> {
         let Timer { process, source_slot, .. } = timer;
         ensure!(
-            self.load_state(process, source_slot, level)?.0.timer() == Some(timer),
+            self.is_timer_set(timer, level)?,
             InvalidProof,
             "timer {message_id} is in the log, but the replay of slot {source_slot} of process \
              {process} does not set it; `veract dispute refute {message_id}` writes the fraud proof"

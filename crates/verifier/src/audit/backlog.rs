@@ -6,9 +6,11 @@
 
 use std::collections::BTreeMap;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Action, HashedEntry, Message, PublicKey, SECOND, ShardId, Timestamp,
-    policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND},
+    Action, CascadeId, HashedEntry, Message, ProcessId, PublicKey, SECOND, ShardId, Slot,
+    Timestamp,
+    policy::{BULK_BYTES_PER_SECOND, Policy, Runaway, THROTTLED_BYTES_PER_SECOND},
 };
 use veract_vm::Applied;
 
@@ -17,9 +19,13 @@ const ITEM_BYTES: u64 = 256;
 const SPAWN_BYTES: u64 = 4_096;
 /// A smaller slot delays the next one of its bulk traffic by a negligible time.
 const MIN_BULK_SLOT_BYTES: u64 = 64 << 10;
+/// Intervals that have been paid for this long are merged. It exceeds the delivery timeout.
+const MERGE_AGE: u64 = 60 * SECOND;
+/// Those of bulk traffic are then dropped after this time, since every owner can have some.
+const BULK_RETENTION: u64 = 3_600 * SECOND;
 
 /// The slots that share one rate.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(super) enum Queue {
     Bulk(PublicKey),
     Limit(PublicKey, ShardId),
@@ -39,6 +45,51 @@ impl Queue {
     }
 }
 
+/// For each process, the first slot that may belong to a throttled runaway. The later ones wait behind it.
+#[derive(Default)]
+pub(super) struct RunawaySlots(pub BTreeMap<ProcessId, Slot>);
+
+impl RunawaySlots {
+    /// Records that `slot` of a process, which has an owner, belongs to `cascade`.
+    pub fn add_slot(
+        &mut self,
+        policy: &Policy,
+        (process, owner): (ProcessId, Option<PublicKey>),
+        slot: Slot,
+        cascade: CascadeId,
+    ) {
+        if policy.has_restrictions()
+            && let Some(rules) = owner.and_then(|owner| policy.find_owner(&owner))
+            && [Runaway::Cascade(cascade), Runaway::Timers]
+                .iter()
+                .any(|runaway| rules.runaways.contains(runaway))
+        {
+            self.0.entry(process).or_insert(slot);
+        }
+    }
+
+    /// Iterates over the queues in which `slot` of a process, which has an owner, may wait under `policy`.
+    pub fn list_queues(
+        &self,
+        policy: &Policy,
+        (process, owner): (ProcessId, Option<PublicKey>),
+        slot: Slot,
+    ) -> impl Iterator<Item = Queue> + use<> {
+        let queues = owner.map(|owner| {
+            let rules = policy.has_restrictions().then(|| policy.find_owner(&owner)).flatten();
+            let has_limit = rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some());
+            let is_throttled = rules.is_some_and(|rules| !rules.runaways.is_empty())
+                && self.0.get(&process).is_some_and(|first_slot| slot >= *first_slot);
+            [
+                Some(Queue::Bulk(owner)),
+                has_limit.then_some(Queue::Limit(owner, process.shard())),
+                is_throttled.then_some(Queue::Runaways(owner, process.shard())),
+            ]
+        });
+        queues.into_iter().flatten().flatten()
+    }
+}
+
 /// Returns an upper bound of the bytes that the quotas charge for the slot of `entry`.
 pub(super) fn estimate_slot_bytes(entry: &HashedEntry, applied: &Applied) -> u64 {
     let sent_bytes = applied.deliveries.iter().map(|(_, delivery)| {
@@ -55,7 +106,7 @@ pub(super) fn estimate_slot_bytes(entry: &HashedEntry, applied: &Applied) -> u64
 }
 
 /// The slots of one queue whose timestamps are in one second.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Interval {
     byte_count: u64,
     /// When the last of their messages got a slot.
@@ -63,7 +114,7 @@ struct Interval {
 }
 
 /// The traffic that was large, late or subject to a rate, by queue and second.
-#[derive(Default)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Traffic(BTreeMap<(Queue, u64), Interval>);
 
 impl Traffic {
@@ -80,7 +131,10 @@ impl Traffic {
     /// Records that a message or timer which was due at `due_time` got its slot at `delivery_time`.
     pub fn add_delivery(&mut self, queue: Queue, due_time: Timestamp, delivery_time: Timestamp) {
         let key = (queue, due_time / SECOND);
-        if is_late(due_time, delivery_time) || self.0.contains_key(&key) {
+        if is_late(due_time, delivery_time)
+            || !matches!(queue, Queue::Bulk(_))
+            || self.0.contains_key(&key)
+        {
             let interval = self.0.entry(key).or_default();
             interval.last_delivery = interval.last_delivery.max(Some(delivery_time));
         }
@@ -94,10 +148,33 @@ impl Traffic {
         }
     }
 
-    pub fn into_backlogs(self, policy: &Policy, shard_count: u16) -> Backlogs {
+    /// Leaves at most two of the intervals of a queue that were paid for long before `now`. `backlogs`
+    /// are those of this traffic.
+    pub fn compact_intervals(&mut self, backlogs: &Backlogs, now: Timestamp) {
+        let mut kept = Vec::<((Queue, u64), Interval)>::new();
+        for (key @ (queue, _), interval) in std::mem::take(&mut self.0) {
+            let age = now.saturating_sub(backlogs.0[&key].end);
+            if age > BULK_RETENTION && matches!(queue, Queue::Bulk(_)) {
+                continue;
+            } else if age > MERGE_AGE && interval.last_delivery.is_some() {
+                while kept.pop_if(|((other, _), _)| *other == queue).is_some() {}
+            } else if age > MERGE_AGE
+                && let Some(((other, _), last)) = kept.last_mut()
+                && *other == queue
+                && last.last_delivery.is_none()
+            {
+                last.byte_count += interval.byte_count;
+                continue;
+            }
+            kept.push((key, interval));
+        }
+        self.0 = kept.into_iter().collect();
+    }
+
+    pub fn build_backlogs(&self, policy: &Policy, shard_count: u16) -> Backlogs {
         let mut waits = BTreeMap::new();
         let (mut current_queue, mut wait, mut observed_end) = (None, Wait::default(), 0);
-        for (key @ (queue, second), Interval { byte_count, last_delivery }) in self.0 {
+        for (&(queue, second), &Interval { byte_count, last_delivery }) in &self.0 {
             if current_queue.replace(queue) != Some(queue) {
                 (wait, observed_end) = Default::default();
             }
@@ -113,7 +190,7 @@ impl Traffic {
                     Wait { end: wait.end.max(second * SECOND).saturating_add(duration), ..wait }
                 }
             };
-            waits.insert(key, wait);
+            waits.insert((queue, second), wait);
         }
         Backlogs(waits)
     }
@@ -134,6 +211,13 @@ pub(super) struct Wait {
 pub(super) struct Backlogs(BTreeMap<(Queue, u64), Wait>);
 
 impl Backlogs {
+    /// Whether `queue` has traffic up to `timestamp`, or a delivery from a later slot.
+    pub fn has_reached(&self, queue: Queue, timestamp: Timestamp) -> bool {
+        let intervals = self.0.range((queue, 0)..=(queue, u64::MAX));
+        intervals.clone().next().is_some_and(|((_, second), _)| *second <= timestamp / SECOND)
+            || intervals.clone().next_back().is_some_and(|(_, wait)| wait.start > 0)
+    }
+
     /// Returns the wait of a slot with `timestamp`. It does not start before that.
     pub fn get_wait(&self, queue: Queue, timestamp: Timestamp) -> Wait {
         let last = self.0.range((queue, 0)..=(queue, timestamp / SECOND)).next_back();

@@ -5,6 +5,7 @@
 //! of merged blocks goes to the lanes' admission checks, then to the partitions that replay it.
 
 mod backlog;
+mod delivery_rule;
 mod follower;
 mod lane;
 mod partition;
@@ -26,6 +27,7 @@ pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 pub use self::usage::{OwnerUsage, UsageOptions, UsageTotals};
 use self::{
     backlog::Traffic,
+    delivery_rule::DeliveryRule,
     lane::{BlockChecks, BlockMerger, LaneAudit},
     partition::{AuditedProcess, Partition, apply_partitioned},
     policy_history::PolicyHistory,
@@ -120,8 +122,9 @@ impl Verifier<'_> {
                 traffic.merge_traffic(std::mem::take(&mut partition.traffic));
             }
             let backlogs =
-                traffic.into_backlogs(registry.policy(), registry.parameters().shard_count);
-            let deadlines = Deadlines { verifier: self, options, history, backlogs };
+                traffic.build_backlogs(registry.policy(), registry.parameters().shard_count);
+            let rule = DeliveryRule { now: options.now, history, backlogs };
+            let deadlines = Deadlines { verifier: self, options, rule };
             let finish_partition = |partition: &mut Partition| {
                 let initial_count = partition.report.violation_count;
                 partition.check_settlement(&deadlines)?;

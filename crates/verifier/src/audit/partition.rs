@@ -1,24 +1,26 @@
 //! The replay of a fixed subset of the processes.
 
-use std::collections::{BTreeMap, BTreeSet, hash_map};
+use std::collections::{BTreeMap, BTreeSet, VecDeque, hash_map};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use veract_protocol::{
     Attestable, Body, CountedCheckpoint, Delivery, Hash, HashedBlock, HashedEntry, Message,
     MessageId, NodeId, ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
-    policy::{Policy, Runaway},
 };
 use veract_vm::{Applied, HostError, Process};
 
 use super::{
     AuditReport, Promise, UncompilableModule, Violation,
-    backlog::{Queue, Traffic, estimate_slot_bytes, is_late},
+    backlog::{Queue, RunawaySlots, Traffic, estimate_slot_bytes, is_late},
 };
 use crate::{
     Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
     execution::create_empty_state, parallel::map_parallel, process::CheckpointRoots,
 };
+
+/// The replaced timers that a process keeps. The entry of an older one costs a replay of its slot.
+const MAX_REPLACED_TIMER_COUNT: usize = 256;
 
 #[derive(Clone, Copy)]
 pub(super) enum WorkItem<'a> {
@@ -112,8 +114,8 @@ pub(super) struct AuditedProcess {
     pub owner: Option<PublicKey>,
     /// The timer that the process set last, even if it has fired, and the time at which it did so.
     pub last_timer: Option<(Timer, Timestamp)>,
-    /// The first slot that may belong to a throttled runaway. The later ones wait behind it.
-    first_runaway_slot: Slot,
+    /// The source slots and wake times of the timers right before `last_timer`, which may still get slots.
+    replaced_timers: VecDeque<(Slot, Timestamp)>,
     pub checkpoint_roots: CheckpointRoots,
 }
 
@@ -123,49 +125,35 @@ impl AuditedProcess {
             last_leaf: Hash::ZERO,
             owner: state.owner(),
             last_timer: state.timer().map(|timer| (timer, state.timestamp())),
-            first_runaway_slot: Slot::MAX,
+            replaced_timers: VecDeque::new(),
             checkpoint_roots: CheckpointRoots::new(),
             state,
         }
     }
 
-    /// Iterates over the queues in which `slot` may wait under `policy`.
-    pub fn list_queues(&self, policy: &Policy, slot: Slot) -> impl Iterator<Item = Queue> + use<> {
-        let queues = self.owner.map(|owner| {
-            let shard = self.state.id().shard();
-            let rules = policy.has_restrictions().then(|| policy.find_owner(&owner)).flatten();
-            let has_limit = rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some());
-            [
-                Some(Queue::Bulk(owner)),
-                has_limit.then_some(Queue::Limit(owner, shard)),
-                (slot >= self.first_runaway_slot).then_some(Queue::Runaways(owner, shard)),
-            ]
-        });
-        queues.into_iter().flatten().flatten()
+    /// Whether this process has set `timer`; `None` if it precedes the timers that are kept.
+    fn has_set_timer(&self, timer: &Timer) -> Option<bool> {
+        let Some((last, _)) = self.last_timer else { return Some(false) };
+        let first_slot = self.replaced_timers.front().map_or(last.source_slot, |(slot, _)| *slot);
+        let key = (timer.source_slot, timer.wake_time);
+        (timer.source_slot >= first_slot)
+            .then(|| last == *timer || self.replaced_timers.binary_search(&key).is_ok())
     }
 
-    /// Adds the slot of `entry`, which is the last of `state`, to the queues in which it may wait.
-    fn account_slot(
-        &mut self,
-        policy: &Policy,
-        entry: &HashedEntry,
-        applied: &Applied,
-        traffic: &mut Traffic,
-    ) {
-        if policy.has_restrictions()
-            && let Some(rules) = self.owner.and_then(|owner| policy.find_owner(&owner))
-            && [Runaway::Cascade(applied.result.cascade), Runaway::Timers]
-                .iter()
-                .any(|runaway| rules.runaways.contains(runaway))
+    /// Records the timer after `entry`, which is the last slot of `state`.
+    fn record_timer(&mut self, entry: &HashedEntry) {
+        if let Some(timer) = self.state.timer().filter(|timer| timer.source_slot == entry.slot)
+            && let Some((replaced, _)) = self.last_timer.replace((timer, entry.timestamp))
         {
-            self.first_runaway_slot = self.first_runaway_slot.min(entry.slot);
+            if self.replaced_timers.len() == MAX_REPLACED_TIMER_COUNT {
+                self.replaced_timers.pop_front();
+            }
+            self.replaced_timers.push_back((replaced.source_slot, replaced.wake_time));
         }
-        let slot_bytes = estimate_slot_bytes(entry, applied);
-        for queue in self.list_queues(policy, entry.slot) {
-            let pays_checkpoint =
-                applied.is_checkpoint_slot && matches!(queue, Queue::Runaways(..));
-            let checkpoint_bytes = if pays_checkpoint { self.state.resident_bytes() } else { 0 };
-            traffic.add_slot(queue, entry.timestamp, slot_bytes + checkpoint_bytes as u64);
+        if let Message::Timer(timer) = &entry.message
+            && self.has_set_timer(timer) == Some(true)
+        {
+            self.replaced_timers.retain(|(slot, _)| *slot > timer.source_slot);
         }
     }
 }
@@ -180,6 +168,9 @@ pub(super) struct Partition {
     /// The unmatched spawns and control messages, which a rule may hold, without their payloads.
     pub restricted_bodies: HashMap<MessageId, Body>,
     pub traffic: Traffic,
+    pub runaway_slots: RunawaySlots,
+    /// The owners of sources whose states are not in `processes`.
+    pub evicted_owners: HashMap<ProcessId, Option<PublicKey>>,
     /// If set, a slot that needs more fails with [`Error::Inconclusive`]. Each slot uses some up.
     pub fuel_credit: Option<u64>,
 }
@@ -196,6 +187,8 @@ impl Partition {
             report,
             restricted_bodies,
             traffic,
+            runaway_slots: RunawaySlots::default(),
+            evicted_owners: HashMap::default(),
             fuel_credit: None,
         }
     }
@@ -204,9 +197,29 @@ impl Partition {
         self.processes.values().map(|audited| &audited.state)
     }
 
+    pub fn find_owner(&self, process: ProcessId) -> Option<PublicKey> {
+        match self.processes.get(&process) {
+            Some(audited) => audited.owner,
+            None => *self.evicted_owners.get(&process)?,
+        }
+    }
+
+    /// Whether `entry` is a true timer that precedes those which its process has kept.
+    fn is_forgotten_timer(&self, verifier: &Verifier, entry: &HashedEntry) -> Result<bool> {
+        let Message::Timer(timer) = entry.message else { return Ok(false) };
+        let audited = self.processes.get(&timer.process);
+        // The checkpoint from which the shorter replay starts may be false.
+        Ok(timer.source_slot < entry.slot
+            && audited.is_none_or(|audited| audited.has_set_timer(&timer).is_none())
+            && (verifier.is_timer_set(timer, Level::Segment)?
+                || verifier.is_timer_set(timer, Level::Full)?))
+    }
+
     pub fn apply_work(&mut self, verifier: &Verifier, items: Vec<WorkItem>) -> Result<()> {
         for item in items {
             match (self.apply_item(verifier, item)?, item) {
+                (Some(_), WorkItem::Execute(entry))
+                    if self.is_forgotten_timer(verifier, entry)? => {}
                 (Some(Violation { cause, .. }), WorkItem::Execute(entry)) => {
                     report_false_message(verifier, entry, cause, &mut self.report)?
                 }
@@ -218,7 +231,8 @@ impl Partition {
         Ok(())
     }
 
-    /// Returns the violation of a false timer or checkpoint. A false delivery stays in `unmatched`.
+    /// Returns the violation of a false checkpoint, or of a timer that is not known to be true. A false
+    /// delivery stays in `unmatched`.
     pub fn apply_item(&mut self, verifier: &Verifier, item: WorkItem) -> Result<Option<Violation>> {
         match item {
             WorkItem::Execute(entry) => self.execute_entry(verifier, entry),
@@ -248,9 +262,7 @@ impl Partition {
         let mut violation = None;
         // A timer that a later one replaced may still be delivered. It changes nothing.
         if let Message::Timer(timer) = &entry.message
-            && !audited
-                .last_timer
-                .is_some_and(|(set, _)| set == *timer || set.source_slot > timer.source_slot)
+            && audited.has_set_timer(timer) != Some(true)
         {
             let cause = format!("replay of slot {} does not set this timer", timer.source_slot);
             violation = Some(Violation::at_slot(Promise::P4, source, source_slot, cause));
@@ -260,7 +272,9 @@ impl Partition {
             && let due_time = timer.wake_time.max(set_time)
             && is_late(due_time, entry.timestamp)
         {
-            for queue in audited.list_queues(policy, timer.source_slot) {
+            for queue in
+                self.runaway_slots.list_queues(policy, (source, audited.owner), timer.source_slot)
+            {
                 self.traffic.add_delivery(queue, due_time, entry.timestamp);
             }
         }
@@ -277,16 +291,20 @@ impl Partition {
             return Ok(violation);
         };
         audited.last_leaf = applied.result.compute_leaf();
-        if let Some(timer) = audited.state.timer().filter(|timer| timer.source_slot == source_slot)
-        {
-            audited.last_timer = Some((timer, entry.timestamp));
-        }
+        audited.record_timer(entry);
         if applied.is_checkpoint_slot {
             audited
                 .checkpoint_roots
                 .insert(source_slot, (entry.log_hash(), audited.state.get_state_root()));
         }
-        audited.account_slot(policy, entry, &applied, &mut self.traffic);
+        let (sender, slot_bytes) = ((source, audited.owner), estimate_slot_bytes(entry, &applied));
+        self.runaway_slots.add_slot(policy, sender, source_slot, applied.result.cascade);
+        for queue in self.runaway_slots.list_queues(policy, sender, source_slot) {
+            let pays_checkpoint =
+                applied.is_checkpoint_slot && matches!(queue, Queue::Runaways(..));
+            let checkpoint_bytes = if pays_checkpoint { audited.state.resident_bytes() } else { 0 };
+            self.traffic.add_slot(queue, entry.timestamp, slot_bytes + checkpoint_bytes as u64);
+        }
         for (message_id, delivery) in &applied.deliveries {
             let body = &delivery.body;
             if (body.spawn().is_some() || body.is_control()) && body.deferral().is_none() {
@@ -335,12 +353,24 @@ impl Partition {
     }
 
     fn account_delivery(&mut self, sent: Unmatched, delivery_time: Timestamp) {
-        if (is_late(sent.timestamp, delivery_time) || !self.traffic.is_empty())
-            && let Some(audited) = self.processes.get(&sent.source)
+        if is_late(sent.timestamp, delivery_time)
+            || !self.traffic.is_empty()
+            || self.registry.policy().has_restrictions()
         {
-            for queue in audited.list_queues(self.registry.policy(), sent.source_slot) {
-                self.traffic.add_delivery(queue, sent.timestamp, delivery_time);
-            }
+            let sender = (sent.source, self.find_owner(sent.source));
+            self.add_delivery(sender, sent.source_slot, (sent.timestamp, delivery_time));
+        }
+    }
+
+    /// Records the progress that a delivery from `slot` of a process and its owner shows.
+    pub fn add_delivery(
+        &mut self,
+        sender: (ProcessId, Option<PublicKey>),
+        slot: Slot,
+        (due_time, delivery_time): (Timestamp, Timestamp),
+    ) {
+        for queue in self.runaway_slots.list_queues(self.registry.policy(), sender, slot) {
+            self.traffic.add_delivery(queue, due_time, delivery_time);
         }
     }
 

@@ -7,17 +7,34 @@ use crate::Result;
 /// The time in which nodes apply a command that releases a process.
 const RELEASE_DELAY: u64 = SECOND;
 
+#[derive(Clone)]
 pub(super) struct PolicyHistory {
     /// The version that the audited blocks have reached.
     registry: Registry,
-    /// Each policy with the time from which it applied, oldest first. It is never empty.
+    /// Each policy with the time from which it applied, oldest first. It is never empty, and the
+    /// time before the first counts as a hold.
     policies: Vec<(Timestamp, Policy)>,
 }
 
 impl PolicyHistory {
     pub fn new(genesis_registry: Registry) -> Self {
-        let policies = vec![(0, genesis_registry.policy().clone())];
-        Self { registry: genesis_registry, policies }
+        Self::with_start_time(genesis_registry, 0)
+    }
+
+    /// Starts with the policy of `registry`, which has applied at least since `start_time`.
+    pub fn with_start_time(registry: Registry, start_time: Timestamp) -> Self {
+        Self { policies: vec![(start_time, registry.policy().clone())], registry }
+    }
+
+    /// Forgets the policies that were replaced before `time`.
+    pub fn remove_policies_before(&mut self, time: Timestamp) {
+        let started_count = self.policies.partition_point(|(start, _)| *start < time);
+        self.policies.drain(..started_count.saturating_sub(1));
+    }
+
+    /// Returns the policy that applied at `time`, if it is known.
+    pub fn find_policy(&self, time: Timestamp) -> Option<&Policy> {
+        self.policies.iter().rfind(|(start, _)| *start <= time).map(|(_, policy)| policy)
     }
 
     pub fn apply_blocks(&mut self, blocks: &[HashedBlock]) -> Result<()> {

@@ -5,13 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{Action, Body, MessageId, ProcessId, Slot, Timestamp, policy::Policy};
+use veract_protocol::{Body, MessageId, ProcessId, Slot, Timestamp};
 
 use super::{
     AuditOptions, Promise, Violation,
-    backlog::{Backlogs, Wait},
+    delivery_rule::{DeliveryRule, PendingOutput, build_rule_key},
     partition::{AuditedProcess, Partition, Side, Unmatched, report_false_message},
-    policy_history::PolicyHistory,
 };
 use crate::{LogDetail::Entries, Result, Verifier, execution::create_empty_state};
 
@@ -25,60 +24,7 @@ impl AuditOptions<'_> {
 pub(super) struct Deadlines<'a> {
     pub verifier: &'a Verifier<'a>,
     pub options: &'a AuditOptions<'a>,
-    pub history: PolicyHistory,
-    pub backlogs: Backlogs,
-}
-
-impl Deadlines<'_> {
-    /// Whether `audited` has had the delivery timeout to send what `slot` has made due at `due_time`.
-    /// `bodies` are its undelivered spawns and control messages up to that slot.
-    fn has_expired(
-        &self,
-        audited: &AuditedProcess,
-        slot: Slot,
-        due_time: Timestamp,
-        bodies: &[Body],
-    ) -> bool {
-        let (process, current) = (audited.state.id(), self.history.get_current());
-        let Some(owner) = audited.owner else {
-            let AuditOptions { delivery_timeout, now, .. } = *self.options;
-            let is_paused = |policy: &Policy| policy.is_paused(process, None);
-            return self.history.has_been_released_for(
-                delivery_timeout,
-                (due_time, now),
-                is_paused,
-            );
-        };
-        let get_rate = |policy: &Policy| {
-            policy.find_owner(&owner).and_then(|rules| rules.get_shard_rate()).unwrap_or(u64::MAX)
-        };
-        // The backlogs follow the current rates, so the time under a lower one counts as a hold.
-        let is_slower = |policy: &Policy| {
-            let runaways =
-                [policy, current].map(|policy| Some(&policy.find_owner(&owner)?.runaways));
-            get_rate(policy) < get_rate(current)
-                || matches!(runaways, [Some(earlier), Some(later)] if !earlier.is_subset(later))
-        };
-        let is_held = |policy: &Policy| {
-            policy.is_paused(process, Some(owner))
-                || bodies.iter().any(|body| policy.is_output_held(&owner, body))
-                || is_slower(policy)
-        };
-        self.options.is_overdue(due_time)
-            && audited.list_queues(current, slot).all(|queue| {
-                let Wait { start, end } = self.backlogs.get_wait(queue, due_time);
-                let duration = (end - start).saturating_add(self.options.delivery_timeout);
-                self.history.has_been_released_for(duration, (start, self.options.now), is_held)
-            })
-    }
-}
-
-/// Whether every policy treats both messages alike.
-fn has_same_rules(first: &Body, second: &Body) -> bool {
-    match (first.action(), second.action()) {
-        (Action::Spawn(_), Action::Spawn(_)) | (Action::Upgrade(_), Action::Upgrade(_)) => true,
-        (first, second) => first == second,
-    }
+    pub rule: DeliveryRule,
 }
 
 /// What a process sends after its last audited slot, up to `replayed_slot`.
@@ -90,6 +36,23 @@ struct LaterOutboxes {
 }
 
 impl Partition {
+    /// Whether `audited` has had the delivery timeout to send what `slot` has made due at `due_time`.
+    /// `bodies` are its undelivered spawns and control messages up to that slot.
+    fn has_expired(
+        &self,
+        Deadlines { options, rule, .. }: &Deadlines,
+        audited: &AuditedProcess,
+        (slot, due_time): (Slot, Timestamp),
+        bodies: &[Body],
+    ) -> bool {
+        let (process, owner, policy) =
+            (audited.state.id(), audited.owner, rule.history.get_current());
+        let queues =
+            &Vec::from_iter(self.runaway_slots.list_queues(policy, (process, owner), slot));
+        let output = PendingOutput { process, owner, due_time, queues, bodies };
+        rule.has_expired(&output, options.delivery_timeout)
+    }
+
     pub fn check_settlement(&mut self, deadlines: &Deadlines) -> Result<()> {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
@@ -167,20 +130,18 @@ impl Partition {
         let is_held = self.is_held(messages[0].0.source);
         // The first source slot with a missing delivery to each shard. Channels deliver in order, so
         // the backlog behind it needs no look-ups.
-        let mut stalled_slots = BTreeMap::new();
+        let (mut stalled_slots, mut rule_keys) = (BTreeMap::new(), BTreeSet::new());
         let (mut bodies, mut lookahead) = (Vec::new(), messages.iter().peekable());
         for &(Unmatched { source, source_slot, target, timestamp, side }, message_id) in messages {
             while let Some((_, id)) =
                 lookahead.next_if(|(other, _)| other.source_slot == source_slot)
             {
                 let body = self.restricted_bodies.remove(id);
-                bodies.extend(
-                    body.filter(|body| !bodies.iter().any(|other| has_same_rules(body, other))),
-                );
+                bodies.extend(body.filter(|body| rule_keys.insert(build_rule_key(body))));
             }
             let is_overdue = deadlines.options.is_overdue(timestamp);
             let has_expired = self.processes.get(&source).map_or(is_overdue, |audited| {
-                deadlines.has_expired(audited, source_slot, timestamp, &bodies)
+                self.has_expired(deadlines, audited, (source_slot, timestamp), &bodies)
             });
             let is_blocked =
                 stalled_slots.get(&target.shard()).is_some_and(|slot| *slot < source_slot);
@@ -274,7 +235,7 @@ impl Partition {
             // A unit sends a timer only once it has executed the last slot.
             let due_time = timer.wake_time.max(set_time).max(audited.state.timestamp());
             let bodies = bodies.get(process).map_or(&[][..], Vec::as_slice);
-            if !deadlines.has_expired(audited, audited.state.slot(), due_time, bodies) {
+            if !self.has_expired(deadlines, audited, (audited.state.slot(), due_time), bodies) {
                 let is_held = timer.wake_time <= options.now && self.is_held(*process);
                 self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
             } else if Self::read_head(verifier, *process, audited.state.slot() + 1)?.0

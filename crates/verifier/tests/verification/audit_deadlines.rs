@@ -1,12 +1,16 @@
-//! When `audit` counts an undelivered message or timer as missing.
+//! When `audit` and the follower count an undelivered message or timer as missing.
 
+use std::sync::Arc;
+
+use veract_examples::STRESS;
 use veract_protocol::{
     policy::{OwnerLimits, PolicyAction, Runaway, Scope, Usage},
     testing::derive_key,
     *,
 };
-use veract_verifier::AuditOptions;
+use veract_verifier::{AuditOptions, Follower};
 
+use crate::follower::{MemoryStore, OPTIONS, WITHOUT_MEMORY, open_follower, poll_after, run_probe};
 use crate::network::Network;
 
 /// The violation count and the held count of an audit.
@@ -18,13 +22,51 @@ struct Case {
     network: Network,
     source: ProcessId,
     target: ProcessId,
+    /// One with enough memory, and one that evicts every state.
+    followers: [Follower; 2],
+    /// That of a follower which restarts before each poll.
+    store: Arc<MemoryStore>,
 }
 
 impl Case {
     fn new() -> Self {
         let mut network = Network::new();
         let [source, target] = [0, 1].map(|shard| network.spawn_process(shard));
-        Self { network, source, target }
+        let followers = [OPTIONS, WITHOUT_MEMORY]
+            .map(|options| open_follower(&network, &Arc::default(), options));
+        let mut case = Self { network, source, target, followers, store: Arc::default() };
+        case.poll_followers();
+        case
+    }
+
+    /// Returns the restarted follower.
+    fn poll_followers(&mut self) -> Follower {
+        let mut restarted = open_follower(&self.network, &self.store, OPTIONS);
+        for follower in self.followers.iter_mut().chain([&mut restarted]) {
+            poll_after(&mut self.network, follower, 0);
+        }
+        restarted.save().unwrap();
+        restarted
+    }
+
+    /// Requires that the followers repair and report the `missing_count` messages of the audit, and report no other.
+    fn check_followers(&mut self, missing_count: usize) {
+        let (mut restarted, source) = (self.poll_followers(), self.network.build_source());
+        let rules = self.network.registry().policy().find_owner(&self.owner());
+        // A message from before a throttle is only repaired.
+        let has_throttle = rules.is_some_and(|rules| !rules.runaways.is_empty());
+        for follower in &mut self.followers {
+            let outcome = run_probe(&self.network, &source, follower);
+            assert!(outcome.overdue_slots.len() >= missing_count);
+            assert!(
+                outcome.missing.len() == missing_count
+                    || has_throttle && outcome.missing.is_empty(),
+                "{:?}",
+                outcome.missing
+            );
+        }
+        assert!(run_probe(&self.network, &source, &mut restarted).missing.len() <= missing_count);
+        restarted.save().unwrap();
     }
 
     /// Returns a case with one undelivered message, and one with a timer that is due at once.
@@ -57,6 +99,7 @@ impl Case {
 
     fn change_policy(&mut self, signer: &str, action: PolicyAction) {
         self.network.chain.change_policy(signer, action).unwrap();
+        self.poll_followers();
     }
 
     fn set_rate(&mut self, bytes_per_second: Option<u64>) {
@@ -67,6 +110,7 @@ impl Case {
     fn throttle_cascade(&mut self, cascade: CascadeId) {
         let usage = Usage::Runaway(Runaway::Cascade(cascade));
         self.network.chain.change_registry(RegistryChange::Usage(self.owner(), usage), None);
+        self.poll_followers();
     }
 
     fn audit_after(&mut self, seconds: u64) -> (u64, u64) {
@@ -74,6 +118,7 @@ impl Case {
         let options = AuditOptions::new(self.network.chain.time);
         let report =
             self.network.with_verifier(|verifier| verifier.audit(&options, &|_| Ok(()))).unwrap();
+        self.check_followers(report.violation_count as usize);
         (report.violation_count, report.held_count)
     }
 }
@@ -246,4 +291,43 @@ fn pause_that_a_lagging_replica_lacks_holds_a_message() {
         let report = case.network.audit_source(&source);
         assert_eq!((report.violation_count, report.held_count), HELD);
     }
+}
+
+#[test]
+fn process_limit_holds_a_spawn_and_the_messages_behind_it() {
+    let mut case = Case::new();
+    let limits = OwnerLimits { max_processes: Some(0), ..OwnerLimits::default() };
+    case.change_policy("administrator", PolicyAction::SetLimits(case.owner(), limits));
+    let network = &mut case.network;
+    network.vm.load_module(STRESS.bytes).unwrap();
+    let module = network.chain.upload_module(STRESS.bytes);
+    let spawn = network.chain.sign_spawn(&network.key, ShardId(2), module, b"");
+    let parent = network.schedule_message(spawn.into()).process();
+    network.send_message(parent, format!("spawn {module} 3").as_bytes());
+    network.send_message(parent, format!("send {} x", case.target).as_bytes());
+    for _ in 0..2 {
+        assert_eq!(case.audit_after(100), (0, 2));
+    }
+    case.change_policy(
+        "administrator",
+        PolicyAction::SetLimits(case.owner(), OwnerLimits::default()),
+    );
+    case.deliver_next();
+    assert_eq!(case.audit_after(20), HELD);
+    assert_eq!(case.audit_after(20), MISSING);
+}
+
+#[test]
+fn long_backlog_under_a_limit_is_held_while_it_drains() {
+    let mut case = Case::new();
+    case.set_rate(Some(600));
+    for _ in 0..6 {
+        case.send_bytes(30_000);
+        case.advance_time(1);
+    }
+    for held_count in (1..6).rev() {
+        case.deliver_next();
+        assert_eq!(case.audit_after(50), (0, held_count));
+    }
+    assert_eq!(case.audit_after(100), MISSING);
 }

@@ -29,7 +29,7 @@ fn build_network() -> (Network, ProcessId, Delivery) {
     (network, target, displaced)
 }
 
-fn convict_attesters(network: &mut Network, source: ProcessId, count: usize) {
+pub fn convict_attesters(network: &mut Network, source: ProcessId, count: usize) {
     let conviction = Conviction {
         proof: Hash::ZERO,
         culprits: network.get_committee(source)[..count].to_vec(),
@@ -217,7 +217,7 @@ fn build_repaired_network() -> (Network, ProcessId, ProcessId) {
     (network, target, displaced.source)
 }
 
-fn add_refutations(network: &Network, mut proof: Proof) -> Proof {
+pub fn add_refutations(network: &Network, mut proof: Proof) -> Proof {
     let mut verdict = network.verify_file(&network.encode_proof(proof.clone())).unwrap();
     let subject = (&mut proof, &mut verdict);
     network.with_verifier(|verifier| verifier.add_refutations(subject, Level::Full, 100)).unwrap();

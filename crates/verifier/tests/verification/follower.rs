@@ -17,12 +17,13 @@ use veract_verifier::{
 
 use crate::network::{CHECKPOINT_SLOTS, Network};
 
-const OPTIONS: FollowerOptions = FollowerOptions { share: LaneShare::ALL, memory_budget: 1 << 30 };
+pub const OPTIONS: FollowerOptions =
+    FollowerOptions { share: LaneShare::ALL, memory_budget: 1 << 30 };
 /// Every poll saves and evicts every state.
-const WITHOUT_MEMORY: FollowerOptions = FollowerOptions { memory_budget: 0, ..OPTIONS };
+pub const WITHOUT_MEMORY: FollowerOptions = FollowerOptions { memory_budget: 0, ..OPTIONS };
 
 #[derive(Default)]
-struct MemoryStore {
+pub struct MemoryStore {
     rows: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     is_full: AtomicBool,
 }
@@ -59,7 +60,7 @@ impl AuditStore for MemoryStore {
     }
 }
 
-fn open_follower(
+pub fn open_follower(
     network: &Network,
     store: &Arc<MemoryStore>,
     options: FollowerOptions,
@@ -68,7 +69,7 @@ fn open_follower(
 }
 
 /// Polls once the network's time has advanced by `seconds`.
-fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) {
+pub fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) {
     network.chain.time += seconds * SECOND;
     assert!(network.with_verifier(|verifier| follower.poll(verifier, network.chain.time)).unwrap());
     check_late_checkpoints(network, follower);
@@ -93,7 +94,11 @@ fn replay_slow_processes(network: &mut Network, follower: &mut Follower) {
     poll_after(network, follower, 10);
 }
 
-fn run_probe(network: &Network, source: &MemorySource, follower: &mut Follower) -> ProbeOutcome {
+pub fn run_probe(
+    network: &Network,
+    source: &MemorySource,
+    follower: &mut Follower,
+) -> ProbeOutcome {
     let probe = follower.plan_probe(network.registry(), network.chain.time).unwrap();
     let mut outcome = network.open_verifier(source).run_probe(probe);
     follower.apply_probe(&mut outcome);
@@ -101,7 +106,7 @@ fn run_probe(network: &Network, source: &MemorySource, follower: &mut Follower) 
 }
 
 /// Publishes the proofs against all suspects.
-fn convict_suspects(
+pub fn convict_suspects(
     network: &mut Network,
     source: &MemorySource,
     follower: &mut Follower,
@@ -181,8 +186,8 @@ fn honest_network_yields_no_suspect_across_restarts_and_evictions() {
             assert_eq!(progress.resident_bytes == 0, options.memory_budget == 0);
             follower.save().unwrap();
         }
-        // The position and two states.
-        assert_eq!(store.rows.lock().len(), 3);
+        // The position, the holds and two states.
+        assert_eq!(store.rows.lock().len(), 4);
     }
 }
 
@@ -366,15 +371,15 @@ fn hidden_message_of_an_owner_with_a_rule_is_proved_and_repaired_unless_it_is_pa
         let (mut network, delivery) = build_network();
         network.chain.change_policy("administrator", *rule).unwrap();
         let mut follower = open_follower(&network, &Arc::default(), options);
+        poll_after(&mut network, &mut follower, 0);
         poll_after(&mut network, &mut follower, 60);
         let source = hide_outbox(&network, &delivery, &network.get_committee(delivery.source)[..2]);
-        // The rule may be what holds the message, so it is not missing.
         let outcome = run_probe(&network, &source, &mut follower);
-        assert_eq!((outcome.overdue_slots, outcome.missing), (vec![], vec![]));
+        assert_eq!((outcome.overdue_slots.len(), outcome.missing.len()), (1, 1));
         assert_eq!(convict_suspects(&mut network, &source, &mut follower).len(), 2);
         let outcome = run_probe(&network, &network.build_source(), &mut follower);
         assert_eq!(outcome.overdue_slots, [(delivery.source, delivery.source_slot)]);
-        assert_eq!(outcome.missing, []);
+        assert_eq!(outcome.missing.len(), 1);
 
         let pause = PolicyAction::Pause(Scope::Process(delivery.source));
         network.chain.change_policy("administrator", pause).unwrap();
@@ -597,4 +602,48 @@ fn audited_time_stops_without_a_majority() {
     let outcome = follower.poll(&network.open_verifier(&source), audited_time + 60 * SECOND);
     assert!(matches!(outcome, Err(FollowError::Network(_))));
     assert_eq!(follower.get_progress().audited_time, audited_time);
+}
+
+#[test]
+fn unpublished_proof_blocks_no_later_suspect_of_its_process() {
+    let (mut network, first) = build_network();
+    network.send_message(first.source, &first.target.0);
+    for delivery in network.outbox.clone() {
+        network.schedule_message(forge_payload(&delivery));
+    }
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    let refused = follower.suspects.select_due().next().unwrap().clone();
+    follower.suspects.resolve_suspect(network.registry(), &refused, Resolution::Unpublished);
+    assert_eq!((follower.suspects.count(), follower.suspects.count_unpublished()), (2, 1));
+    while follower.suspects.select_due().next().is_none() {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert_ne!(follower.suspects.select_due().next(), Some(&refused));
+    let source = network.build_source();
+    assert_eq!(convict_suspects(&mut network, &source, &mut follower).len(), 1);
+    assert_eq!(follower.suspects.count_unpublished(), 0);
+}
+
+#[test]
+fn paused_owner_has_no_missing_message_after_an_eviction_or_a_restart() {
+    for options in [OPTIONS, WITHOUT_MEMORY] {
+        for has_saved_holds in [true, false] {
+            let ((mut network, _), store) = (build_network(), Arc::<MemoryStore>::default());
+            let mut follower = open_follower(&network, &store, options);
+            poll_after(&mut network, &mut follower, 0);
+            follower.save().unwrap();
+            // The store of an earlier release lacks that row.
+            store.rows.lock().retain(|key, _| has_saved_holds || key != &[4]);
+            let mut follower = open_follower(&network, &store, options);
+            let pause = PolicyAction::Pause(Scope::Owner(network.key.public_key()));
+            network.chain.change_policy("client", pause).unwrap();
+            for _ in 0..2 {
+                poll_after(&mut network, &mut follower, 60);
+                follower.save().unwrap();
+                let outcome = run_probe(&network, &network.build_source(), &mut follower);
+                assert_eq!((outcome.overdue_slots, outcome.missing), (vec![], vec![]));
+            }
+        }
+    }
 }

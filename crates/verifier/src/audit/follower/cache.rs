@@ -5,13 +5,14 @@ use std::hash::BuildHasher;
 
 use foldhash::HashMap;
 use veract_protocol::{
-    Checkpoint, CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, Registry, Slot, Timestamp,
+    Checkpoint, CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, PublicKey, Registry,
+    Slot, Timestamp,
 };
 
 use super::{
     FollowError,
     slow::Backlog,
-    store::{AuditStore, StoreError, Undelivered, build_state_key, decode_process},
+    store::{AuditStore, StoreError, Undelivered, build_state_key, decode_owner, decode_process},
     suspects::Suspect,
 };
 use crate::{
@@ -112,8 +113,6 @@ impl CachedPartition {
                 self.skipped_slot_count += u64::from(matches!(item, WorkItem::Execute(_)));
             }
         }
-        // Only the deadlines of a finite audit need these.
-        (self.partition.traffic, self.partition.restricted_bodies) = Default::default();
         Ok(())
     }
 
@@ -229,6 +228,20 @@ impl CachedPartition {
         Ok(vacant.insert(audited.into()))
     }
 
+    /// Reads the owner of `process` from its saved state, unless it is known.
+    pub fn load_owner(
+        &mut self,
+        store: &dyn AuditStore,
+        process: ProcessId,
+    ) -> Result<Option<PublicKey>, StoreError> {
+        let Partition { processes, evicted_owners, .. } = &mut self.partition;
+        if !processes.contains_key(&process) && !evicted_owners.contains_key(&process) {
+            let saved = store.get_value(&build_state_key(process))?;
+            evicted_owners.insert(process, saved.and_then(|bytes| decode_owner(&bytes)));
+        }
+        Ok(self.partition.find_owner(process))
+    }
+
     pub fn record_slot(&mut self, process: ProcessId) {
         let Some(audited) = self.partition.processes.get_mut(&process) else { return };
         while audited.checkpoint_roots.len() > MAX_ROOT_COUNT {
@@ -260,7 +273,9 @@ impl CachedPartition {
 
     pub fn evict_process(&mut self, process: ProcessId) {
         self.resident_bytes -= self.residents.remove(&process).map_or(0, |found| found.byte_count);
-        self.partition.processes.remove(&process);
+        if let Some(audited) = self.partition.processes.remove(&process) {
+            self.partition.evicted_owners.insert(process, audited.owner);
+        }
         self.timers.remove(&process);
     }
 }

@@ -5,6 +5,7 @@
 //! batches, and investigates its [`Suspects`], which stay in the store until they are resolved.
 
 mod cache;
+mod holds;
 mod late_checkpoints;
 mod position;
 mod probe;
@@ -28,10 +29,11 @@ use veract_protocol::{
 
 use self::{
     cache::CachedPartition,
+    holds::Holds,
     position::Position,
     saving::PendingSave,
     slow::Backlog,
-    store::{MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
+    store::{HOLDS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
 };
 pub use self::{
     late_checkpoints::CheckpointBatch,
@@ -43,6 +45,7 @@ pub use self::{
 use super::{
     lane::{BlockChecks, BlockMerger},
     partition::{Side, Unmatched, distribute_work, get_partition_index},
+    policy_history::PolicyHistory,
 };
 use crate::{Error, Verifier, error::build_invalid_proof, parallel::map_parallel};
 
@@ -108,6 +111,9 @@ pub struct Follower {
     options: FollowerOptions,
     position: Position,
     partitions: Vec<CachedPartition>,
+    holds: Holds,
+    /// `None` before the first poll or probe.
+    history: Option<PolicyHistory>,
     /// The signers of the unmatched deliveries that this follower has read.
     signers: HashMap<MessageId, Vec<NodeId>>,
     /// The rows of delivered messages and replaced timers. The next save removes them.
@@ -171,6 +177,8 @@ impl Follower {
             partitions: (0..PARTITION_COUNT)
                 .map(|_| CachedPartition::new(registry.clone()))
                 .collect(),
+            holds: Holds::default(),
+            history: None,
             signers: HashMap::default(),
             delivered_keys: BTreeSet::new(),
             confirmations: Vec::new(),
@@ -185,6 +193,9 @@ impl Follower {
         };
         for (message_id, message) in unmatched {
             follower.get_partition(message.source).partition.unmatched.insert(message_id, message);
+        }
+        if let Some(bytes) = follower.store.get_value(HOLDS_KEY)? {
+            follower.import_holds(decode_value(&bytes)?);
         }
         for (process, backlog) in backlogs {
             follower.get_partition(process).backlogs.insert(process, backlog);
@@ -232,6 +243,7 @@ impl Follower {
     /// `now`, the network's time before this call. A lane that fails does not delay the others.
     pub fn poll(&mut self, verifier: &Verifier, now: Timestamp) -> Result<bool, FollowError> {
         let registry = verifier.refresh_registry()?;
+        self.observe_policy(&registry, now);
         for lane in registry.parameters().lanes() {
             self.position.lanes.entry(lane).or_default();
         }
@@ -337,6 +349,7 @@ impl Follower {
             self.position.slot_count += std::mem::take(&mut cached.partition.report.slot_count);
             self.position.skipped_slot_count += std::mem::take(&mut cached.skipped_slot_count);
         }
+        self.collect_holds(blocks);
         self.is_dirty |= !blocks.is_empty();
         Ok(())
     }
@@ -365,10 +378,13 @@ impl Follower {
                             })
                 }
             };
-            for (message_id, message) in partition.unmatched.extract_if(is_decided) {
-                let Unmatched { source, source_slot, target, .. } = message;
+            for (message_id, message) in Vec::from_iter(partition.unmatched.extract_if(is_decided))
+            {
+                let Unmatched { source, source_slot, target, timestamp, .. } = message;
                 let key = build_message_key(source, source_slot, message_id);
-                if self.store.get_value(&key)?.is_some() {
+                if let Some(bytes) = self.store.get_value(&key)? {
+                    let Undelivered { owner, due_time, .. } = decode_value(&bytes)?;
+                    partition.add_delivery((source, owner), source_slot, (due_time, timestamp));
                     self.delivered_keys.insert(key);
                 } else if !partition.unreplayed.contains(&source) {
                     suspects.push(Suspect::from_message(message_id, source, source_slot, target));

@@ -16,13 +16,16 @@ use super::{
 };
 use crate::{
     AuditOptions, Cosigned, Verifier,
-    audit::partition::{Side, Unmatched, get_partition_index},
+    audit::{
+        delivery_rule::DeliveryRule,
+        partition::{Side, Unmatched, get_partition_index},
+    },
     parallel::map_parallel,
 };
 
 /// The overdue messages and timers that one probe takes from the memory, and from each table.
 const MAX_OVERDUE_COUNT: usize = 16_384;
-/// The saved messages that one probe takes of a source which a rule may hold. A rule holds only its latest.
+/// The saved messages that one probe takes of a source whose messages are held. A rule holds only its latest.
 const MAX_HELD_COUNT_PER_SOURCE: usize = 64;
 /// A unit may have to replay an older slot.
 const MAX_SAMPLE_AGE: u64 = 3 * SECOND;
@@ -49,7 +52,10 @@ pub struct Probe {
     samples: Vec<Sample>,
     /// In ascending order. Their sources are not paused.
     overdue: Vec<Undelivered>,
-    lagging_lanes: BTreeSet<LaneId>,
+    /// Those of `overdue` that a rule or their owner's backlog may still hold.
+    held: BTreeSet<Undelivered>,
+    /// Those that nothing has held for the delivery timeout, unless their lane lags.
+    expired: BTreeSet<Undelivered>,
 }
 
 #[derive(Default)]
@@ -60,9 +66,9 @@ pub struct ProbeOutcome {
     delivered: Vec<Undelivered>,
     /// The slots whose overdue message or timer needs a repair, in ascending order.
     pub overdue_slots: Vec<(ProcessId, Slot)>,
-    /// Those of the overdue messages and timers that have waited for the delivery timeout, unless their lane lags.
+    /// Those of the overdue messages and timers that nothing has held for the delivery timeout, unless their lane lags.
     pub missing: Vec<Undelivered>,
-    /// The overdue messages and timers that no rule may hold.
+    /// The overdue messages and timers that neither a rule nor a backlog may hold.
     pub overdue_count: usize,
     pub compared_count: u64,
 }
@@ -90,18 +96,13 @@ impl CachedPartition {
             source_slot: sent.source_slot,
             message: Some((sent.target, message_id)),
             due_time: sent.timestamp,
-            owner: self.partition.processes.get(&sent.source).and_then(|audited| audited.owner),
+            owner: self.partition.find_owner(sent.source),
         }
     }
 }
 
 fn is_paused(registry: &Registry, Undelivered { source, owner, .. }: &Undelivered) -> bool {
     registry.policy().is_paused(*source, *owner)
-}
-
-/// Whether a rule can delay `item`. Only its source's committee knows whether one does.
-fn may_be_held(registry: &Registry, item: &Undelivered) -> bool {
-    item.owner.is_some_and(|owner| registry.policy().describe_owner_hold(owner).is_some())
 }
 
 impl Follower {
@@ -111,7 +112,8 @@ impl Follower {
             Vec::from_iter(self.partitions.iter_mut().flat_map(CachedPartition::take_samples));
         samples
             .retain(|sample| sample.timestamp + MAX_SAMPLE_AGE > now && sample.leaf != Hash::ZERO);
-        let mut overdue = self.scan_saved_messages(registry)?;
+        let rule = self.build_delivery_rule(registry, now);
+        let mut overdue = self.scan_saved_messages(registry, &rule)?;
         let is_overdue =
             |item: &Undelivered| self.position.is_overdue(registry, item.target(), item.due_time);
         overdue.retain(is_overdue);
@@ -125,7 +127,7 @@ impl Follower {
         // The backlog of a throttled owner must not take the share of the others.
         let mut counts = [0; 2];
         for item in resident.filter(|item| !is_paused(registry, item)) {
-            let count = &mut counts[usize::from(may_be_held(registry, &item))];
+            let count = &mut counts[usize::from(self.has_expired(&rule, &item, 0))];
             *count += 1;
             overdue.extend((*count <= MAX_OVERDUE_COUNT).then_some(item));
         }
@@ -150,6 +152,12 @@ impl Follower {
             row_count < MAX_OVERDUE_COUNT
         })?;
         self.next_timer_key = next_key;
+        // A row of an earlier release lacks the owner if its source's state was not resident.
+        let store = self.store.clone();
+        for item in overdue.iter_mut().filter(|item| item.owner.is_none()) {
+            item.owner = self.get_partition(item.source).load_owner(&*store, item.source)?;
+        }
+        overdue.retain(|item| !is_paused(registry, item));
         // The timer of a state that is behind may have fired.
         overdue.retain(|item| {
             let cached = &self.partitions[get_partition_index(item.source, self.partitions.len())];
@@ -167,11 +175,25 @@ impl Follower {
         });
         overdue.sort_unstable();
         overdue.dedup();
-        Ok(Probe { time: now, samples, overdue, lagging_lanes })
+        let held =
+            overdue.iter().filter(|item| !self.has_expired(&rule, item, 0)).copied().collect();
+        let is_expired = |item: &&Undelivered| {
+            !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
+                && self.has_expired(&rule, item, delivery_timeout)
+        };
+        // The later slots of a source wait behind one that the backlogs lack.
+        let sources = overdue.chunk_by(|left, right| left.source == right.source);
+        let accounted = sources.filter(|items| self.is_accounted(&rule, &items[0]));
+        let expired = accounted.flatten().filter(is_expired).copied().collect();
+        Ok(Probe { time: now, samples, overdue, held, expired })
     }
 
     /// Continues the cyclic scan of the messages that have left the memory.
-    fn scan_saved_messages(&mut self, registry: &Registry) -> Result<Vec<Undelivered>, StoreError> {
+    fn scan_saved_messages(
+        &mut self,
+        registry: &Registry,
+        rule: &DeliveryRule,
+    ) -> Result<Vec<Undelivered>, StoreError> {
         let (mut overdue, mut row_count) = (Vec::new(), 0);
         let mut next_key = Some(std::mem::replace(&mut self.next_message_key, vec![MESSAGE_TAG]));
         while let Some(first_key) = next_key.take() {
@@ -188,7 +210,8 @@ impl Follower {
                 let is_same_source = source.replace(message.source) == Some(message.source);
                 source_count = if is_same_source { source_count + 1 } else { 1 };
                 if is_paused(registry, &message)
-                    || source_count > MAX_HELD_COUNT_PER_SOURCE && may_be_held(registry, &message)
+                    || source_count > MAX_HELD_COUNT_PER_SOURCE
+                        && !self.has_expired(rule, &message, 0)
                 {
                     next_key =
                         Some(build_message_key(message.source, Slot::MAX, MessageId([0; 32])));
@@ -227,19 +250,19 @@ impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
     pub fn run_probe(
         &self,
-        Probe { time, samples, mut overdue, lagging_lanes }: Probe,
+        Probe { time, samples, mut overdue, held, expired }: Probe,
     ) -> ProbeOutcome {
         let (delivered, registry) = (self.take_delivered(&mut overdue, time), self.get_registry());
         let has_disputes = registry.has_disputes();
         let repairs = overdue.iter().filter(|item| {
-            has_disputes || item.due_time + REPAIR_AGE <= time && !may_be_held(&registry, item)
+            has_disputes || item.due_time + REPAIR_AGE <= time && !held.contains(item)
         });
         let mut overdue_slots = Vec::from_iter(repairs.map(|item| (item.source, item.source_slot)));
         overdue_slots.dedup();
         let leaves = samples
             .iter()
             .map(|sample| ((sample.process, sample.slot), Expectation::Leaf(sample.leaf)));
-        let held = Vec::from_iter(overdue.extract_if(.., |item| may_be_held(&registry, item)));
+        let held = Vec::from_iter(overdue.extract_if(.., |item| held.contains(item)));
         let expectations = [
             (leaves.collect(), 1),
             (select_outboxes(&overdue, time), MAX_OUTBOX_REQUESTS),
@@ -266,12 +289,8 @@ impl Verifier<'_> {
             map_parallel(thread_count, tasks.into_iter(), |(unit, slots, expectations, count)| {
                 self.compare_results(unit, slots, expectations, count)
             });
-        let delivery_timeout = AuditOptions::new(time).delivery_timeout;
         let overdue_count = overdue.len();
-        overdue.retain(|item| {
-            item.due_time + delivery_timeout <= time
-                && !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
-        });
+        overdue.retain(|item| expired.contains(item));
         ProbeOutcome {
             time,
             overdue_count,

@@ -10,7 +10,8 @@ use veract_vm::Vm;
 use super::{
     Follower, SAVE_FORMAT_VERSION, SavedFollower,
     store::{
-        POSITION_KEY, StoreError, Undelivered, build_state_key, build_timer_key, encode_process,
+        HOLDS_KEY, POSITION_KEY, StoreError, Undelivered, build_state_key, build_timer_key,
+        encode_process,
     },
 };
 use crate::audit::partition::{AuditedProcess, Side};
@@ -98,6 +99,7 @@ impl Follower {
             cached.partition.unreplayed.clear();
         }
         removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
+        changes.insert(HOLDS_KEY.to_vec(), Some(encode(&self.export_holds())));
         let (position, suspects) = (self.position.clone(), self.suspects.list_all());
         let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.clone()).collect();
         let late_checkpoints =
@@ -160,6 +162,10 @@ impl Follower {
             let initial_bytes = cached.resident_bytes;
             cached.evict_process(process);
             excess = excess.saturating_sub(initial_bytes - cached.resident_bytes);
+        }
+        for partition in self.partitions.iter_mut().map(|cached| &mut cached.partition) {
+            let sources = BTreeSet::from_iter(partition.unmatched.values().map(|sent| sent.source));
+            partition.evicted_owners.retain(|process, _| sources.contains(process));
         }
         self.unload_modules(vm);
     }

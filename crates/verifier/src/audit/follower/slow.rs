@@ -68,6 +68,8 @@ impl Follower {
             let (mut partition, false_timers, outcome) =
                 (Partition::new(registry.clone()), Vec::new(), None);
             partition.processes.insert(process, audited.into());
+            let runaway_slot = cached.partition.runaway_slots.0.get(&process);
+            partition.runaway_slots.0.extend(runaway_slot.map(|slot| (process, *slot)));
             replays.push(SlowReplay {
                 process,
                 log_hash,
@@ -124,6 +126,9 @@ impl Follower {
             cached.partition.report.slot_count += audited_count;
             cached.partition.processes.insert(process, audited);
             cached.suspects.extend(false_timers);
+            cached.partition.traffic.merge_traffic(partition.traffic);
+            cached.partition.restricted_bodies.extend(partition.restricted_bodies);
+            cached.partition.runaway_slots.0.extend(partition.runaway_slots.0);
             for (message_id, sent) in partition.unmatched {
                 cached.partition.match_message(message_id, sent);
             }
@@ -167,6 +172,7 @@ impl Verifier<'_> {
                 let is_false = partition.apply_item(self, WorkItem::Execute(entry))?.is_some();
                 if entry.slot < first_slot {
                     partition.unmatched.clear();
+                    (partition.traffic, partition.restricted_bodies) = Default::default();
                 } else if let (Message::Timer(timer), true) = (&entry.message, is_false) {
                     replay.false_timers.push(Suspect::from_timer(entry.message_id(), timer));
                 }

@@ -14,6 +14,7 @@ pub(super) const POSITION_KEY: &[u8] = &[0];
 const STATE_TAG: u8 = 1;
 pub(super) const MESSAGE_TAG: u8 = 2;
 pub(super) const TIMER_TAG: u8 = 3;
+pub(super) const HOLDS_KEY: &[u8] = &[4];
 
 /// A key, and its new value or `None` to remove it.
 pub type StoreChange = (Vec<u8>, Option<Vec<u8>>);
@@ -108,6 +109,11 @@ pub(super) fn encode_process(audited: AuditedProcess) -> Vec<u8> {
     let AuditedProcess { state, owner, last_timer, checkpoint_roots, .. } = audited;
     let objects = state.export_objects(None).collect();
     encode(&SavedProcess { owner, last_timer, checkpoint_roots, objects })
+}
+
+/// Returns the owner in the encoded [`SavedProcess`], whose first field it is.
+pub(super) fn decode_owner(mut bytes: &[u8]) -> Option<PublicKey> {
+    Option::deserialize(&mut bytes).ok()?
 }
 
 /// Returns `None` unless `bytes` hold an intact state of `process`.

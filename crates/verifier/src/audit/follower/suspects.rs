@@ -5,8 +5,8 @@ use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Attestable, Backoff, CountedCheckpoint, ExecutionResult, Hash, MILLISECOND, MessageId, NodeId,
-    ProcessId, Registry, SECOND, Slot, Statement, Timer,
+    Attestable, Backoff, CountedCheckpoint, ExecutionResult, Hash, MILLISECOND, Message, MessageId,
+    NodeId, ProcessId, Registry, SECOND, Slot, Statement, Timer,
 };
 
 use super::cache::{CachedPartition, is_retryable};
@@ -19,6 +19,8 @@ use crate::{
 const MAX_SUSPECT_COUNT: usize = 1 << 18;
 /// The wait doubles with each proof that cannot be published.
 const RETRY_BACKOFF: Backoff = Backoff::new(500 * MILLISECOND, 600 * SECOND);
+/// The wait between two suspects of a group stops doubling after this many refusals.
+const MAX_GROUP_BACKOFF_COUNT: u32 = 4;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Suspect {
@@ -114,8 +116,22 @@ impl From<&Error> for Resolution {
 struct Group {
     suspects: BTreeMap<(Slot, Hash), Suspect>,
     retry_time: Option<Instant>,
-    /// The consecutive investigations that ended as [`Resolution::Unpublished`].
-    refusal_count: u32,
+    /// For each suspect that has ended as [`Resolution::Unpublished`], how often, and its retry time.
+    refusals: BTreeMap<(Slot, Hash), (u32, Instant)>,
+}
+
+impl Group {
+    /// After a refusal it prefers the newest suspect, whose proof may start at a later checkpoint.
+    fn select_due(&self, now: Instant) -> Option<&Suspect> {
+        if self.retry_time.is_some_and(|time| time > now) {
+            return None;
+        }
+        let is_due = |key| self.refusals.get(key).is_none_or(|(_, time)| *time <= now);
+        match self.refusals.is_empty() {
+            true => self.suspects.values().next(),
+            false => self.suspects.iter().rfind(|(key, _)| is_due(key)).map(|(_, found)| found),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -149,7 +165,7 @@ impl Suspects {
     }
 
     pub fn count_unpublished(&self) -> usize {
-        self.groups.values().filter(|group| group.refusal_count > 0).count()
+        self.groups.values().filter(|group| !group.refusals.is_empty()).count()
     }
 
     pub(super) fn list_all(&self) -> Vec<Suspect> {
@@ -195,6 +211,7 @@ impl Suspects {
                 }
                 Some(_) => {}
             }
+            group.refusals.retain(|key, _| group.suspects.contains_key(key));
             !group.suspects.is_empty()
         });
         self.count = self.groups.values().map(|group| group.suspects.len()).sum();
@@ -204,11 +221,11 @@ impl Suspects {
     pub fn select_due(&self) -> impl Iterator<Item = &Suspect> {
         let (now, mut selected_signers) = (Instant::now(), BTreeSet::new());
         (self.groups.iter())
-            .filter(move |(_, group)| group.retry_time.is_none_or(|time| time <= now))
-            .filter(move |((signers, _), _)| {
-                signers.iter().all(|signers| selected_signers.insert(signers))
+            .filter_map(move |((signers, _), group)| Some((signers, group.select_due(now)?)))
+            .filter(move |(signers, _)| {
+                Option::iter(signers).all(|signers| selected_signers.insert(signers))
             })
-            .filter_map(|(_, group)| group.suspects.values().next())
+            .map(|(_, suspect)| suspect)
     }
 
     pub fn resolve_suspect(
@@ -232,12 +249,17 @@ impl Suspects {
             }
             Resolution::Settled | Resolution::Unprovable => {
                 group.suspects.remove(&key);
-                (group.retry_time, group.refusal_count) = (None, 0);
+                group.retry_time = None;
             }
             Resolution::Postponed | Resolution::Unpublished => {
-                group.refusal_count += u32::from(resolution == Resolution::Unpublished);
-                let delay = RETRY_BACKOFF.get_duration(group.refusal_count);
-                group.retry_time = Some(Instant::now() + delay);
+                let now = Instant::now();
+                let refusal_count = (group.refusals.len() as u32).min(MAX_GROUP_BACKOFF_COUNT);
+                group.retry_time = Some(now + RETRY_BACKOFF.get_duration(refusal_count));
+                if resolution == Resolution::Unpublished {
+                    let (count, retry_time) = group.refusals.entry(key).or_insert((0, now));
+                    *count += 1;
+                    *retry_time = now + RETRY_BACKOFF.get_duration(*count);
+                }
             }
         }
         self.remove_settled(registry);
@@ -263,7 +285,7 @@ impl Verifier<'_> {
             && outcomes.iter().all(Result::is_err)
         {
             match self.replay_slot(*source, *source_slot) {
-                Ok(result) if result.outbox.contains(&(*target, *message_id)) => return Vec::new(),
+                Ok(replay) if has_sent(&replay, (*target, *message_id)) => return Vec::new(),
                 Err(error) if is_retryable(&error) => return vec![Err(error)],
                 _ => {}
             }
@@ -287,15 +309,15 @@ impl Verifier<'_> {
             (self.read_attestations(message_id, Some(target))?, self.get_registry());
         statements.retain(|statement| !are_all_convicted(&registry, &statement.list_signers()));
         if !statements.is_empty()
-            && let Ok(result) = self.replay_slot(source, source_slot)
+            && let Ok(replay) = self.replay_slot(source, source_slot)
         {
-            if result.outbox.contains(&(target, message_id)) {
+            if has_sent(&replay, (target, message_id)) {
                 return Ok(Vec::new());
             }
             let signers =
                 Vec::from_iter(statements.iter().flat_map(ComputeStatement::list_signers));
             let others = registry.get_committee(source.shard()).iter();
-            let leaves = BTreeMap::from([(source_slot, result.compute_leaf())]);
+            let leaves = BTreeMap::from([(source_slot, replay.0.compute_leaf())]);
             for unit in others.filter(|unit| !signers.contains(unit)) {
                 let finding = self.find_false_result(*unit, source, leaves.clone());
                 statements.extend(finding.ok().flatten().map(ComputeStatement::Result));
@@ -305,9 +327,17 @@ impl Verifier<'_> {
     }
 
     /// Starts from a checkpoint. The follower checks each, and a false one is a suspect itself.
-    fn replay_slot(&self, process: ProcessId, slot: Slot) -> Result<ExecutionResult> {
+    fn replay_slot(&self, process: ProcessId, slot: Slot) -> Result<SlotReplay> {
         let entry = self.read_entry(process, self.resolve_slot(process, Some(slot))?)?;
         let (mut state, _) = self.load_state(process, slot - 1, Level::Segment)?;
-        Ok(self.apply_entry(&mut state, &entry)?.result)
+        Ok((self.apply_entry(&mut state, &entry)?.result, state.timer()))
     }
+}
+
+/// The result of a slot, and the timer after it.
+type SlotReplay = (ExecutionResult, Option<Timer>);
+
+fn has_sent((result, timer): &SlotReplay, message: (ProcessId, MessageId)) -> bool {
+    result.outbox.contains(&message)
+        || timer.is_some_and(|timer| Message::Timer(timer).compute_id() == message.1)
 }

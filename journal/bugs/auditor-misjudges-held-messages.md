@@ -1,0 +1,17 @@
+# The auditor hid withheld messages, and reported held ones
+
+**Found by** an independent model tester.
+
+**How it showed.** Any byte limit hid an owner's withheld message from repairs and warnings. After a restart or an eviction, a paused owner's messages counted as missing, and the warning named
+an honest committee. So did bulk traffic that the units paced. While one committee was named, no other was.
+
+**Cause.** The auditor had a rule of its own: it skipped every owner with a rule, and gave all others 30 s. It took the owner from the resident state only.
+
+**Fix.** `audit` and the auditor share `DeliveryRule`. The auditor saves what that needs beside its position: each queue's bytes and progress, the undelivered spawns and control messages, and the
+sources' owners. Paid intervals are merged after a minute. Where it knows less than `audit`, it waits: the time before the first policy that it has seen counts as a hold, and a message that it
+replayed before its owner's limit or throttle is repaired, but not reported.
+
+**Rejected.** To ask the committee which slots it holds is shorter, but that committee is the accused.
+
+**Tests.** Each case of `audit_deadlines.rs` also runs three followers: one with enough memory, one without any, and one that restarts before each poll.
+`paused_owner_has_no_missing_message_after_an_eviction_or_a_restart` includes a store without the new row.
