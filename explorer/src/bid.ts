@@ -109,19 +109,29 @@ export function applyStanding(
   return standing.isFinal ? WON : LEADING;
 }
 
-export function renderStanding({ phase, isLeading, isFinal, leader, slot }: Standing): HTMLElement {
-  const caveat = phase === "closed" && !isFinal ? ", but its seller is not paid yet" : "";
+/** A report does not follow the auction, so with `isReport` it speaks of the time of its check. */
+export function renderStanding(
+  { phase, isLeading, isFinal, leader, slot }: Standing,
+  isReport = false,
+): HTMLElement {
+  const [verb, leads] = isReport ? ["was", "led"] : ["is", "leads"];
+  const caveat = {
+    open: "",
+    closing: " because its time had run out before the funds of every bid were checked",
+    closed: isFinal ? "" : `, but its seller ${verb} not paid yet`,
+  }[phase];
+  const leading = isReport ? "leading when checked" : "still leading";
   const badge = isLeading
-    ? renderBadge(isFinal ? "success" : "neutral", isFinal ? "won" : "still leading")
+    ? renderBadge(isFinal ? "success" : "neutral", isFinal ? "won" : leading)
     : renderBadge("warning", phase === "closed" ? "lost" : "outbid since");
   const bid = leader
     ? `the bid of ${formatCount(leader.amount)} in slot ${formatCount(leader.slot)}`
     : "no bid";
-  const state = `${phase}${caveat}, and ${bid} ${isFinal ? "has won" : "leads"}`;
+  const state = `${phase}${caveat}, and ${bid} ${isFinal ? "has won" : leads}`;
   return createElement(
     "p",
     {},
     badge,
-    ` At its latest slot, ${formatCount(slot)}, the auction is ${state}.`,
+    ` At its latest slot${isReport ? " at the time of this check" : ""}, ${formatCount(slot)}, the auction ${verb} ${state}.`,
   );
 }

@@ -107,7 +107,9 @@ function renderText(text: string, label: string | undefined, previewLength: numb
   if (text.length <= previewLength) return renderPart(text);
   const whole = renderPart(text);
   whole.className = "long-text";
-  return renderCollapsed(renderPart(`${text.slice(0, previewLength)}…`), whole);
+  // The cut may split a surrogate pair.
+  const preview = text.slice(0, previewLength).replace(/[\ud800-\udbff]$/, "");
+  return renderCollapsed(renderPart(`${preview}…`), whole);
 }
 
 /** Renders text in quotes, with its invisible characters escaped, and other data as labelled bytes. */

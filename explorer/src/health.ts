@@ -26,7 +26,8 @@ export function renderHealthBadge(
 }
 
 export function describeAudit({ audit }: Health): string {
-  if (!audit) return "No auditor runs, so compute units that collude go unnoticed";
+  if (!audit)
+    return "No auditor runs, so compute units that collude go unnoticed. Start `veract audit --follow`.";
   const findings = [
     [audit.unauditedLaneCount, "lanes without an auditor"],
     [audit.unpublishedProofCount, "unpublished fraud proofs"],

@@ -7,7 +7,7 @@ import {
   type Hex,
   type RefutedMessages,
 } from "@veract/sdk";
-import { type Content, renderNotice, renderTable } from "./dom.js";
+import { type Content, createElement, renderNotice, renderTable } from "./dom.js";
 import {
   formatCount,
   formatNodes,
@@ -26,7 +26,12 @@ export function renderRefuted(
   nodeNames: readonly string[],
 ): Content[] {
   const rows = refutedMessages.slice(0, MAX_LISTED_MESSAGES).map((message) => ({
-    Slot: renderSlotLink(process, message.slot),
+    Slot: createElement(
+      "span",
+      {},
+      renderSlotLink(process, message.slot),
+      message.originalSlot ? `, deferred from ${formatCount(message.originalSlot)}` : "",
+    ),
     Message: renderMessageLink({ process, messageId: message.messageId }),
     Cascade: renderShortId(message.cascade),
     "Not sent by": renderShortId(message.source),

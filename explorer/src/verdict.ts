@@ -51,6 +51,7 @@ import {
 import { getModuleName, isServedNetwork } from "./network.js";
 import { renderRefuted } from "./refutations.js";
 import { renderReportControls } from "./report.js";
+import type { RivalOutcomes } from "./rival-outcomes.js";
 import type { Task, TaskResult } from "./worker.js";
 
 /** A report lists no more messages, though its verdict and its outcome cover all. */
@@ -85,6 +86,13 @@ const HISTORY_NOTICES: Record<FileHistory, { tone: Tone; title?: string; text: s
     text: `${ENDED_HISTORY} Its signatures are valid, but the network has lost its slots, and may have bound them to other messages. This report shows only what happened before that.`,
   },
 };
+
+/** What an online verification has read from the committees, besides what it has replayed. */
+export interface AuctionFacts {
+  /** That of a bid whose cascade was verified. */
+  standing?: Standing | undefined;
+  rivalOutcomes?: RivalOutcomes;
+}
 
 type ResultOf<Kind> = TaskResult & { kind: Kind };
 
@@ -143,7 +151,7 @@ function renderLimits(
   ];
 }
 
-function renderBundle(result: ResultOf<"bundle">, task: Task): Content[] {
+function renderBundle(result: ResultOf<"bundle">, task: Task, auction: AuctionFacts): Content[] {
   const { evidence, nodeNames, trustedState, controller, upgrades, isRetired, module } = result;
   const getCode = createCodeLookup(result);
   const [code, sentCount] = [getCode(module), result.result.outbox.length];
@@ -162,7 +170,7 @@ function renderBundle(result: ResultOf<"bundle">, task: Task): Content[] {
         ...describeEffects(result.result, code),
       }),
     ),
-    renderPart("Its position", ...renderRivals(evidence, code, getCode)),
+    renderPart("Its position", ...renderRivals(evidence, code, getCode, auction.rivalOutcomes)),
     renderPart(
       "The replay",
       renderFields({
@@ -178,8 +186,9 @@ function renderBundle(result: ResultOf<"bundle">, task: Task): Content[] {
   ];
 }
 
-function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Standing): Content[] {
+function renderCascade(result: ResultOf<"cascade">, task: Task, auction: AuctionFacts): Content[] {
   const { messages, evidence, nodeNames, trustedStates } = result;
+  const { standing } = auction;
   const getCode = createCodeLookup(result);
   const steps = messages.map((message) => ({
     ...message,
@@ -220,7 +229,7 @@ function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Stand
       renderOutcome(steps, isOvertaken ? OVERTAKEN : applyStanding(bid, standing)),
       ...(standing && bid === LEADING
         ? [
-            renderStanding(standing),
+            renderStanding(standing, true),
             renderNote(
               "The auction's committee signed that state. The bid's bundle does not prove it.",
             ),
@@ -234,7 +243,7 @@ function renderCascade(result: ResultOf<"cascade">, task: Task, standing?: Stand
         ...(firstResult && describeEffects(firstResult, code)),
       }),
     ),
-    renderPart("Its position", ...renderRivals(evidence, code, getCode)),
+    renderPart("Its position", ...renderRivals(evidence, code, getCode, auction.rivalOutcomes)),
     renderPart(
       "All that it caused",
       renderTimeline(steps, steps.slice(0, MAX_REPORTED_MESSAGES)),
@@ -283,16 +292,22 @@ function renderValidReport(
   parts: Content[],
 ): HTMLElement {
   const notice = HISTORY_NOTICES[history];
-  return renderReport(notice.tone, notice.title ?? title, [summary, notice.text], input, parts);
+  const caveat = history === "unchecked" ? ", but not compared with the network" : "";
+  return renderReport(
+    notice.tone,
+    notice.title ?? title + caveat,
+    [summary, notice.text],
+    input,
+    parts,
+  );
 }
 
 export function renderNoVerdict(explanation: Content[]): HTMLElement {
   return renderNotice("warning", "No verdict", ...explanation);
 }
 
-/** `standing` is that of a bid whose cascade was verified online. */
-export function renderResult(result: TaskResult, task: Task, standing?: Standing): HTMLElement {
-  const report = renderConclusion(result, task, standing);
+export function renderResult(result: TaskResult, task: Task, auction: AuctionFacts): HTMLElement {
+  const report = renderConclusion(result, task, auction);
   // Following a link must not end the verdict, and a page knows only the network that served it.
   const hasPages = isServedNetwork(task.genesis);
   for (const link of report.querySelectorAll("a")) {
@@ -302,7 +317,7 @@ export function renderResult(result: TaskResult, task: Task, standing?: Standing
   return report;
 }
 
-function renderConclusion(result: TaskResult, task: Task, standing?: Standing): HTMLElement {
+function renderConclusion(result: TaskResult, task: Task, auction: AuctionFacts): HTMLElement {
   const input = describeInput(task, result);
   switch (result.kind) {
     case "invalid": {
@@ -349,8 +364,8 @@ function renderConclusion(result: TaskResult, task: Task, standing?: Standing): 
             result.nodeNames,
           ),
           ...(result.kind === "bundle"
-            ? renderBundle(result, task)
-            : renderCascade(result, task, standing)),
+            ? renderBundle(result, task, auction)
+            : renderCascade(result, task, auction)),
         ],
       );
     case "assignment": {

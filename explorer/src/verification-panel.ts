@@ -21,7 +21,8 @@ import {
   getGatewayUrl,
   getModuleName,
 } from "./network.js";
-import { renderNoVerdict, renderResult } from "./verdict.js";
+import { loadRivalOutcomes, type RivalOutcomes } from "./rival-outcomes.js";
+import { type AuctionFacts, renderNoVerdict, renderResult } from "./verdict.js";
 import type { OnlineTarget, Task, TaskResult, WorkerMessage } from "./worker.js";
 
 const PHASE_LABELS = { signatures: "Checking signatures", replay: "Replaying slots" };
@@ -76,9 +77,9 @@ export class VerificationPanel {
       });
       if (task.kind === "file" && "recoveryEpoch" in result)
         result.history = await findFileHistory(await network, result);
-      const standing = task.kind === "file" ? undefined : await loadStanding(result);
+      const auction = task.kind === "file" ? {} : await loadAuctionFacts(result);
       signal.throwIfAborted();
-      this.showContent(renderResult(result, task, standing));
+      this.showContent(renderResult(result, task, auction));
       this.element.querySelector("strong")?.scrollIntoView({ block: "nearest" });
       return result;
     } catch (error) {
@@ -86,6 +87,22 @@ export class VerificationPanel {
       return undefined;
     }
   }
+}
+
+async function loadAuctionFacts(result: TaskResult): Promise<AuctionFacts> {
+  if (result.kind !== "bundle" && result.kind !== "cascade") return {};
+  const module = result.kind === "bundle" ? result.module : (result.messages[0]?.module ?? null);
+  const rivalOutcomes: RivalOutcomes = new Map();
+  const [standing] = await Promise.all([
+    loadStanding(result),
+    loadRivalOutcomes(
+      await getClient(),
+      result.evidence,
+      { name: getModuleName(module) },
+      rivalOutcomes,
+    ),
+  ]);
+  return { standing, rivalOutcomes };
 }
 
 /** Returns undefined unless `result` is about a bid whose auction answers. */

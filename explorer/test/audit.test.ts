@@ -16,7 +16,7 @@ test("the network page says that no auditor runs, and then how far one has got",
     await cluster.connectClient([url]),
     await openPage(context, browser, url),
   ];
-  await page.getByText("No auditor runs").waitFor();
+  await page.getByText(/No auditor runs.*veract audit --follow/).waitFor();
   assert.equal((await client.readHealth()).audit, undefined);
 
   const startTime = Date.now() * 1000;

@@ -99,3 +99,20 @@ test("a deferred bid leads if its copy does, and is no rival if its copy is reje
   assert.doesNotMatch(text, /Lost the lead|outbid since/);
   assert(text.includes(`are no rivals: ${slots.join(", ")}.`), text);
 });
+
+test("a report agrees with its page on rivals, and does not claim that an outbid bid still leads", async (context) => {
+  const { bidder, escrow, auction } = await createMarket(client);
+  const absentEscrow = { ...escrow, openingBalance: escrow.openingBalance + 1n };
+  const rejected = await client.settleMessage(bidder, auction, encodeBid(absentEscrow, 50n));
+  const { entry } = await client.settleMessage(bidder, auction, encodeBid(escrow, 10n));
+  const page = await openPage(context, browser, `${gatewayUrl}/#/message/${entry.messageId}`);
+  const rejection = `are no rivals: ${rejected.entry.slot}.`;
+  await page.getByText(rejection).waitFor();
+  await page.getByRole("button", { name: "Verify" }).click();
+  assert((await page.locator(".report").innerText()).includes(rejection));
+  await client.settleMessage(bidder, auction, encodeBid(escrow, 20n));
+  await page.getByText("Lost the lead").waitFor();
+  await page.getByText("outbid since").waitFor();
+  assert.match(await page.innerText(".report"), /leading when checked/);
+  assert.doesNotMatch(await page.innerText("body"), /still leading/);
+});

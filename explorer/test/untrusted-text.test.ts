@@ -78,3 +78,23 @@ test("no metric label and no health text holds a user's text", async () => {
       assert.doesNotMatch(await (await fetch(`${http_url}/${path}`)).text(), /<b>/);
   }
 });
+
+test("a preview splits no surrogate pair", async (context) => {
+  for (const prefix of ["", "x"]) {
+    const { entry } = await client.settleMessage(key, process, prefix + "😀".repeat(500));
+    const page = await openPage(context, browser, `${url}#/message/${entry.messageId}`);
+    await page.getByText("😀…").first().waitFor();
+  }
+});
+
+test("the title of an offline verdict says that the network was not asked", async (context) => {
+  const { entry } = await client.settleMessage(key, process, "echo");
+  const bundle = await client.downloadCascadeBundle(entry.messageId, { process });
+  const page = await openPage(context, browser, `${url}#/file`);
+  await page.getByLabel("Network id").fill(client.registry.networkId);
+  await page.route("**/v1/**", (route) => route.abort());
+  await dropFiles(page, { "test.bundle": Buffer.from(bundle) });
+  await page
+    .getByText(/^Verified at trust level: \w+, but not compared with the network/)
+    .waitFor();
+});

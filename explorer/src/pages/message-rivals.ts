@@ -3,21 +3,18 @@
 import {
   type Client,
   type Evidence,
-  hasFailed,
   type HashedEntry,
   type Hex,
-  type Neighbor,
   readEntries,
   readEvidence,
 } from "@veract/sdk";
 import { SEARCHED_SLOT_COUNT } from "../../../sdk/typescript/src/client/evidence.js";
 import { describeEntry, describeEvidence, renderRivals } from "../account.js";
-import { type BidOutcome, isBid } from "../bid.js";
-import { findBidOutcome } from "../cascade.js";
 import { type Code, UNKNOWN_CODE } from "../code.js";
 import { renderFields, renderNote } from "../dom.js";
 import { LiveContent } from "../live.js";
 import { listNodeNames } from "../registry.js";
+import { loadRivalOutcomes, type RivalOutcomes } from "../rival-outcomes.js";
 
 /** Reading evidence again costs a replay, so this first looks for a further slot. */
 async function isEvidenceCurrent(client: Client, evidence: Evidence): Promise<boolean> {
@@ -35,21 +32,11 @@ export function createAccount(
 ): LiveContent {
   const { process, slot } = entry;
   let evidence: Evidence | undefined;
-  const cascadeOutcomes = new Map<Hex, BidOutcome | undefined>();
-  // A bid may fail in another process, or get its answer beyond the searched slots.
-  const loadCascadeOutcome = async (bid: Neighbor) => {
-    const isDecided = bid.answer !== null || hasFailed(bid) || cascadeOutcomes.has(bid.messageId);
-    if (isDecided || !bid.status || !bid.module || !isBid(bid.message, code)) return;
-    const { messages, isSettled } = await client.readCascade(bid.messageId, { process });
-    const outcome = findBidOutcome(
-      messages.map((step) => ({ ...step, code, entry: step.parent ? undefined : bid })),
-    );
-    if (outcome || isSettled) cascadeOutcomes.set(bid.messageId, outcome);
-  };
+  const cascadeOutcomes: RivalOutcomes = new Map();
   const renderAccount = async () => {
     if (!evidence || !(await isEvidenceCurrent(client, evidence)))
       evidence = await readEvidence(client, process, slot, module);
-    await Promise.allSettled(evidence.neighbors.map(loadCascadeOutcome));
+    await loadRivalOutcomes(client, evidence, code, cascadeOutcomes);
     return [
       renderFields(describeEvidence(evidence, code, listNodeNames(client.registry))),
       ...renderRivals(evidence, code, (other) => (other ? code : UNKNOWN_CODE), cascadeOutcomes),
