@@ -109,7 +109,9 @@ impl Replica {
     }
 
     pub(super) fn step_down(&mut self, term: Term) {
+        let previous_term = self.get_term();
         self.raft.become_follower(term.0, raft::INVALID_ID);
+        self.forget_abandoned_announcements(previous_term);
         self.end_leadership();
     }
 

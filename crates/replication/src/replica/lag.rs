@@ -50,7 +50,11 @@ impl Replica {
     /// Returns for how long the log has lacked the height that it must reach next.
     fn get_lag_time(&self) -> u64 {
         let (height, announced_at) = self.lag_meter.target;
-        if self.get_committed_height() < height { self.clock.get_elapsed(announced_at) } else { 0 }
+        if self.get_committed_height() < height.min(self.announced_height) {
+            self.clock.get_elapsed(announced_at)
+        } else {
+            0
+        }
     }
 
     pub(super) fn is_behind(&self) -> bool {

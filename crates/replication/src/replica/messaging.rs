@@ -240,7 +240,9 @@ impl Replica {
     }
 
     pub(super) fn step_raft(&mut self, message: Message) {
+        let previous_term = self.get_term();
         self.raft.step(message).expect("only proposals fail, and none is stepped");
+        self.forget_abandoned_announcements(previous_term);
         // The library counts unsigned and retracted acknowledgements, so its commit index is invalid.
         self.raft.raft_log.committed = 0;
         if self.raft.state != StateRole::Leader {

@@ -128,7 +128,7 @@ pub struct Replica {
     deferred_blocks: Option<DeferredBlocks>,
     /// Certificates above the end of the log, in ascending order, kept until the log reaches them.
     pending_certificates: VecDeque<Arc<Certificate>>,
-    /// The highest height that is known to be certified.
+    /// The highest height that is known to be certified, in the history of the current term.
     announced_height: Height,
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,

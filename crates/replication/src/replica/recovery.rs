@@ -213,6 +213,15 @@ impl Replica {
         self.enter_epoch(self.epochs.started);
     }
 
+    /// Forgets what leaders have announced, if the term has left the epoch of `previous_term`. The new
+    /// history may be shorter, and has other blocks at those heights.
+    pub(super) fn forget_abandoned_announcements(&mut self, previous_term: Term) {
+        if get_term_epoch(previous_term) != get_term_epoch(self.get_term()) {
+            self.announced_height = self.get_committed_height();
+            self.pending_certificates.clear();
+        }
+    }
+
     fn enter_epoch(&mut self, epoch: RecoveryEpoch) {
         if get_term_epoch(self.get_term()) < epoch {
             self.observe_term(get_first_term(epoch));

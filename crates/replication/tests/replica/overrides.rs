@@ -1,6 +1,7 @@
 //! Override for data loss on nodes that cannot reach the others.
 
 use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
+use veract_replication::DiskOrigin;
 
 use crate::{
     cluster::Cluster,
@@ -132,4 +133,29 @@ fn member_that_has_left_the_control_lane_gets_its_epoch_from_a_peer() {
     cluster.wait_until(5 * SECOND, |cluster| cluster.get_replica(0).is_ready());
     cluster.commit_blocks(1);
     assert!(cluster.registry.recovery_epoch() > first_epoch);
+}
+
+#[test]
+fn survivor_forgets_the_certified_height_of_the_abandoned_history() {
+    for lane in [LaneId::CONTROL, LaneId(0)] {
+        let mut cluster = start_tier(lane, 3, 3);
+        let disk = cluster.nodes[2].disk.clone();
+        disk.set_capacity(disk.get_used_bytes());
+        cluster.commit_blocks(300);
+        cluster.run_for(2 * SECOND);
+        assert!(cluster.get_replica(2).get_status().lag > 100);
+        [0, 1].into_iter().for_each(|index| cluster.kill_node(index));
+        disk.set_capacity(u64::MAX);
+        cluster.certified_roots.clear();
+        for index in [0, 1] {
+            cluster.nodes[index].disk_origin = DiskOrigin::Damaged;
+            cluster.restart_with_empty_disk(index);
+        }
+        accept_data_loss(&mut cluster, &[0, 1]);
+        cluster.run_for(10 * SECOND);
+        let status = cluster.get_replica(2).get_status();
+        assert!(status.lag == 0 && !status.is_behind, "{status:?}");
+        cluster.kill_node(0);
+        cluster.commit_blocks(1);
+    }
 }
