@@ -7,7 +7,13 @@ Listed from the manual by a model. It is one of the ways in which a message to a
 **Fix.** A committee member refuses, as retryable, an answer whose output has the id of a child with an unconfirmed spawn, as bytes or in hexadecimal. Making every
 answer wait was rejected: a parent would be unreadable while the shard of any child is unavailable.
 
-**Test.** `answer_that_names_a_child_waits_for_its_spawn`, with a mutation. Its answer is a dry run's, since no example returns an id in a query.
+**The first fix had a hole,** which an independent model tester showed with a JavaScript slot of 0.4 s, in 1 to 8 of 40 tries. The query replayed the slot by itself, and finished before the
+execution that lists its spawns. While a member is about to execute a slot, it now refuses every answer about it that is long enough for an id. Results already waited in the same way.
+
+**Tests.** `answer_that_names_a_child_waits_for_its_spawn` and `answer_that_may_name_a_child_waits_for_the_execution_of_its_slot`, each with a mutation.
+Their answers are a dry run's, since no example returns an id in a query.
+
+**Cost.** A query of 20 bytes or more about a process with a backlog waits for that backlog, where its own replay could have been faster.
 
 ## What stays open
 
@@ -17,7 +23,7 @@ The message then fails with the status `not_spawned`, and a request gets its fai
 | --- | --- |
 | A derivation, or a dry run's own spawn | Nobody has sent that spawn yet. The target [cannot tell](early-messages.md) a late spawn from a wrong id. |
 | A query, in another encoding | Only waiting for all spawns covers every encoding. |
-| A slot that the unit has not executed: the policy holds it, or the unit recovers or lags by over 50 ms | The unit replays from its nearest state, which does not list the spawns before it. Listing them needs a new state format. A held spawn may never leave, and an upgrade in a pause needs its result. |
+| A slot that the unit has not executed: the policy holds or throttles it, the unit recovers, or its feed lacks the block | The unit replays from its nearest state, which does not list the spawns before it. Listing them needs a new state format. A held spawn may never leave, and an upgrade in a pause needs its result. |
 | A feed's row, after 3 s | One long list of spawns would otherwise stop every feed of its shard. |
 | A committee of which all members collude and displace the spawn | Their cursors hide it, so successors would have to replay the shard's whole history before their first delivery. The colluders can also attest the later message themselves, before any conviction, so that replay would not close it. |
 

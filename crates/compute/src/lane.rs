@@ -319,7 +319,7 @@ impl LaneUnit {
                 })
                 .or_else(|event| {
                     event.dispatch(|read: FinishedRead| {
-                        self.reads.finish_read(context, &mut self.executor.outbox, read)
+                        self.reads.finish_read(context, &mut self.executor, read)
                     })
                 })
                 .or_else(|event| {

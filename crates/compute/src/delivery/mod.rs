@@ -25,7 +25,7 @@ pub use poller::Poll;
 pub use repairs::submit_repairs;
 pub use results::ResultSender;
 use smallvec::SmallVec;
-pub use spawn_order::SpawnOrder;
+pub use spawn_order::{MIN_ID_BYTES, SpawnOrder};
 pub use timers::build_timer_hint;
 use veract_protocol::{
     Delivery, ExecutionResult, Identity, Message, Registry,

@@ -18,7 +18,7 @@ use super::{
 };
 
 /// The unpredictable part of a process id has at least this many bytes.
-const MIN_ID_BYTES: usize = 20;
+pub const MIN_ID_BYTES: usize = 20;
 /// The stages for which a spawn waits in any case, since its input may have had a derived id.
 const SPAWN_STAGE_COUNT: usize = 1;
 /// Likewise for any other message. It exceeds `SPAWN_STAGE_COUNT`, and so covers a whole fan-out or chain.

@@ -6,13 +6,20 @@
 use veract_packets::Response;
 use veract_protocol::{Error, ProcessId, Result, Slot, StateAnswer, StateValue};
 
-use crate::delivery::Outbox;
+use crate::{
+    delivery::MIN_ID_BYTES,
+    execution::{BacklogStatus, Executor},
+};
 
-/// Replaces the answers in `response` that name such a child. The reader asks again.
-pub fn withhold_child_ids(outbox: &Outbox, response: &mut Result<Response>) {
+/// Replaces the answers in `response` that may name such a child. The reader asks again.
+pub fn withhold_child_ids(executor: &Executor, response: &mut Result<Response>) {
     let names_child = |process: ProcessId, slot: Slot, output: &[u8]| {
-        outbox.has_unconfirmed_spawn(process, slot)
-            && outbox.names_unconfirmed_child(process, output)
+        // A read's own replay can end before the execution that lists the slot's spawns.
+        if executor.get_backlog_status(process, slot) == Some(BacklogStatus::Progressing) {
+            return output.len() >= MIN_ID_BYTES;
+        }
+        executor.outbox.has_unconfirmed_spawn(process, slot)
+            && executor.outbox.names_unconfirmed_child(process, output)
     };
     let is_withheld = |answer: &StateAnswer| match &answer.value {
         StateValue::Query { outcome, .. } => {
@@ -35,7 +42,7 @@ pub fn withhold_child_ids(outbox: &Outbox, response: &mut Result<Response>) {
         _ => false,
     };
     if is_refused {
-        let reason = "the answer names a child process whose spawn has no slot yet";
+        let reason = "the answer may name a child process whose spawn has no slot yet";
         *response = Err(Error::Unavailable(reason.to_owned()));
     }
 }

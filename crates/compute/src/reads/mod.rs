@@ -35,7 +35,7 @@ use veract_protocol::{
 use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
-    Context, delivery::Outbox, execution::Executor, options::LaneBudget, replay::Snapshot,
+    Context, execution::Executor, options::LaneBudget, replay::Snapshot,
     subscription::Subscription, tasks::Io,
 };
 
@@ -314,7 +314,7 @@ impl Reads {
     pub fn finish_read(
         &mut self,
         context: &mut Context,
-        outbox: &mut Outbox,
+        executor: &mut Executor,
         finished: FinishedRead,
     ) {
         let FinishedRead { number, read, class, output, revocation_count } = finished;
@@ -342,7 +342,7 @@ impl Reads {
         }
         match output.outcome {
             ReadOutcome::Answered(mut response) => {
-                withhold_child_ids(outbox, &mut response);
+                withhold_child_ids(executor, &mut response);
                 match &*response {
                     Ok(Response::State(signed)) => self.answers.insert_answer(signed),
                     Ok(Response::Answers(answers)) => answers
@@ -357,7 +357,7 @@ impl Reads {
             ReadOutcome::Deliveries(deliveries, origin) => {
                 context.count("compute_assisted_deliveries", deliveries.len() as u64);
                 for (message_id, delivery) in deliveries {
-                    outbox.send_once(
+                    executor.outbox.send_once(
                         context.now,
                         (message_id.into(), Message::Delivery(delivery), origin),
                     );

@@ -5,7 +5,7 @@ mod encodings;
 use std::collections::BTreeSet;
 
 use veract_examples::STRESS;
-use veract_packets::{Packet, Request};
+use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     policy::{PolicyAction, Scope},
     testing::derive_key,
@@ -189,6 +189,18 @@ fn results_are_returned_only_once_the_spawns_up_to_their_slots_have_slots() {
     }
 }
 
+/// Returns the answer of `unit` to a dry run after slot 2 whose output is `text`.
+fn read_echo(
+    harness: &mut Harness,
+    unit: NodeId,
+    process: ProcessId,
+    text: &str,
+) -> Result<Response> {
+    let (sender, payload) = (derive_key("client").public_key(), format!("echo {text}").into());
+    let request = Request::DryRun { process, slot: 2, min_timestamp: 0, sender, payload };
+    harness.send_read(unit, process, request)
+}
+
 #[test]
 fn answer_that_names_a_child_waits_for_its_spawn() {
     let mut harness = Harness::new();
@@ -198,18 +210,29 @@ fn answer_that_names_a_child_waits_for_its_spawn() {
     drop_spawns(&mut harness);
     harness.send_command(process, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
     harness.run_for(SECOND);
-    let read_echo = |harness: &mut Harness, text: &str| {
-        let (sender, payload) = (derive_key("client").public_key(), format!("echo {text}").into());
-        let request = Request::DryRun { process, slot: 2, min_timestamp: 0, sender, payload };
-        harness.send_read(unit, process, request)
-    };
-    read_echo(&mut harness, &process.to_string()).unwrap();
-    let response = read_echo(&mut harness, &child.to_string());
+    read_echo(&mut harness, unit, process, &process.to_string()).unwrap();
+    let response = read_echo(&mut harness, unit, process, &child.to_string());
     assert!(matches!(response, Err(Error::Unavailable(_))), "{response:?}");
 
     harness.drop_deliveries(false);
     harness.run_for(3 * SECOND);
-    read_echo(&mut harness, &child.to_string()).unwrap();
+    read_echo(&mut harness, unit, process, &child.to_string()).unwrap();
+}
+
+#[test]
+fn answer_that_may_name_a_child_waits_for_the_execution_of_its_slot() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    let (child, unit) =
+        (derive_child_id(&harness, process, 0, ""), harness.list_members(process)[0]);
+    harness.is_execution_hung = true;
+    let command = format!("spin 5000000; spawn {} {}", STRESS.hash(), CHILD_SHARD.0);
+    harness.send_command(process, &command);
+    harness.run_for(100 * MILLISECOND);
+    assert!(!harness.backend.logs.contains_key(&child));
+    read_echo(&mut harness, unit, process, "short").unwrap();
+    let response = read_echo(&mut harness, unit, process, &child.to_string());
+    assert!(matches!(response, Err(Error::Unavailable(_))), "{response:?}");
 }
 
 #[test]

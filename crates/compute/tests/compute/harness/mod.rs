@@ -41,6 +41,8 @@ pub struct Harness {
     pub state_stores: BTreeMap<NodeId, Arc<MemoryStateStore>>,
     /// Whether no task of a store ends.
     pub is_state_store_hung: bool,
+    /// Whether no live execution ends that has left the machine's thread.
+    pub is_execution_hung: bool,
     options: ComputeOptions,
     pub vm: Arc<Vm>,
     machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
@@ -73,6 +75,7 @@ impl Harness {
             recorded: Vec::new(),
             state_stores: BTreeMap::new(),
             is_state_store_hung: false,
+            is_execution_hung: false,
             options,
             vm: Arc::new(Vm::new(&parameters).unwrap()),
             machines: BTreeMap::new(),
@@ -269,6 +272,7 @@ impl Harness {
                 Effect::Send(to, packet) if (self.is_lost)(id.0, to, &packet) => {}
                 Effect::Send(to, packet) => self.handle_packet(id, to, packet),
                 Effect::Spawn(TaskKind::StateStore, _) if self.is_state_store_hung => {}
+                Effect::Spawn(TaskKind::Execution(_), _) if self.is_execution_hung => {}
                 Effect::Spawn(kind, task) => {
                     self.task_kinds.push(kind);
                     self.push_input(id, Input::Completion(task()))
