@@ -27,7 +27,7 @@ for (const [name, Class] of [
 
 /** The name that an export gives each prototype. */
 export const classNames = invertMap(BUILTIN_PROTOTYPES);
-/** The JSON of this program's `id` and `declarations`. */
+/** The JSON of this program's `id`, its `declarations`, and what identifies its private fields. */
 export let programDescription;
 export let hasGeneratedClassNames;
 
@@ -103,7 +103,20 @@ export function recordNames(Process, instance) {
     ({ kind, isGenerated, isMain }) => kind === "class" && isGenerated && !isMain,
   );
   for (const declaration of declarations) delete declaration.value;
-  programDescription = JSON.stringify({ id: PROGRAM_ID, declarations });
+  const chain = [];
+  for (let Class = Process; Class; Class = Object.getPrototypeOf(Class))
+    chain.push(computeFunctionFingerprint(Class));
+  const isMinified =
+    functions.some(({ isMain, family }) => isMain && family === "") ||
+    !Function.prototype.toString.call(Process).includes("\n");
+  const privateNames = [...instance.initialFields.keys()].filter((name) => name[0] === "#");
+  programDescription = JSON.stringify({
+    id: PROGRAM_ID,
+    declarations,
+    chain,
+    isMinified,
+    privateNames,
+  });
 }
 
 const getLocation = ({ path, name }) => `${path}:${name}`;
@@ -169,13 +182,34 @@ function matchLabels(declarations) {
   return matches;
 }
 
+/**
+ * Returns a function that tells whether a private field's name may mean another field in the program
+ * `current`. A minifier exchanges short names, and fields of one name have the order of their classes.
+ */
+function createPrivateNameCheck(old, current) {
+  if (old?.id === current.id) return () => false;
+  const isShort = (name) => /^#\S{1,2}(?: |$)/.test(name);
+  const getLayout = ({ chain, privateNames }) => [...chain, ...privateNames].join();
+  const isMinified =
+    [old, current].some(
+      (side) => side?.isMinified && side.privateNames.filter(isShort).length > 1,
+    ) &&
+    (!old || getLayout(old) !== getLayout(current));
+  const listCommon = (side, other) =>
+    side.chain.filter((item) => other.chain.includes(item)).join();
+  const isReordered = old !== undefined && listCommon(old, current) !== listCommon(current, old);
+  return (name) => (isMinified && isShort(name)) || (isReordered && name.includes(" "));
+}
+
 export class NameMapping {
   /** `description` is the old module's `programDescription`, if it has one. */
   constructor(description, previousNames) {
     const values = new Map(listDeclarations().map(({ label, value }) => [label, value]));
-    const { declarations } = JSON.parse(programDescription);
+    const current = JSON.parse(programDescription);
+    const { declarations } = current;
     for (const declaration of declarations) declaration.value = values.get(declaration.label);
     const old = description === undefined ? undefined : JSON.parse(description);
+    this.isPrivateNameAmbiguous = createPrivateNameCheck(old, current);
     this.programId = old?.id ?? VERSION_1_ID;
     this.matches = old
       ? matchDeclarations(old.declarations, declarations, old.id === PROGRAM_ID)

@@ -45,7 +45,7 @@ function readFields(instance, Process, isVersion1, defects) {
   const constants = readGraph(knownObjects, mapping, defects);
   const objects = resolveConstants(constants, instance, mapping, defects);
   const root = readGraph([...knownObjects, ...objects], mapping, defects, !isVersion1);
-  return { kind: "Object", items: [], code: [], capturedNames: [], ...root };
+  return { kind: "Object", items: [], code: [], capturedNames: [], ...root, mapping };
 }
 
 /** Adds to `defects` each initial object of the fields `replacedNames` that another field also refers to. */
@@ -110,7 +110,9 @@ class Previous {
         initialFields.get(name),
         describeSpecialField(name, flags),
       ];
-      if (declaration && flags & PRIVATE_FLAG) declaration.layer[declaration.key] = value;
+      if (flags & PRIVATE_FLAG && root.mapping.isPrivateNameAmbiguous(name))
+        this.#withhold(name, value, `${name} may be another field in the new class`);
+      else if (declaration && flags & PRIVATE_FLAG) declaration.layer[declaration.key] = value;
       else if (wasDeclared && !declaration)
         this.#withhold(name, value, `the new class has no field ${name}`);
       else if (specialField) this.#withhold(name, value, `an upgrade cannot keep ${specialField}`);

@@ -119,6 +119,18 @@ fn program_with_many_functions_and_a_long_loop_builds() {
 }
 
 #[test]
+fn nested_functions_share_the_text_of_their_file() {
+    let (start, end) = ("() => ".repeat(8), "()".repeat(8));
+    let comment = "a".repeat(1_500_000);
+    let text = format!(
+        "const read = {start}() => {{ /* {comment} */ }};
+        export default class {{ handleQuery(context) {{
+            context.writeOutput([read{end}, eval('() => 5')].map((item) => String(item).length).join()) }} }}"
+    );
+    assert_eq!(query_module(&build_text("a.js", &text).unwrap()), "1500016,7");
+}
+
+#[test]
 fn failed_build_names_its_cause_and_position() {
     for (path, text, expected) in [
         ("a.js", "\nlet é = ;", "a.js:2:9: Unexpected token"),

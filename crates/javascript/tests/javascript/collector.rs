@@ -88,11 +88,15 @@ fn process_with_a_full_memory_is_upgraded_to_its_own_source() {
         let code = format!(
             "for (let i = 0; i < {batch_size}; i++) this.last = {{ id: this.count++, previous: this.last }}"
         );
-        while process.send_action(Action::Message, &code).status == Status::Success {}
-        let count = process.query("this.count");
-        assert!(count.parse::<u32>().unwrap() > 200 * memory_pages, "{count}");
-        process.upgrade(&module, "").unwrap();
-        assert_eq!(process.query("this.last.id + 1"), count);
+        let mut count = 0;
+        while process.send_action(Action::Message, &code).status == Status::Success {
+            count += batch_size;
+        }
+        assert!(count > 200 * memory_pages, "{count}");
+        let check = format!("if (this.last.id + 1 !== {count}) throw this.last.id");
+        for _ in 0..2 {
+            process.upgrade(&module, &check).unwrap();
+        }
     }
 }
 

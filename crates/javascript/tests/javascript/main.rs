@@ -1,8 +1,13 @@
+#[macro_use]
+#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 mod awaits;
 mod building;
 mod code_sharing;
 mod collector;
 mod first_engine;
+mod known_issues;
 mod large_states;
 mod market;
 mod new_versions;

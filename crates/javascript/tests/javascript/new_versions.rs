@@ -50,6 +50,32 @@ fn objects_keep_their_classes_when_a_bundler_exchanges_the_names() {
 }
 
 #[test]
+fn private_fields_do_not_exchange_their_values_with_their_names_or_classes() {
+    let build_minified = |[balance, fee]: [&str; 2]| {
+        let text = format!(
+            "var e=class{{#{balance}=5;#{fee}=1;handleQuery(n){{n.writeOutput(`${{this.#{balance}}}`)}}\
+            migrate(n,r,o){{if(o.length)this.#{balance}=r.take('#e'),this.#{fee}=r.take('#t')}}}};export{{e as default}}"
+        );
+        build_files(&[("a.js", &text)])
+    };
+    let mut process = ControlledProcess::spawn(&build_minified(["e", "t"]));
+    process.upgrade(&build_minified(["e", "t"]), "").unwrap();
+    let error = process.upgrade(&build_minified(["t", "e"]), "").unwrap_err();
+    assert!(error.contains("#e may be another field"), "{error}");
+    process.upgrade(&build_minified(["t", "e"]), "take").unwrap();
+    assert_eq!(process.query(""), "5");
+
+    let mixins = "const withSales = (Base) => class extends Base { #total = 1; getSales() {} };
+        const withRefunds = (Base) => class extends Base { #total = 2; getRefunds() {} };";
+    let build =
+        |heritage, members| build_files(&[("a.js", &format_evaluator(mixins, heritage, members))]);
+    process.respawn(&build("extends withSales(withRefunds(Object))", ""));
+    process.upgrade(&build("extends withSales(withRefunds(Object))", "fee = 1;"), "").unwrap();
+    let error = process.upgrade(&build("extends withRefunds(withSales(Object))", "fee = 1;"), "");
+    assert!(error.unwrap_err().contains("#total (1 of 2) may be another field"));
+}
+
+#[test]
 fn class_is_found_beside_a_variable_of_its_name_and_not_by_an_alias() {
     let orders = format!("export const Sale = {SALE}; export const Refund = {REFUND};");
     let format_main = |declarations: &str| {

@@ -25,9 +25,12 @@ s/^    size_t malloc_gc_threshold;$/& size_t remaining_allocation_count;/
 s/^static inline bool __JS_AtomIsConst(/static int pinned_atom_count = JS_ATOM_END;\n&/
 s/return (int32_t)v < JS_ATOM_END;/return (int32_t)v < pinned_atom_count;/
 
-# The functions of the runtime keep no source, which would take a tenth of the least memory.
-s/^    b->source = fd->source;$/    if (is_runtime_file(ctx, fd->filename)) { js_free(ctx, fd->source); fd->source = NULL; fd->source_len = 0; }\n&/
-s/^static JSValue js_create_function(/static bool is_runtime_file(JSContext *context, JSAtom path);\n&/
+# Functions share the text of their file. sources.h explains why.
+s/^static __exception int js_parse_class(JSParseState \*s, bool is_class_expr,$/#include "sources.h"\n&/
+s/fd->source = js_strndup(/fd->source = copy_source(/
+s/js_free(ctx, \([a-z_]*fd->source\));/free_source(ctx->rt, \1);/
+s/js_free_rt(rt, b->source);/free_source(rt, b->source);/
+s/^    b->source = fd->source;$/& strip_runtime_source(ctx, b, fd->filename);/
 
 # hidden-state.h tells the variables of a module from those of a closure.
 /^static JSVarRef \*js_create_module_var(/,/^}/ {

@@ -35,12 +35,6 @@ void pin_atoms(JSRuntime *runtime)
     }
 }
 
-static bool is_runtime_file(JSContext *context, JSAtom path)
-{
-    char buffer[ATOM_GET_STR_BUF_SIZE];
-    return js__strstart(JS_AtomGetStr(context, buffer, sizeof(buffer), path), "veract:", NULL);
-}
-
 static void append_item(JSContext *context, JSValue list, JSValue item)
 {
     JS_SetPropertyUint32(context, list, JS_VALUE_GET_OBJ(list)->u.array.count, item);

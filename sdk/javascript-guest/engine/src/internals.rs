@@ -43,6 +43,8 @@ unsafe extern "C" {
     );
     pub fn find_captured_name(context: *mut JSContext, value: JSValue) -> JSValue;
     pub fn get_function_source(value: JSValue, length: *mut usize) -> *const u8;
+    pub fn retain_source_file(context: *mut JSContext, text: *const u8, length: usize)
+    -> *const u8;
     pub fn get_rope_part(rope: JSValue, is_right: bool) -> JSValue;
     pub fn concatenate_strings(context: *mut JSContext, left: JSValue, right: JSValue) -> JSValue;
     pub fn list_proxy_parts(context: *mut JSContext, value: JSValue) -> JSValue;

@@ -8,6 +8,7 @@ use core::ptr::null_mut;
 
 use rquickjs_sys::*;
 
+use crate::internals::retain_source_file;
 use crate::value::{Global, Result, Value, get_context, throw_type_error};
 
 /// `{ [path]: { code, imports: { [specifier]: path } } }`. It is undefined after the build.
@@ -25,7 +26,11 @@ fn evaluate_file(path: &CStr, flags: u32) -> Result {
     // The string of `with_text` ends with a zero, as `JS_Eval` requires.
     let evaluate = |code: &[u8]| unsafe {
         let flags = (JS_EVAL_TYPE_MODULE | flags) as i32;
-        JS_Eval(get_context(), code.as_ptr().cast(), code.len() as size_t, path.as_ptr(), flags)
+        let text = match path.to_bytes().starts_with(b"veract:") {
+            true => code.as_ptr(),
+            false => retain_source_file(get_context(), code.as_ptr(), code.len()),
+        };
+        JS_Eval(get_context(), text.cast(), code.len() as size_t, path.as_ptr(), flags)
     };
     let file = find_file(path)?;
     let code = file.get_property(c"code")?;

@@ -173,6 +173,31 @@ unsafe impl GlobalAlloc for Allocator {
     }
 }
 
+/// Zeroes what the build has freed, because a module omits runs of zeros. Returns the free bytes.
+fn zero_free_memory() -> usize {
+    const MAX_BLOCK_BYTES: usize = 16 << 10;
+    let (mut first, mut free_bytes) = (null_mut::<c_void>(), 0);
+    // SAFETY: each block holds the pointer to the previous one, and is freed once.
+    unsafe {
+        for size in [MAX_BLOCK_BYTES, 2 << 10] {
+            // `malloc` takes the end of the heap last, and the memory must not grow.
+            loop {
+                let block = core::hint::black_box(check_allocation(calloc(1, size)));
+                *block.cast() = core::mem::replace(&mut first, block);
+                free_bytes += size;
+                if get_memory_bytes() - (block as usize) < 3 * MAX_BLOCK_BYTES {
+                    break;
+                }
+            }
+        }
+        while !first.is_null() {
+            let previous = core::ptr::replace(first.cast(), null_mut());
+            free(core::mem::replace(&mut first, previous));
+        }
+    }
+    free_bytes
+}
+
 /// Allocates and zeroes every free block below the end of the heap, so that the objects of a process
 /// are adjacent instead of scattered over the image. QuickJS has allocated `heap_bytes`.
 pub fn finish_image(heap_bytes: usize) {
@@ -192,12 +217,13 @@ pub fn finish_image(heap_bytes: usize) {
         }
         let block = core::hint::black_box(calloc(1, PROBE_BYTES));
         free(block);
+        let used_bytes = get_memory_bytes() - zero_free_memory();
         // `malloc` would not use the pages that the rounding adds.
         while !get_memory_bytes().is_multiple_of(IMAGE_STEP_BYTES) {
             size += PAGE_BYTES / 2;
             free(core::hint::black_box(malloc(size)));
         }
-        let unavailable_bytes = (heap_end as usize).saturating_sub(heap_bytes);
+        let unavailable_bytes = used_bytes.saturating_sub(heap_bytes);
         IMAGE.with(|image| {
             *image = Some(Image { memory_bytes: get_memory_bytes(), unavailable_bytes })
         });

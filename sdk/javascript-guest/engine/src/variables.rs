@@ -62,9 +62,14 @@ fn partition_objects(arguments: &[Value]) -> Result {
             }
         }
     }
+    // Most are empty, and every array is part of the module.
+    let empty_array = Value::create_array()?;
+    let convert_group = |group: Vec<Value>| {
+        if group.is_empty() { Ok(empty_array.clone()) } else { build_array(group) }
+    };
     let split_group = |(mut group, starts): (Vec<Value>, [usize; 3])| {
         let (inherited, hidden) = (group.split_off(starts[2]), group.split_off(starts[1]));
-        build_array([build_array(group)?, build_array(hidden)?, build_array(inherited)?])
+        build_array([convert_group(group)?, convert_group(hidden)?, convert_group(inherited)?])
     };
     build_array(groups.into_iter().map(split_group).collect::<Result<Vec<_>>>()?)
 }
