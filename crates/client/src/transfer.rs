@@ -70,7 +70,7 @@ impl Client {
         let registry = self.get_current_registry().await?;
         let policy = registry.policy();
         let owners =
-            policy.list_transferred_owners(old, key.public_key() == registry.administrator());
+            policy.list_transferred_owners(old, new, key.public_key() == registry.administrator());
         if owners.iter().all(|owner| policy.find_successor(owner) == Some(new)) {
             self.wait_for_enforcement(Scope::Owner(old), registry.version()).await?;
             return Ok(registry.version());

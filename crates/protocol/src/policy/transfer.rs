@@ -54,15 +54,18 @@ impl Policy {
         [key].into_iter().chain(held.copied())
     }
 
-    /// Returns the owners that a transfer of `old` moves: `old` and those that it holds. If `old` was
-    /// replaced, the administrator also takes back those that it held then, whoever holds them now.
+    /// Returns the owners that a transfer of `old` to `new` moves: `old` and those that it holds. If `old`
+    /// was replaced, the administrator also takes back those that it held then, whoever holds them now.
+    /// It omits those that `new` has held, so that a repetition undoes no later transfer.
     pub fn list_transferred_owners(
         &self,
         old: PublicKey,
+        new: PublicKey,
         is_administrator: bool,
     ) -> Vec<PublicKey> {
         let rules = self.find_owner(&old).filter(|_| is_administrator);
-        let former_owners = rules.into_iter().flat_map(|rules| &rules.former_owners);
+        let former_owners = (rules.into_iter().flat_map(|rules| &rules.former_owners))
+            .filter(|owner| !self.owners[*owner].linked_keys.contains(&new));
         self.list_held_owners(old).chain(former_owners.copied()).collect()
     }
 
@@ -158,7 +161,7 @@ impl Policy {
         old: PublicKey,
         new: PublicKey,
     ) -> Result<()> {
-        let moved = self.list_transferred_owners(old, is_administrator);
+        let moved = self.list_transferred_owners(old, new, is_administrator);
         // Owners that a stranger may have imposed on `old` must not prevent its replacement.
         let is_counted =
             |owner: &&PublicKey| **owner == old || !self.owners[*owner].has_unaccepted_transfer;

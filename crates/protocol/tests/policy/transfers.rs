@@ -296,3 +296,15 @@ fn administrator_admits_the_owners_that_it_transfers_to_itself() {
     assert!(!policy.has_output_rules(&owner) && policy.is_revoked(&owner));
     assert!(!policy.find_owner(&get_key(ADMINISTRATOR)).unwrap().is_admitted);
 }
+
+#[test]
+fn repeated_transfer_of_the_administrator_undoes_no_later_one() {
+    for first_signer in [ADMINISTRATOR, "second"] {
+        let mut fixture = Fixture::new();
+        fixture.transfer_owner("owner", "owner", "second").unwrap();
+        fixture.transfer_owner(first_signer, "second", "new").unwrap();
+        fixture.transfer_owner("new", "owner", "buyer").unwrap();
+        fixture.transfer_owner(ADMINISTRATOR, "second", "new").unwrap();
+        assert_eq!(fixture.get_holder("owner"), get_key("buyer"));
+    }
+}

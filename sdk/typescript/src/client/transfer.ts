@@ -45,7 +45,7 @@ async function recordTransfer(
 ): Promise<Policy> {
   const registry = await client.getCurrentRegistry();
   const { policy } = registry;
-  const owners = listTransferredOwners(policy, keys.old, key.publicKey === policy.administrator);
+  const owners = listTransferredOwners(policy, keys, key.publicKey === policy.administrator);
   if (owners.every((owner) => policy.successors.get(owner) === keys.new)) {
     await waitForEnforcement(connection, { kind: "owner", owner: keys.old }, registry.version);
     return policy;

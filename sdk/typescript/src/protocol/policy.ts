@@ -179,16 +179,17 @@ export function listHeldOwners(policy: Policy, key: Hex): Hex[] {
 }
 
 /**
- * Returns the owners that a transfer of `oldKey` moves: `oldKey` and those that it holds.
- * If it was replaced, the administrator also takes back those that it held then.
+ * Returns the owners that a transfer moves: `keys.old` and those that it holds.
+ * If it was replaced, the administrator also takes back those that it held then, unless `keys.new` has held them.
  */
 export function listTransferredOwners(
   policy: Policy,
-  oldKey: Hex,
+  keys: { old: Hex; new: Hex },
   isAdministrator: boolean,
 ): Hex[] {
-  const formerOwners = isAdministrator ? policy.formerOwners.get(oldKey) : undefined;
-  return [...listHeldOwners(policy, oldKey), ...(formerOwners ?? [])];
+  const formerOwners = (isAdministrator ? policy.formerOwners.get(keys.old) : undefined) ?? [];
+  const isUnreceived = (owner: Hex) => !policy.holderHistories.get(owner)?.includes(keys.new);
+  return [...listHeldOwners(policy, keys.old), ...formerOwners.filter(isUnreceived)];
 }
 
 /** Returns each key that has held an owner of `holder`, or that such an owner has held, unless `holder` has it. */
@@ -237,7 +238,7 @@ export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void
   } else if (action.kind === "transferOwner") {
     transferOwner(policy, action, listHeldOwners(policy, action.old), isAdministrator);
   } else if (action.kind === "transferOwnerV2") {
-    const moved = listTransferredOwners(policy, action.old, isAdministrator);
+    const moved = listTransferredOwners(policy, action, isAdministrator);
     transferOwner(policy, action, moved, isAdministrator);
     if (isAdministrator && action.new === policy.administrator)
       for (const owner of moved) setAdmitted(policy, owner, true);

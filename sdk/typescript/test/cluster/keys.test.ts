@@ -87,6 +87,8 @@ test("the administrator takes back the owners of earlier rotations, and names th
   // The acceptance covers the three earlier transfers of this owner.
   const sale = await client.transferOwner(third, first.publicKey, thief);
   assert(sale.otherHolders.every(({ holder }) => holder !== thief.publicKey));
+  const repeated = await client.transferOwner(administrator, second.publicKey, third.publicKey);
+  assert(repeated.otherHolders.some(({ owner }) => owner === first.publicKey));
 });
 
 test("a signer's wrong signature or error ends the call at once", async () => {
