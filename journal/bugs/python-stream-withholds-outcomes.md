@@ -16,4 +16,4 @@ An independent model tester showed that the first version read ahead of an inval
 
 **Tests.** `test_outcome_arrives_while_the_input_blocks`, `test_no_message_is_taken_after_an_invalid_item_or_a_failed_signature` and `test_taken_messages_run_while_the_reader_pauses`.
 
-**Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step. In four alternating runs of 100,000 messages on a heavily loaded machine, the client took 83 to 86 µs of CPU time for each with the earlier loop, and 82 to 92 µs with the thread.
+**Cost.** An input that is bound to its thread, such as an `sqlite3` cursor, needs the changelog's step. In four alternating runs of 100,000 messages on a heavily loaded machine, the client took 83 to 86 µs of CPU time for each with the earlier loop, and 82 to 92 µs with the thread. A stream with a Python signer, which hands over each item separately, fell from 1,419 to 2,270 messages/s to 1,100 to 1,301 in three such runs.

@@ -9,7 +9,7 @@ import time
 from unittest import mock
 
 from support import ClusterTest
-from veract import HistoryChangedError, InvalidInputError, OutcomeUnknownError, UnavailableError
+from veract import Entry, HistoryChangedError, InvalidInputError, OutcomeUnknownError, UnavailableError
 
 
 class FeedTest(ClusterTest):
@@ -75,8 +75,12 @@ class FeedTest(ClusterTest):
 
     def test_interrupted_page_is_not_skipped(self):
         feed = self.client.read_log(self.spawn_counter())
-        items = mock.MagicMock(**{"__bool__.return_value": False, "extend.side_effect": KeyboardInterrupt})
-        with mock.patch.object(feed, "_items", items):
+
+        class InterruptedEntry(Entry):
+            def __new__(cls):
+                raise KeyboardInterrupt
+
+        with mock.patch("veract.records.Entry", InterruptedEntry):
             self.assertRaises(KeyboardInterrupt, next, feed)
         self.assertRaisesRegex(InvalidInputError, "interrupted", next, feed)
 
