@@ -67,7 +67,8 @@ fn silence_is_no_consent() {
 fn holders_that_are_silent_unready_or_failing_confirm_no_checkpoint() {
     let (registry, node) = build_drained_tier(7);
     let holders = registry.get_object_holders(ProcessId::new(ShardId(0), Hash::ZERO));
-    let disturbances: [fn(&mut BTreeMap<NodeId, Observation>, &NodeId); 3] = [
+    type Disturbance = fn(&mut BTreeMap<NodeId, Observation>, &NodeId);
+    let disturbances: [Disturbance; 3] = [
         |observations, holder| drop(observations.remove(holder)),
         |observations, holder| {
             let observation = observations.get_mut(holder).unwrap();

@@ -37,12 +37,14 @@ fn checkpoints_outlast_collections_and_the_replacement_of_each_disk() {
     assert!(simulation.world.get_count("sim_replayed_checkpoints") > 0);
 }
 
-#[test]
-fn slots_after_an_accepted_loss_can_be_replayed_after_a_collection() {
+/// Returns a network that goes on after every node has lost a segment of the process's lane.
+fn create_simulation_after_loss(seed: u64, layout: Layout) -> Simulation {
     // A lane needs a snapshot after its lost blocks, and no archive may repair them.
-    let mut layout = Layout::default().with_archive();
+    let mut layout = layout.with_archive();
     layout.archive.as_mut().unwrap().min_tier_size = usize::MAX;
-    let mut simulation = create_simulation(2, layout);
+    let mut simulation = create_simulation(seed, layout);
+    // Only the validators still decode the lane after this time.
+    simulation.world.run_for(15 * SECOND);
     let (LaneId(lane), process) = (simulation.lane, simulation.process);
     send_messages_until(&mut simulation, |world| world.oracle.get_last_slot(process) > 300);
     add_checkpoints(&mut simulation);
@@ -50,11 +52,28 @@ fn slots_after_an_accepted_loss_can_be_replayed_after_a_collection() {
     let nodes = world.list_nodes(NodeRole::Storage);
     world.inject_fault(Fault::Kill(nodes.clone()), SECOND);
     for node in &nodes {
-        world.remove_file(*node, &format!("lane-{lane}/segments/0000000000.segment"));
+        world.remove_file(*node, &format!("lane-{lane}/segments/0000000005.segment"));
     }
     world.start_fault(Fault::GateOverride(nodes));
     assert!(simulation.is_assigned_within(45 * SECOND));
     simulation.world.run_for(5 * SECOND);
+    simulation
+}
+
+#[test]
+fn slots_after_an_accepted_loss_can_be_replayed_after_a_collection() {
+    let mut simulation = create_simulation_after_loss(2, Layout::default());
     simulation.world.maintain_checkpoints();
     assert!(simulation.world.get_count("sim_freed_object_bytes") > 0);
+}
+
+#[test]
+fn lane_with_an_accepted_loss_outlasts_the_disks_of_its_validators_and_standbys() {
+    let layout = Layout { storage_count: 11, ..Layout::default() }.with_validators(3);
+    let mut simulation = create_simulation_after_loss(3, layout);
+    let (registry, lane) = (simulation.world.oracle.registry().clone(), simulation.lane);
+    for node in [registry.get_validators(lane), registry.get_standbys(lane)].concat() {
+        simulation.world.start_fault(Fault::DiskDamage(node, DiskDamage::Empty));
+    }
+    assert!(simulation.is_assigned_within(45 * SECOND), "progress: no node has the lane's state");
 }

@@ -190,7 +190,9 @@ impl ValidatorDuties {
     fn update_mode(&mut self, context: &mut Context, lane: &mut FollowedLane, is_current: bool) {
         let (id, now, has_duty) = (lane.id(), context.now, self.has_duty(context, lane));
         let standbys = context.registry.get_standbys(id).to_vec();
-        let is_standby = standbys.contains(&self.node.identity.node_id);
+        // No replay crosses lost blocks, so the lane's state then needs as many copies as its blocks.
+        let is_standby = standbys.contains(&self.node.identity.node_id)
+            || !lane.log.list_lost_ranges().is_empty();
         lane.log.set_standby(is_standby);
         let refresh = self.standby_refreshes.entry(id).or_default();
         if let Some(snapshot_bytes) =

@@ -25,5 +25,6 @@ impl StandbyRefresh {
         let snapshot_bytes =
             self.snapshot_bytes.max(min_bytes.unwrap_or(MIN_SNAPSHOT_BYTES) as u64);
         log.estimate_sealed_bytes(self.sealed_height) >= REFRESH_FACTOR * snapshot_bytes
+            || log.list_lost_ranges().pop().is_some_and(|lost| self.sealed_height < *lost.end())
     }
 }
