@@ -68,8 +68,11 @@ pub struct FollowedLane {
 /// counts as equal: sealed blocks are committed, and the root of any later block covers them. So does
 /// one in a deleted segment that the catalog lacks, because the catalog follows only from later cuts.
 pub fn matches_stored_hash(stored: veract_log_store::Result<Hash>, expected: Hash) -> bool {
-    stored == Ok(expected)
-        || matches!(stored, Err(StoreError::Corrupt { .. }))
+    stored == Ok(expected) || is_unreadable(&stored)
+}
+
+fn is_unreadable(stored: &veract_log_store::Result<Hash>) -> bool {
+    matches!(stored, Err(StoreError::Corrupt { .. }))
         || matches!(stored, Err(StoreError::Archived { .. }))
 }
 
@@ -170,6 +173,11 @@ impl FollowedLane {
             Some(block) => block.summary.hash == hash,
             None => matches_stored_hash(self.log.read_block_hash(height), hash),
         }
+    }
+
+    /// Whether [`Self::has_block`] would accept any hash at `height`.
+    pub fn lacks_hash(&self, height: Height) -> bool {
+        height <= self.committed.height && is_unreadable(&self.log.read_block_hash(height))
     }
 
     /// Lists the blocks that the appender has added. Returns their size, and the last large one's height.

@@ -1,6 +1,8 @@
 //! Proposals whose attestations depend on a block.
 
-use veract_log_store::StoreOptions;
+use std::sync::Arc;
+
+use veract_log_store::{MemoryDisk, Store, StoreError, StoreOptions};
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
     testing::{TestNetwork, build_genesis, derive_key},
@@ -258,4 +260,39 @@ fn premise_that_expires_after_its_admission_is_voided_and_blames_nobody() {
             "the premise blocks the lane"
         );
     }
+}
+
+/// A follower takes an unreadable hash as equal, because a later root covers that block.
+#[test]
+fn false_premise_on_an_unreadable_block_is_voided_and_blames_nobody() {
+    let (mut lanes, disk) = (TwoLanes::new(1), Arc::new(MemoryDisk::new(0)));
+    let options = StoreOptions {
+        segment_bytes: 1 << 10,
+        resident_tree_blocks: 0,
+        ..StoreOptions::for_simulation()
+    };
+    let store = Store::open(disk.clone(), lanes.network.registry.network_id(), options).unwrap();
+    for (lane, blocks) in &lanes.network.lanes {
+        blocks.iter().for_each(|block| store.open_lane(*lane).append(block.clone()));
+    }
+    let harness = Harness::start_leader(store.clone(), &lanes.network.registry, LANE);
+    harness.copy_new_blocks(&mut lanes.network);
+    let mut fixture = Fixture { lanes, harness };
+    let premise = fixture.get_last_block(SOURCE_LANE);
+    for _ in 0..8 {
+        fixture.extend_source_lane(8);
+        store.run_maintenance().unwrap();
+    }
+    disk.truncate_random_file("lane-1/segments/0000000000").unwrap();
+    let stored_hash = store.open_lane(SOURCE_LANE).read_block_hash(premise.block.height);
+    assert!(matches!(stored_hash, Err(StoreError::Corrupt { .. })), "{stored_hash:?}");
+
+    let false_premise = Premise { block: BlockId { hash: Hash::ZERO, ..premise.block }, ..premise };
+    fixture.send_proposals([Some(false_premise); 2]);
+    fixture.harness.run_for(300 * MILLISECOND);
+    let is_blame = |packet: &Packet| matches!(packet, Packet::DistrustedUnits(_));
+    assert!(!fixture.harness.sent_packets.iter().any(is_blame), "the units are blamed");
+    assert_eq!(fixture.collect_answers(0), (0, false));
+    let log = store.open_lane(LANE);
+    assert_eq!(log.get_committed_height(), log.get_last_height(), "the premise blocks the lane");
 }

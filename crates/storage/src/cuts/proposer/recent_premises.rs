@@ -7,7 +7,8 @@ use crate::cuts::{followed_lane::FollowedLane, log::LaneGraph};
 /// Like [`LaneGraph`], without the blocks more than `max_age` below the heads of the `last` cut.
 ///
 /// A replica that checks the next cut has deleted only blocks under `last`, and keeps that many of
-/// their hashes. So the limit binds only the leader, and older logs replay as before.
+/// their hashes. So the limit binds only the leader, and older logs replay as before. A follower takes
+/// an unreadable hash as equal, so the leader must not.
 pub struct RecentPremises<'a> {
     pub lanes: &'a [FollowedLane],
     pub last: &'a Cut,
@@ -15,7 +16,13 @@ pub struct RecentPremises<'a> {
 }
 
 impl RecentPremises<'_> {
+    /// Whether this node cannot compare `premise` with its block, which is too old or unreadable.
     pub fn is_expired(&self, premise: &BlockId) -> bool {
+        let lane = self.lanes.get(usize::from(premise.lane.0));
+        self.is_too_old(premise) || lane.is_some_and(|lane| lane.lacks_hash(premise.height))
+    }
+
+    fn is_too_old(&self, premise: &BlockId) -> bool {
         let head = self.last.heads.get(usize::from(premise.lane.0));
         head.zip(self.max_age)
             .is_some_and(|(head, max_age)| head.height.saturating_sub(premise.height) > max_age)
