@@ -1,6 +1,7 @@
 //! Bounds the memory of concurrent requests, separately for each class of routes.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use axum::Json;
@@ -11,6 +12,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use futures::{StreamExt, stream};
 use http_body_util::BodyExt;
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
@@ -39,6 +41,7 @@ const MAX_INLINE_CONTENT_BYTES: usize = 256 << 10;
 
 /// The estimated memory of the requests of one class.
 const CLASS_BUDGET_BYTES: usize = 256 << 20;
+const PATH_BUDGET_BYTES: usize = CLASS_BUDGET_BYTES / 4;
 const MIN_BODY_BYTES_PER_SECOND: u32 = 32 << 10;
 /// The time by which a request body may fall behind that rate.
 const BODY_READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,14 +54,22 @@ pub(crate) struct RouteClass {
     pub max_body_bytes: usize,
     /// The memory that a request is assumed to need beside its body.
     pub overhead_bytes: usize,
+    /// Whether the requests for one path may hold only [`PATH_BUDGET_BYTES`]. They can
+    /// all wait for the backlog of one process.
+    pub has_path_shares: bool,
 }
 
 impl RouteClass {
+    pub const fn new(max_body_bytes: usize, overhead_bytes: usize) -> Self {
+        Self { max_body_bytes, overhead_bytes, has_path_shares: false }
+    }
+
     pub fn limit_routes(self, routes: OpenApiRouter<Client>) -> OpenApiRouter<Client> {
         let [requests, events] = [(); 2].map(|()| Arc::new(Budget::new(CLASS_BUDGET_BYTES)));
-        routes.route_layer(DefaultBodyLimit::max(self.max_body_bytes)).route_layer(
-            middleware::from_fn_with_state((self, Budgets { requests, events }), admit_request),
-        )
+        let budgets = Budgets { requests, events, paths: Arc::default() };
+        routes
+            .route_layer(DefaultBodyLimit::max(self.max_body_bytes))
+            .route_layer(middleware::from_fn_with_state((self, budgets), admit_request))
     }
 }
 
@@ -67,14 +78,35 @@ struct Budgets {
     requests: Arc<Budget>,
     /// For the events of streams. Idle streams can use up `requests`, and must not starve each other.
     events: Arc<Budget>,
+    /// The shares of the paths that have a request in a handler.
+    paths: Arc<Mutex<HashMap<String, Weak<Budget>>>>,
+}
+
+impl Budgets {
+    fn get_path_budget(&self, path: &str) -> Arc<Budget> {
+        let mut paths = self.paths.lock();
+        paths.retain(|_, budget| budget.strong_count() > 0);
+        let entry = paths.entry(path.to_ascii_lowercase()).or_default();
+        entry.upgrade().unwrap_or_else(|| {
+            let budget = Arc::new(Budget::new(PATH_BUDGET_BYTES));
+            *entry = Arc::downgrade(&budget);
+            budget
+        })
+    }
 }
 
 async fn admit_request(
-    State((class, Budgets { requests: budget, events })): State<(RouteClass, Budgets)>,
+    State((class, budgets)): State<(RouteClass, Budgets)>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
     let (parts, body) = request.into_parts();
+    let path_budget = class.has_path_shares.then(|| budgets.get_path_budget(parts.uri.path()));
+    let _path_reservation = match &path_budget {
+        Some(budget) => Some(budget.reserve_bytes(class.overhead_bytes).await?),
+        None => None,
+    };
+    let Budgets { requests: budget, events, .. } = budgets;
     let (bytes, mut reservation) = read_body(body, class.max_body_bytes, &budget).await?;
     reservation.merge(budget.reserve_bytes(class.overhead_bytes).await?);
     let request = Request::from_parts(parts, bytes.into());

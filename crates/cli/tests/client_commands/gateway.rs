@@ -278,3 +278,30 @@ async fn event_source_gets_a_failure_status_only_if_reconnecting_cannot_help() {
         assert_eq!(subscribe(log_path, "*/*").0, 503);
     });
 }
+
+#[tokio::test]
+async fn waiting_readers_of_one_process_keep_out_no_other_request() {
+    let fixture = Fixture::start();
+    let (process, other) =
+        (fixture.spawn_example(&STRESS, 0).await, fixture.spawn_example(&STRESS, 0).await);
+    let registry = fixture.cluster.registry();
+    let gateway = Gateway::new(registry.find_node_by_name("scheduler-0").unwrap());
+    let units =
+        Vec::from_iter(registry.nodes().iter().filter(|node| node.role == NodeRole::Compute));
+    units.iter().for_each(|unit| fixture.cluster.pause_node(&unit.name).unwrap());
+    let (sender, statuses) = std::sync::mpsc::channel();
+    let outcome = std::thread::scope(|scope| {
+        for _ in 0..40 {
+            scope.spawn(|| {
+                sender.send(gateway.get(&format!("processes/{process}/results")).status())
+            });
+        }
+        // The first refusal shows that the readers hold all that they can get.
+        let first_status = statuses.recv().unwrap();
+        let paths = [format!("processes/{other}/log"), format!("processes/{other}/results?from=2")];
+        let other_statuses = paths.map(|path| gateway.get(&path).status().as_u16());
+        units.iter().for_each(|unit| fixture.cluster.resume_node(&unit.name).unwrap());
+        (first_status.as_u16(), other_statuses)
+    });
+    assert_eq!(outcome, (503, [200, 200]));
+}

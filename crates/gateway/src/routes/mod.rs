@@ -22,17 +22,14 @@ use veract_protocol::limits::{
 
 use crate::limits::RouteClass;
 
-const SMALL_READS: RouteClass =
-    RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: 256 << 10 };
-const LARGE_READS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 8 << 20 };
-const SUBSCRIPTIONS: RouteClass = RouteClass { max_body_bytes: 0, overhead_bytes: 512 << 10 };
-const FEEDS: RouteClass =
-    RouteClass { max_body_bytes: 0, overhead_bytes: process_feed::FEED_BUFFER_BYTES };
-const MESSAGES: RouteClass = RouteClass { max_body_bytes: 8 << 20, overhead_bytes: 64 << 10 };
-const DRY_RUNS: RouteClass =
-    RouteClass { max_body_bytes: MAX_PAYLOAD_BYTES, overhead_bytes: MAX_OUTBOX_BYTES };
-const MODULES: RouteClass =
-    RouteClass { max_body_bytes: MAX_MODULE_BYTES, overhead_bytes: 8 << 20 };
+const SMALL_READS: RouteClass = RouteClass::new(MAX_PAYLOAD_BYTES, 256 << 10);
+const LARGE_READS: RouteClass = RouteClass::new(0, 8 << 20);
+const RESULT_READS: RouteClass = RouteClass { has_path_shares: true, ..LARGE_READS };
+const SUBSCRIPTIONS: RouteClass = RouteClass::new(0, 512 << 10);
+const FEEDS: RouteClass = RouteClass::new(0, process_feed::FEED_BUFFER_BYTES);
+const MESSAGES: RouteClass = RouteClass::new(8 << 20, 64 << 10);
+const DRY_RUNS: RouteClass = RouteClass::new(MAX_PAYLOAD_BYTES, MAX_OUTBOX_BYTES);
+const MODULES: RouteClass = RouteClass::new(MAX_MODULE_BYTES, 8 << 20);
 const FRAUD_PROOFS: RouteClass = RouteClass { max_body_bytes: MAX_BLOB_BYTES, ..MODULES };
 
 /// The query of a route without parameters, which would otherwise ignore any.
@@ -70,7 +67,6 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
         define_class!(
             LARGE_READS,
             log::get_log,
-            results::get_results,
             processes::search_processes,
             blobs::get_module,
             blobs::get_fraud_proof
@@ -81,6 +77,7 @@ pub(crate) fn create_routes() -> OpenApiRouter<Client> {
             bundle::get_cascade_bundle,
             refuted::list_refuted_messages
         ),
+        define_class!(RESULT_READS, results::get_results),
         define_class!(SUBSCRIPTIONS, log::subscribe_log, results::subscribe_results),
         define_class!(FEEDS, process_feed::get_feed_page),
         define_class!(FEEDS, process_feed::subscribe_feed),
