@@ -90,7 +90,7 @@ impl TimeoutArguments {
                 Err(failure) => Err(append_outage_cause(&client, failure).await),
             }
         });
-        runtime.shutdown_background();
+        crate::commands::stop_runtime(runtime);
         result
     }
 }

@@ -99,6 +99,12 @@ define_commands! {
 pub fn block_on<T>(future: impl Future<Output = CommandResult<T>>) -> CommandResult<T> {
     let runtime = tokio::runtime::Runtime::new().or_unavailable()?;
     let result = runtime.block_on(future);
-    runtime.shutdown_background();
+    stop_runtime(runtime);
     result
+}
+
+/// Joins the runtime's threads, unless one is blocked. glibc's `pthread_detach` can crash on a thread that
+/// is just exiting, and `shutdown_background` detaches all of them then.
+pub fn stop_runtime(runtime: tokio::runtime::Runtime) {
+    runtime.shutdown_timeout(std::time::Duration::from_millis(100));
 }
