@@ -19,5 +19,4 @@ for 1 s under a leader, which covers the time between the election and the appen
 **The first fix hid a real loss.** A review found that the wait accepted any record under the client's version, such as the recovery's own, so a lost module counted as stored. After a wait the Rust client now
 compares that record. `other_record_that_a_recovery_appends_is_a_loss` failed without it. Both fixes were tested with mocks and the existing restore tests, and the combined fault tests were not repeated.
 
-**Open, by reading.** One replica answers that comparison, so a stale one can confirm the lost record. The TypeScript client accepts an equal version if a lagging gateway has no record to compare.
-Both were possible after the append before these fixes, and now also just before it. The comparison needs the leader or a majority.
+One replica answered that comparison, and TypeScript lacked the delay. [A later fix](stale-replica-confirms-lost-module.md) closed both.

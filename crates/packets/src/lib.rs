@@ -468,8 +468,10 @@ pub enum Request {
     /// `Assignments`: one page, with one for each proposal that has some of the messages, or the error
     /// `NotFound`. An omitted message may be stored too.
     FindAssignments(Vec<(ProcessId, MessageId)>),
-    /// To any replica of a lane. `Tip`, once every block in the replica's log is certified.
+    /// To any replica of a lane. `Tip`, once every block for which the replica has voted is certified.
     GetTip,
+    /// Like `GetHeads` for one process. A replica that lacks the prefix refuses.
+    GetHeadAfter(ProcessId, LanePrefix),
     /// To any replica of a data lane. `Status` with the holders: that of a validator, if the replica is none.
     GetHolders,
     /// To the control lane's leader. `Done` if the archive needs no disk of this or any other drained

@@ -89,7 +89,8 @@ impl LaneRequests {
         repeated: Option<Box<RepeatedRequest>>,
     ) -> usize {
         let shared = self.shared.clone();
-        let copy = accepts_committed_state(&request).then(|| Box::new(request.clone()));
+        let copy = accepts_committed_state(&request, &shared, caller.is_forwarded)
+            .then(|| Box::new(request.clone()));
         let archive_copy = repeated.or_else(|| {
             let archive =
                 self.node.archive.as_ref().filter(|_| shared.log.get_deleted_height() > 0)?;

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use veract_packets::{LaneStatus, Response};
 use veract_protocol::{
     BlockMetadata, Error, LaneId, LanePrefix, LaneReport, LaneTip, MILLISECOND, Registry,
-    RegistryVersion, ReportQuery, Result, Signed, Timestamp, ensure, limits::MAX_TIMESTAMP_SKEW,
+    RegistryVersion, ReportQuery, Result, Signed, Timestamp, admission::Head, ensure,
+    limits::MAX_TIMESTAMP_SKEW,
 };
 
 use crate::{
@@ -51,13 +52,27 @@ pub fn plan_report(
     Ok(Step::AfterCertification(*block, Box::new(sign_report)))
 }
 
+/// Like [`plan_report`], for the committed blocks of a data lane, in which the query's process has `head`.
+pub fn sign_committed_report(
+    query: ReportQuery,
+    (registry, node): (&Registry, &SharedNode),
+    (block, head): (&BlockMetadata, Head),
+    membership: Option<u32>,
+    status: LaneStatus,
+) -> Result<Step> {
+    let report = begin_report(query, registry, block, require_membership(membership)?, &status)?;
+    let report = LaneReport { last_slot: head.slot, is_spawned: head.is_spawned, ..report };
+    Ok(Response::Report(Box::new(Signed::new(&node.identity, report))).into())
+}
+
 /// Like [`plan_report`], for the height alone. That needs neither the lane's state nor a signature.
 pub fn plan_tip(
     registry: &Registry,
+    lane: &SharedLane,
     state_machine: &LaneStateMachine,
-    membership: Option<u32>,
 ) -> Result<Step> {
-    let block = state_machine.state.metadata();
+    let (block, membership) =
+        (lane.get_voted_block(state_machine), lane.get_replica_state().membership);
     let tip = LaneTip {
         prefix: LanePrefix { recovery_epoch: registry.recovery_epoch(), height: block.height },
         membership: require_membership(membership)?,
@@ -66,7 +81,7 @@ pub fn plan_tip(
             _ => block.registry_version,
         },
     };
-    Ok(Step::AfterCertification(*block, Box::new(Response::Tip(tip).into())))
+    Ok(Step::AfterCertification(block, Box::new(Response::Tip(tip).into())))
 }
 
 /// Refuses a read unless the committed blocks include `minimum`.

@@ -11,7 +11,7 @@ use veract_log_store::Store;
 use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
-    RegistryChange, Result, Signed, Timestamp, ensure, hash_object,
+    RegistryChange, ReportQuery, Result, Signed, Timestamp, ensure, hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
 };
@@ -20,8 +20,11 @@ use veract_state_machine::Instant;
 use crate::{
     denial::{bind_identity, plan_denial, plan_slot_denial},
     reader::{Reader, convert_store_error},
-    report::{enforce_registry_version, plan_report, plan_tip, require_recent_block},
-    shared_lane::SharedNode,
+    report::{
+        enforce_registry_version, plan_report, plan_tip, require_prefix, require_recent_block,
+        sign_committed_report,
+    },
+    shared_lane::{SharedLane, SharedNode},
     state_machine::LaneStateMachine,
     state_reader::StateReader,
     step::{Append, Step, Validation},
@@ -33,10 +36,18 @@ fn read_response(read: impl FnOnce(Reader) -> Result<Response> + Send + 'static)
 
 /// Whether `request` may have its answer from the committed blocks, if later ones get no certificate.
 /// A report, a denial and a checkpoint's count must reflect every block for which the node has voted.
-pub fn accepts_committed_state(request: &Request) -> bool {
+/// A report on a message, or for another node's report, also covers those that a cut may yet include.
+pub fn accepts_committed_state(request: &Request, lane: &SharedLane, is_forwarded: bool) -> bool {
+    if let Request::GetReport(ReportQuery { process: Some(_), message_id: None, .. }) = request {
+        let is_direct = !is_forwarded && !lane.needs_validators();
+        let state_machine = lane.state_machine.read();
+        return is_direct
+            && lane.get_voted_block(&state_machine).height == state_machine.committed().height;
+    }
     matches!(
         request,
         Request::GetHeads(_)
+            | Request::GetHeadAfter(..)
             | Request::CountProcesses(_)
             | Request::WaitForSlot { .. }
             | Request::ListProcesses { .. }
@@ -75,6 +86,21 @@ pub fn plan_request(
             let counts = state.count_processes(&owners)?;
             state.defer_step(Response::ProcessCounts(counts))?
         }
+        Request::GetReport(query)
+            if let Some((block, process)) = state.find_committed_block().zip(query.process) =>
+        {
+            let (head, membership) =
+                (state.read_head(process)?, lane.get_replica_state().membership);
+            let status = state.read(1, |state_machine| Ok(build_status(state_machine)))?;
+            let report = sign_committed_report(
+                query,
+                (&registry, node),
+                (&block, head),
+                membership,
+                status,
+            )?;
+            state.defer_step(report)?
+        }
         Request::GetReport(query) => state.read(1, |state_machine| {
             let membership = lane.get_replica_state().membership;
             let mut status = build_status(state_machine);
@@ -83,9 +109,14 @@ pub fn plan_request(
             }
             plan_report(query, &registry, node.clone(), state_machine, membership, status)
         })?,
-        Request::GetTip => state.read(1, |state_machine| {
-            plan_tip(&registry, state_machine, lane.get_replica_state().membership)
-        })?,
+        Request::GetTip => {
+            state.read(1, |state_machine| plan_tip(&registry, lane, state_machine))?
+        }
+        Request::GetHeadAfter(process, minimum) => {
+            state.read(0, |state_machine| require_prefix(&registry, state_machine, minimum))?;
+            let heads = state.read_heads(&[process])?;
+            state.defer_step(Response::Heads(heads))?
+        }
         Request::EnforceRegistryVersion(version) => state.read(1, |state_machine| {
             enforce_registry_version(lane, state_machine, &build_status(state_machine), version)?;
             Ok(Response::Done.into())

@@ -13,8 +13,8 @@ use veract_archive::Archive;
 use veract_log_store::{LaneLog, Store};
 use veract_packets::{Holder, LaneStatus};
 use veract_protocol::{
-    Error, Height, Identity, LaneCertificate, LaneId, LaneValidators, NodeId, NodeRole, Registry,
-    RegistryUpdate, RegistryVersion, Result, Timestamp,
+    BlockMetadata, Error, Height, Identity, LaneCertificate, LaneId, LaneValidators, NodeId,
+    NodeRole, Registry, RegistryUpdate, RegistryVersion, Result, Timestamp,
     admission::{CacheLimits, ShardState},
     ensure,
 };
@@ -204,6 +204,9 @@ pub struct LaneView {
     pub waiting_machines: Vec<LaneId>,
     /// The leader appends a block, even an empty one, if its last is earlier than this.
     pub required_block_time: Timestamp,
+    /// The lane's height in the last cut of this node's log. It has voted for no later block. `None`
+    /// without cuts, or while that is unknown.
+    pub cut_height: Option<Height>,
 }
 
 pub struct SharedLane {
@@ -218,6 +221,18 @@ pub struct SharedLane {
 impl SharedLane {
     pub fn get_replica_state(&self) -> ReplicaState {
         *self.replica.lock()
+    }
+
+    /// Returns the last block of `state_machine` for which this node may have voted, or a committed one.
+    /// A pushed block that no cut covers may never get a certificate, as when the disks are full.
+    pub fn get_voted_block(&self, state_machine: &LaneStateMachine) -> BlockMetadata {
+        match self.view.lock().cut_height {
+            Some(height) if height <= state_machine.committed().height => {
+                *state_machine.committed()
+            }
+            height => (height.and_then(|height| state_machine.get_tail_block(height)))
+                .map_or(*state_machine.state.metadata(), |(block, _)| block.metadata),
+        }
     }
 
     /// The height of the last certificate.

@@ -66,6 +66,11 @@ impl<'a> StateReader<'a> {
         Self { lane, tail_changes, block: None, item_count: 0, allows_opaque_lane: false }
     }
 
+    /// Returns the last committed block, if this reader shows that state instead of the latest.
+    pub fn find_committed_block(&self) -> Option<BlockMetadata> {
+        self.tail_changes.as_ref().map(|changes| changes.committed)
+    }
+
     /// Declares that the steps read only the metadata of blocks.
     pub fn allow_opaque_lane(&mut self) {
         self.allows_opaque_lane = true;

@@ -84,8 +84,11 @@ impl Feed {
     }
 
     pub async fn emit_results(self, range: SlotRange, filter: ResultFilter) -> Result<Value> {
-        let slots = range.first_slot..=retry!(self, self.find_last_slot(&range).await);
-        let mut reader = self.client.open_results(range.process, slots)?;
+        let mut end = retry!(self, self.find_last_slot(&range).await);
+        if !self.follows && range.last_slot.is_none() && filter != ResultFilter::default() {
+            end = self.client.confirm_feed_end(range.process, range.first_slot).await?;
+        }
+        let mut reader = self.client.open_results(range.process, range.first_slot..=end)?;
         range.after.inspect(|cursor| reader.seek_after(*cursor));
         let mut interfaces = LogInterfaces::new(&self.client, None);
         while let Some(page) = match self.follows {

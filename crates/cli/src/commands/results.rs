@@ -88,8 +88,15 @@ pub fn run(
         if from - 1 > head_slot {
             client.pin_slot(process, Some(from - 1)).await?;
         }
-        let default_end = if from > head_slot { Slot::MAX } else { head_slot };
-        let mut reader = client.open_results(process, from..=to.unwrap_or(default_end))?;
+        let next_slot = after.map_or(from, |cursor| cursor.slot.saturating_add(1));
+        // The output of a filter or of an empty poll would not name the end of a stale prefix.
+        let needs_majority =
+            !follow && (next_slot > head_slot || filter != ResultFilter::default());
+        let end = match to {
+            None if needs_majority => client.confirm_feed_end(process, next_slot).await?,
+            to => to.unwrap_or(head_slot),
+        };
+        let mut reader = client.open_results(process, from..=end)?;
         after.inspect(|cursor| reader.seek_after(*cursor));
         let mut decoder =
             decode.then(|| LogInterfaces::new(client, build_warning_handler(options.output)));

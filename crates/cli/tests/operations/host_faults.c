@@ -5,6 +5,7 @@
 #include <fcntl.h>
 #include <limits.h>
 #include <netdb.h>
+#include <netinet/in.h>
 #include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
@@ -24,10 +25,37 @@ static int has_path_part(int descriptor, const char *part) {
   return readlink(link, path, sizeof path - 1) > 0 && strstr(path, part);
 }
 
+// With `partition`, whether `address` has a port that the file HOST_FAULT_PATH lists at this moment.
+static int is_unreachable(const struct sockaddr *address) {
+  if (!has_fault("partition") || address->sa_family != AF_INET) return 0;
+  char ports[256] = {0}, port[8];
+  int descriptor = syscall(SYS_openat, AT_FDCWD, getenv("HOST_FAULT_PATH"), O_RDONLY | O_CLOEXEC);
+  if (descriptor < 0) return 0;
+  syscall(SYS_read, descriptor, ports, sizeof ports - 1);
+  close(descriptor);
+  snprintf(port, sizeof port, ":%d ", ntohs(((const struct sockaddr_in *)address)->sin_port));
+  return strstr(ports, port) != NULL;
+}
+
+int connect(int descriptor, __CONST_SOCKADDR_ARG address, socklen_t length) {
+  if (!is_unreachable(address.__sockaddr__)) {
+    return syscall(SYS_connect, descriptor, address.__sockaddr__, length);
+  }
+  errno = EHOSTUNREACH;
+  return -1;
+}
+
 // Resets each connection that has received 512 KiB and creates the file `link.reset`, until the file
 // `link.repaired` exists. The process must read its sockets on one thread.
 ssize_t recv(int descriptor, void *buffer, size_t size, int flags) {
   static size_t byte_counts[1024];
+  struct sockaddr_storage peer;
+  socklen_t peer_length = sizeof peer;
+  if (has_fault("partition") && getpeername(descriptor, (struct sockaddr *)&peer, &peer_length) == 0 &&
+      is_unreachable((struct sockaddr *)&peer)) {
+    errno = ECONNRESET;
+    return -1;
+  }
   if (!has_fault("large_responses_lost") || descriptor >= 1024 || access("link.repaired", F_OK) == 0) {
     return recvfrom(descriptor, buffer, size, flags, NULL, NULL);
   }

@@ -48,6 +48,7 @@ mod rollbacks;
 mod runaways;
 mod sites;
 mod slowness;
+mod stale_replicas;
 mod support;
 mod user;
 mod validators;

@@ -145,7 +145,13 @@ impl Requester {
             0 => Error::UnknownProcess(process),
             _ => Error::SlotBeyondHead { slot, last_slot },
         };
-        match self.with_lookup_timeout(3).confirm_last_slot(process).await {
+        let query = ReportQuery {
+            nonce: veract_protocol::generate_nonce(),
+            process: Some(process),
+            message_id: None,
+        };
+        let requester = self.with_lookup_timeout(3);
+        match requester.read_reports(query).await.map(|quorum| quorum.get_last_slot()) {
             Ok(last_slot) if last_slot >= slot => Ok(last_slot),
             Ok(last_slot) => Err(ClientError::Rejected(build_error(last_slot))),
             Err(ClientError::Timeout { cause, .. }) => Err(ClientError::NotFound(format!(

@@ -110,7 +110,32 @@ impl Requester {
     }
 
     /// Returns the module and controller of `process` after `slot`, by default its last certified slot.
+    /// A storage majority confirms that slot, because the answer decides what cannot be undone.
     pub async fn read_code(
+        &self,
+        process: ProcessId,
+        slot: Option<Slot>,
+    ) -> Result<Answer<ProcessCode>> {
+        if slot.is_some() {
+            return self.request_code(process, slot).await;
+        }
+        let last_slot = Box::pin(self.confirm_last_slot(process)).await?;
+        self.read_code_from(process, last_slot).await
+    }
+
+    /// Returns the code of `process` after `slot` or a later one.
+    pub(super) async fn read_code_from(
+        &self,
+        process: ProcessId,
+        slot: Slot,
+    ) -> Result<Answer<ProcessCode>> {
+        match self.request_code(process, None).await? {
+            answer if answer.slot >= slot => Ok(answer),
+            _ => self.request_code(process, Some(slot)).await,
+        }
+    }
+
+    async fn request_code(
         &self,
         process: ProcessId,
         slot: Option<Slot>,

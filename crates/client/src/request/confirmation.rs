@@ -6,8 +6,8 @@ use std::time::Instant;
 use futures::future::try_join_all;
 use veract_packets::Request;
 use veract_protocol::{
-    ConfirmedHeight, Hash, LaneId, MessageId, ProcessId, Registry, ReportQuery, Slot, Timestamp,
-    TipCollector, generate_nonce,
+    ConfirmedHeight, Error, Hash, LaneId, MessageId, ProcessId, Registry, ReportQuery, Slot,
+    Timestamp, TipCollector, generate_nonce,
 };
 
 use super::failover::Failover;
@@ -64,7 +64,7 @@ impl Requester {
             match tip.and_then(|tip| collector.add_tip(&registry, node, tip)) {
                 Ok(()) => failover.record_success(node),
                 Err(error) => {
-                    if let veract_protocol::Error::StaleRegistry(_) = error {
+                    if let Error::StaleRegistry(_) = error {
                         self.start_registry_refresh();
                     }
                     failover.record_failure(node, error);
@@ -78,15 +78,23 @@ impl Requester {
 
     /// Returns a last slot of `process` that is at least the one which was certified before this call.
     pub async fn confirm_last_slot(&self, process: ProcessId) -> Result<Slot> {
-        let query =
-            ReportQuery { nonce: generate_nonce(), process: Some(process), message_id: None };
-        Ok(self.read_reports(query).await?.get_last_slot())
+        let lane = self.resolve_process_lane(process).await?;
+        let request = Request::GetHeadAfter(process, self.confirm_height(lane).await?.prefix());
+        let verify = |_: &Registry, response| {
+            let head = expect_response!(response, Heads)?.pop();
+            head.ok_or_else(|| Error::Malformed("response has no head".to_owned()))
+        };
+        Ok(self.request_leader_first(lane, request, verify).await?.slot)
     }
 
     /// Returns once every block of any data lane with a time up to `time` is certified or void.
     pub(super) async fn wait_for_final_blocks(&self, time: Timestamp) -> Result<()> {
         let ((_, registry), started_at) = (self.confirm_heights().await?, Instant::now());
         let wait_for_lane = async |lane| {
+            // A later block that is certified needs no further proof, and no space on any disk.
+            if self.poll_lane_status(lane, false).await?.certified_time > time {
+                return Ok(());
+            }
             let shard = registry.parameters().get_shards(lane).next();
             let process = shard.map(|shard| ProcessId::new(shard, Hash::ZERO));
             // A query about a message makes an idle leader append a block, which outlasts its restart.

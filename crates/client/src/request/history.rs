@@ -115,7 +115,14 @@ impl Requester {
             };
             let may_be_later = match response.and_then(|answer| expect_response!(answer, Registry))
             {
-                Ok(Some(update)) => get_update_epoch(&update) > epoch,
+                Ok(Some(update)) if get_update_epoch(&update) > epoch => true,
+                Ok(Some(update)) => {
+                    // The first replica may have lacked these records, such as a conviction.
+                    if let Ok(next) = self.registry().apply_update(&update) {
+                        self.adopt_registry(Arc::new(next));
+                    }
+                    false
+                }
                 // The later history may have fewer records.
                 Ok(None) => known.version() > 0,
                 Err(error) => {

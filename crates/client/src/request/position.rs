@@ -27,7 +27,7 @@ impl Requester {
     }
 
     /// Checks the start of a reader, and returns its default last slot. That is `Slot::MAX`, the end
-    /// of the log, if the reader `follows` or starts after the head.
+    /// of the log, if the reader `follows` or starts after it.
     pub async fn find_feed_end(
         &self,
         process: ProcessId,
@@ -49,7 +49,20 @@ impl Requester {
                 result => result?,
             };
         }
-        Ok(if follows || first_slot > head_slot { Slot::MAX } else { head_slot })
+        let next_slot = after.map_or(first_slot, |cursor| cursor.slot.saturating_add(1));
+        match follows {
+            true => Ok(Slot::MAX),
+            // Without an item, the output would not name the end of a stale prefix.
+            false if next_slot > head_slot => self.confirm_feed_end(process, next_slot).await,
+            false => Ok(head_slot),
+        }
+    }
+
+    /// Returns the last slot of a reader from `next_slot` on whose output may not name its end, as with
+    /// a filter. A majority confirms it. It is `Slot::MAX` if the log ends before `next_slot`.
+    pub async fn confirm_feed_end(&self, process: ProcessId, next_slot: Slot) -> Result<Slot> {
+        let last_slot = self.confirm_last_slot(process).await?;
+        Ok(if next_slot > last_slot { Slot::MAX } else { last_slot })
     }
 
     /// Returns the entry at `slot`, which a storage node has reported as certified.

@@ -8,8 +8,7 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_packets::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::admission::Head;
 use veract_protocol::{
-    ConfirmedHeight, Hash, LaneId, ProcessCode, ProcessId, PublicKey, Registry, ShardId, Slot,
-    ensure,
+    ConfirmedHeight, Hash, LaneId, ProcessId, PublicKey, Registry, ShardId, ensure,
 };
 
 use super::{Requester, expect_response};
@@ -124,7 +123,7 @@ impl Requester {
         {
             return Ok(false);
         }
-        let code = self.read_code_from(process, head.slot).await?;
+        let code = self.read_code_from(process, head.slot).await?.value;
         Ok(code.module == Some(module) && !code.is_retired)
     }
 
@@ -136,17 +135,5 @@ impl Requester {
     ) -> Result<ProcessPage> {
         let filter = ProcessFilter { owner, module: None };
         self.open_process_search(filter, None).request_page(first).await
-    }
-
-    /// Returns the code of `process` after `slot` or a later one.
-    pub(crate) async fn read_code_from(
-        &self,
-        process: ProcessId,
-        slot: Slot,
-    ) -> Result<ProcessCode> {
-        match self.read_code(process, None).await? {
-            answer if answer.slot >= slot => Ok(answer.value),
-            _ => Ok(self.read_code(process, Some(slot)).await?.value),
-        }
     }
 }

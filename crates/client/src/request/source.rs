@@ -150,7 +150,13 @@ impl DataSource for NetworkSource {
         &self,
         after_version: RegistryVersion,
     ) -> Result<Option<RegistryUpdate>> {
-        self.wait_for(self.requester.get_registry_update(after_version))
+        match self.wait_for(self.requester.get_registry_update(after_version))? {
+            // That replica lags behind those from which this client has its registry.
+            None if after_version < self.requester.registry().version() => {
+                self.find_registry_update(after_version)
+            }
+            update => Ok(update),
+        }
     }
 
     fn find_registry_update(

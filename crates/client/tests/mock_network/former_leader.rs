@@ -59,16 +59,17 @@ async fn list_of_processes_does_not_come_from_a_stale_leader() {
 #[tokio::test]
 async fn range_with_a_last_slot_does_not_end_at_a_stale_head() {
     let (network, client) = start_beside_stale_leader().await;
-    // Every replica but one has slot 1 only, and that one is not the leader.
+    // The plain heads and pages of every replica but one end at slot 1.
     network.update(|model| {
         model.stale_nodes.clear();
-        model.alter_response = |node, response| match response {
-            Response::Heads(heads) if node != NodeId(INITIAL_LEADER.0 + 4) => heads[0].slot = 1,
-            Response::Log(page) if node != NodeId(INITIAL_LEADER.0 + 4) => {
+        model.max_head_slot = 1;
+        model.alter_response = |node, response| {
+            if let Response::Log(page) = response
+                && node != NodeId(INITIAL_LEADER.0 + 4)
+            {
                 page.last_slot = 1;
-                page.entries.truncate(if page.entries[0].slot > 1 { 0 } else { usize::MAX });
+                page.entries.retain(|entry| entry.slot == 1);
             }
-            _ => {}
         };
     });
     let mut results = client.open_results(build_process(0), 2..=3).unwrap();

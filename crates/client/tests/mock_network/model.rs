@@ -70,6 +70,8 @@ pub struct Model {
     pub is_relayed: fn(&ExecutionResult) -> bool,
     /// Whether compute units answer requests for a result.
     pub is_served: fn(&ExecutionResult) -> bool,
+    /// The highest slot in the answer to `GetHeads`, as from a replica that lags.
+    pub max_head_slot: Slot,
     /// The most results in one response.
     pub max_result_count: usize,
     /// Changes the responses of storage nodes and compute units.
@@ -113,6 +115,7 @@ impl Model {
             output: Bytes::new(),
             is_relayed: |_| true,
             is_served: |_| true,
+            max_head_slot: Slot::MAX,
             max_result_count: 1,
             alter_response: |_, _| {},
             submitted: Vec::new(),
@@ -392,7 +395,9 @@ impl Model {
                     .filter(|update| update.records.len() as u64 > after_version),
             ),
             Request::GetHeads(processes) => Response::Heads(
-                processes.into_iter().map(|process| self.get_head(process)).collect(),
+                (processes.into_iter().map(|process| self.get_head(process)))
+                    .map(|head| Head { slot: head.slot.min(self.max_head_slot), ..head })
+                    .collect(),
             ),
             Request::FindSlots(messages) => {
                 Response::Slots(messages.into_iter().map(|(_, id)| self.find_slot(id)).collect())
@@ -434,11 +439,12 @@ impl Model {
             Request::ReadState { process, slot, query } => {
                 Response::State(self.sign_answer(node, (process, slot), query))
             }
-            Request::FindProcesses { minimum, .. }
+            Request::FindProcesses { minimum, .. } | Request::GetHeadAfter(_, minimum)
                 if minimum.height > self.ledger.get_height(lane) =>
             {
                 return Err(Error::Unavailable("replica lacks the minimum".to_owned()));
             }
+            Request::GetHeadAfter(process, _) => Response::Heads(vec![self.get_head(process)]),
             Request::FindProcesses { first, .. } => {
                 let process = build_process(first.shard().0);
                 let head = self.get_head(process);

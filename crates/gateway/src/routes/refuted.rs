@@ -69,7 +69,7 @@ pub(super) async fn list_refuted_messages(
     let to =
         client.pin_slot(path.process, to).await?.min(from.saturating_add(MAX_SEARCHED_SLOTS - 1));
     let mut refuted = RefutedMessages::default();
-    if client.refresh_registry().await?.has_disputes() {
+    if client.get_current_registry().await?.has_disputes() {
         let search = run_replay(&client, move |verifier| {
             verifier.find_refuted_messages(path.process, from..=to, level.into())
         });

@@ -262,7 +262,7 @@ impl CutLog {
             self.unvalidated_height = Some(block.height());
             return Ok(Admission::Deferred);
         }
-        self.last = Some(cut);
+        self.set_last_cut(lanes, Some(cut));
         Ok(Admission::Applied)
     }
 
@@ -328,9 +328,18 @@ impl CutLog {
             self.last.as_ref().is_none_or(|previous| previous.generation != cut.generation);
         let is_validated = self.check_validation(lanes, &cut, is_start) == Ok(true);
         if is_validated {
-            self.last = Some(cut);
+            self.set_last_cut(lanes, Some(cut));
         }
         is_validated
+    }
+
+    /// It precedes this node's vote for `cut`.
+    fn set_last_cut(&mut self, lanes: &[FollowedLane], cut: Option<Cut>) {
+        for (index, lane) in lanes.iter().enumerate() {
+            let head = cut.as_ref().and_then(|cut| cut.heads.get(index));
+            lane.shared.view.lock().cut_height = head.map(|head| head.height);
+        }
+        self.last = cut;
     }
 
     /// [`Self::reload`] comes next. Blocking.
@@ -345,7 +354,7 @@ impl CutLog {
             .ok()
             .filter(|last| last.as_ref().is_none_or(|(_, cut)| cut.heads.len() <= lanes.len()));
         let is_readable = last.is_some();
-        self.last = last.flatten().map(|(_, cut)| cut);
+        self.set_last_cut(lanes, last.flatten().map(|(_, cut)| cut));
         let mut heads = self.last.iter().flat_map(|cut| &cut.heads).zip(lanes);
         self.is_complete = is_readable
             && lanes.iter().all(FollowedLane::can_append)

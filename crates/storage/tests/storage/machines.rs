@@ -140,7 +140,8 @@ fn reads_show_the_certified_state_while_a_block_gets_no_certificate() {
     ];
     harness.send_packet(SCHEDULER, build_proposal(&mut network, messages)).unwrap();
     harness.run_for(5 * MILLISECOND);
-    let query = ReportQuery { process: Some(process), message_id: None, nonce: 0 };
+    let query =
+        ReportQuery { process: Some(process), message_id: Some(MessageId([0; _])), nonce: 0 };
     harness.send_request(CLIENT, Request::GetReport(query));
     assert_eq!(fetch_all(&mut harness, 505 * MILLISECOND), expected);
     assert_eq!(fetch_all(&mut harness, 5 * MILLISECOND), expected, "later reads do not wait");
@@ -299,7 +300,7 @@ fn pushes_share_one_check_in_which_a_forged_one_affects_no_other() {
 }
 
 #[test]
-fn tip_covers_an_uncertified_block_and_lists_need_their_minimum() {
+fn tip_omits_a_block_that_no_cut_covers_and_reads_need_their_minimum() {
     let (mut network, process) = build_network();
     let mut harness = Harness::new(&mut network, LANE);
     let Ok(Response::Tip(initial)) = harness.fetch_response(CLIENT, Request::GetTip) else {
@@ -314,6 +315,7 @@ fn tip_covers_an_uncertified_block_and_lists_need_their_minimum() {
         for request in [
             Request::ListProcesses { count: 10, minimum },
             Request::FindProcesses { first: process, owner: None, minimum },
+            Request::GetHeadAfter(process, minimum),
         ] {
             match harness.fetch_response(CLIENT, request) {
                 Ok(_) => assert!(is_served, "{minimum:?}"),
@@ -327,14 +329,42 @@ fn tip_covers_an_uncertified_block_and_lists_need_their_minimum() {
     let proposal = build_proposal(&mut network, [message]);
     harness.send_packet(SCHEDULER, proposal).unwrap();
     harness.run_for(MILLISECOND);
+    let query = ReportQuery { process: Some(process), message_id: None, nonce: 0 };
     harness.send_request(CLIENT, Request::GetTip);
-    harness.run_for(5 * MILLISECOND);
+    harness.send_request(CLIENT, Request::GetReport(query));
+    harness.run_for(505 * MILLISECOND);
+    let responses = harness.take_responses();
+    assert!(
+        matches!(&responses[..], [Ok(Response::Tip(tip)), Ok(Response::Report(report))]
+            if *tip == initial && report.statement.last_slot == 1),
+        "{responses:?}"
+    );
+}
+
+#[test]
+fn tip_and_report_wait_for_the_certificate_of_a_cut_in_the_log() {
+    let (mut network, process) = build_network();
+    let mut harness = Harness::new(&mut network, LANE);
+    let log = harness.store.open_lane(LANE);
+    let (cut_log, height) = (harness.store.open_lane(LaneId::CUTS), log.get_last_height());
+    let message = network.sign_message(&derive_key("client"), process, b"voted");
+    harness.send_packet(SCHEDULER, build_proposal(&mut network, [message])).unwrap();
+    // Without tasks there is no fsync, and so no certificate.
+    while cut_log.get_last_height() == cut_log.get_committed_height() {
+        harness.context.now += MILLISECOND;
+        harness.flush_machine();
+        assert!(harness.context.now < 60 * SECOND, "no cut covers the block");
+    }
+    let query = ReportQuery { process: Some(process), message_id: None, nonce: 0 };
+    harness.send_request(CLIENT, Request::GetTip);
+    harness.send_request(CLIENT, Request::GetReport(query));
+    harness.flush_machine();
     assert!(harness.take_responses().is_empty());
-    harness.paused_machines.clear();
     harness.run_for(20 * MILLISECOND);
     let responses = harness.take_responses();
     assert!(
-        matches!(&responses[..], [Ok(Response::Tip(tip))] if tip.prefix.height > height),
+        matches!(&responses[..], [Ok(Response::Tip(tip)), Ok(Response::Report(report))]
+            if tip.prefix.height == height + 1 && report.statement.last_slot == 2),
         "{responses:?}"
     );
 }

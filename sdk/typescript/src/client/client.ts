@@ -461,11 +461,17 @@ export class Client {
   }
 
   /** Returns the module and controller of `process`. */
+  /** A storage majority confirms the default slot, because the answer decides what cannot be undone. */
   async readCode(process: Hex, options?: ReadOptions): Promise<Answer & ProcessCode> {
-    return this.#fetchAnswer(STATE_FORMAT, process, options, { path: "code" }, ({ value }) => {
-      ensure(value.kind === "code", "the answer is not about the code");
-      return value.code;
-    });
+    const fetchCode = (options?: ReadOptions) =>
+      this.#fetchAnswer(STATE_FORMAT, process, options, { path: "code" }, ({ value }) => {
+        ensure(value.kind === "code", "the answer is not about the code");
+        return value.code;
+      });
+    const answer = await fetchCode(options);
+    if (options?.slot !== undefined) return answer;
+    const slot = await this.#connection.confirmLastSlot(answer.process);
+    return answer.slot >= slot ? answer : fetchCode({ slot });
   }
 
   async runQuery(

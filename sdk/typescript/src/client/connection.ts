@@ -11,6 +11,7 @@ import { type OptionSchema, parseOptions } from "../options.js";
 import type { Hex } from "../protocol/bytes.js";
 import { decode, type Decoded, defineList } from "../protocol/codec.js";
 import { computeNetworkId, type Genesis, genesisCodec } from "../protocol/genesis.js";
+import { getShard } from "../protocol/message.js";
 import { Registry, registryUpdateCodec, RESTORE_REMEDY } from "../protocol/registry.js";
 import { MAX_TIMESTAMP_SKEW, ReportQuorum, reportsCodec } from "../protocol/report.js";
 import { type CheckContext, runChecks } from "../protocol/signatures.js";
@@ -227,6 +228,23 @@ export class Connection {
     return this.verifyResponse(gateway, await this.#requestReports(gateway, process, messageId));
   }
 
+  /** Returns fresh reports on the data lane `lane`. */
+  fetchLaneReports(gateway: Gateway, lane: number): Promise<ReportQuorum> {
+    // A query names its lane by any process id in one of its shards.
+    const [shard = 0] = this.registry.listShards(lane);
+    return this.fetchReports(gateway, shard.toString(16).padStart(4, "0").padEnd(48, "0"));
+  }
+
+  /** Returns a last slot of `process` that is at least the one which was certified before this call. */
+  async confirmLastSlot(process: Hex): Promise<bigint> {
+    return this.pool.runOperation(async (gateway) => {
+      const shard = getShard(process);
+      if (shard >= this.registry.parameters.shardCount) await this.confirmRegistry(gateway);
+      if (shard >= this.registry.parameters.shardCount) return 0n;
+      return (await this.fetchReports(gateway, process)).getMaximum(({ lastSlot }) => lastSlot);
+    });
+  }
+
   /** Tells a `gateway` that lags from a network that has lost the last records of `registry`. */
   async #checkStoredVersion(gateway: Gateway, registry: Registry): Promise<void> {
     const queryTime = performance.now();
@@ -310,7 +328,8 @@ export class Connection {
       async (gateway) => {
         const sinceVersion = await this.refreshOldRegistry(gateway);
         rule.recordAttempt?.();
-        const json = await gateway.fetchJson(request);
+        // A check reads the proofs, which the large readable fields only repeat.
+        const json = await gateway.fetchJson(request, true);
         return this.verifyResponse(gateway, (context) => check(context, json, sinceVersion));
       },
       options,

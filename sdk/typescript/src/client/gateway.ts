@@ -7,11 +7,11 @@ import {
   InvalidInputError,
   NotFoundError,
   UnavailableError,
-  VerificationError,
 } from "../errors.js";
 import type { OptionSchema } from "../options.js";
 import { concatenateBytes, decodeBase64 } from "../protocol/bytes.js";
 import { type Codec, decode } from "../protocol/codec.js";
+import { parseJson } from "./json.js";
 
 const MAX_RESPONSE_BYTES = 128 << 20;
 /**
@@ -76,14 +76,6 @@ export function convertErrorBody(body: unknown): Error {
   return kind === "invalid_input" ? new InvalidInputError(message) : new UnavailableError(message);
 }
 
-function parseJson(text: string): unknown {
-  try {
-    return JSON.parse(text);
-  } catch (cause) {
-    throw new VerificationError("the response is not JSON", { cause });
-  }
-}
-
 /** A gateway for the duration of one attempt, which `signal` ends. */
 export class Gateway {
   /** The bytes of all response bodies so far. */
@@ -103,8 +95,9 @@ export class Gateway {
     return this.#readBody(await this.#sendRequest(request), maxBytes);
   }
 
-  async fetchJson(request: GatewayRequest): Promise<unknown> {
-    return this.#readJson(await this.#sendRequest(request), request.maxJsonBytes);
+  /** See {@link parseJson} for `dropsLargeFields`. */
+  async fetchJson(request: GatewayRequest, dropsLargeFields = false): Promise<unknown> {
+    return this.#readJson(await this.#sendRequest(request), request.maxJsonBytes, dropsLargeFields);
   }
 
   /** Yields the JSON of each server-sent event, and undefined for each keep-alive comment. */
@@ -197,8 +190,15 @@ export class Gateway {
     return concatenateBytes(chunks);
   }
 
-  async #readJson(response: Response, maxBytes = MAX_RESPONSE_BYTES): Promise<unknown> {
-    return parseJson(new TextDecoder().decode(await this.#readBody(response, maxBytes)));
+  async #readJson(
+    response: Response,
+    maxBytes = MAX_RESPONSE_BYTES,
+    dropsLargeFields = false,
+  ): Promise<unknown> {
+    return parseJson(
+      new TextDecoder().decode(await this.#readBody(response, maxBytes)),
+      dropsLargeFields,
+    );
   }
 
   #throwUnavailable = (cause: unknown): never => {

@@ -44,10 +44,7 @@ async function checkEnforcement(
       ? [registry.getLane(getShard(scope.process))]
       : [...Array(registry.parameters.laneCount).keys()];
   const checkLane = async (lane: number) => {
-    // A query names its lane by any process id in one of its shards.
-    const [shard = 0] = registry.listShards(lane);
-    const process = shard.toString(16).padStart(4, "0").padEnd(48, "0");
-    const reports = await connection.fetchReports(gateway, process);
+    const reports = await connection.fetchLaneReports(gateway, lane);
     const requiredVersion = reports.getMaximum(({ registryVersion }) => registryVersion);
     if (requiredVersion < version)
       throw new UnavailableError(

@@ -25,7 +25,7 @@ import {
 } from "./feed-cursor.js";
 import { checkLanePages, type LaneProgress } from "./feed-proof.js";
 import { raceWithTimeout } from "./gateway-pool.js";
-import { decodeField, getField } from "./gateway.js";
+import { decodeField, type Gateway, getField } from "./gateway.js";
 import { validateId } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 import { RESULT_FILTER_OPTIONS, type ResultFilter } from "./results.js";
@@ -99,6 +99,21 @@ function addLanes(lanes: LaneState[], laneCount: number): LaneState[] {
 /** Loads every lane that a storage majority knows. One gateway's registry may lack some. */
 function confirmLanes(connection: Connection, signal: AbortSignal | undefined): Promise<Registry> {
   return connection.pool.runOperation((gateway) => connection.confirmRegistry(gateway), { signal });
+}
+
+/** Returns the time of the last block of each lane, by a storage majority. */
+function confirmBlockTimes(
+  connection: Connection,
+  signal: AbortSignal | undefined,
+): Promise<bigint[]> {
+  const { registry } = connection;
+  const confirmTime = async (gateway: Gateway, lane: number) =>
+    (await connection.fetchLaneReports(gateway, lane)).getMaximum(({ blockTime }) => blockTime);
+  const lanes = [...Array(registry.parameters.laneCount).keys()];
+  return connection.pool.runOperation(
+    (gateway) => Promise.all(lanes.map((lane) => confirmTime(gateway, lane))),
+    { signal },
+  );
 }
 
 /** Returns the progress of each lane, with the heights that the gateway claims. */
@@ -182,6 +197,7 @@ export async function* readProcessFeed(
   const listCursorParts = () => [...lanes.map(({ position }) => formatPosition(position)), scope];
   let signedHeights: bigint[] | undefined;
   let claimedHeights: bigint[] = [];
+  let endTimes: bigint[] | undefined;
   while (!signal?.aborted) {
     if (follow && performance.now() - laneCheckTime >= LANE_CHECK_INTERVAL_MS) {
       laneCheckTime = performance.now();
@@ -217,7 +233,14 @@ export async function* readProcessFeed(
       const earlierHeight = claimedHeights[lane] ?? height;
       return earlierHeight < height ? earlierHeight : height;
     });
-    if (!follow && hasReached(signedHeights) && hasReached(claimedHeights)) return;
+    if (!follow && hasReached(signedHeights)) {
+      if (hasReached(claimedHeights)) return;
+      // A busy lane would advance towards a false claim for ever.
+      const times = (endTimes ??= await confirmBlockTimes(connection, signal));
+      const isAtEnd = ({ position }: LaneState, lane: number) =>
+        hasPassed(position, claimedHeights[lane] ?? 0n) || position.time > (times[lane] ?? 0n);
+      if (lanes.every(isAtEnd)) return;
+    }
     if (follow && hasReached(response.claimedHeights)) await raceWithTimeout([], POLL_INTERVAL_MS);
   }
 }

@@ -126,10 +126,7 @@ export async function readResultPage(
     );
   const results = await fetchPage(knownSlot);
   if (results.length > 0) return results;
-  const reports = await connection.pool.runOperation((gateway) =>
-    connection.fetchReports(gateway, process),
-  );
-  const lastSlot = reports.getMaximum(({ lastSlot }) => lastSlot);
+  const lastSlot = await connection.confirmLastSlot(process);
   return lastSlot < from ? [] : fetchPage(lastSlot);
 }
 

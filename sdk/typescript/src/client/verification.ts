@@ -175,7 +175,8 @@ const REPLAY_FUNCTIONS = { full: replayFromStart, segment: replayFromCheckpoint 
 async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): Promise<T> {
   let epoch: bigint | undefined;
   try {
-    epoch = (await client.refreshRegistry()).recoveryEpoch;
+    // One gateway could withhold a conviction, and with it the mark of a forged message.
+    epoch = (await client.getCurrentRegistry()).recoveryEpoch;
     return await check();
   } catch (cause) {
     if (!(cause instanceof VerificationError)) throw cause;

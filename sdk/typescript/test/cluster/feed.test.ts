@@ -221,6 +221,19 @@ test("a backfill ends after a gateway has claimed a height that does not exist",
   assert.deepEqual([items.length, signal.aborted], [expected.length, false]);
 });
 
+test("a backfill of a busy lane ends although a gateway claims a distant height", async (context) => {
+  const [otherKey, signal] = [SecretKey.generate(), AbortSignal.timeout(60_000)];
+  const { process: busy } = await honestClient.spawnProcess(otherKey, module, { shard: 0 });
+  const url = await startMockGateway(context, async (request) => {
+    if (!request.url?.startsWith("/v1/results")) return forwardRequest(request, honestUrl);
+    await honestClient.sendMessage(otherKey, busy, "");
+    const { status, json } = await forwardRequest(request, honestUrl);
+    return { status, json: { ...json, heights: (json.heights as number[]).with(0, 2 ** 50) } };
+  });
+  const items = await readFeed(await cluster.connectClient([url, honestUrl]), { signal });
+  assert.deepEqual([items.length, signal.aborted], [expected.length, false]);
+});
+
 test("a subscription leaves a gateway that sends only comments", async (context) => {
   const url = await startServer(context, (request, response) => {
     if (request.url?.includes("/events")) {

@@ -1,9 +1,14 @@
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { type Client, getShard, InvalidInputError, SecretKey, verifyProcess } from "@veract/sdk";
+import { decodeField } from "../../src/client/gateway.js";
+import { encodeBase64 } from "../../src/protocol/bytes.js";
+import { encode } from "../../src/protocol/codec.js";
+import { feedPagesCodec } from "../../src/protocol/feed-page.js";
 import { hashObject } from "../../src/protocol/hash.js";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
+import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
 
 const cluster = await TestCluster.start(["--schedulers", "2", "--compute", "5", "--storage", "3"]);
 after(() => cluster.stop());
@@ -40,6 +45,24 @@ test("feeds and cursors from before include the added lane", async () => {
     [[addedProcess, true]],
   );
   assert.deepEqual(await readFeed(cursorReader, items[0]?.cursor), []);
+});
+
+test("a gateway cannot hide the added lane from a feed", async (context) => {
+  const honestUrl = cluster.getNode("storage-0").http_url;
+  const url = await startMockGateway(context, async (request) => {
+    const { status, json } = await forwardRequest(request, honestUrl);
+    if (request.url?.startsWith("/v1/registry")) json.proof = null;
+    if (request.url?.startsWith("/v1/results") && status === 200) {
+      const pages = decodeField(feedPagesCodec, json).filter(({ statements }) =>
+        statements.every(({ statement }) => statement.query.shard < shardCount),
+      );
+      json.proof = encodeBase64(encode(feedPagesCodec, pages));
+      json.heights = (json.heights as number[]).slice(0, laneCount);
+    }
+    return { status, json };
+  });
+  const items = await readFeed(await cluster.connectClient([url, honestUrl]));
+  assert(items.some(({ process }) => process === addedProcess));
 });
 
 test("clients from before reach a process of the added lane", async () => {

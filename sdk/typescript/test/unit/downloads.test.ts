@@ -139,3 +139,16 @@ test("a page that keeps arriving gets more time at each retry", async (context) 
   }
   assert.equal(outcome, 1);
 });
+
+test("a response with too many values is refused, or loses the field that no check reads", async (context) => {
+  const proof = '[",\\'.repeat(2_000_000);
+  const text = `{"cascade":[${"0,".repeat(5_000_000)}0],"heights":[1],"proof":${JSON.stringify(proof)}}`;
+  const url = await startServer(context, (_, response) => response.end(text));
+  const gateway = new Gateway(url, new AbortController().signal);
+  await assert.rejects(gateway.fetchJson({ path: "network" }), /number of JSON values/);
+  assert.deepEqual(await gateway.fetchJson({ path: "network" }, true), {
+    cascade: null,
+    heights: [1],
+    proof,
+  });
+});

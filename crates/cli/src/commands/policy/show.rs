@@ -25,7 +25,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
             Some(process) => Some(client.get_owner(process).await?),
             None => arguments.owner,
         };
-        let mut view = client.registry().policy().build_view(owner);
+        let mut view = client.get_current_registry().await?.policy().build_view(owner);
         view.processes.retain(|rules| arguments.process.is_none_or(|id| id == rules.process));
         let mut result = serde_json::json!(view);
         result["owner"] = serde_json::json!(owner);
