@@ -4,13 +4,16 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
+use std::sync::Arc;
+
+use veract_protocol::policy::{OwnerLimits, PolicyAction};
 use veract_protocol::{Attestable, Attested, Hash, Parent, StateAnswer};
 use veract_verifier::{ComputeStatement, Cosigned, Error, Level, Promise, ReplayOptions};
 
 use crate::audit::assert_violation;
 use crate::compute_fraud::refute_statement;
 use crate::corrections::list_refuted_slots;
-use crate::follower::audit_forged_message;
+use crate::follower::{OPTIONS, audit_forged_message, open_follower, poll_after, run_probe};
 use crate::network::Network;
 use crate::starts::build_recordless_file;
 
@@ -74,4 +77,22 @@ fn message_that_was_forged_before_a_recovery_is_marked() {
     let (network, target) =
         audit_forged_message(|network| _ = network.chain.record_recovery(1_800_000_000));
     expect_failure!(assert_eq!(list_refuted_slots(&network, target, Level::Full), [2]));
+}
+
+#[test]
+fn message_that_was_withheld_before_a_limit_is_repaired_and_counts_as_missing() {
+    let (mut network, source) = Network::with_log(1);
+    network.send_message(source, &source.0);
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 0);
+    let limits = OwnerLimits { bytes_per_second: Some(1 << 30), ..OwnerLimits::default() };
+    let limit = PolicyAction::SetLimits(network.key.public_key(), limits);
+    network.chain.change_policy("administrator", limit).unwrap();
+    for _ in 0..2 {
+        poll_after(&mut network, &mut follower, 60);
+    }
+    assert_violation(&network.run_audit(), Promise::P4, "missing delivery");
+    let outcome = run_probe(&network, &network.build_source(), &mut follower);
+    assert_eq!(outcome.overdue_slots, [(source, 2)]);
+    expect_failure!(assert_eq!(outcome.missing.len(), 1));
 }
