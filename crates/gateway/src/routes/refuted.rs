@@ -33,6 +33,9 @@ struct RefutedMessageView {
     source: String,
     source_slot: u64,
     attesters: Vec<u16>,
+    /// For a deferred copy, the slot of the forged message, which the three fields above describe.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    original_slot: Option<u64>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -82,6 +85,7 @@ pub(super) async fn list_refuted_messages(
         source: message.source.to_string(),
         source_slot: message.source_slot,
         attesters: message.attesters.iter().map(|node| node.0).collect(),
+        original_slot: message.original_slot,
     });
     let states = refuted.trusted_source_states.into_iter().map(|state| TrustedStateView {
         process: state.process.to_string(),

@@ -15,12 +15,14 @@ import {
   type HashedEntry,
   hashTimer,
   isCorrection,
+  type Message,
   type Timer,
 } from "../protocol/message.js";
-import { RESTORE_REMEDY } from "../protocol/registry.js";
+import { type Registry, RESTORE_REMEDY } from "../protocol/registry.js";
 import { type ExecutionResult, hashExecutionResult } from "../protocol/statements.js";
 import { type Level, type VerifiedState, verifyBundle } from "../verifier/bundle.js";
 import { linkMessages, type ReplayedCascade } from "../verifier/cascade-bundle.js";
+import { DeferredCopies } from "../verifier/deferred-copies.js";
 import { openProofFile } from "../verifier/proof-file.js";
 import {
   collectRefuted,
@@ -47,6 +49,8 @@ import { listAncestors, readLogPages } from "./evidence.js";
 
 /** Each costs one request while any process is paused. */
 const MAX_EXAMINED_SENDER_COUNT = 20;
+/** One read covers the slots of earlier originals that are at most this far apart. */
+const MAX_SLOT_GAP = 64n;
 
 /** At the level `segment`, a longer source is not replayed from slot 1, and its messages stay disputed. */
 const MAX_CONFIRMING_SLOT = 100_000n;
@@ -191,6 +195,25 @@ async function checkWithinHistory<T>(client: Client, check: () => Promise<T>): P
   }
 }
 
+/** Whether `message` is disputed for any attesters that could have authorized it. */
+function mayBeDisputed(registry: Registry, message: Message): boolean {
+  const source = getSource(message);
+  const committees = source ? registry.listCommittees(getShard(source)) : [];
+  return committees.some(({ members }) => isDisputed(registry, message, members));
+}
+
+/** Whether `message` is a deferred copy of which the original or an earlier copy may be disputed. */
+function mayCopyDisputed(registry: Registry, message: Message): boolean {
+  const sender = message.kind === "delivery" ? message.body.deferral?.sender : undefined;
+  if (!sender) return false;
+  // A timer is disputed if any message of its process may be. A key is longer than a process id.
+  const timer = { kind: "timer", target: sender, sourceSlot: 0n, wakeTime: 0n } as const;
+  return (
+    mayBeDisputed(registry, message) ||
+    (sender.length === message.target.length && mayBeDisputed(registry, timer))
+  );
+}
+
 /** Returns the disputed messages among the consecutive `entries` of `process`. */
 async function readDisputed(
   client: Client,
@@ -198,11 +221,7 @@ async function readDisputed(
   entries: HashedEntry[],
 ): Promise<RefutedMessage[]> {
   const { registry } = client;
-  const candidates = entries.filter(({ message }) => {
-    const source = getSource(message);
-    const committees = source ? registry.listCommittees(getShard(source)) : [];
-    return committees.some(({ members }) => isDisputed(registry, message, members));
-  });
+  const candidates = entries.filter(({ message }) => mayBeDisputed(registry, message));
   const [pages, to] = [[] as RefutedMessage[][], candidates.at(-1)?.slot ?? 0n];
   for (let from = candidates[0]?.slot ?? 1n; from <= to;) {
     const page = await client.readLog(process, { from, to, provenance: true });
@@ -212,6 +231,46 @@ async function readDisputed(
     from += BigInt(page.entries.length);
   }
   return pages.flat();
+}
+
+/** Reads the slots `from` to `to`, and then the earlier slots from which their copies descend. */
+async function readDisputedAndCopies(
+  client: Client,
+  process: Hex,
+  from: bigint,
+  to: bigint,
+): Promise<[RefutedMessage[], DeferredCopies]> {
+  const [disputed, copies] = [[] as RefutedMessage[], new DeferredCopies()];
+  const copiedSlots = new Set<bigint>();
+  let ranges = [{ first: from, last: to }];
+  // Undefined during the first read.
+  let selectedSlots: Set<bigint> | undefined;
+  while (ranges.length > 0) {
+    const nextSlots = new Set<bigint>();
+    const isSelected = ({ slot }: { slot: bigint }) => selectedSlots?.has(slot) ?? true;
+    for (const { first, last } of ranges) {
+      for await (const entries of readLogPages(client, process, first, last)) {
+        for (const message of await readDisputed(client, process, entries))
+          if (isSelected(message)) disputed.push(message);
+        for (const entry of entries.filter(isSelected)) {
+          const { message } = entry;
+          const isSpawn = message.kind !== "timer" && message.body.spawn;
+          if (!isSpawn && !mayCopyDisputed(client.registry, message)) continue;
+          const slot = copies.addEntry(entry);
+          if (slot === undefined || slot >= from || copiedSlots.has(slot)) continue;
+          copiedSlots.add(slot);
+          nextSlots.add(slot);
+        }
+      }
+    }
+    [ranges, selectedSlots] = [[], nextSlots];
+    for (const slot of [...nextSlots].sort((first, second) => Number(first - second))) {
+      const range = ranges.at(-1);
+      if (range && slot - range.last <= MAX_SLOT_GAP) range.last = slot;
+      else ranges.push({ first: slot, last: slot });
+    }
+  }
+  return [disputed, copies];
 }
 
 /** Returns those of the ascending `slots` that `process` has. The absence of the others is proved. */
@@ -280,18 +339,21 @@ async function searchRefuted(
   if (!hasDisputes(client.registry)) return collectRefuted();
   to ??= (await client.readLog(process, { from, to: from })).lastSlot;
   const sources = new Map<Hex, RefutedMessage[]>();
-  for await (const entries of readLogPages(client, process, from, to)) {
-    for (const message of await readDisputed(client, process, entries)) {
-      if (!sources.has(message.source)) sources.set(message.source, []);
-      sources.get(message.source)?.push(message);
-    }
+  const [messages, copies] = await readDisputedAndCopies(client, process, from, to);
+  for (const message of messages) {
+    if (!sources.has(message.source)) sources.set(message.source, []);
+    sources.get(message.source)?.push(message);
   }
   const verdicts = [];
   for (const [source, disputed] of sources)
     verdicts.push(await judgeSource(client, source, disputed, options));
-  return collectRefuted(
+  const [refuted, undecidedSlots] = copies.extendVerdicts(
     verdicts.flatMap(({ refutedMessages }) => refutedMessages),
     verdicts.flatMap(({ disputedSlots }) => disputedSlots),
+  );
+  return collectRefuted(
+    refuted.filter(({ slot }) => slot >= from),
+    undecidedSlots.filter((slot) => slot >= from),
     verdicts.flatMap(({ trustedSourceStates }) => trustedSourceStates),
   );
 }

@@ -24,7 +24,8 @@ await client.settleMessage(key, process, "relay 2");
 await client.settleMessage(key, process, "timer 1 echo late");
 const { value: timer } = await client.subscribeLog(process, { from: 6n }).next();
 assert.equal(timer?.message.kind, "timer");
-for (const member of client.registry.getCommittee(getShard(process)))
+const firstCommittee = [...client.registry.getCommittee(getShard(process))];
+for (const member of firstCommittee)
   await publishFraudProof(cluster, client.registry.nodes[member]?.name ?? "");
 
 test("true messages and timers of convicted units are not refuted", async () => {
@@ -83,4 +84,39 @@ test("a message that only a checkpoint yields stays disputed", async (context) =
   assert.deepEqual(found.trustedSourceStates, [checkpointStart.trustedState]);
   const full = await findRefutedMessages(client, process, { level: "full" });
   assert.deepEqual([full.disputedSlots, full.trustedSourceStates], [[], []]);
+});
+
+test("the deferred copy of a forged message is refuted, also without its original in the range", async (context) => {
+  const sender = (
+    await client.spawnProcess(key, await readModule("stress"), { shard: getShard(process) })
+  ).process;
+  const scope = { kind: "process", process } as const;
+  await client.pause(key, scope);
+  const from = (await client.readLog(process)).lastSlot + 1n;
+  await client.sendMessage(key, sender, `send ${process} echo`);
+  const entries = client.subscribeLog(process, { from });
+  await entries.next();
+  await client.resume(key, scope);
+  await entries.next();
+  await entries.return();
+  assert.deepEqual((await findRefutedMessages(client, process, { from })).refutedSlots, []);
+  const readLog = client.readLog.bind(client);
+  context.mock.method(client, "readLog", async (id: string, range?: LogRange) => {
+    const page = await readLog(id, range);
+    const forgeEntry = (entry: HashedEntry) =>
+      id === process && entry.slot === from ? { ...entry, messageId: "00".repeat(32) } : entry;
+    const attesters = page.attesters.map((signers, index) =>
+      id === process && page.entries[index]?.slot === from ? firstCommittee : signers,
+    );
+    return { ...page, entries: page.entries.map(forgeEntry), attesters };
+  });
+  assert.deepEqual((await findRefutedMessages(client, process, { from })).refutedSlots, [
+    from,
+    from + 1n,
+  ]);
+  const { refutedMessages } = await findRefutedMessages(client, process, { from: from + 1n });
+  assert.deepEqual(
+    refutedMessages.map(({ slot, originalSlot, source }) => [slot, originalSlot, source]),
+    [[from + 1n, from, sender]],
+  );
 });
