@@ -6,6 +6,6 @@
 
 **Cause.** The successor had caught up, but the certified replica set still had the removed node. The restarted peer could not pass its gate in that set.
 
-**Fix.** `network restart` waits until every peer's lanes have certified their latest set. The successor is not `/ready` while a lane still counts a removed node.
+**Fix.** `network restart` waits until every peer's lanes have certified their latest set, unless the node to restart is down. The successor is not `/ready` while a lane still counts a removed node.
 
 **Tests.** `successor_is_not_ready_while_a_lane_counts_the_removed_node`. Only the tester's script covers the wait of `network restart`.

@@ -40,4 +40,12 @@ It found nothing new. A new version is one step in it, since `archive/` covers t
 | 49 | 25 | 24 | 1.96 | 2.04 |
 | 50 and more | Unchanged | | | |
 
+Measured with 400 MiB of random payloads, in the test profile on a machine with a load of 100 to 250, against the release build of `e4fe83b4`:
+
+| | Before | Now |
+| --- | --- | --- |
+| Fragments on 12 nodes | 771 MiB | 925 to 928 MiB |
+| `drain-node` of one of them | 0.67, 0.54, 0.46 s | 2.2, 1.5, 1.3 s |
+| Fragments on 11 nodes, across an upgrade that took 24 s | 707 MiB | 848 MiB |
+
 An upgrade encodes the whole history of such a tier once. A node holds both versions of a file for `archive_delay_seconds`.

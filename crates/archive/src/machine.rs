@@ -361,6 +361,12 @@ impl ArchiveMachine {
         self.scrub.start_task(round);
         let incomplete =
             self.inventory.totals.iter().filter(|(_, counts)| counts.missing_count > 0);
+        // A node that has given up its deleted blocks still depends on the files that are intact. After a loss
+        // in the log of cuts no catalog names those.
+        let has_lost_blocks =
+            |lane| !self.archive.store.open_lane(lane).list_lost_ranges().is_empty();
+        let lacks_blocks = round.registry.parameters().lanes().any(has_lost_blocks)
+            && !self.follower.has_accepted_loss;
         let report = Report {
             deleted_heights: self.archive.list_deleted_heights(),
             is_available: self.follower.is_current(round) && !self.archive.store.is_full(),
@@ -372,7 +378,11 @@ impl ArchiveMachine {
             lost_heights: self.holder.list_lost_heights(),
             is_empty: round.archive.may_discard && self.inventory.stored_bytes == 0,
             disk_epoch: self.seed.wrapping_add(self.inventory.loss_count),
-            set_count: if round.replica.is_current { self.deletion_set_count as u32 } else { 0 },
+            set_count: if round.replica.is_current && !lacks_blocks {
+                self.deletion_set_count as u32
+            } else {
+                0
+            },
         };
         self.peers.exchange_reports(round, report);
         let has_open_fragments = self.has_open_fragments(|_| true);

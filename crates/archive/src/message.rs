@@ -108,6 +108,7 @@ pub struct Report {
     pub is_empty: bool,
     /// Changes at each start, and whenever it finds that it has lost a fragment.
     pub disk_epoch: u64,
-    /// The replica sets that each of its later deletions will consider. It is 0 unless the sender is current.
+    /// The replica sets that each of its later deletions will consider. It is 0 unless the sender is
+    /// current, and has no accepted loss in a data lane.
     pub set_count: u32,
 }

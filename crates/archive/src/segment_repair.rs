@@ -1,6 +1,8 @@
 //! Repairs this node's damaged segments from the archive, which works also if no peer has them.
 
-use veract_protocol::LaneId;
+use std::collections::BTreeMap;
+
+use veract_protocol::{Height, LaneId};
 use veract_state_machine::Instant;
 
 use crate::{
@@ -14,6 +16,8 @@ pub struct SegmentRepair {
     /// `Instant::MAX` while a task runs.
     due_at: Instant,
     last_lane: Option<LaneId>,
+    /// Where the last attempt in each lane began, or one above after a failure. So a lost file holds up no later one.
+    next_heights: BTreeMap<LaneId, Height>,
 }
 
 impl SegmentRepair {
@@ -35,8 +39,14 @@ impl SegmentRepair {
             return;
         };
         self.due_at = Instant::MAX;
+        let min_height = self.next_heights.entry(lane).or_default();
+        let archived = *min_height..=round.catalog.get_lane(lane).complete_height;
+        let ranges = round.archive.store.open_lane(lane).get_damaged_ranges();
+        let mut starts = ranges.iter().map(|heights| *heights.start());
+        *min_height = starts.find(|height| archived.contains(height)).unwrap_or(0);
+        let min_height = *min_height;
         round.spawn_resumable(
-            move |archive| Ok(archive.store.open_lane(lane).repair_from_archive()?),
+            move |archive| Ok(archive.store.open_lane(lane).repair_from_archive(min_height)?),
             TaskResult::SegmentRepaired,
         );
     }
@@ -47,6 +57,9 @@ impl SegmentRepair {
             Ok(()) => 0,
             Err(error) => {
                 tracing::debug!(%error, "damaged blocks cannot be read from the archive");
+                if let Some(lane) = self.last_lane {
+                    *self.next_heights.entry(lane).or_default() += 1;
+                }
                 round.now + RETRY_INTERVAL
             }
         };

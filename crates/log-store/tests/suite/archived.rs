@@ -288,7 +288,7 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
     assert_eq!((log.list_lost_ranges(), log.count_lost_segments()), (ranges, 0));
     assert_eq!(log.read_outline().unwrap().unwrap().get_height(), last_height);
     while !log.get_damaged_ranges().is_empty() {
-        log.repair_from_archive().unwrap();
+        log.repair_from_archive(0).unwrap();
     }
     scenario.model.assert_equal(&log);
 }

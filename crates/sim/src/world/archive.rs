@@ -49,6 +49,13 @@ impl World {
         self.get_damaged_disk(node).flip_random_bit(name_filter).expect("a file matches")
     }
 
+    pub fn damage_first_byte(&mut self, node: NodeId, name: &str) {
+        let (disk, mut byte) = (self.get_damaged_disk(node), [0]);
+        let file = disk.open_file(name).expect("the file exists");
+        let result = file.read_at(0, &mut byte).and_then(|()| file.write_at(0, &[!byte[0]]));
+        result.and_then(|()| file.sync_data()).expect("the disk works");
+    }
+
     pub fn remove_file(&mut self, node: NodeId, name: &str) {
         self.get_damaged_disk(node).remove_file(name).expect("the disk works");
     }

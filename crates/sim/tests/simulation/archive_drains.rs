@@ -1,11 +1,13 @@
 //! The check that lets the disk of a drained or removed node go.
 
 use veract_archive::DrainRequest;
-use veract_protocol::{LaneId, MILLISECOND, MembershipChange, NodeId, NodeStatus, SECOND};
+use veract_protocol::{
+    LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, NodeStatus, SECOND,
+};
 use veract_sim::{Fault, Layout, World};
 
 use crate::{
-    archive::{archive_files, list_data_counts},
+    archive::{archive_files, list_data_counts, send_messages_until},
     archive_deletion::{create_simulation, create_simulation_after_deletion, delete_first_files},
     support::Simulation,
 };
@@ -165,4 +167,35 @@ fn drained_nodes_that_run_keep_a_file_from_counting_as_lost() {
     assert!(get_status(world).may_be_readable);
     world.start_fault(Fault::Kill(nodes[5..].to_vec()));
     world.wait_until("the loss", 5 * SECOND, |world| !get_status(world).may_be_readable);
+}
+
+#[test]
+fn accepted_loss_of_one_file_leaves_the_others_checked_and_repaired() {
+    let mut simulation = create_simulation(23, 7, SECOND);
+    let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
+    let pack_name = format!("archive/lane-{}/00000000-0.pack", lane.0);
+    archive_files(&mut simulation, 12);
+    let height = simulation.world.oracle.get_lane_blocks(lane).len() as u64;
+    send_messages_until(&mut simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) >= height)
+    });
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    // A restart empties the read caches. Each pack starts with the lane's first file.
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    for node in &nodes {
+        world.damage_first_byte(*node, &pack_name);
+    }
+    world.run_for(5 * SECOND);
+    nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
+    world.wait_until("the loss", 60 * SECOND, |world| {
+        nodes.iter().all(|node| world.get_deleted_height(*node, lane) == 0)
+    });
+    drain_nodes(world, &nodes[6..]);
+    world.run_for(5 * SECOND);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+    assert!(world.get_count("archive_drain_checked_files") > 0, "drain: no file was checked");
+    world.wait_until("the repair of later files", 60 * SECOND, |world| {
+        world.get_count("archive_segment_repairs") >= 3 * nodes.len() as u64
+    });
 }

@@ -84,15 +84,39 @@ fn check_peers_ready(registry: &Registry, node: &Node) -> Result<RegistryVersion
     let peers: Vec<_> = list_members(registry).filter(|peer| peer.role == node.role).collect();
     let urls: Vec<_> = peers.iter().map(|peer| peer.http_url.as_str()).collect();
     let mut version = 0;
-    for (peer, report) in peers.iter().zip(fetch_reports(&urls, registry.network_id())) {
+    let reports = fetch_reports(&urls, registry.network_id());
+    // The restart of a node that is down takes nothing away, and may be what its peers wait for.
+    let is_running = reports.iter().flatten().any(|report| report.node_id == node.id);
+    for (peer, report) in peers.iter().zip(reports) {
+        let needs_peer = is_running && peer.id != node.id;
+        let risk = report
+            .as_ref()
+            .ok()
+            .filter(|_| needs_peer)
+            .and_then(|report| find_restart_risk(registry, report));
         version = version.max(report.as_ref().map_or(0, |report| report.registry_version));
         if let Some(reason) =
-            find_unready_reason(registry, peer, report).filter(|_| peer.id != node.id)
+            find_unready_reason(registry, peer, report).filter(|_| peer.id != node.id).or(risk)
         {
             return Err(format!("{} is not ready: {reason}", peer.name));
         }
     }
     Ok(version)
+}
+
+/// Returns why the ready node of `report` cannot spare a peer.
+fn find_restart_risk(registry: &Registry, report: &NodeReport) -> Option<String> {
+    // An earlier replica set may have no majority without that peer.
+    let is_changing = |lane: &&LaneReport| {
+        lane.condition.replica.is_some_and(|replica| replica.is_changing_membership)
+    };
+    if let Some(lane) = report.lanes.iter().find(is_changing) {
+        let lane = format_lane(lane.lane);
+        return Some(format!("lane {lane} has not certified its latest replica set"));
+    }
+    let archive = report.archive.filter(|archive| archive.has_deleted_segments)?;
+    let count = veract_health::find_spare_shortage(registry, &archive)?;
+    Some(format!("it knows of {} spare fragments of a file of the archive", count.max(0)))
 }
 
 fn find_unready_reason(
@@ -104,14 +128,6 @@ fn find_unready_reason(
         true => report
             .get_unready_reason()
             .or_else(|| {
-                // An earlier replica set may have no majority without the restarted node.
-                let is_changing = |lane: &&LaneReport| {
-                    lane.condition.replica.is_some_and(|replica| replica.is_changing_membership)
-                };
-                let lane = format_lane(report.lanes.iter().find(is_changing)?.lane);
-                Some(format!("lane {lane} has not certified its latest replica set"))
-            })
-            .or_else(|| {
                 let lane = veract_health::list_unready_lanes(registry, &report).pop()?;
                 Some(format!("it is becoming a validator of lane {lane}"))
             })
@@ -119,14 +135,6 @@ fn find_unready_reason(
                 let count =
                     report.archive.filter(|archive| !archive.is_ready)?.missing_fragment_count;
                 Some(format!("it checks its fragments of the archive, and lacks {count} so far"))
-            })
-            .or_else(|| {
-                let archive = report.archive.filter(|archive| archive.has_deleted_segments)?;
-                let count = veract_health::find_spare_shortage(registry, &archive)?;
-                Some(format!(
-                    "it knows of {} spare fragments of a file of the archive",
-                    count.max(0)
-                ))
             }),
         false => Some(format!("{} answers at its address", report.name)),
     })

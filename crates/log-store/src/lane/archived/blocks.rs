@@ -99,9 +99,12 @@ impl LaneLog {
         Ok(blocks)
     }
 
-    /// Replaces some of the first damaged blocks by those of the archive, if it has them. Blocking.
-    pub fn repair_from_archive(&self) -> Result<()> {
-        let Some(heights) = self.get_damaged_ranges().into_iter().next() else { return Ok(()) };
+    /// Replaces some of the first damaged blocks from `min_height` on by those of the archive, if it has them. Blocking.
+    pub fn repair_from_archive(&self, min_height: Height) -> Result<()> {
+        let mut ranges = self.get_damaged_ranges().into_iter();
+        let Some(heights) = ranges.find(|heights| *heights.start() >= min_height) else {
+            return Ok(());
+        };
         let blocks = HashedBlock::decode_all(self.read_archived_blocks(heights, usize::MAX)?);
         self.repair(Vec::from_iter(blocks.map_err(create_damage_error)?.into_iter().map(Arc::new)))
     }
