@@ -14,10 +14,12 @@ None of these was built. Each works around one lack: a guest could not read its 
 
 ## What runs
 
-- The unit of work is a reference, and an object counts as 8 more. A collection may scan `fuel / 2,048` units, and free as many of old objects. It first weighs the young list from its newest end, and promotes the rest by one splice.
+- The unit of work is a reference, and an object counts as 8 more. A collection may scan `fuel / 512` units, and free `fuel / 2,048` of old objects. It first weighs the young list from its newest end, and promotes the rest by one splice.
   Counting only objects would miss a young array of millions of numbers.
-- A small cycle can hold the last reference to a large old structure. Those objects wait in a list for later collections. A single one above the budget stays until an upgrade.
+- A small cycle can hold the last reference to a large old structure. Those objects wait in a list for later collections. A large array or map is emptied in steps, and so is a rope.
 - A collection is due after a number of allocations, as well as after growth. The threshold falls with the heap, and stays below half of the free memory.
+
+A second tester broke the first version three ways. It left an array above the budget until an upgrade, so a local table beside a recursive function leaked in each message. It counted a rope as one unit. And with `fuel / 2,048` for scanning, a window of 1,000 cyclic orders leaked at a limit of 5 × 10^7.
 
 ## Exports of a full memory
 

@@ -12,7 +12,7 @@ An upgrade identified a class by its top-level name. esbuild numbers equal names
 | Distrust only the names that bundlers generate, and match those by a fingerprint | Chosen. What stays ambiguous is refused. |
 
 The way on is `static previousNames`, keyed by the old program's id. A call in `migrate` came too late, since objects of two unknown classes are by then indistinguishable, and would apply again in the next upgrade.
-The first test for a minified file, more than half of its names short, missed a file with two short names of four. It is now a third.
+The first test for a minified file, more than half of its names short, missed a file with two short names of four. It is now a third. A tester then exchanged `EntryV1` and `EntryV12`, whose stem had seemed to be `EntryV`.
 A minifier renames private fields too, and two mixins can have one private name. Those values are withheld for `migrate` if the classes' fingerprints differ, or their order does.
 
 ## Modules of `e4fe83b4`

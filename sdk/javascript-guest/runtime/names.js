@@ -53,12 +53,16 @@ function findFamilies(declarations) {
   for (const declaration of declarations) {
     const { name } = declaration;
     // esbuild writes `Entry2`, Rollup `Entry$1`, and webpack `sales_Entry`.
-    const stem = name.replace(/^[a-z]\w*_(?=[A-Z])|\$?\d+$/g, "");
+    const stem = name.replace(/^[a-z]\w*_(?=[A-Z])|\d*\$?\d+$/g, "");
     const isShort = isMinified && name.length <= maxMinifiedLength;
-    const isNumbered = stem !== name && (byName.has(stem) || stem in globalThis);
+    // The original name can itself end with digits, as in `EntryV1` and `EntryV12`.
+    const originals = stem === name ? [] : [stem];
+    for (let prefix = name; /\d\d$/.test(prefix);) originals.push((prefix = prefix.slice(0, -1)));
+    const isNumbered = originals.some((original) => byName.has(original) || original in globalThis);
     declaration.family = isShort ? "" : stem;
     if (isShort || isNumbered) declaration.isGenerated = true;
-    if (isNumbered && byName.has(stem)) byName.get(stem).isGenerated = true;
+    for (const original of originals)
+      if (byName.has(original)) byName.get(original).isGenerated = true;
   }
 }
 

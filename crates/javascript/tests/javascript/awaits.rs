@@ -72,6 +72,14 @@ fn error_in_the_slot_of_a_reply_is_reported_once_no_handler_can_await_it() {
 }
 
 #[test]
+fn type_error_that_no_handler_can_await_rolls_back_the_slot_of_a_failure() {
+    let (mut wallet, bank) = spawn_wallet(&build_evaluator("", WALLET));
+    wallet.send(&format!("void this.pay(context, '{bank}', 'fail', () => null.balance)"));
+    let executions = wallet.harness.deliver_all().unwrap();
+    assert_eq!(executions.last().unwrap().result.outcome.status, Status::Aborted);
+}
+
+#[test]
 fn late_failure_without_a_handler_is_reported() {
     let (mut wallet, bank) = spawn_wallet(&build_evaluator("", WALLET));
     wallet

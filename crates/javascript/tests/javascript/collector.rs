@@ -47,7 +47,49 @@ fn large_array_or_large_garbage_behind_a_cycle_stops_no_later_message() {
     process.send("const cycle = { groups: this.groups }; cycle.self = cycle; this.groups = null");
     for _ in 0..100 {
         let outcome = process.send("for (let i = 0; i < 300; i++) { const a = {}; a.self = a }");
-        assert!(outcome.fuel_used < 5_000_000, "{outcome:?}");
+        assert!(outcome.fuel_used < 20_000_000 / 3, "{outcome:?}");
+    }
+}
+
+#[test]
+fn long_concatenations_behind_a_cycle_are_freed_in_steps() {
+    let mut process = spawn_with_fuel("texts = [];", 10_000_000);
+    for _ in 0..600 {
+        process.send("let text = ''; for (let i = 0; i < 100; i++) text += `${i}`.padEnd(600); this.texts.push(text)");
+    }
+    process.send("const cycle = { texts: this.texts }; cycle.self = cycle; this.texts = []");
+    for _ in 0..100 {
+        process.send("Array.from({ length: 100 }, () => ({}))");
+    }
+}
+
+#[test]
+fn large_collections_behind_cycles_and_a_window_of_cycles_are_freed() {
+    let module = build_evaluator("", "orders = new Map(); nextId = 0;");
+    for (fuel_per_message, message_count, code) in [
+        (100_000_000, 60, "const cycle = { table: new Array(60_000).fill(0) }; cycle.self = cycle"),
+        (50_000_000, 300, "for (let i = 0; i < 200; i++) { const order = { id: this.nextId++, fills: [] };
+            order.fills.push({ order }); this.orders.set(order.id, order); this.orders.delete(order.id - 1000) }"),
+    ] {
+        let limits = ProcessLimits { fuel_per_message, memory_pages: 128 };
+        let mut process = ControlledProcess::spawn_with_limits(&module, limits);
+        for _ in 0..message_count {
+            process.send(code);
+        }
+    }
+    // The second map fits only if the first is freed.
+    let limits = ProcessLimits { fuel_per_message: 10_000_000, memory_pages: 80 };
+    let mut process = ControlledProcess::spawn_with_limits(&module, limits);
+    for _ in 0..4 {
+        for _ in 0..60 {
+            process.send("for (let i = 0; i < 250; i++) this.orders.set(this.nextId++, [])");
+        }
+        process.send(
+            "const cycle = { orders: this.orders }; cycle.self = cycle; this.orders = new Map()",
+        );
+        for _ in 0..200 {
+            process.send("Array.from({ length: 300 }, () => ({}))");
+        }
     }
 }
 

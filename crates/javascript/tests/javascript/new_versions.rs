@@ -26,7 +26,9 @@ fn parse_program_id(error: &str) -> &str {
 
 #[test]
 fn objects_keep_their_classes_when_a_bundler_exchanges_the_names() {
-    for [first, second] in [["Entry", "Entry2"], ["Entry", "Entry$1"], ["e", "t"]] {
+    for [first, second] in
+        [["Entry", "Entry2"], ["Entry", "Entry$1"], ["EntryV1", "EntryV12"], ["e", "t"]]
+    {
         let mut process =
             ControlledProcess::spawn(&build_bundle([first, second], [SALE, REFUND], ""));
         process.send(&format!("this.entries.push(new {first}(), new {second}())"));

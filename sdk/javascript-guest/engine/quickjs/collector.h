@@ -9,9 +9,11 @@
 #define MAX_YOUNG_BYTES (4 << 20)
 // The unit of work is one reference. An object counts as this many, besides its own.
 #define OBJECT_WORK 8
-#define FUEL_PER_WORK_UNIT 128
-// Scanning and freeing old objects each get one part in this many of the process's fuel.
-#define FUEL_SHARE_DIVISOR 16
+// A unit takes up to about 128 fuel. A collection may do one for this much of the process's fuel.
+#define FUEL_PER_YOUNG_UNIT 512
+#define FUEL_PER_OLD_UNIT 2048
+// Skipping this many numbers of an array is one unit.
+#define PRIMITIVES_PER_UNIT 8
 #define MAX_WORK (3 << 19)
 // What `malloc` adds to a block, beyond the `MALLOC_OVERHEAD` that QuickJS counts.
 #define UNCOUNTED_BLOCK_BYTES 4
@@ -24,6 +26,8 @@ size_t get_heap_limit(void);
 static struct list_head old_objects = LIST_HEAD_INIT(old_objects);
 // Old objects without any reference, which a later collection frees.
 static struct list_head unreferenced_objects = LIST_HEAD_INIT(unreferenced_objects);
+// Likewise for ropes, each of which has the next one in place of its length.
+static JSStringRope *unreferenced_ropes;
 static size_t old_byte_count;
 static size_t remaining_free_work;
 
@@ -89,24 +93,67 @@ static void free_with_cycles(JSRuntime *runtime, JSGCObjectHeader *object)
     move_object(&object->link, JS_GC_MARK(object) ? &runtime->tmp_obj_list : &unreferenced_objects);
 }
 
-static void gc_free_cycles(JSRuntime *runtime);
+// Returns whether a later collection frees `rope`, whose parts can be many.
+static bool postpone_rope(JSRuntime *runtime, JSStringRope *rope)
+{
+    if (runtime->gc_phase != JS_GC_PHASE_REMOVE_CYCLES)
+        return false;
+    if (remaining_free_work >= OBJECT_WORK) {
+        remaining_free_work -= OBJECT_WORK;
+        return false;
+    }
+    rope->len = (uintptr_t)unreferenced_ropes;
+    unreferenced_ropes = rope;
+    return true;
+}
 
-// Continues what `free_with_cycles` has postponed. An object above `max_work` stays until an upgrade.
+static void gc_free_cycles(JSRuntime *runtime);
+static void map_delete_record(JSRuntime *runtime, JSMapState *map, JSMapRecord *record);
+
+// Removes as many items of an unreferenced object as the remaining work allows.
+static void remove_items(JSRuntime *runtime, JSObject *object)
+{
+    if (object->class_id == JS_CLASS_ARRAY && object->fast_array) {
+        while (object->u.array.count > 0 && remaining_free_work > 0) {
+            uint32_t index = --object->u.array.count;
+            JSValue item = object->u.array.u.values[index];
+            remaining_free_work -= JS_VALUE_HAS_REF_COUNT(item) || index % PRIMITIVES_PER_UNIT == 0;
+            JS_FreeValueRT(runtime, item);
+        }
+    } else if (object->class_id == JS_CLASS_MAP || object->class_id == JS_CLASS_SET) {
+        JSMapState *map = object->u.map_state;
+        while (map && map->record_count > 0 && remaining_free_work >= OBJECT_WORK) {
+            remaining_free_work -= OBJECT_WORK;
+            map_delete_record(runtime, map, list_entry(map->records.next, JSMapRecord, link));
+        }
+    }
+}
+
+// Continues what was postponed. An object whose properties alone exceed `max_work` stays until an upgrade.
 static void free_unreferenced_objects(JSRuntime *runtime, size_t max_work)
 {
-    while (!list_empty(&unreferenced_objects) && remaining_free_work >= OBJECT_WORK) {
-        JSGCObjectHeader *object = list_entry(unreferenced_objects.next, JSGCObjectHeader, link);
-        size_t work = estimate_work(object);
-        if (work > max_work) {
-            move_object(&object->link, &old_objects);
-            remaining_free_work -= OBJECT_WORK;
-            continue;
-        }
-        if (work > remaining_free_work)
-            break;
+    while (remaining_free_work >= OBJECT_WORK && (unreferenced_ropes || !list_empty(&unreferenced_objects))) {
         init_list_head(&runtime->tmp_obj_list);
         runtime->gc_phase = JS_GC_PHASE_REMOVE_CYCLES;
-        free_with_cycles(runtime, object);
+        if (unreferenced_ropes) {
+            JSStringRope *rope = unreferenced_ropes;
+            unreferenced_ropes = (JSStringRope *)(uintptr_t)rope->len;
+            JS_REF_COUNT(rope) = 1;
+            JS_FreeValueRT(runtime, JS_MKPTR(JS_TAG_STRING_ROPE, rope));
+        } else {
+            JSGCObjectHeader *object = list_entry(unreferenced_objects.next, JSGCObjectHeader, link);
+            if (estimate_work(object) > remaining_free_work && JS_GC_TYPE(object) == JS_GC_OBJ_TYPE_JS_OBJECT)
+                remove_items(runtime, (JSObject *)object);
+            size_t work = estimate_work(object);
+            if (work <= remaining_free_work) {
+                free_with_cycles(runtime, object);
+            } else if (work > max_work && remaining_free_work >= OBJECT_WORK) {
+                move_object(&object->link, &old_objects);
+                remaining_free_work -= OBJECT_WORK;
+            } else {
+                remaining_free_work = 0;
+            }
+        }
         gc_free_cycles(runtime);
     }
 }
@@ -139,12 +186,12 @@ no_inline void collect_young_cycles(JSRuntime *runtime)
         runtime->malloc_gc_threshold = 2 * runtime->malloc_state.malloc_size;
         return;
     }
-    uint64_t affordable_work = get_fuel_limit() / (FUEL_SHARE_DIVISOR * FUEL_PER_WORK_UNIT);
-    size_t max_work = min_int64(affordable_work, MAX_WORK);
-    remaining_free_work = max_work;
-    free_unreferenced_objects(runtime, max_work);
+    uint64_t fuel = get_fuel_limit();
+    size_t max_work = min_int64(fuel / FUEL_PER_YOUNG_UNIT, MAX_WORK);
+    size_t max_free_work = remaining_free_work = min_int64(fuel / FUEL_PER_OLD_UNIT, MAX_WORK);
     limit_young_objects(runtime, max_work);
     JS_RunGC(runtime);
+    free_unreferenced_objects(runtime, max_free_work);
 
     JSMallocState *heap = &runtime->malloc_state;
     size_t used_bytes = count_heap_bytes(runtime);

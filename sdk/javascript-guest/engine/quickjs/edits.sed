@@ -20,6 +20,7 @@ s/^#define JS_ARENA_LARGE_BLOCKS_ONLY 0$/#define JS_ARENA_LARGE_BLOCKS_ONLY 1/
 s/^    size_t malloc_gc_threshold;$/& size_t remaining_allocation_count;/
 /^static void gc_scan_incref_child(/,/^}/ s/JS_REF_COUNT(p) == 1/& \&\& JS_GC_MARK(p)/
 /^static void js_free_value_rt(JSRuntime \*rt, JSValue v)$/,/^}/ s/if (rt->gc_phase != JS_GC_PHASE_REMOVE_CYCLES) {/free_with_cycles(rt, p); &/
+/^static void js_free_value_rt(JSRuntime \*rt, JSValue v)$/,/^}/ s/JS_FreeValueRT(rt, p->left);/if (postpone_rope(rt, p)) break; &/
 
 # The atoms of the image have no reference counts, which would be process state. See pin_atoms.
 s/^static inline bool __JS_AtomIsConst(/static int pinned_atom_count = JS_ATOM_END;\n&/

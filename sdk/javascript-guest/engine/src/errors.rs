@@ -118,6 +118,16 @@ fn can_be_awaited(promise: &Value) -> bool {
     HAS_UNFINISHED_HANDLER.with(|flag| *flag) && unsafe { count_references(promise.as_raw()) } > 1
 }
 
+/// Whether `error` is of a class that the language throws for a bug, possibly in the middle of a change.
+fn is_language_error(error: &Value) -> bool {
+    const NAMES: [&str; 5] =
+        ["TypeError", "ReferenceError", "RangeError", "SyntaxError", "URIError"];
+    let has_name = |name: String| NAMES.contains(&name.as_str());
+    // SAFETY: the value is live.
+    let is_error = unsafe { JS_IsError(error.as_raw()) };
+    is_error && error.get_property(c"name").and_then(|name| name.to_text()).map_or(true, has_name)
+}
+
 /// Reports the kept rejections that no handler can await any more.
 pub fn report_rejections() {
     let unread = KEPT_REJECTIONS.with(|kept| {
@@ -149,8 +159,8 @@ pub fn finish_call(result: Result) {
     for (promise, reason) in REJECTIONS.with(core::mem::take) {
         // A rollback would discard the reply, and with it a refund or the rest of a handler.
         match settlement {
-            Settlement::Failure => {}
-            Settlement::Success if can_be_awaited(&promise) => {}
+            Settlement::Failure if !is_language_error(&reason) => {}
+            Settlement::Failure | Settlement::Success if can_be_awaited(&promise) => {}
             _ => abort_with_error(&reason),
         }
         KEPT_REJECTIONS.with(|kept| kept.insert(promise.as_raw(), (promise, reason)));

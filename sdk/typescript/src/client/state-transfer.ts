@@ -17,8 +17,6 @@ const EARLIER_RUST_SDK_TEXT = "the reply's attachment is not from this SDK";
 const RISKY_CONSTRUCTS: Record<string, RegExp> = {
   "a proxy": /\bProxy\b/,
   "a base class that an expression computes": /\bextends\s*(?:class\b|[\w$.]*(?:<[^{(]*>)?\s*\()/,
-  "a built-in base class":
-    /\bextends\s+(?:(?:Weak)?(?:Map|Set)|\w*Array|ArrayBuffer|DataView|Date|Function|Promise|RegExp)\b/,
   "a class that is not declared at the top level":
     /(?<!^(?:export )?(?:default )?(?:abstract |(?:const|let|var) [\w$]+ = )?)\bclass\b\s*[\w$]*\s*(?:[{<]|extends\b|implements\b)/m,
   "a prototype of its own":
@@ -48,6 +46,19 @@ function parseSourceSection(module: Uint8Array): SourceSection | undefined {
 const hasEarlierRustSdk = (module: Uint8Array): boolean =>
   new TextDecoder("latin1").decode(module).includes(EARLIER_RUST_SDK_TEXT);
 
+function findRiskyConstruct(text: string): string | undefined {
+  const listMatches = (pattern: RegExp) => [...text.matchAll(pattern)].map((match) => match[1]);
+  const plainClasses = new Set([
+    ...["Object", "Error"],
+    ...listMatches(/\bclass\s+([\w$]+)/g),
+    ...listMatches(/([\w$]+)\s*=\s*class\b/g),
+  ]);
+  const bases = listMatches(/\bclass\b[^{]*?\bextends\s+([\w$.]+)(?=\s*(?:[{<]|implements\b))/g);
+  const construct = Object.entries(RISKY_CONSTRUCTS).find(([, pattern]) => pattern.test(text));
+  const hasOtherBase = bases.some((base) => !plainClasses.has(base));
+  return construct?.[0] ?? (hasOtherBase ? "a built-in base class, or an alias of one" : undefined);
+}
+
 /** Returns why an upgrade from the module `current` to `next` could lose state, if it could. */
 export function findStateLoss(current: Uint8Array, next: Uint8Array): string | undefined {
   const [before, after] = [parseSourceSection(current), parseSourceSection(next)];
@@ -58,12 +69,11 @@ export function findStateLoss(current: Uint8Array, next: Uint8Array): string | u
       ? "the new module's Rust SDK misreads the reply to a request that the current module awaited: " +
           "copy vendor/veract-guest from a new project, and build it again"
       : undefined;
-  if (before.version > 1 || after.accepts_state_loss || /^\s*exportState\(/m.test(text))
-    return undefined;
-  const construct = Object.entries(RISKY_CONSTRUCTS).find(([, pattern]) => pattern.test(text));
+  if (before.version > 1 || after.accepts_state_loss) return undefined;
+  const construct = findRiskyConstruct(text);
   if (construct)
     return (
-      `the current module's source has ${construct[0]}, whose state its engine may not export: ` +
+      `the current module's source has ${construct}, whose state its engine may not export: ` +
       "`veract upgrade` checks that exactly; or query that state in a pause, pass it in the upgrade's " +
       "payload, and give the new class the field `static acceptsStateLoss = true`"
     );

@@ -19,6 +19,8 @@ test("an upgrade from the first engine is refused if its source could hide state
     ["export default class A extends Map<string, number> {}", /a built-in base class/],
     ["export default class { constructor() { return new Proxy(this, {}) } }", /a proxy/],
     ["const counter = new (class { static count = 0 })();", /not declared at the top level/],
+    ["const Store = Map;\nexport default class extends Store {}", /an alias of one/],
+    ["class A {\n  exportState() {}\n}\nexport default class extends Set {}", /a built-in base/],
     ["const settings = Object.create({ list: [] });", /a prototype of its own/],
   ] as const) {
     assert.match(findStateLoss(buildScript(1, source), next) ?? "", cause);
