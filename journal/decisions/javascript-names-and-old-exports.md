@@ -26,6 +26,8 @@ Their export shows no trace of what it omits, so only their source can tell.
 | A route of the gateway for TypeScript | Any upload could make it run a build of 20 s, and the client would trust its word. |
 | Evaluate the old source in the new engine, and list what only the new traversal reaches | Chosen for the other clients. |
 
+The long run of the random programs added one entry to that list: an object that only a built-in one refers to, which version 1 copies.
+
 A controlling process uses no client, so the migration applies the same list to its own program. With a flag in each client, a user would have had to accept twice. The acceptance is therefore a static field of the new class, which both checks read.
 
 Version 2 of the export starts with the mark of version 1 and an invalid tag. With a mark of its own, an old module would have passed it to `takeBytes`.

@@ -23,9 +23,24 @@ function describeState(object) {
   return field && `the property ${field.name}`;
 }
 
+/** Version 1 copies an object that only a built-in one refers to, so `===` with it no longer holds. */
+function listBuiltinAdditions() {
+  const builtins = listFields(globalThis).filter(
+    ({ value, flags }) =>
+      !(flags & ENUMERABLE_FLAG) && Object(value) === value && value !== globalThis,
+  );
+  return builtins.flatMap(({ name, value }) =>
+    listFields(value)
+      .filter(
+        (field) => field.flags & ENUMERABLE_FLAG && typeof field.value === "object" && field.value,
+      )
+      .map((field) => `the identity of ${name}.${field.name}`),
+  );
+}
+
 export function listExportGaps(instance) {
   if (instance.process.exportState) return [];
-  const gaps = [];
+  const gaps = listBuiltinAdditions();
   if (instance.layers.length > 1) gaps.push("the fields behind the proxy that is its instance");
   if (instance.kind !== "Object")
     gaps.push("the contents of its instance, which extends a built-in class");

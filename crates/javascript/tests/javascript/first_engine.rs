@@ -56,6 +56,7 @@ fn upgrade_that_the_old_exporter_would_truncate_is_refused_until_the_new_class_a
     for (declarations, heritage, members, cause) in [
         (mixin, "extends withList(Object)", "", "the static field deposits, which Main reaches"),
         (counter, "", "", "the captured variable last, which ids reaches"),
+        ("Math.SIDE = {};", "", "", "the identity of Math.SIDE"),
         ("", "extends Map", "", "extends a built-in class"),
         ("", "", "constructor() { return new Proxy(this, {}) }", "behind the proxy"),
     ] {
