@@ -376,7 +376,9 @@ impl ArchiveMachine {
                 .then(|| incomplete.map(|(layout, _)| *layout).collect()),
             lost_versions: self.holder.list_lost_versions(),
             lost_heights: self.holder.list_lost_heights(),
-            is_empty: round.archive.may_discard && self.inventory.stored_bytes == 0,
+            is_empty: round.archive.may_discard
+                && !self.refill.is_complete()
+                && self.inventory.stored_bytes == 0,
             disk_epoch: self.seed.wrapping_add(self.inventory.loss_count),
             set_count: if round.replica.is_current && !lacks_blocks {
                 self.deletion_set_count as u32

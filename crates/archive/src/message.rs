@@ -104,7 +104,7 @@ pub struct Report {
     pub lost_versions: Vec<(FileId, Hash)>,
     /// The first block of those in each lane.
     pub lost_heights: BTreeMap<LaneId, Height>,
-    /// Whether it has started on an empty disk, and has no fragment yet.
+    /// Whether it is refilling an empty disk, and has no fragment yet.
     pub is_empty: bool,
     /// Changes at each start, and whenever it finds that it has lost a fragment.
     pub disk_epoch: u64,
