@@ -69,7 +69,7 @@ struct Fetch {
     source: Option<NodeId>,
     /// The failures since the last useful answer.
     failure_count: u32,
-    /// The replica whose last answer was useful, unless a vote waited for it.
+    /// The replica whose last answer was useful, in a series that began while no vote waited.
     good_source: Option<NodeId>,
     /// When the last request was sent.
     sent_at: Instant,
@@ -278,7 +278,8 @@ impl Fetcher {
             return fetch.record_failure(context.now);
         }
         fetch.next_height = fetch.next_height.map(|_| last_height + 1);
-        fetch.good_source = fetch.source.filter(|_| fetch.target.source.is_none());
+        fetch.good_source =
+            fetch.source.filter(|_| fetch.target.source.is_none() || fetch.good_source.is_some());
         (fetch.source, fetch.request_at, fetch.failure_count) = (None, 0, 0);
         fetch.timeout =
             (2 * (context.now - fetch.sent_at)).clamp(MIN_REQUEST_TIMEOUT, MAX_REQUEST_TIMEOUT);
@@ -335,6 +336,7 @@ impl Fetch {
         }
     }
 
+    /// A catch-up stays with its source, also for its last blocks, which may not be certified yet.
     /// For a vote, asks the target's source and then alternates between the cut leader and the others.
     /// Otherwise asks no leader, because each hop waits for their links, unless half of all lead
     /// or the others have all failed.
@@ -346,15 +348,15 @@ impl Fetch {
     ) -> Option<NodeId> {
         let (node, cut_leader) = (replica.get_leader_instance().node, replica.get_leader());
         let mut others = Vec::from_iter(replica.members().filter(|other| *other != node));
-        if let Some(source) = self.target.source {
+        if self.good_source.is_some() {
+            return self.good_source;
+        } else if let Some(source) = self.target.source {
             let alternate = cut_leader.filter(|leader| *leader != node);
             match self.failure_count {
                 0 if source != node => return Some(source),
                 count if count % 2 == 1 && alternate.is_some() => return alternate,
                 _ => {}
             }
-        } else if self.good_source.is_some() {
-            return self.good_source;
         } else if 2 * lane_leaders.len() + 2 < others.len()
             && (self.failure_count as usize) < others.len()
         {
