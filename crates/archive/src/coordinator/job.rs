@@ -25,7 +25,7 @@ pub struct Workers {
     /// The members that have not signed since a version timed out without them. A node can report
     /// that it is available and still fail to store anything.
     pub unsigned: BTreeSet<NodeId>,
-    /// Each timeout adds one, and each complete version takes one away.
+    /// A timeout adds one to those of its own step, and each complete version takes one away.
     pub timeout_doublings: u32,
     last_selected: Option<NodeId>,
 }
@@ -76,6 +76,8 @@ pub struct Job {
     file: ArchiveFile,
     step: Step,
     step_started_at: Instant,
+    /// The workers' value when the step was first examined, so that concurrent timeouts count once.
+    timeout_doublings: Option<u32>,
     /// When the step's request or record is repeated.
     retry_at: Instant,
     tally: Option<Tally>,
@@ -86,7 +88,16 @@ pub struct Job {
 impl Job {
     pub fn new(number: u32, file: ArchiveFile) -> Self {
         let (step_started_at, retry_at, tally, failed_sealers) = Default::default();
-        Self { number, file, step: Step::Waiting, step_started_at, retry_at, tally, failed_sealers }
+        Self {
+            number,
+            file,
+            step: Step::Waiting,
+            step_started_at,
+            timeout_doublings: None,
+            retry_at,
+            tally,
+            failed_sealers,
+        }
     }
 
     pub fn has_open_version(&self) -> bool {
@@ -167,8 +178,8 @@ impl Job {
         if self.tally.as_mut().is_some_and(|tally| tally.advance(round, workers)) {
             return true;
         }
-        let is_late =
-            round.now >= self.step_started_at + (STEP_TIMEOUT << workers.timeout_doublings);
+        let doublings = *self.timeout_doublings.get_or_insert(workers.timeout_doublings);
+        let is_late = round.now >= self.step_started_at + (STEP_TIMEOUT << doublings);
         match self.step {
             Step::Waiting => {
                 let Some(layout) = layout else { return self.tally.is_some() };
@@ -192,7 +203,7 @@ impl Job {
             {
                 self.step = Step::Waiting
             }
-            _ if is_late => return self.give_up_attempt(round, workers),
+            _ if is_late => return self.give_up_attempt(round, workers, doublings),
             _ => {}
         }
         if round.now >= self.retry_at {
@@ -208,12 +219,19 @@ impl Job {
 
     fn begin_step(&mut self, now: Instant, step: Step) {
         (self.step, self.step_started_at, self.retry_at) = (step, now, 0);
+        self.timeout_doublings = None;
     }
 
     /// Without a majority of signers the cause is more likely the sealer than the holders.
-    fn give_up_attempt(&mut self, round: &mut Round, workers: &mut Workers) -> bool {
+    fn give_up_attempt(
+        &mut self,
+        round: &mut Round,
+        workers: &mut Workers,
+        doublings: u32,
+    ) -> bool {
         round.count("archive_version_timeouts", 1);
-        workers.timeout_doublings = (workers.timeout_doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
+        workers.timeout_doublings =
+            workers.timeout_doublings.max(doublings + 1).min(MAX_TIMEOUT_DOUBLINGS);
         if let (Step::Collecting, Some(Tally { signatures, verifier, .. })) =
             (&self.step, &mut self.tally)
             && signatures.len() > get_failure_tolerance(round.active_sets()[0].len())

@@ -173,13 +173,7 @@ fn node_that_is_available_and_never_signs_lowers_the_data_count() {
         is_symmetric: false,
         kind: CutKind::Drop,
     });
-    let (file_count, end_time) =
-        (world.archive.complete_versions.len() + 2, world.now() + 10 * SECOND);
-    send_messages_until(&mut simulation, |world| world.now() >= end_time);
-    // Each attempt in which it is the sealer doubles the timeout, and shows nothing about the signers.
-    simulation.world.wait_until("two files", 600 * SECOND, |world| {
-        world.archive.complete_versions.len() >= file_count
-    });
+    archive_files(&mut simulation, 2);
     assert!(list_data_counts(&simulation.world).contains(&2));
     simulation.heal_and_verify();
 }
