@@ -179,7 +179,14 @@ impl AuditStore for DiskStore {
 }
 
 #[cfg(test)]
+#[macro_use]
+#[path = "../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
+#[cfg(test)]
 mod tests {
+    use std::time::{Duration, Instant};
+
     use veract_protocol::hash_object;
 
     use super::*;
@@ -210,5 +217,37 @@ mod tests {
             store.scan_rows(&[2], &mut add_key).unwrap();
             assert_eq!(keys, [[2, number + 1]]);
         }
+    }
+
+    /// The auditor replaces a damaged store, but keeps one that is only unavailable.
+    #[test]
+    fn compaction_that_finds_a_flipped_bit_reports_damage() {
+        let directory = tempfile::tempdir().unwrap();
+        let store = DiskStore::open(&directory.path().join("store")).unwrap();
+        let value = Vec::from_iter((0..128u8).flat_map(|index| hash_object(&[index]).0));
+        let write_rows = |row_count: usize| {
+            let keys = (0..row_count).map(|index| index.to_be_bytes().to_vec());
+            store.write_changes(&mut keys.map(|key| (key, Some(value.clone()))))
+        };
+        let large_row_count = MAX_JOURNALED_BYTES / value.len() + 1;
+        write_rows(large_row_count).unwrap();
+        let tables = fs::read_dir(store.get_engine().unwrap().0.path().join("tables")).unwrap();
+        let table_path = tables.map(|table| table.unwrap().path()).next().unwrap();
+        let mut bytes = fs::read(&table_path).unwrap();
+        let offset = bytes.len() / 2;
+        bytes[offset] ^= 1;
+        let table = fs::OpenOptions::new().write(true).open(&table_path).unwrap();
+        std::os::unix::fs::FileExt::write_all_at(&table, &bytes[offset..=offset], offset as u64)
+            .unwrap();
+
+        // Overlapping tables start a compaction, which runs in the background.
+        let mut result = (0..8).try_for_each(|_| write_rows(large_row_count));
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while result.is_ok() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+            result = write_rows(1);
+        }
+        let error = result.expect_err("a compaction reads the damaged table");
+        expect_failure!(assert!(matches!(error, StoreError::Damaged(_)), "{error:?}"));
     }
 }

@@ -6,6 +6,7 @@ use veract_log_store::*;
 use veract_protocol::{Bytes, LaneId};
 
 use crate::crash::list_seeds;
+use crate::faulty_disk::FaultyDisk;
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
 use crate::workload::{NETWORK_ID, Workload};
 
@@ -183,4 +184,27 @@ fn read_of_one_old_slot_skips_the_later_unsealed_entries_of_its_process() {
     };
     let (first_time, all_time) = (measure_search(1), measure_search(u64::MAX));
     assert!(4 * first_time < all_time, "{first_time:?} for the first slot, {all_time:?} for all");
+}
+
+/// Returns the files that a restarted store keeps open, with a few segments in each lane.
+fn count_open_files(lane_count: u16) -> usize {
+    let disk = FaultyDisk::new(MemoryDisk::new(1));
+    let lanes = || (0..lane_count).map(LaneId);
+    let store = disk.open_store().unwrap();
+    lanes().for_each(|lane| extend_lane(&store, &mut LaneModel::new(lane), 25));
+    drop(store);
+    // Each open file holds one clone of `disk`.
+    assert_eq!(Arc::strong_count(&disk.is_stalled), 1);
+    let store = disk.open_store().unwrap();
+    lanes().for_each(|lane| assert_eq!(store.open_lane(lane).get_last_height(), 25));
+    Arc::strong_count(&disk.is_stalled) - 2
+}
+
+/// A node starts with an open-file limit of 512, whatever its lane count.
+#[test]
+fn store_with_many_lanes_stays_within_the_minimum_open_file_limit() {
+    const OPEN_FILE_LIMIT: usize = 512;
+    assert!(count_open_files(8) < OPEN_FILE_LIMIT);
+    let file_count = count_open_files(256);
+    expect_failure!(assert!(file_count < OPEN_FILE_LIMIT, "{file_count} files are open"));
 }

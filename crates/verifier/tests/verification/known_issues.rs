@@ -5,15 +5,24 @@
 mod expect_failure;
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+use veract_examples::STRESS;
 use veract_protocol::policy::{OwnerLimits, PolicyAction};
-use veract_protocol::{Attestable, Attested, Hash, Parent, StateAnswer};
-use veract_verifier::{ComputeStatement, Cosigned, Error, Level, Promise, ReplayOptions};
+use veract_protocol::{
+    Attestable, Attested, Hash, Parent, ProcessId, ShardId, StateAnswer, Status,
+};
+use veract_verifier::{
+    AuditStore, ComputeStatement, Cosigned, Error, Follower, FollowerOptions, Level, Promise,
+    ReplayOptions, StoreChange, StoreError,
+};
 
 use crate::audit::assert_violation;
 use crate::compute_fraud::refute_statement;
 use crate::corrections::list_refuted_slots;
-use crate::follower::{OPTIONS, audit_forged_message, open_follower, poll_after, run_probe};
+use crate::follower::{
+    MemoryStore, OPTIONS, audit_forged_message, open_follower, poll_after, run_probe,
+};
 use crate::network::Network;
 use crate::starts::build_recordless_file;
 
@@ -95,4 +104,126 @@ fn message_that_was_withheld_before_a_limit_is_repaired_and_counts_as_missing() 
     let outcome = run_probe(&network, &network.build_source(), &mut follower);
     assert_eq!(outcome.overdue_slots, [(source, 2)]);
     expect_failure!(assert_eq!(outcome.missing.len(), 1));
+}
+
+/// Records the largest save. The follower holds all rows of one save in memory at the same time.
+#[derive(Default)]
+struct MeasuringStore {
+    inner: MemoryStore,
+    max_save_bytes: AtomicUsize,
+}
+
+impl AuditStore for MeasuringStore {
+    fn get_value(&self, key: &[u8]) -> Result<Option<Vec<u8>>, StoreError> {
+        self.inner.get_value(key)
+    }
+
+    fn scan_rows(
+        &self,
+        first_key: &[u8],
+        visit: &mut dyn FnMut(&[u8], &[u8]) -> bool,
+    ) -> Result<(), StoreError> {
+        self.inner.scan_rows(first_key, visit)
+    }
+
+    fn write_changes(
+        &self,
+        changes: &mut dyn Iterator<Item = StoreChange>,
+    ) -> Result<(), StoreError> {
+        let mut byte_count = 0;
+        self.inner.write_changes(&mut changes.inspect(|(key, value)| {
+            byte_count += key.len() + value.as_ref().map_or(0, Vec::len)
+        }))?;
+        self.max_save_bytes.fetch_max(byte_count, Relaxed);
+        Ok(())
+    }
+}
+
+fn spawn_stress_processes(network: &mut Network, process_count: usize) -> Vec<ProcessId> {
+    network.records_checkpoints = false;
+    network.vm.load_module(STRESS.bytes).unwrap();
+    let module = network.chain.upload_module(STRESS.bytes);
+    Vec::from_iter((0..process_count).map(|_| {
+        let spawn = network.chain.sign_spawn(&network.key, ShardId(0), module, b"");
+        network.schedule_message(spawn.into()).process()
+    }))
+}
+
+/// Returns the fuel that `command` has used.
+fn run_stress_command(network: &mut Network, process: ProcessId, command: &str) -> u64 {
+    let slot = network.send_message(process, command.as_bytes()).slot;
+    let outcome = &network.results[&(process, slot)].outcome;
+    assert_eq!(outcome.status, Status::Success, "{command}");
+    outcome.fuel_used
+}
+
+/// Runs `command` in each of `targets`. Returns the bytes of the largest save of a follower that polls
+/// after each command, and of one that polls only after the last.
+fn measure_largest_save(
+    network: &mut Network,
+    targets: &[ProcessId],
+    command: &str,
+    memory_budget: usize,
+) -> [usize; 2] {
+    let options = FollowerOptions { memory_budget, ..OPTIONS };
+    let stores = [(); 2].map(|()| Arc::new(MeasuringStore::default()));
+    let [mut current, mut late] =
+        stores.clone().map(|store| Follower::open(store, network.registry(), options).unwrap());
+    for process in targets {
+        run_stress_command(network, *process, command);
+        poll_after(network, &mut current, 3);
+    }
+    poll_after(network, &mut late, 3);
+    [current, late].iter_mut().for_each(|follower| follower.save().unwrap());
+    stores.map(|store| store.max_save_bytes.load(Relaxed))
+}
+
+#[test]
+fn follower_that_catches_up_keeps_its_states_within_the_memory_budget() {
+    const MEMORY_BUDGET: usize = 2 << 20;
+    let mut network = Network::new();
+    let processes = spawn_stress_processes(&mut network, 32);
+    let [current_bytes, late_bytes] =
+        measure_largest_save(&mut network, &processes, "grow 512", MEMORY_BUDGET);
+    assert!(current_bytes <= 3 * MEMORY_BUDGET, "{current_bytes} bytes");
+    expect_failure!(assert!(late_bytes <= 3 * MEMORY_BUDGET, "{late_bytes} bytes"));
+}
+
+#[test]
+fn follower_keeps_held_broadcasts_within_the_memory_budget() {
+    const MEMORY_BUDGET: usize = 256 << 10;
+    let mut network = Network::new();
+    let process = spawn_stress_processes(&mut network, 1)[0];
+    let limits = OwnerLimits { bytes_per_second: Some(4096), ..OwnerLimits::default() };
+    let limit = PolicyAction::SetLimits(network.key.public_key(), limits);
+    network.chain.change_policy("administrator", limit).unwrap();
+    let command = format!("fanout 500 {process} echo");
+    let [current_bytes, late_bytes] =
+        measure_largest_save(&mut network, &[process; 40], &command, MEMORY_BUDGET);
+    assert_eq!(network.outbox.len(), 20_000);
+    assert!(current_bytes <= 3 * MEMORY_BUDGET, "{current_bytes} bytes");
+    expect_failure!(assert!(late_bytes <= 3 * MEMORY_BUDGET, "{late_bytes} bytes"));
+}
+
+/// Returns the fuel that one poll spends on 200 slots of one process, of about `slot_fuel` each.
+fn measure_burst_fuel(slot_fuel: u64) -> u64 {
+    let mut network = Network::new();
+    let process = spawn_stress_processes(&mut network, 1)[0];
+    let sample_fuel = run_stress_command(&mut network, process, "spin 100000");
+    let command = format!("spin {}", 100_000 * slot_fuel / sample_fuel);
+    (0..200).for_each(|_| _ = run_stress_command(&mut network, process, &command));
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    let slots = 1..=follower.get_progress().slot_count;
+    slots.map(|slot| network.results[&(process, slot)].outcome.fuel_used).sum()
+}
+
+/// All partitions wait for a round, and a partition's credit is 100 million fuel.
+#[test]
+fn burst_of_cheap_slots_takes_bounded_fuel_in_one_round() {
+    const MAX_ROUND_FUEL: u64 = 250_000_000;
+    let fuel = measure_burst_fuel(5_000_000);
+    assert!(fuel <= MAX_ROUND_FUEL, "{fuel} fuel");
+    let fuel = measure_burst_fuel(1_900_000);
+    expect_failure!(assert!(fuel <= MAX_ROUND_FUEL, "{fuel} fuel"));
 }
