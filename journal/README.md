@@ -44,6 +44,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [settlement](decisions/settlement.md): A client follows attested results until its cascade is closed.
 - [results-wait-for-spawns](decisions/results-wait-for-spawns.md): A result waits for the spawns of its slot, and an earlier message to the child fails.
 - [confirmed-heights](decisions/confirmed-heights.md): A read is complete only by the tips of a storage majority, which have a type of their own.
+- [client-backlogs](decisions/client-backlogs.md): No work of a client waits for a scan of its backlog.
 - [refusals](decisions/refusals.md): What makes a refusal definite, although a scheduler or leader may be stale.
 - [signed-formats](decisions/signed-formats.md): SHA-256 and Borsh, and what is signed per message.
 - [evidence-encoding](decisions/evidence-encoding.md): How the log encodes the attestations of a delivery.
