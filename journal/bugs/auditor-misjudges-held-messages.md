@@ -15,3 +15,9 @@ replayed before its owner's limit or throttle is repaired, but not reported.
 
 **Tests.** Each case of `audit_deadlines.rs` also runs three followers: one with enough memory, one without any, and one that restarts before each poll.
 `paused_owner_has_no_missing_message_after_an_eviction_or_a_restart` includes a store without the new row.
+
+**A regression of that fix,** found by an independent model tester: the auditor named an honest committee for a backlog from before a byte limit. The backlog's first delivery created an interval
+without bytes, which passed as an account of the whole backlog. Only a counted slot, or a delivery from a later second, shows that now. `backlog_from_before_a_limit_is_held_after_its_first_delivery` failed without that.
+
+**Open,** from the same tester, and also in `audit` of `e4fe83b4`: the rule takes a queue for ordered by time, but a resumed process waits for the bytes of later slots that overtook it.
+Counting all later bytes would let an owner's traffic hide a withheld message for ever. No fix was tried. The expected failure is `resumed_message_is_held_behind_a_later_slot_of_its_owner`.

@@ -153,7 +153,7 @@ impl Traffic {
     pub fn compact_intervals(&mut self, backlogs: &Backlogs, now: Timestamp) {
         let mut kept = Vec::<((Queue, u64), Interval)>::new();
         for (key @ (queue, _), interval) in std::mem::take(&mut self.0) {
-            let age = now.saturating_sub(backlogs.0[&key].end);
+            let age = now.saturating_sub(backlogs.waits[&key].end);
             if age > BULK_RETENTION && matches!(queue, Queue::Bulk(_)) {
                 continue;
             } else if age > MERGE_AGE && interval.last_delivery.is_some() {
@@ -172,7 +172,7 @@ impl Traffic {
     }
 
     pub fn build_backlogs(&self, policy: &Policy, shard_count: u16) -> Backlogs {
-        let mut waits = BTreeMap::new();
+        let mut backlogs = Backlogs::default();
         let (mut current_queue, mut wait, mut observed_end) = (None, Wait::default(), 0);
         for (&(queue, second), &Interval { byte_count, last_delivery }) in &self.0 {
             if current_queue.replace(queue) != Some(queue) {
@@ -190,9 +190,13 @@ impl Traffic {
                     Wait { end: wait.end.max(second * SECOND).saturating_add(duration), ..wait }
                 }
             };
-            waits.insert((queue, second), wait);
+            backlogs.waits.insert((queue, second), wait);
+            if byte_count > 0 {
+                backlogs.first_counted_seconds.entry(queue).or_insert(second);
+            }
+            backlogs.last_delivered_seconds.extend(last_delivery.map(|_| (queue, second)));
         }
-        Backlogs(waits)
+        backlogs
     }
 }
 
@@ -208,19 +212,25 @@ pub(super) struct Wait {
     pub end: Timestamp,
 }
 
-pub(super) struct Backlogs(BTreeMap<(Queue, u64), Wait>);
+#[derive(Default)]
+pub(super) struct Backlogs {
+    waits: BTreeMap<(Queue, u64), Wait>,
+    /// The first second whose slots' bytes are counted. A delivery alone counts none.
+    first_counted_seconds: BTreeMap<Queue, u64>,
+    last_delivered_seconds: BTreeMap<Queue, u64>,
+}
 
 impl Backlogs {
-    /// Whether `queue` has traffic up to `timestamp`, or a delivery from a later slot.
+    /// Whether `queue` has counted a slot up to `timestamp`, or a delivery from a later second.
     pub fn has_reached(&self, queue: Queue, timestamp: Timestamp) -> bool {
-        let intervals = self.0.range((queue, 0)..=(queue, u64::MAX));
-        intervals.clone().next().is_some_and(|((_, second), _)| *second <= timestamp / SECOND)
-            || intervals.clone().next_back().is_some_and(|(_, wait)| wait.start > 0)
+        let second = timestamp / SECOND;
+        self.first_counted_seconds.get(&queue).is_some_and(|first| *first <= second)
+            || self.last_delivered_seconds.get(&queue).is_some_and(|last| *last > second)
     }
 
     /// Returns the wait of a slot with `timestamp`. It does not start before that.
     pub fn get_wait(&self, queue: Queue, timestamp: Timestamp) -> Wait {
-        let last = self.0.range((queue, 0)..=(queue, timestamp / SECOND)).next_back();
+        let last = self.waits.range((queue, 0)..=(queue, timestamp / SECOND)).next_back();
         let Wait { start, end } = last.map(|(_, wait)| *wait).unwrap_or_default();
         Wait { start: start.max(timestamp), end: end.max(timestamp) }
     }

@@ -15,13 +15,13 @@ use crate::network::Network;
 
 /// The violation count and the held count of an audit.
 const MISSING: (u64, u64) = (1, 0);
-const HELD: (u64, u64) = (0, 1);
+pub const HELD: (u64, u64) = (0, 1);
 
 /// Two processes of the key "client".
-struct Case {
-    network: Network,
-    source: ProcessId,
-    target: ProcessId,
+pub struct Case {
+    pub network: Network,
+    pub source: ProcessId,
+    pub target: ProcessId,
     /// One with enough memory, and one that evicts every state.
     followers: [Follower; 2],
     /// That of a follower which restarts before each poll.
@@ -29,7 +29,7 @@ struct Case {
 }
 
 impl Case {
-    fn new() -> Self {
+    pub fn new() -> Self {
         let mut network = Network::new();
         let [source, target] = [0, 1].map(|shard| network.spawn_process(shard));
         let followers = [OPTIONS, WITHOUT_MEMORY]
@@ -83,7 +83,7 @@ impl Case {
     }
 
     /// Makes the source send `byte_count` bytes to the target, which forwards none.
-    fn send_bytes(&mut self, byte_count: usize) -> HashedEntry {
+    pub fn send_bytes(&mut self, byte_count: usize) -> HashedEntry {
         self.network
             .send_message(self.source, &[&self.target.0[..], &vec![255; byte_count]].concat())
     }
@@ -97,12 +97,12 @@ impl Case {
         self.network.chain.time += seconds * SECOND;
     }
 
-    fn change_policy(&mut self, signer: &str, action: PolicyAction) {
+    pub fn change_policy(&mut self, signer: &str, action: PolicyAction) {
         self.network.chain.change_policy(signer, action).unwrap();
         self.poll_followers();
     }
 
-    fn set_rate(&mut self, bytes_per_second: Option<u64>) {
+    pub fn set_rate(&mut self, bytes_per_second: Option<u64>) {
         let limits = OwnerLimits { bytes_per_second, ..OwnerLimits::default() };
         self.change_policy("administrator", PolicyAction::SetLimits(self.owner(), limits));
     }
@@ -113,7 +113,7 @@ impl Case {
         self.poll_followers();
     }
 
-    fn audit_after(&mut self, seconds: u64) -> (u64, u64) {
+    pub fn audit_after(&mut self, seconds: u64) -> (u64, u64) {
         self.advance_time(seconds);
         let options = AuditOptions::new(self.network.chain.time);
         let report =
@@ -163,6 +163,20 @@ fn pause_stops_the_timeout_and_does_not_restart_it() {
         }
         assert_eq!(case.audit_after(12), MISSING);
     }
+}
+
+#[test]
+fn backlog_from_before_a_limit_is_held_after_its_first_delivery() {
+    let mut case = Case::new();
+    case.send_bytes(60_000);
+    case.send_bytes(0);
+    case.poll_followers();
+    case.advance_time(2);
+    case.set_rate(Some(600));
+    // The follower without memory has unloaded it from the shared VM.
+    case.network.vm.load_module(&wat::parse_str(include_str!("relay.wat")).unwrap()).unwrap();
+    case.deliver_next();
+    assert_eq!(case.audit_after(60), HELD);
 }
 
 #[test]

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use veract_examples::STRESS;
-use veract_protocol::policy::{OwnerLimits, PolicyAction};
+use veract_protocol::policy::{OwnerLimits, PolicyAction, Scope};
 use veract_protocol::{
-    Attestable, Attested, Hash, Parent, ProcessId, ShardId, StateAnswer, Status,
+    Attestable, Attested, Hash, Message, Parent, ProcessId, SECOND, ShardId, StateAnswer, Status,
 };
 use veract_verifier::{
     AuditStore, ComputeStatement, Cosigned, Error, Follower, FollowerOptions, Level, Promise,
@@ -18,6 +18,7 @@ use veract_verifier::{
 };
 
 use crate::audit::assert_violation;
+use crate::audit_deadlines::{Case, HELD};
 use crate::compute_fraud::refute_statement;
 use crate::corrections::list_refuted_slots;
 use crate::follower::{
@@ -104,6 +105,22 @@ fn message_that_was_withheld_before_a_limit_is_repaired_and_counts_as_missing() 
     let outcome = run_probe(&network, &network.build_source(), &mut follower);
     assert_eq!(outcome.overdue_slots, [(source, 2)]);
     expect_failure!(assert_eq!(outcome.missing.len(), 1));
+}
+
+/// The sibling's bytes take 100 s at the limit, and the resumed process waits for them.
+#[test]
+fn resumed_message_is_held_behind_a_later_slot_of_its_owner() {
+    let mut case = Case::new();
+    let sibling = case.network.spawn_process(0);
+    case.set_rate(Some(600));
+    case.send_bytes(0);
+    case.change_policy("client", PolicyAction::Pause(Scope::Process(case.source)));
+    case.network.chain.time += 2 * SECOND;
+    case.network.send_message(sibling, &[&case.target.0[..], &[255; 60_000]].concat());
+    let delivery = case.network.outbox.pop_back().unwrap();
+    case.network.schedule_message(Message::Delivery(delivery));
+    case.change_policy("client", PolicyAction::Resume(Scope::Process(case.source)));
+    expect_failure!(assert_eq!(case.audit_after(60), HELD));
 }
 
 /// Records the largest save. The follower holds all rows of one save in memory at the same time.
