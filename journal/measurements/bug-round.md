@@ -1,0 +1,168 @@
+# The bugs of `e4fe83b4`
+
+Independent model testers reproduced bugs 1 to 58 on that release. A model listed K1 to K84 from its documents; those that this page omits are unchanged.
+Each linked entry has the cause, the fix and the test. Unless its row says otherwise, a fixed bug's script passed three times in a row, and once without its trigger.
+Those runs used development builds of the fixing commit on a loaded machine, and were not all repeated on later commits.
+
+| Id | Bug | State |
+| --- | --- | --- |
+| 1 | [A drain returns without answers](../bugs/drain-returns-without-answers.md) | Fixed |
+| 2 | [Drains skip the archive after a restore](../bugs/drain-after-restore-skips-archive.md) | Fixed |
+| 3 | [A second site stops the archive](../bugs/second-site-stops-archive.md) | Fixed |
+| 4, K1 | [A drain counts damaged fragments](../bugs/drain-counts-damaged-fragments.md) | Fixed |
+| 5, K2 | [No spare fragment below 50 nodes](../bugs/loss-during-repair.md) | Fixed |
+| 6 | [A local error counts as a lost fragment](../bugs/local-error-counts-as-lost-fragment.md) | Fixed; no script |
+| 7 | [A repair overtakes a spawn](../bugs/repair-overtakes-spawn.md) | Fixed |
+| 8 | [A collection exceeds the fuel](../bugs/javascript-collection-stops-process.md) | Fixed for new modules |
+| 9 | [An upgrade resets inherited state](../bugs/javascript-upgrade-resets-inherited-state.md) | Fixed; **open** for an old module that its controlling process upgrades |
+| 10 | [An upgrade swaps bundled classes](../bugs/javascript-upgrade-exchanges-bundled-classes.md) | Fixed |
+| 11 | [A reply is misread after an upgrade to Rust](../bugs/javascript-reply-misread-after-upgrade-to-rust.md) | Fixed |
+| 12, K23 | [An unread rejection loses a refund](../bugs/javascript-unread-rejection-loses-refund.md) | Fixed for new modules; no script |
+| 13 | [Forked workers share keys](../bugs/forked-workers-share-keys.md) | Fixed |
+| 14 | [A thief keeps earlier owners](../bugs/thief-keeps-earlier-owners.md) | Fixed; adapted script |
+| 15 | [A stranger attaches to a key](../bugs/stranger-attaches-to-another-key.md) | Fixed; one adapted script |
+| 16, K7 | [A restore undoes a transfer](../bugs/restore-undoes-owner-transfer.md) | Fixed, with an adapted script; **open** if the only node with the record starts after the recovery |
+| 17 | [A transfer omits processes](../bugs/transfer-omits-processes.md) | Fixed; adapted script |
+| 18 | [The auditor reports unread blocks](../bugs/auditor-reports-unread-blocks.md) | Fixed |
+| 19 | [A range ends at a stale head](../bugs/range-ends-at-stale-head.md) | Fixed. Twice the script killed the indexer after 120 s in the partition, for an unknown cause. |
+| 20 | [Usage differs for one time](../bugs/usage-differs-for-one-time.md) | Fixed; the lagging variant ran once |
+| 21 | [A gateway hides added lanes](../bugs/gateway-hides-added-lanes.md) | Fixed |
+| 22, K9, K10, K53 | [A stale replica confirms a lost module](../bugs/stale-replica-confirms-lost-module.md) | Fixed |
+| 23, 24, K46 | [A replaced leader keeps leading](../bugs/replaced-leader-kept-leading.md) | Fixed. The seeds of K46 were not reproduced. |
+| 25 | [Full validators get no substitutes](../bugs/validators-with-full-disks-got-no-substitutes.md) | Fixed |
+| 26 | [Python signs bytes as other values](../bugs/python-signs-bytes-as-other-values.md) | Fixed |
+| 27 | [An `await` gets another reply](../bugs/javascript-await-gets-other-reply.md) | Fixed |
+| 28 | [`awaitReply` postpones a deadline](../bugs/javascript-await-reply-postpones-deadline.md) | Fixed |
+| 29 | [A deferred operation is reported as failed](../bugs/python-reports-deferred-operation-as-failed.md) | Fixed |
+| 30 | [An erased cast changes a value](../bugs/typescript-erased-cast-changes-value.md) | Fixed |
+| 31 | [A forged message runs unmarked](../bugs/forged-message-runs-unmarked-after-pause.md) | Fixed, except for kept messages of version 5 |
+| 32 | [The audit accepts a forged timer](../bugs/audit-accepts-forged-timer.md) | Fixed |
+| 33 | [The auditor misjudges held messages](../bugs/auditor-misjudges-held-messages.md) | Fixed; **open** for a message from before a limit |
+| 34 | [Dispute commands succeed too early](../bugs/dispute-commands-report-success-too-early.md) | Fixed |
+| 35 | [An incremental backup calls a validator damaged](../bugs/incremental-backup-of-new-validator.md) | Fixed |
+| 36 | [The status reports a lost file in drains](../bugs/status-reports-lost-file-during-drains.md) | Fixed |
+| 37 | [The explorer's reports contradict their pages](../bugs/explorer-reports-contradict-their-pages.md) | Fixed; no script |
+| 38, 39 | [Added lanes wait at the gate](../bugs/added-lanes-waited-at-the-restart-gate.md) | Fixed |
+| 40, K45 | [A drain stalls a recovery](../bugs/drain-stalls-recovery.md) | Fixed |
+| 41 | One user stops the auditor | **Open**; expected failures |
+| 42 | The auditor exceeds its memory budget | **Open**; expected failure |
+| 43 | [An oversized proof blocks later ones](../bugs/oversized-proof-blocks-later-proofs.md) | Fixed |
+| 44 | The auditor's store after a failed compaction | **Open**; expected failure for the error's class only |
+| 45 | [A decoded feed stops at a missing module](../bugs/decoded-feed-stops-at-missing-module.md) | Fixed |
+| 46 | [Python's stream withholds outcomes](../bugs/python-stream-withholds-outcomes.md) | Fixed |
+| 47 | [Python's interpreter crashes](../bugs/python-interpreter-crashes.md) | Fixed |
+| 48 | [A recorded upload times out](../bugs/recorded-upload-times-out.md) | Fixed by reading; no test, and one run of its script |
+| 49 | [A client without a validator cannot send](../bugs/client-without-a-validator-could-not-send.md) | Fixed |
+| 49 | [A signer's agent blocks the command](../bugs/signer-agent-blocks-command.md) | Fixed |
+| 50 | [JavaScript's memory is never freed](../bugs/javascript-memory-is-never-freed.md) | Fixed |
+| 51 | [A JavaScript process cannot be upgraded](../bugs/javascript-process-cannot-be-upgraded.md) | Fixed; **open** where the limit equals the initial memory |
+| 52 | [Extensions, byte order marks and large bundles](../bugs/javascript-bundle-exceeds-module-limit.md) | Fixed, without a script; **open** for the largest bundles |
+| 53 | [A failover stalls a busy client](../bugs/failover-stalls-busy-client.md) | Fixed |
+| 54 | [Discarded calls keep memory](../bugs/discarded-calls-keep-memory.md) | Fixed; not run at ten times the size or under a cap |
+| 55 | [The auditor reports paced messages](../bugs/auditor-misjudges-held-messages.md) | Fixed |
+| 55 | The status accuses an honest unit | **Open**; expected failure |
+| 56 | [Many shards stall a unit](../bugs/recovery-of-many-shards.md) | Fixed; three runs without a control |
+| 57 | Index files exhaust the descriptors | **Open**; expected failure |
+| 58 | A stalling lane leader keeps its lane | **Open**; no test |
+| K5 | [A lane's state is on few nodes after a loss](../bugs/lane-state-on-few-nodes-after-loss.md) | Fixed in the simulator |
+| K6 | Losses with a `replication_factor` | **Open**; [no safe fix](../decisions/restore-limits.md), argued on paper |
+| K11, K17 | [Missing marks](../bugs/forged-message-runs-unmarked-after-pause.md) | **Open**, except in the command line's feeds |
+| K12 | [A premise on an unreadable block passes](../bugs/premise-on-unreadable-block-passes.md) | Fixed at the cut leader |
+| K13, K14 | [A child's id precedes its spawn](../bugs/query-names-unspawned-child.md) | Fixed for queries; the rest is **open** |
+| K16 | An unchecked file exits with 0 | **Open**; the documented exit code |
+| K20 | [A drained node is ready](../bugs/drained-node-is-ready.md) | Fixed; the rest is **open** |
+
+## New finds
+
+Three model testers examined `e4fe83b4`, and found 3 bugs in the core, 10 in the clients and 9 in the operator's tools, of which one was found twice.
+The core's tester checked 15 recorded histories of 451,725 slots, with 259 power losses, and found no lost slot or wrong answer.
+Five more then attacked the fixes, and found 23: five each for replicas, keys and the archive, six for JavaScript, and two for the verdicts. Most of these fixes had one run of their script.
+
+| Tester | Bug | State |
+| --- | --- | --- |
+| Core | [A cut leader without validators stops a lane](../bugs/cut-leader-without-validators-stopped-a-lane.md) | Fixed |
+| Core, operator | [An accepted loss blocks drains](../bugs/accepted-loss-blocks-drains.md) | Fixed |
+| Core | [A loss in the archive cannot be accepted](../bugs/archive-loss-cannot-be-accepted.md) | Fixed |
+| Clients | [Five kinds of JavaScript upgrade change values](../bugs/javascript-upgrade-changes-values-of-new-version.md) | Fixed |
+| Clients | [A gateway defeats the checks of control](../bugs/stale-code-defeats-checks.md) | Fixed; **open** for a transfer through a single gateway |
+| Clients | [A gateway aborts Node, or keeps a backfill from ending (two)](../bugs/gateway-stops-typescript-client.md) | Fixed |
+| Clients | [Waiting readers block a gateway](../bugs/waiting-readers-block-gateway.md) | Fixed for up to three backlogged processes |
+| Clients | [A transfer to a revoked key succeeds](../bugs/transfer-leaves-owner-without-rights.md) | Fixed |
+| Operator | [A restart after a replacement stops the tier](../bugs/restart-after-replacement-stops-tier.md) | Fixed |
+| Operator | [A restart waits for lost fragments](../bugs/archive-loss-cannot-be-accepted.md) | Fixed |
+| Operator | No alert while units cannot reach the schedulers | **Open**; no test |
+| Operator | One partitioned node raises an outage | **Open**; no test |
+| Operator | [A rotation stops the administrator's spawns](../bugs/transfer-leaves-owner-without-rights.md) | Fixed |
+| Operator | [An owner's pause does not end a failing load](../bugs/owner-pause-does-not-end-failing-load.md) | Fixed |
+| Operator | [A backup fails beside a replaced leader](../bugs/replaced-leader-kept-leading.md) | No longer shows |
+| Operator | A stale marker skips `add-lanes` | **Open**; no test |
+| Replicas | [A stale replica defeats the checks of control](../bugs/stale-code-defeats-checks.md) | Fixed |
+| Replicas | Regression: a full tier refuses lists | Fixed; see [the decision](../decisions/confirmed-heights.md) |
+| Replicas | [Demoted nodes leave all lanes without a leader](../bugs/demoted-nodes-left-all-lanes-without-a-leader.md) | Fixed |
+| Replicas | [A survivor stays behind after a recovery](../bugs/survivor-stayed-behind-after-a-recovery.md) | Fixed |
+| Replicas | [Stale answers name no end](../bugs/stale-code-defeats-checks.md) | Fixed |
+| Keys | [Regression: Python's stream drops input](../bugs/python-stream-withholds-outcomes.md) | Fixed; **open** for one message of a closed stream |
+| Keys | [Regression: a repeated transfer undoes a later one](../bugs/thief-keeps-earlier-owners.md) | Fixed |
+| Keys | [A query outruns the execution](../bugs/query-names-unspawned-child.md) | Fixed |
+| Keys | One key's backlog delays another at a gateway | **Open**; [expected failure](../decisions/client-backlogs.md#open) |
+| Keys | Expired stored messages time out | Fixed; see [the decision](../decisions/client-backlogs.md) |
+| Archive | [An accepted loss drops or skips intact files (two)](../bugs/accepted-loss-drops-intact-files.md) | Fixed |
+| Archive | [A drain counts a damaged full copy](../bugs/drain-counts-damaged-full-copy.md) | **Open**; expected failure |
+| Archive | [Read errors are reported as a lost file](../bugs/local-error-counts-as-lost-fragment.md) | Fixed |
+| Archive | Regression: a small tier's dead node is not restarted | Fixed; no test |
+| JavaScript | Regressions: the collector leaks, or exceeds the fuel on text (two) | Fixed; see [the decision](../decisions/javascript-collector.md) |
+| JavaScript | [Minified private fields and numbered classes swap](../bugs/javascript-upgrade-exchanges-bundled-classes.md) | Fixed |
+| JavaScript | An old module loses state past the checks | Fixed in TypeScript; **open** for a controlling process, without a test |
+| JavaScript | [A full process of 16 pages cannot be upgraded](../bugs/javascript-process-cannot-be-upgraded.md) | **Open**; expected failure |
+| JavaScript | [Regression: a `TypeError` commits half a change](../bugs/javascript-unread-rejection-loses-refund.md) | Fixed |
+| Verdicts | [Regression: the auditor blames a backlog from before a limit](../bugs/auditor-misjudges-held-messages.md) | Fixed; its script was not repeated |
+| Verdicts | [A resumed process's messages count as missing](../bugs/auditor-misjudges-held-messages.md) | **Open**; expected failure |
+
+The fixers also found [a crash at a command's exit](../bugs/command-crashes-at-exit.md), [a catch-up from a leader](../bugs/catch-up-ended-at-a-leader.md) and
+[multiplied timeouts of the archive](../bugs/concurrent-archive-timeouts-multiply.md), and left the others that [the known issues](../../docs/known-issues.md) list.
+
+## Costs
+
+`veract bench market --no-auditor --duration 15`, with release builds on an idle 32-core machine, alternately. `91abd81b` has the main fixes, but not the later ones.
+
+| Build | p50, ms | p99, ms | CPU time per message, µs |
+| --- | --- | --- | --- |
+| `e4fe83b4` | 42.7, 41.1, 42.9 | 59.9, 53.6, 58.4 | 232, 219, 224 |
+| `91abd81b` | 39.6, 42.2, 44.0 | 51.6, 57.0, 61.9 | 217, 221, 230 |
+
+These are from a loaded machine, and some compare a development build with a release build:
+
+| Fix | Cost |
+| --- | --- |
+| [A spare fragment](../decisions/drain-check.md) | 20% more fragments on 11 and 12 nodes, and one new encoding of the history |
+| A drain reads its fragments | 1.3 to 2.2 s instead of about 0.55 s for 400 MiB, growing with the history |
+| [Majority checks](../decisions/confirmed-heights.md) | 0.6 to 2 ms for a checked HTTP read, and up to 20 ms for a command |
+| JavaScript's upgrades | An empty one takes 39 instead of 24 million fuel. Each binary has 1.3 MB for the first engine. |
+| Python's stream with a signer | 1,100 to 1,301 messages/s instead of 1,419 to 2,270 |
+
+New versions: frames 7, messages between replicas 5, JavaScript's export and source section 2, refutations in bundles 2, the policy action `transfer_owner_v2`, and the host function `read_limits`.
+The fixtures `v7` and `v7-archive` hold data of `e4fe83b4`.
+
+## Changed tests
+
+Testers who had not written them reviewed the changes, apart from the last few commits.
+
+| Test | Change |
+| --- | --- |
+| Tests of the archive | One more lost disk or a larger tier, since each file has a spare fragment and the old faults lose nothing. That includes `accepted_loss_of_deleted_blocks_ends_while_one_validator_survives`. One drain test has nine nodes and 30 s instead of seven and 20 s. |
+| `node_that_is_available_and_never_signs_lowers_the_data_count` | Its limit was raised to 600 s after a failure, and is 60 s again. |
+| Two new tests of JavaScript's collector | Weaker than first written: a collection may take a third of the fuel instead of a quarter, and no query runs at full memory. |
+| `reads_show_the_certified_state_while_a_block_gets_no_certificate`, and the mock of a former leader | They follow the rule that a tip omits blocks which no cut covers. The mock is slightly easier. |
+| A test of the auditor under an owner's rule | It asserted the bug, and now requires the repair and the report. |
+
+`burst_that_saturates_the_tier_starts_no_generation` fails with 1 of 16 other seeds, and `returning_nodes_fetch_from_no_leader_and_relay_nothing` with 1 of 8. So a change of timing can fail them.
+
+## Not checked
+
+- Many new tests were never run without their fix. For those, the evidence is a mutation, or the finder's script on the release.
+- The table of calls beside a stale replica has no rows for the Rust and Python clients, and only classifies TypeScript's writes.
+- `/ready`, the status and `network restart` use the nodes' inventories, and read no fragment. The simulator frees and copies checkpoints in two tests, and not in its random runs.
+- The fixed archive has met no power loss, and no tester has tried its sites or drains after a restore.
+- No tester has attacked the fixes of 26, 29, 37, 39, 40, 43, 45, 47, 54 and 56, or the fixes of the testers' own finds beyond their scripts.
+- The earlier reproductions of disks and volumes passed on an intermediate build. Those of storage, operators and recoveries were not repeated.
+- The upgrade from `e4fe83b4` ran on its fixtures and on small networks, and not under load. Nothing ran on separate machines.
