@@ -477,6 +477,9 @@ pub enum Request {
     /// To the control lane's leader. `Done` if the archive needs no disk of this or any other drained
     /// node. Until then it is `Unavailable`, and each repetition continues the check.
     CheckDrain(NodeId),
+    /// To any replica of `log`, or of a data lane for the log of cuts: read the segment with the block at
+    /// `height` from the device. `VerifiedHeight`, or the error `Unavailable` until its damage is repaired.
+    VerifySegment { log: LaneId, height: Height },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -532,4 +535,9 @@ pub enum Response {
         #[borsh(deserialize_with = "deserialize_list::<MAX_BATCH_ITEMS, _>")] Vec<Assignment>,
     ),
     Tip(veract_protocol::LaneTip),
+    /// The last height that the answer covers, and the replica's committed height.
+    VerifiedHeight {
+        height: Height,
+        committed_height: Height,
+    },
 }

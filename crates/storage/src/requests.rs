@@ -187,6 +187,9 @@ pub fn plan_request(
                 Ok(Response::Slots(vec![slot.map_err(convert_store_error)?]))
             }))?
         }
+        Request::VerifySegment { log, height } => {
+            drains::plan_segment_check(lane.id, log, height, &registry, node)?
+        }
         Request::GetGrant(hash) => {
             read_response(move |reader| Ok(Response::Grant(reader.read_grant(hash)?.into())))
         }

@@ -22,6 +22,7 @@ mod compatibility;
 mod convictions;
 mod datagrams;
 mod durability;
+mod full_copies;
 mod grown_tiers;
 mod growth;
 mod guest_project;

@@ -2,8 +2,10 @@
 
 use std::io;
 
+use veract_protocol::Height;
+
 use super::LaneLog;
-use crate::error::{Result, is_unreadable};
+use crate::error::{Result, StoreError, is_unreadable};
 use crate::segment::Segment;
 
 /// The next frame to check.
@@ -57,6 +59,33 @@ impl LaneLog {
         self.scrub_archived_prefix()?;
         let pending_manifest = self.0.pending_manifest.lock().clone();
         pending_manifest.unwrap_or(manifest).scrub(&self.0.shared.files, self.0.id, cycle)
+    }
+
+    /// Reads the segment with the block at `height` from the device, and records damage for the repair.
+    /// Returns the last height that this covers, which is below `height` if that block is not committed.
+    /// It reads nothing for a deleted segment, an accepted loss, or the unsealed blocks, which are in
+    /// memory. Blocking.
+    pub fn verify_segment(&self, height: Height) -> Result<Height> {
+        // The manifest is read last, so a block that it lacks was in memory during this call.
+        let committed_height = self.get_committed_height();
+        let (deleted_height, manifest) = (self.get_deleted_height(), self.get_manifest());
+        if height <= deleted_height {
+            return Ok(deleted_height);
+        } else if height > manifest.get_last_height() {
+            return Ok(committed_height);
+        }
+        let number = manifest.find_segment(height);
+        let heights = manifest.get_heights(number);
+        if self.is_block_lost(height) {
+            return Ok(*heights.end());
+        } else if self.get_damaged_ranges().iter().any(|range| heights.contains(range.start())) {
+            return Err(StoreError::Corrupt { lane: self.0.id, heights });
+        }
+        match self.open_uncached_segment(number).and_then(|segment| segment.verify_frames()) {
+            Ok(()) => Ok(*heights.end()),
+            Err(error) if is_unreadable(&error) => Err(self.report_damage(number, &error)),
+            Err(error) => Err(error.into()),
+        }
     }
 
     pub(super) fn open_uncached_segment(&self, segment_number: u32) -> io::Result<Segment> {

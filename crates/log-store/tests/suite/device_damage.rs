@@ -101,3 +101,18 @@ fn uncached_file_returns_any_range_from_the_device() {
     uncached.read_all().unwrap();
     assert!(count_device_bytes() - earlier_count >= bytes.len());
 }
+
+#[test]
+fn verification_of_a_segment_fails_until_its_damage_on_the_device_is_repaired() {
+    let (disk, mut model) = (MemoryDisk::new(0), LaneModel::new(LANE));
+    let store = open_store(&disk);
+    extend_lane(&store, &mut model, 101);
+    let log = store.open_lane(LANE);
+    let second_height = log.verify_segment(1).unwrap() + 1;
+    let path = list_paths(&disk, "lane-0/segments").swap_remove(1);
+    disk.flip_device_bit(&path, read_file(&disk, &path).len() / 2);
+    assert!(log.verify_segment(second_height).is_err());
+    store.run_maintenance().unwrap();
+    assert!(log.verify_segment(second_height).unwrap() >= second_height);
+    assert_eq!(log.verify_segment(1_000).unwrap(), log.get_committed_height());
+}

@@ -85,6 +85,12 @@ impl Replica {
             let nodes = nodes.filter(|node| node.role == NodeRole::Storage && node.can_connect());
             sources.extend(nodes.map(|node| node.id));
         }
+        if !self.store.open_lane(lane).is_block_lost(*heights.start()) {
+            // A drain waits for this repair, and the drained node may have the only intact copy.
+            let mut former = context.registry.list_former_replicas(lane);
+            former.retain(|node| !sources.contains(node));
+            sources.extend(former);
+        }
         let sources = Vec::from_iter(sources.iter().filter(|node| **node != self.identity.node_id));
         if let Some(index) = self.repair.request_count.checked_rem(sources.len()) {
             self.repair.request_count += 1;

@@ -7,13 +7,11 @@ mod expect_failure;
 mod latency;
 
 use veract_packets::{Request, Response};
-use veract_protocol::{MILLISECOND, MembershipChange, NodeRole, NodeStatus, SECOND, ShardId};
+use veract_protocol::{MILLISECOND, NodeRole, SECOND, ShardId};
 use veract_sim::{CascadeLoad, DiskDamage, Fault, Layout, World};
 
 use crate::{
-    archive::{archive_files, send_messages_until},
-    archive_deletion::create_simulation_after_deletion,
-    support::Simulation,
+    archive::archive_files, archive_deletion::create_simulation_after_deletion, support::Simulation,
 };
 
 #[test]
@@ -136,30 +134,4 @@ fn forced_takeover_above_the_successors_capacity_does_not_repeat() {
     let takeover_count = count_forced_takeovers(1_000);
     assert!(takeover_count > 0);
     expect_failure!(assert_eq!(takeover_count, 1));
-}
-
-#[test]
-fn removals_wait_for_the_repair_of_a_damaged_full_copy() {
-    let mut layout = Layout { storage_count: 3, ..Layout::default() };
-    layout.store_options.scrub_bytes = 0;
-    let mut simulation = Simulation::with_layout(1, layout);
-    let (lane, process) = (simulation.lane, simulation.process);
-    send_messages_until(&mut simulation, |world| world.oracle.get_last_slot(process) > 300);
-    simulation.heal_and_verify();
-    let world = &mut simulation.world;
-    let (nodes, height) =
-        (world.list_nodes(NodeRole::Storage), world.oracle.get_lane_blocks(lane).len() as u64);
-    let name = format!("lane-{}/segments/0000000005.segment", lane.0);
-    (0..9).for_each(|_| _ = world.flip_random_bit(nodes[0], &name));
-    for node in &nodes[1..] {
-        for change in [MembershipChange::Drain(*node), MembershipChange::Remove(*node)] {
-            world.change_membership(change);
-            world.wait_until("the change", 60 * SECOND, |world| world.client.is_idle());
-            world.run_for(2 * SECOND);
-        }
-        assert_eq!(world.oracle.registry().get_node(*node).unwrap().status, NodeStatus::Removed);
-    }
-    let image = world.open_image(nodes[0]);
-    let log = image.store().open_lane(lane);
-    expect_failure!(assert!((1..=height).all(|height| log.read_block(height).is_ok())));
 }

@@ -1,12 +1,29 @@
-//! Whether the archive can do without the disks of storage nodes that leave.
+//! Whether the archive and the full copies can do without the disks of storage nodes that leave.
 
 use veract_archive::{Archive, DrainRequest, get_failure_tolerance};
 use veract_packets::Response;
-use veract_protocol::{LaneId, NodeId, NodeStatus, Registry, Result, ensure};
+use veract_protocol::{Height, LaneId, NodeId, NodeStatus, Registry, Result, ensure};
 use veract_replication::get_rollback_tolerance;
 use veract_state_machine::Instant;
 
-use crate::shared_lane::SharedNode;
+use crate::{reader::convert_store_error, shared_lane::SharedNode, step::Step};
+
+/// Answers [`veract_packets::Request::VerifySegment`], which was addressed to `lane`.
+pub fn plan_segment_check(
+    lane: LaneId,
+    log: LaneId,
+    height: Height,
+    registry: &Registry,
+    node: &SharedNode,
+) -> Result<Step> {
+    let is_served = log == lane || log == registry.parameters().get_committing_lane(lane);
+    ensure!(is_served, Malformed, "a replica of lane {lane} does not verify log {log}");
+    let log = node.store.open_lane(log);
+    Ok(Step::ReadObjects(Box::new(move || {
+        let height = log.verify_segment(height).map_err(convert_store_error)?;
+        Ok(Response::VerifiedHeight { height, committed_height: log.get_committed_height() }.into())
+    })))
+}
 
 pub fn check_drain(
     id: NodeId,

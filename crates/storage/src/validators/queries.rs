@@ -214,6 +214,7 @@ pub fn needs_only_blocks(request: &Request) -> bool {
         request,
         Request::GetStatus
             | Request::GetTip
+            | Request::VerifySegment { .. }
             | Request::ReadBlocks { .. }
             | Request::ReadFeed { .. }
             | Request::EnforceRegistryVersion(_)

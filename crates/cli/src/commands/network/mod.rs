@@ -4,6 +4,7 @@ mod accept_data_loss;
 mod add_lanes;
 mod add_node;
 pub(super) mod administrator;
+mod full_copies;
 mod init;
 mod loss_check;
 mod remove_node;

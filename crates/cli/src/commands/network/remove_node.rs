@@ -15,10 +15,11 @@ use veract_protocol::{
 
 use super::add_node::get_pending_marker;
 use super::administrator::{Administrator, AdministratorArguments};
+use super::full_copies::verify_full_copies;
 use crate::failure::{Classify, CommandResult};
 use crate::options::GlobalOptions;
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a removal with `--no-wait` lets the lanes leave the sets of a storage node. Until they
@@ -29,10 +30,10 @@ const DRAIN_GRACE_PERIOD: Duration = Duration::from_secs(3);
 pub struct Arguments {
     /// Name of the node
     name: String,
-    /// How long to wait for other nodes to take over; the command can be repeated
+    /// How long to wait for other nodes to take over, not counting their reads of segments; the command can be repeated
     #[arg(long, value_name = "SECONDS", default_value_t = 600)]
     timeout: u32,
-    /// Do not wait for the drain; remove-node still waits until every lane has a quorum without the node
+    /// Do not wait for the drain; remove-node still waits until every lane has a quorum and intact copies without the node
     #[arg(long)]
     no_wait: bool,
     #[command(flatten)]
@@ -52,6 +53,9 @@ pub async fn run_remove(arguments: Arguments, options: &GlobalOptions) -> Comman
         if arguments.no_wait && node.role == NodeRole::Storage {
             let drain = wait_until_drained(&administrator.client, &node, drop);
             let _ = tokio::time::timeout(DRAIN_GRACE_PERIOD, drain).await;
+            // Without a quorum no replica confirms its copy, and this names the cause.
+            sign_safe_removal(&administrator, &node, arguments.timeout).await?;
+            check_full_copies(&administrator.client, &node, arguments.timeout).await?;
         }
         let command = sign_safe_removal(&administrator, &node, arguments.timeout).await?;
         administrator.apply_command(command).await?;
@@ -172,8 +176,22 @@ async fn drain_node(administrator: &Administrator, arguments: &Arguments) -> Com
             .await
             .map_err(|_| anyhow!("{} is draining and still has work, or data that the others need, after {timeout:?}; keep its disk, and repeat this command: {reason}", node.name))
             .or_unavailable()??;
+        if node.role == NodeRole::Storage {
+            check_full_copies(&administrator.client, &node, arguments.timeout).await?;
+        }
     }
     Ok(node)
+}
+
+async fn check_full_copies(client: &Client, node: &Node, timeout_seconds: u32) -> CommandResult {
+    let result = verify_full_copies(client, node.id, Duration::from_secs(timeout_seconds.into()));
+    let describe = |reason| {
+        anyhow!(
+            "{} is draining, and may have data that the others need; keep it running, and repeat this command: {reason}",
+            node.name
+        )
+    };
+    result.await.map_err(describe).or_unavailable()
 }
 
 /// Refuses to drain the storage node `node` if none that would remain answers. A drain cannot be undone.
