@@ -21,7 +21,17 @@ The request is unsigned. A signed removal as a dry run could be replayed as a re
 A check of hours cannot be fresh, and must outlast the command's timeout. So it goes on between requests, and counts until twice its reading time and 3 s have passed since its start.
 One rule thus bounds the age of the oldest read, and repeats a pass that has waited for new versions.
 
-A tier that has deleted nothing reads nothing, so a leaked key is removed as fast as before. On one that has, the removal waits for the reads. The drain takes the key's votes at once.
+A tier that has deleted nothing reads no fragment. The removal of a leaked key waits for the reads, but the drain takes the key's votes at once.
+
+## Full copies
+
+The first version read none, and [lost slots](../bugs/drain-counts-damaged-full-copy.md). Only the chosen option was built.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A query in the leader's check | Also guards a removal that a program signs itself | A tier without an archive does not run that machine. A pass needs state and an expiry on each node. |
+| Read only if one or two replicas stay | No cost on larger tiers | A threshold, and members that are down would count. |
+| **The command asks each replica for one segment after another** | No state on the nodes, and every read is of this run | An interrupted command starts again, so progress must extend its timeout. |
 
 ## The model
 
