@@ -107,7 +107,7 @@ Five more then attacked the fixes, and found 23: five each for replicas, keys an
 | Keys | One key's backlog delays another at a gateway | **Open**; [expected failure](../decisions/client-backlogs.md#open) |
 | Keys | Expired stored messages time out | Fixed; see [the decision](../decisions/client-backlogs.md) |
 | Archive | [An accepted loss drops or skips intact files (two)](../bugs/accepted-loss-drops-intact-files.md) | Fixed |
-| Archive | [A drain counts a damaged full copy](../bugs/drain-counts-damaged-full-copy.md) | **Open**; expected failure |
+| Archive | [A drain counts a damaged full copy](../bugs/drain-counts-damaged-full-copy.md) | Fixed in the commands; no tester has attacked it |
 | Archive | [Read errors are reported as a lost file](../bugs/local-error-counts-as-lost-fragment.md) | Fixed |
 | Archive | Regression: a small tier's dead node is not restarted | Fixed; no test |
 | JavaScript | Regressions: the collector leaks, or exceeds the fuel on text (two) | Fixed; see [the decision](../decisions/javascript-collector.md) |
