@@ -113,13 +113,13 @@ fn leader_builds_no_block_beyond_32_mebibytes_without_a_certificate() {
     assert_eq!(log.get_last_height() - start_block.height(), 32, "uncertified blocks of 1 MiB");
 }
 
-#[test]
-fn read_of_a_void_block_is_refused() {
+/// Returns the response to a request for a report that arrives while a block with slot 2 is about to be voided.
+fn fetch_report_beside_void_block(message_id: Option<MessageId>) -> Result<Response> {
     let mut cluster = Cluster::start();
     cluster.send_proposal();
     cluster.run_for(MILLISECOND, |sent| !has_blocks(sent));
     let (index, client) = (cluster.leader_index, Address { peer: CLIENT, lane: LANE });
-    let query = ReportQuery { process: Some(cluster.process), message_id: None, nonce: 0 };
+    let query = ReportQuery { process: Some(cluster.process), message_id, nonce: 0 };
     let request = Packet::Request { id: 0, request: Request::GetReport(query).into() };
     cluster.nodes[index].receive_packet(client, LANE, request).unwrap();
     cluster.nodes[index].paused_machines.insert(LANE);
@@ -128,7 +128,17 @@ fn read_of_a_void_block_is_refused() {
     packets.extend(cluster.run_for(100 * MILLISECOND, |_| true));
     packets.retain(|packet| matches!(packet, Packet::Response { .. }));
     let [Packet::Response { response, .. }] = &packets[..] else { panic!("got {packets:?}") };
-    assert!(matches!(**response, Err(Error::NotLeader { .. })), "a void slot is reported");
+    Result::clone(response)
+}
+
+#[test]
+fn read_of_a_void_block_is_refused() {
+    let response = fetch_report_beside_void_block(Some(MessageId([0; 32])));
+    assert!(matches!(response, Err(Error::NotLeader { .. })), "a void slot is reported");
+    // A report without a `message_id` may reflect the committed blocks instead.
+    let response = fetch_report_beside_void_block(None);
+    let Ok(Response::Report(report)) = response else { panic!("got {response:?}") };
+    assert_eq!(report.statement.last_slot, 1, "a void slot is reported");
 }
 
 #[test]
