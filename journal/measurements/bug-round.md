@@ -152,7 +152,7 @@ Testers who had not written them reviewed the changes, apart from the last few c
 | Tests of the archive | One more lost disk or a larger tier, since each file has a spare fragment and the old faults lose nothing. That includes `accepted_loss_of_deleted_blocks_ends_while_one_validator_survives`. One drain test has nine nodes and 30 s instead of seven and 20 s. |
 | `node_that_is_available_and_never_signs_lowers_the_data_count` | Its limit was raised to 600 s after a failure, and is 60 s again. |
 | Two new tests of JavaScript's collector | Weaker than first written: a collection may take a third of the fuel instead of a quarter, and no query runs at full memory. |
-| `reads_show_the_certified_state_while_a_block_gets_no_certificate`, and the mock of a former leader | They follow the rule that a tip omits blocks which no cut covers. The mock is slightly easier. |
+| `reads_show_the_certified_state_while_a_block_gets_no_certificate`, `read_of_a_void_block_is_refused`, and the mock of a former leader | They follow the rule that a tip omits blocks which no cut covers. The mock is slightly easier. |
 | A test of the auditor under an owner's rule | It asserted the bug, and now requires the repair and the report. |
 
 `burst_that_saturates_the_tier_starts_no_generation` fails with 1 of 16 other seeds, and `returning_nodes_fetch_from_no_leader_and_relay_nothing` with 1 of 8. So a change of timing can fail them.
@@ -160,6 +160,7 @@ Testers who had not written them reviewed the changes, apart from the last few c
 ## Not checked
 
 - Many new tests were never run without their fix. For those, the evidence is a mutation, or the finder's script on the release.
+- `leader_that_lags_behind_the_next_generation_stops_leading` also passes without the rule for a missed generation. Only the test with faulty disks catches that mutation.
 - The table of calls beside a stale replica has no rows for the Rust and Python clients, and only classifies TypeScript's writes.
 - `/ready`, the status and `network restart` use the nodes' inventories, and read no fragment. The simulator frees and copies checkpoints in two tests, and not in its random runs.
 - The fixed archive has met no power loss, and no tester has tried its sites or drains after a restore.
