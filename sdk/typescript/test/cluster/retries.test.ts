@@ -29,8 +29,10 @@ test("an operation on a paused process that times out keeps its signed message",
     request.url?.includes("/results") ? UNAVAILABLE : forwardRequest(request, gatewayUrl),
   );
   const caller = await Client.connect({ genesis, gatewayUrls: [url], timeoutMs: 3000 });
+  // With a hash the upgrade would download the module, and the mock forwards only JSON.
+  const bytes = await readModule("counter");
   const error = await caller
-    .upgradeProcess(key, process, module, { allowIncompatible: true, allowFinal: true })
+    .upgradeProcess(key, process, bytes, { allowIncompatible: true, allowFinal: true })
     .catch((error: unknown) => error);
   const message = getSignedMessage(error);
   assert(message, String(error));
