@@ -153,9 +153,13 @@ Testers who had not written them reviewed the changes, apart from the last few c
 | `node_that_is_available_and_never_signs_lowers_the_data_count` | Its limit was raised to 600 s after a failure, and is 60 s again. |
 | Two new tests of JavaScript's collector | Weaker than first written: a collection may take a third of the fuel instead of a quarter, and no query runs at full memory. |
 | `reads_show_the_certified_state_while_a_block_gets_no_certificate`, `read_of_a_void_block_is_refused`, and the mock of a former leader | They follow the rule that a tip omits blocks which no cut covers. The mock is slightly easier. |
+| TypeScript's upgrade of a paused process that times out | It passes the module's bytes, because an upgrade by hash now downloads them, which its mock cannot forward. |
 | A test of the auditor under an owner's rule | It asserted the bug, and now requires the repair and the report. |
 
 `burst_that_saturates_the_tier_starts_no_generation` fails with 1 of 16 other seeds, and `returning_nodes_fetch_from_no_leader_and_relay_nothing` with 1 of 8. So a change of timing can fail them.
+
+Two tests of large inputs failed once, while a full build ran beside them, and then passed seven times each. Their causes are unknown. In `process_with_nearly_the_largest_memory_runs_and_is_read` a unit
+reached 4,021 MiB instead of 2,076, which suggests a second copy of the state. The output of `watches_far_above_the_limits_use_bounded_memory` was lost.
 
 ## Not checked
 
