@@ -69,6 +69,7 @@ pub struct Round {
     pub lane: LaneId,
     pub now: Instant,
     pub wall_time: Timestamp,
+    pub wakeup_latency: u32,
     pub registry: Arc<Registry>,
     pub inputs: Vec<Input>,
 }
@@ -142,6 +143,7 @@ impl<R: Role> AnyRole for R {
 impl<M: Machine> AnyMachine for M {
     fn run_round(&mut self, round: Round) -> Vec<Effect<Completion>> {
         let mut context = Context::new(round.now, round.wall_time, round.registry);
+        context.wakeup_latency = round.wakeup_latency;
         for input in round.inputs {
             match input {
                 Input::Packet(from, lane, packet) => {

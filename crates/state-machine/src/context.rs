@@ -94,6 +94,9 @@ pub struct Context<C> {
     pub now: Instant,
     /// The wall clock, which may jump in either direction.
     pub wall_time: Timestamp,
+    /// The microseconds for which a runnable thread of this node has recently waited for a core, on
+    /// average. See [`WakeupMeter`](crate::WakeupMeter).
+    pub wakeup_latency: u32,
     pub registry: Arc<Registry>,
     /// The host performs these in order.
     pub effects: Vec<Effect<C>>,
@@ -101,7 +104,7 @@ pub struct Context<C> {
 
 impl<C> Context<C> {
     pub fn new(now: Instant, wall_time: Timestamp, registry: Arc<Registry>) -> Self {
-        Self { now, wall_time, registry, effects: Vec::new() }
+        Self { now, wall_time, wakeup_latency: 0, registry, effects: Vec::new() }
     }
 
     pub fn send(&mut self, to: Address, packet: Packet) {

@@ -13,6 +13,7 @@ mod pacer;
 mod registry_follower;
 mod scheduler_probe;
 mod status;
+mod wakeup_meter;
 
 pub use base_latency::BaseLatency;
 pub use context::*;
@@ -28,6 +29,7 @@ pub use status::{
 };
 use veract_packets::Packet;
 use veract_protocol::{LaneId, NodeRole, Registry};
+pub use wakeup_meter::{WAKEUP_INTERVAL, WakeupMeter, is_stalling};
 
 /// Microseconds on a clock that never goes back, from an arbitrary origin.
 pub type Instant = u64;

@@ -226,6 +226,7 @@ impl<R: Role> Lane<R> {
             runner.statistics.begin_round();
             let start_time = self.host.read_clock();
             let mut context = Context::new(start_time, read_wall_clock(), registry);
+            context.wakeup_latency = self.host.stall_meter.get_wakeup_latency();
             runner.handle_events(&mut context, || self.host.read_clock());
             self.perform_effects(context.effects, &mut runner.counters);
             let round_time = self.host.read_clock() - start_time;

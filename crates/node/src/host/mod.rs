@@ -11,6 +11,7 @@ mod lane;
 mod monitoring_requests;
 mod pool;
 mod round_statistics;
+mod stalls;
 mod timer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,7 @@ use self::event_loop::EventLoop;
 use self::inbox::{Event, Queue};
 use self::lane::Lane;
 use self::pool::Pools;
+use self::stalls::StallMeter;
 
 pub struct HostOptions {
     pub identity: Identity,
@@ -54,6 +56,7 @@ pub struct Host<R: Role> {
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
     event_loop: EventLoop,
     pools: Pools,
+    stall_meter: StallMeter,
     /// Set by `new`. The endpoint's handler refers back to the host.
     endpoint: OnceLock<Arc<Endpoint>>,
     start_time: std::time::Instant,
@@ -76,6 +79,8 @@ pub(crate) struct Snapshot {
     pub transport: EndpointStatistics,
     pub queued_tasks: [(&'static str, usize); pool::POOL_COUNT],
     pub rejected_packet_count: u64,
+    pub stalled_percent: u8,
+    pub wakeup_latency: u32,
 }
 
 impl<R: Role> Host<R> {
@@ -89,6 +94,7 @@ impl<R: Role> Host<R> {
             lanes: RwLock::default(),
             event_loop: EventLoop::new(thread_count)?,
             pools: Pools::new(thread_count),
+            stall_meter: StallMeter::start(),
             endpoint: OnceLock::new(),
             start_time: std::time::Instant::now(),
             halt_reason: SetOnce::new(),
@@ -190,6 +196,8 @@ impl<R: Role> Host<R> {
             transport: self.endpoint().get_statistics(),
             queued_tasks: self.pools.count_queued_tasks(),
             rejected_packet_count: self.rejected_packet_count.load(Ordering::Relaxed),
+            stalled_percent: self.stall_meter.get_stalled_percent(),
+            wakeup_latency: self.stall_meter.get_wakeup_latency(),
         }
     }
 

@@ -141,8 +141,9 @@ pub(super) fn format_metrics(
     assessment: &Assessment,
     busiest: &Busiest,
 ) -> String {
-    let Snapshot { report, machine_reports, transport, queued_tasks, rejected_packet_count } =
-        &state.snapshot;
+    let Snapshot {
+        report, machine_reports, transport, queued_tasks, rejected_packet_count, ..
+    } = &state.snapshot;
     let mut families = Families::default();
     let identity = format!(
         r#"{{name={},role="{}",version={}}}"#,
@@ -153,6 +154,8 @@ pub(super) fn format_metrics(
     families.add_gauge("node_info", &identity, 1);
     families.add_assessment(state, assessment);
     families.add_gauge("stalled_ratio", "", f64::from(state.observation.stalled_percent) / 100.0);
+    let wakeup_latency = convert_to_seconds(state.snapshot.wakeup_latency.into());
+    families.add_gauge("wakeup_latency_seconds", "", wakeup_latency);
     for LaneLatencies { lane, commit, .. } in &state.observation.latencies {
         let labels = format!(r#"{{lane="{}"}}"#, format_lane(*lane));
         families.add_gauge("commit_usual_seconds", &labels, commit.usual_ms as f64 / 1e3);

@@ -6,7 +6,6 @@ mod disks;
 mod history;
 mod latency;
 mod processes;
-mod stalls;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -33,7 +32,6 @@ use self::conduct::ConductTracker;
 use self::disks::observe_disks;
 use self::history::History;
 use self::latency::LatencyTracker;
-use self::stalls::StallMeter;
 use crate::host::{Host, Snapshot};
 use crate::object_repair::RepairStatus;
 use crate::registry_cache::WriteError;
@@ -130,7 +128,6 @@ pub(crate) struct Monitor {
     latencies: Mutex<LatencyTracker>,
     conduct: Mutex<ConductTracker>,
     auditors: Mutex<AuditorTracker>,
-    stall_meter: StallMeter,
     process_stalls: Arc<StallTracker>,
     is_duplicate: AtomicBool,
     registry_file_error: WriteError,
@@ -184,7 +181,6 @@ impl Monitor {
             latencies: Mutex::default(),
             conduct: Mutex::default(),
             auditors: Mutex::default(),
-            stall_meter: StallMeter::start(),
             process_stalls,
             is_duplicate: AtomicBool::new(false),
             registry_file_error,
@@ -243,7 +239,7 @@ impl Monitor {
             earlier_heights: history.list_earlier_heights(),
             moved_lanes: history.list_moved_lanes(&snapshot),
             latencies: self.latencies.lock().list_latencies(),
-            stalled_percent: self.stall_meter.get_stalled_percent(),
+            stalled_percent: snapshot.stalled_percent,
             auditors: self.auditors.lock().list_reports(),
             accusations: self.conduct.lock().list_accusations(),
             registry_file_error: self.registry_file_error.lock().clone(),

@@ -9,6 +9,7 @@ mod local_states;
 mod membership;
 mod overload;
 mod replicas;
+mod stalls;
 
 use std::{collections::BTreeSet, mem};
 
@@ -33,6 +34,12 @@ pub enum Fault {
     /// The nodes fall silent, and lose or tear their unsynced writes.
     PowerLoss(Vec<NodeId>),
     Pause(NodeId),
+    /// The node alternately pauses and runs, for between half and 1.5 times these microseconds.
+    Stalls {
+        node: NodeId,
+        stop_time: u64,
+        run_time: u64,
+    },
     /// Stops the packets from `sources` to `targets`, and those in return if `is_symmetric`.
     Partition {
         sources: BTreeSet<Peer>,
@@ -98,6 +105,7 @@ impl Fault {
             Self::Kill(_) => "fault_kill",
             Self::PowerLoss(_) => "fault_power_loss",
             Self::Pause(_) => "fault_pause",
+            Self::Stalls { .. } => "fault_stalls",
             Self::Partition { is_symmetric: true, .. } => "fault_partition",
             Self::Partition { .. } => "fault_one_way_partition",
             Self::Network(_) => "fault_loss_delay_duplication_reordering",
@@ -171,7 +179,8 @@ impl World {
                     self.nodes[node].disk.simulate_power_loss();
                 }
             }
-            Fault::Pause(node) => self.get_node_mut(node).pause_count += 1,
+            Fault::Pause(node) => self.pause_node(node),
+            Fault::Stalls { .. } => self.schedule_event(self.now, Event::Stall(id)),
             Fault::Partition { ref sources, ref targets, is_symmetric, kind } => {
                 let directions =
                     [Some((sources, targets)), is_symmetric.then_some((targets, sources))];
@@ -237,10 +246,7 @@ impl World {
                 nodes.into_iter().for_each(|node| self.restart_node(node))
             }
             Fault::DiskDamage(node, _) => self.restart_node(node),
-            Fault::Pause(node) => {
-                self.get_node_mut(node).pause_count -= 1;
-                self.wake_lanes(node);
-            }
+            Fault::Pause(node) => self.resume_node(node),
             Fault::Partition { .. } => {
                 self.network.cuts.retain(|cut| cut.fault != id);
                 mem::take(&mut self.network.stalled)
@@ -252,6 +258,7 @@ impl World {
             Fault::SlowTasks(node, delay) => self.get_node_mut(node).extra_task_delay -= delay,
             Fault::SlowCores(node, _) => self.set_cpu_speed(node, 1.0),
             Fault::BitRot(_)
+            | Fault::Stalls { .. }
             | Fault::InvalidVotes(_)
             | Fault::FalseBlocks(_)
             | Fault::ReplicationLoss(..)

@@ -51,6 +51,8 @@ pub(crate) enum Event {
     Cpu(NodeId),
     ClientTick,
     FaultEnd(FaultId),
+    /// The next pause of a [`Fault::Stalls`] begins.
+    Stall(FaultId),
 }
 
 pub(crate) enum LaneEvent {
@@ -218,6 +220,7 @@ impl World {
             Event::Cpu(node) => self.finish_jobs(node),
             Event::ClientTick => self.run_client_tick(),
             Event::FaultEnd(fault) => self.end_fault(fault),
+            Event::Stall(fault) => self.begin_stall(fault),
         }
     }
 }

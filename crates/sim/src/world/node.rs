@@ -9,7 +9,7 @@ use veract_protocol::{
     Height, LaneId, NodeId, NodeRole, Registry, testing::build_identity, work::take_work,
 };
 use veract_scheduler::SchedulerRole;
-use veract_state_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind};
+use veract_state_machine::{Address, Effect, Instant, MachineStatus, Peer, TaskKind, WakeupMeter};
 use veract_storage::{Archive, StorageRole};
 
 use super::{Event, LaneEvent, World, jobs::Job};
@@ -37,6 +37,10 @@ pub(crate) struct Node {
     /// The number of active faults that keep the node down, and that keep it paused.
     pub stop_count: usize,
     pub pause_count: usize,
+    /// When `pause_count` last rose from 0.
+    pub paused_at: Instant,
+    /// Only pauses count, and no wait for the cores of `cpu`.
+    pub wakeups: WakeupMeter,
     pub clock_offset: i64,
     pub extra_task_delay: u64,
     pub(super) cpu: Cpu<Job>,
@@ -136,6 +140,8 @@ impl World {
                 has_lied: false,
                 stop_count: 0,
                 pause_count: 0,
+                paused_at: 0,
+                wakeups: WakeupMeter::default(),
                 clock_offset: 0,
                 extra_task_delay: 0,
                 cpu: Cpu::new(self.layout.costs.map_or(1, |costs| costs.core_count)),
@@ -368,6 +374,7 @@ impl World {
             lane,
             now: now - process.started_at,
             wall_time: time.saturating_add_signed(node.clock_offset),
+            wakeup_latency: node.wakeups.get_latency(now),
             registry: process.registry.clone(),
             inputs: mem::take(&mut state.inputs),
         });
