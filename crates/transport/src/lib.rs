@@ -30,6 +30,6 @@ pub use error::{Refusal, TransportError};
 pub use handshake::{Connector, WIRE_VERSION};
 pub use quota::{Quota, QuotaSlot};
 pub use receiver::FrameReceiver;
-pub use resolver::resolve_address;
+pub use resolver::{resolve_address, wait_for_first_lookup};
 pub use sender::FrameSender;
 pub use socket::{accept_stream, bind_listener};

@@ -52,6 +52,16 @@ pub async fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     Ok(addresses)
 }
 
+/// Waits until the host of `address` has been looked up once. Later calls start no lookup.
+pub async fn wait_for_first_lookup(address: &str) {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    let has_result =
+        HOSTS.lock().get(host).is_some_and(|state| state.borrow().last_result.is_some());
+    if !has_result {
+        _ = resolve_address(address).await;
+    }
+}
+
 /// Starts a lookup of `host` unless one is pending, and returns the start time of that lookup.
 fn join_lookup(host: &str) -> io::Result<(watch::Receiver<HostState>, Instant)> {
     let mut hosts = HOSTS.lock();
@@ -68,4 +78,19 @@ fn join_lookup(host: &str) -> io::Result<(watch::Receiver<HostState>, Instant)> 
     })?;
     sender.send_modify(|state| state.lookup_started_at = Some(started_at));
     Ok((sender.subscribe(), started_at))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn only_the_first_wait_starts_a_lookup() {
+        // No other test uses this spelling, so none starts a lookup of it.
+        wait_for_first_lookup("LocalHost:7400").await;
+        let state = HOSTS.lock()["LocalHost"].subscribe();
+        assert!(state.borrow().last_result.is_some());
+        wait_for_first_lookup("LocalHost:7402").await;
+        assert!(!state.has_changed().unwrap());
+    }
 }

@@ -56,7 +56,7 @@ use veract_packets::{Request, Response};
 use veract_protocol::{
     ConfirmedHeight, Error, Hash, LaneId, NodeId, Outcome, ProcessId, Registry, ShardId, Slot,
 };
-use veract_transport::resolve_address;
+use veract_transport::wait_for_first_lookup;
 
 use self::conflict::ConflictReports;
 use self::connection::{ConnectionPool, Dial, TrafficClass};
@@ -200,7 +200,7 @@ impl Requester {
     pub async fn resolve_node_addresses(&self) {
         let registry = self.registry();
         let nodes = registry.nodes().iter().filter(|node| node.can_connect());
-        let lookups = Vec::from_iter(nodes.map(|node| resolve_address(&node.address)));
+        let lookups = Vec::from_iter(nodes.map(|node| wait_for_first_lookup(&node.address)));
         _ = tokio::time::timeout(self.timeout, futures::future::join_all(lookups)).await;
     }
 
