@@ -9,6 +9,9 @@ import { host } from "./host.js";
 import * as sdk from "./index.js";
 import { Type } from "./schema.js";
 
+/** The name under which the strings arrays of tagged templates are constants. */
+export const TEMPLATES_NAME = "the tagged templates";
+
 /** By name: the `value` that the build left, three `groups` of the objects that it owns, and their `fingerprint`. */
 export const initialVariables = new Map();
 /** Each `field` whose initial value has `objects` that the constructor also gave to a `variable` or closure. */
@@ -16,6 +19,8 @@ export const capturedFields = [];
 /** The instance's initial fields that are code, and the other objects that no variable may lead to. */
 let codeFields;
 let otherRoots;
+/** The result of `listAttributes` at the end of the build. */
+let initialAttributes;
 
 /** Returns the `path`, `name` and `value` of each top-level variable. Its `label` has the path if two files have the name. */
 export function listDeclarations() {
@@ -99,7 +104,26 @@ function listOtherRoots({ initialPrototype, proxyHandlers }) {
     if (get) roots.push([`get globalThis.${name}`, get]);
     if (set) roots.push([`set globalThis.${name}`, set]);
   }
+  const templates = host.listTemplates();
+  if (templates.length > 0) roots.push([TEMPLATES_NAME, templates]);
   return roots;
+}
+
+/** Returns by name the attributes of each static field and global, which no fingerprint covers. */
+function listAttributes() {
+  const attributes = new Map([["globalThis", [Object.isExtensible(globalThis)]]]);
+  const addFields = (owner, object, mask) => {
+    for (const { key, name, flags } of listFields(object)) {
+      if (mask && !(flags & mask)) continue;
+      const { get, set } =
+        flags & ACCESSOR_FLAGS ? (Object.getOwnPropertyDescriptor(object, key) ?? {}) : {};
+      attributes.set(`${owner}.${name}`, flags & ACCESSOR_FLAGS ? [flags, get, set] : [flags]);
+    }
+  };
+  for (const { label, value } of listDeclarations())
+    if (typeof value === "function") addFields(label, value, ENUMERABLE_FLAG | PRIVATE_FLAG);
+  addFields("globalThis", globalThis);
+  return attributes;
 }
 
 const computeFingerprint = ({ groups, owner }) =>
@@ -135,18 +159,22 @@ export function recordVariables(instance, createdObjects) {
     variable.fingerprint = computeFingerprint(variable);
     initialVariables.set(name, variable);
   }
+  initialAttributes = listAttributes();
   recordCapturedFields(instance, createdObjects);
 }
 
 /** Returns the name and value of each variable in `changed`, and the names whose objects are `intact`. */
 export function compareVariables() {
-  const [variables, changed, intact] = [listVariables(), [], []];
+  const [variables, attributes] = [listVariables(), listAttributes()];
+  const [changedNames, intact] = [new Set(), []];
   for (const [name, initial] of initialVariables) {
     const isIntact = computeFingerprint(initial) === initial.fingerprint;
     if (isIntact) intact.push(name);
-    if (!isIntact || !Object.is(variables.get(name), initial.value))
-      changed.push([name, variables.get(name)]);
+    if (!isIntact || !Object.is(variables.get(name), initial.value)) changedNames.add(name);
   }
-  changed.push(...variables.entries().filter(([name]) => !initialVariables.has(name)));
-  return { changed, intact };
+  for (const name of variables.keys()) if (!initialVariables.has(name)) changedNames.add(name);
+  for (const [name, initial] of initialAttributes)
+    if (initial.some((item, index) => item !== attributes.get(name)?.[index]))
+      changedNames.add(name);
+  return { changed: Array.from(changedNames, (name) => [name, variables.get(name)]), intact };
 }

@@ -5,7 +5,7 @@
 
 import { ENUMERABLE_FLAG, listFields, PRIVATE_FLAG, WRITABLE_FLAG } from "./graph.js";
 import { host } from "./host.js";
-import { initialVariables } from "./variables.js";
+import { initialVariables, TEMPLATES_NAME } from "./variables.js";
 
 /** Returns what can change in `object`, unless it is only code. */
 function describeState(object) {
@@ -46,7 +46,8 @@ export function listExportGaps(instance) {
     gaps.push("the contents of its instance, which extends a built-in class");
   for (const [name, { groups }] of initialVariables) {
     if (/^[^#]* \(\d+ of \d+\)$/.test(name)) gaps.push(`the symbol key ${name}`);
-    if (name.endsWith("import.meta")) continue;
+    // Only a handler can put state into these.
+    if (name.endsWith("import.meta") || name === TEMPLATES_NAME) continue;
     const state = groups[2].map(describeState).find(Boolean);
     if (state) gaps.push(`${state}, which ${name} reaches only through a prototype`);
   }

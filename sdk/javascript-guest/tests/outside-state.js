@@ -28,6 +28,13 @@ const models = {
 };
 const ready = Promise.withResolvers();
 const start = new Date(0);
+const emptyBuffer = new ArrayBuffer(0);
+const argumentList = (function () {
+  return arguments;
+})(1);
+const mappedArguments = new Function("first", "return arguments")(1);
+const getTemplate = () => ((strings) => strings)`total`;
+globalThis.lastSender = undefined;
 let symbol = SYMBOLS[0];
 let strategy = createCounter;
 
@@ -39,6 +46,8 @@ class Side {
 }
 
 class Account {
+  static lastOwner = undefined;
+  static count = 1;
   #balance = 0;
   addToBase(amount) {
     return (this.#balance += amount);

@@ -79,6 +79,45 @@ fn change_outside_the_fields_fails_the_upgrade_until_it_is_taken() {
 }
 
 #[test]
+fn change_of_an_attribute_or_a_hidden_item_fails_the_upgrade_until_it_is_taken() {
+    let mut fixture = Fixture::new();
+    let mut undetected = Vec::new();
+    for (code, name) in [
+        ("delete Account.lastOwner", "Account.lastOwner"),
+        ("delete globalThis.lastSender", "globalThis.lastSender"),
+        ("Object.defineProperty(Account, 'count', { writable: false })", "Account.count"),
+        ("Object.defineProperty(globalThis, 'Math', { writable: false })", "globalThis.Math"),
+        ("Object.defineProperty(globalThis, 'lastSender', { get() {} })", "globalThis.lastSender"),
+        ("Object.preventExtensions(globalThis)", "globalThis"),
+        ("argumentList[0] = 2", "argumentList"),
+        ("mappedArguments[0] = 2", "mappedArguments"),
+        ("emptyBuffer.transfer()", "emptyBuffer"),
+    ] {
+        let process = fixture.spawn(code);
+        let Err(error) = fixture.upgrade(process, fixture.module, "") else {
+            undetected.push(code);
+            continue;
+        };
+        assert!(error.contains(&format!("previous.take(\"{name}\")")), "{code}: {error}");
+        let migration = format!("previous.take('{name}'), 1");
+        assert_eq!(fixture.upgrade(process, fixture.module, &migration), Ok("1".into()), "{code}");
+    }
+    assert_eq!(undetected, [""; 0]);
+}
+
+#[test]
+fn field_still_refers_to_the_strings_of_a_tagged_template_or_the_upgrade_fails() {
+    let mut fixture = Fixture::new();
+    let process = fixture.spawn("this.totals = new Map([[getTemplate(), 5]])");
+    let check = "this.totals.get(getTemplate())";
+    assert_eq!(fixture.upgrade(process, fixture.module, check), Ok("5".to_owned()));
+    let module = build_text("a.js", &SOURCE.replace("`total`", "`sum`")).unwrap();
+    let module = fixture.harness.load_module(&module).unwrap();
+    let error = fixture.upgrade(process, module, "").unwrap_err();
+    assert!(error.contains("the tagged templates, which the new code changes"), "{error}");
+}
+
+#[test]
 fn reading_or_restoring_a_value_outside_the_fields_is_no_change() {
     let mut fixture = Fixture::new();
     let process = fixture.spawn(

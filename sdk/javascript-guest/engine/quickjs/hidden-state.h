@@ -34,6 +34,8 @@ static void visit_hidden_properties(JSContext *context, JSValue value, Visitor *
         // The first read of a lazy property would otherwise count as a change.
         if ((property.flags & JS_PROP_TMASK) == JS_PROP_AUTOINIT)
             JS_FreeValue(context, JS_GetProperty(context, value, property.atom));
+        if ((property.flags & JS_PROP_TMASK) == JS_PROP_VARREF && object->class_id == JS_CLASS_MAPPED_ARGUMENTS)
+            visit_slot(visit, closure, *object->prop[index].u.var_ref->pvalue);
         if ((property.flags & JS_PROP_TMASK) != JS_PROP_GETSET)
             continue;
         JSObject *accessors[] = {object->prop[index].u.getset.getter, object->prop[index].u.getset.setter};
@@ -60,6 +62,12 @@ void visit_hidden_state(JSContext *context, JSValue value, Visitor *visit, void 
         }
     } else if (class_id == JS_CLASS_WEAKMAP || class_id == JS_CLASS_WEAKSET) {
         visit_records(object, true, visit, closure);
+    } else if (class_id == JS_CLASS_ARGUMENTS || class_id == JS_CLASS_MAPPED_ARGUMENTS) {
+        for (uint32_t index = 0; object->fast_array && index < object->u.array.count; index++)
+            visit_slot(visit, closure, class_id == JS_CLASS_ARGUMENTS ? object->u.array.u.values[index]
+                                                                      : *object->u.array.u.var_refs[index]->pvalue);
+    } else if (class_id == JS_CLASS_ARRAY_BUFFER) {
+        visit_slot(visit, closure, js_bool(object->u.array_buffer->detached));
     } else if (class_id == JS_CLASS_DATE) {
         visit_slot(visit, closure, object->u.object_data);
     } else if (class_id == JS_CLASS_PROMISE) {

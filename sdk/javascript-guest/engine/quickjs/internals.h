@@ -213,6 +213,31 @@ JSValue list_module_metadata(JSContext *context)
     return list;
 }
 
+// The strings arrays of tagged templates are the only objects among a function's constants.
+static void append_templates(JSContext *context, JSValue list, JSFunctionBytecode *code)
+{
+    for (int index = 0; index < code->cpool_count; index++) {
+        JSValue constant = code->cpool[index];
+        if (JS_IsObject(constant))
+            append_item(context, list, js_dup(constant));
+        else if (JS_VALUE_GET_TAG(constant) == JS_TAG_FUNCTION_BYTECODE)
+            append_templates(context, list, JS_VALUE_GET_PTR(constant));
+    }
+}
+
+// Returns the strings array of each tagged template in the modules.
+JSValue list_templates(JSContext *context)
+{
+    JSValue list = JS_NewArray(context);
+    struct list_head *link;
+    list_for_each(link, &context->loaded_modules) {
+        JSModuleDef *module = list_entry(link, JSModuleDef, link);
+        if (JS_IsObject(module->func_obj))
+            append_templates(context, list, JS_VALUE_GET_OBJ(module->func_obj)->u.func.function_bytecode);
+    }
+    return list;
+}
+
 // Returns a plain object with the properties of `template`, all undefined, and its slots in `values`.
 JSValue create_object_like(JSContext *context, JSValue template, JSValue **values)
 {

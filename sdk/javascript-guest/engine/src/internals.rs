@@ -50,6 +50,7 @@ unsafe extern "C" {
     pub fn list_proxy_parts(context: *mut JSContext, value: JSValue) -> JSValue;
     pub fn list_created_objects(context: *mut JSContext, function: JSValue) -> JSValue;
     pub fn list_module_metadata(context: *mut JSContext) -> JSValue;
+    pub fn list_templates(context: *mut JSContext) -> JSValue;
     pub fn enqueue_object(last: JSValue, object: JSValue, number: u32);
     pub fn find_queued_number(object: JSValue) -> i64;
     pub fn get_next_queued(object: JSValue) -> JSValue;

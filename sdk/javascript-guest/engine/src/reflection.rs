@@ -10,7 +10,7 @@ use crate::graph::visit_contents;
 use crate::host::NativeFunction;
 use crate::internals::{
     find_captured_name, get_function_source, list_created_objects, list_module_metadata,
-    list_properties, list_proxy_parts, list_variables, visit_items,
+    list_properties, list_proxy_parts, list_templates, list_variables, visit_items,
 };
 use crate::stream::write_bytes;
 use crate::value::{Result, Value, get_context};
@@ -79,6 +79,7 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     }),
     (c"listVariables", 0, |_| Value::from_raw(unsafe { list_variables(get_context()) })),
     (c"listModuleMetadata", 0, |_| Value::from_raw(unsafe { list_module_metadata(get_context()) })),
+    (c"listTemplates", 0, |_| Value::from_raw(unsafe { list_templates(get_context()) })),
     (c"findCapturedName", 1, |arguments| {
         Value::from_raw(unsafe { find_captured_name(get_context(), arguments[0].as_raw()) })
     }),
