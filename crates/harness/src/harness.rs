@@ -305,7 +305,8 @@ impl Harness {
             previous: process.log_hash(),
             slot: process.slot() + 1,
             timestamp: self.time,
-            flags: EntryFlags::new(self.shard_count, is_module_missing, false),
+            flags: EntryFlags::new(self.shard_count, is_module_missing, false)
+                .with_message_marks(&message),
             message,
         });
         let previous_timer = process.timer();

@@ -5,7 +5,7 @@ use std::{io, ops::Deref};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    ChannelPosition, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
+    Body, ChannelPosition, Domain, Hash, Message, MessageId, NetworkId, ProcessId, Slot, Timestamp,
     hash_value,
 };
 
@@ -41,6 +41,9 @@ impl EntryFlags {
     pub const CORRECTION: Self = Self(1 << 8);
     /// A guest's spawn that names no shard goes to any of the entry's shards, instead of the guest's own.
     pub const SPREAD_SPAWNS: Self = Self(1 << 9);
+    /// An upgrade fails if the JavaScript export of release `e4fe83b4` could omit state. Every upgrade
+    /// has it, except in older logs.
+    pub const CHECKED_EXPORT: Self = Self(1 << 10);
 
     /// The four flags from `SCALED_LIMITS` to `VERSION_5`. `VERSION_6` implies them, and excludes their bits.
     const LEGACY_BITS: u32 = 0b11_1100;
@@ -49,7 +52,8 @@ impl EntryFlags {
         | Self::PAUSED.0
         | Self::VERSION_6.0
         | Self::CORRECTION.0
-        | Self::SPREAD_SPAWNS.0;
+        | Self::SPREAD_SPAWNS.0
+        | Self::CHECKED_EXPORT.0;
 
     /// Returns the flags of a new entry in a network with `shard_count` shards.
     pub fn new(shard_count: u16, is_module_missing: bool, is_paused: bool) -> Self {
@@ -67,6 +71,11 @@ impl EntryFlags {
     /// Returns these flags of version 6, with the mark of a correction if `is_correction`.
     pub fn with_correction(self, is_correction: bool) -> Self {
         self.with_flag(Self::CORRECTION, is_correction)
+    }
+
+    /// Returns these flags of version 6, with the marks that a new entry of `message` must have.
+    pub fn with_message_marks(self, message: &Message) -> Self {
+        self.with_flag(Self::CHECKED_EXPORT, message.body().is_some_and(Body::is_upgrade))
     }
 
     pub fn is_correction(self) -> bool {

@@ -337,10 +337,11 @@ fn only_known_flags_and_marks_are_decoded() {
     for (bits, marks) in
         (64..=u8::MAX).flat_map(|bits| (0..=u8::MAX).map(move |marks| (bits, marks)))
     {
-        let expected = (bits < 68 && marks < 4).then(|| {
+        let expected = (bits < 68 && marks < 8).then(|| {
             EntryFlags::new(800, bits & 1 != 0, bits & 2 != 0)
                 .with_correction(marks & 1 != 0)
                 .with_flag(EntryFlags::SPREAD_SPAWNS, marks & 2 != 0)
+                .with_flag(EntryFlags::CHECKED_EXPORT, marks & 4 != 0)
         });
         assert_eq!(
             decode(&[bits, marks, 0x20, 0x03]).ok(),
@@ -391,4 +392,19 @@ fn head_of_a_version_4_snapshot_bounds_the_first_spawn() {
     assert_eq!(state.get_head(process).unwrap().get_spawn_slots(5), 1..3);
     append_to_log(&mut state, process, &["spawn", "message"]);
     assert_eq!(state.get_head(process).unwrap().get_spawn_slots(7), 1..6);
+}
+
+#[test]
+fn new_upgrade_needs_the_mark_checked_export() {
+    let (mut network, process) = start_process();
+    let Message::Delivery(delivery) = build_delivery(process, 1) else { unreachable!() };
+    let body = Body::new(Action::Upgrade(hash_object(b"module")), "");
+    let marked = network.build_entry(Message::Delivery(Delivery { body, ..delivery }));
+    let flags = network.registry.get_entry_flags(process.shard(), network.registry.version());
+    let unmarked = HashedEntry::new(Entry { flags, ..Entry::clone(&marked) });
+    for (entry, expected) in [(marked, true), (unmarked, false)] {
+        let proposal = network.build_proposal(vec![entry]);
+        let result = admission::check_flags(&network.registry, &proposal, |_| Ok(None));
+        assert_eq!(result.is_ok(), expected, "{result:?}");
+    }
 }

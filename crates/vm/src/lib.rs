@@ -14,6 +14,7 @@ mod memory;
 mod packed;
 mod process;
 mod rewrite;
+mod script_source;
 mod slot;
 mod state;
 #[cfg(feature = "testing")]

@@ -77,6 +77,55 @@ fn upgrade_that_the_old_exporter_would_truncate_is_refused_until_the_new_class_a
 }
 
 #[test]
+fn upgrade_that_no_client_has_checked_is_refused_if_the_old_source_could_hide_state() {
+    let (plain, accepting) =
+        (build_evaluator("", ""), build_evaluator("", "static acceptsStateLoss = true;"));
+    let old_plain = build_old("", "", "");
+    let mixin = "const withList = (Base) => class extends Base { static list = [] };";
+    let mut process = ControlledProcess::spawn(&old_plain);
+    for (declarations, heritage, members, change, cause) in [
+        ("", "extends Map", "", "this.set(1, 5)", "base class"),
+        ("const Store = Map;", "extends Store", "", "this.set(1, 5)", "base class"),
+        (mixin, "extends withList(Object)", "", "Main.list.push(5)", "not declared at the top"),
+        ("", "", "constructor() { return new Proxy(this, {}) }", "this.total = 5", "a proxy"),
+        ("const getMeta = () => import.meta;", "", "", "getMeta().total = 5", "import.meta"),
+    ] {
+        let old = build_old(declarations, heritage, members);
+        process.respawn(&old);
+        process.send(change);
+        let same = build_module(&verify_source(&old).unwrap()).unwrap();
+        assert!(process.upgrade(&same, "").unwrap_err().contains("acceptsStateLoss"));
+        for next in [&plain, &old_plain, &old] {
+            let error = process.upgrade(next, "").expect_err(change);
+            assert!(error.contains(cause) && error.contains("acceptsStateLoss"), "{error}");
+        }
+        process.upgrade(&accepting, "").unwrap();
+    }
+}
+
+#[test]
+fn old_module_without_hidden_state_is_upgraded_directly_or_through_its_own_source() {
+    let plain = build_evaluator("", "");
+    let mut process = ControlledProcess::spawn(&build_old("class Base {}", "extends Base", ""));
+    process.send("this.total = 5");
+    process.upgrade(&build_old("", "", ""), "").unwrap();
+    process.upgrade(&plain, "").unwrap();
+    assert_eq!(process.query("this.total"), "5");
+
+    process.respawn(&build_old("", "extends Map", "exportState() { return 'all' }"));
+    process.upgrade(&plain, "previous.takeBytes()").unwrap();
+
+    let stateless = "const withName = (Base) => class extends Base { getName() { return 'a' } };";
+    let old = build_old(stateless, "extends withName(Object)", "");
+    process.respawn(&old);
+    process.send("this.total = 5");
+    assert!(process.upgrade(&plain, "").unwrap_err().contains("its own source"));
+    process.upgrade(&build_module(&verify_source(&old).unwrap()).unwrap(), "").unwrap();
+    process.upgrade(&plain, "").unwrap();
+    assert_eq!(process.query("this.total"), "5");
+}
+
+#[test]
 fn bundled_classes_of_an_old_export_need_their_names() {
     let format_classes = |sale: &str, refund: &str| {
         format!(
@@ -88,6 +137,7 @@ fn bundled_classes_of_an_old_export_need_their_names() {
     process.send("this.entries = [new Entry(), new Entry2()]");
     let exchanged = format_classes("Entry2", "Entry");
     assert!(check_state_transfer(&old, &build_old(&exchanged, "", "")).is_err());
+    assert!(process.upgrade(&build_old(&exchanged, "", ""), "").unwrap_err().contains("bundler"));
     let error = process.upgrade(&build_evaluator(&exchanged, ""), "").unwrap_err();
     assert!(error.contains("previousNames = { \"version 1\": { \"Entry\": "), "{error}");
     let names = "static previousNames = { 'version 1': { Entry: Entry2, Entry2: Entry } };";

@@ -23,6 +23,12 @@ pub fn check_flags(
             "the entry of message {} lacks the flag version_6",
             entry.message_id()
         );
+        ensure!(
+            entry.flags == entry.flags.with_message_marks(&entry.message),
+            Inadmissible,
+            "the entry of upgrade {} lacks the mark checked_export",
+            entry.message_id()
+        );
         let (process, is_paused) = (entry.process(), entry.flags.contains(EntryFlags::PAUSED));
         if policy.has_restrictions() {
             if let Some(spawn) = entry.message.spawn() {

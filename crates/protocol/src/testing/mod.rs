@@ -220,6 +220,7 @@ impl TestNetwork {
                     .with_flag(EntryFlags::MODULE_MISSING, is_module_missing)
                     .with_flag(EntryFlags::PAUSED, is_paused)
                     .with_correction(is_correction)
+                    .with_message_marks(&message)
             }
         };
         let entry = HashedEntry::new(Entry {

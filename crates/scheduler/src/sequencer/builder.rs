@@ -254,7 +254,8 @@ impl Sequencer {
         let flags = (registry.get_entry_flags(message.target().shard(), view.registry_version))
             .with_flag(EntryFlags::MODULE_MISSING, is_module_missing)
             .with_flag(EntryFlags::PAUSED, is_paused)
-            .with_correction(is_correction);
+            .with_correction(is_correction)
+            .with_message_marks(&message);
         self.limiter.record_message(registry.policy(), draft.signed_at, &head, &message);
         let (owner, byte_count) = (select_owner(head.owner, &message), message.estimate_size());
         let cascade = message.source().map(|_| message.get_cascade(message_id));

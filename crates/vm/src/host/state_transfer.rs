@@ -44,6 +44,10 @@ impl StateTransfer {
         self.size > self.max_growth_bytes
     }
 
+    pub fn starts_with(&self, prefix: &[u8]) -> bool {
+        self.bytes.starts_with(prefix)
+    }
+
     pub fn is_complete(&self) -> bool {
         self.bytes.len() == self.size
     }

@@ -11,6 +11,7 @@ use crate::HostError;
 use crate::host::{Call, CallKind, Failure, Sender, StateTransfer, TransferLimits};
 use crate::limits::{MAX_LISTED_UPGRADE_COUNT, PAGE_BYTES};
 use crate::process::GuestState;
+use crate::script_source::VERSION_1_EXPORT_MARK;
 
 /// The fuel that each call of an upgrade gets for each byte of the old memory.
 const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;
@@ -111,6 +112,13 @@ impl Executor<'_> {
         Ok(self.context.version >= 6 && !self.vm.get_module(module)?.is_marked)
     }
 
+    /// Returns the error if an export of version 1 of the first of `modules` may be incomplete for the second.
+    fn find_state_loss(&self, modules: [Hash; 2]) -> Result<Option<String>, HostError> {
+        let [old, new] = [self.vm.get_module(modules[0])?, self.vm.get_module(modules[1])?];
+        let sources = old.script_source.as_ref().zip(new.script_source.as_ref());
+        Ok(sources.and_then(|(old, new)| old.describe_state_loss(new)))
+    }
+
     /// Replaces `guest` by an instance of `module`, if the export and the migration both succeed.
     fn upgrade_guest(
         &mut self,
@@ -163,6 +171,13 @@ impl Executor<'_> {
             return Err(HostError::Engine(format!(
                 "exported state exceeds the limit of {host_limit} bytes"
             )));
+        }
+        if self.flags.contains(EntryFlags::CHECKED_EXPORT)
+            && transfer.starts_with(VERSION_1_EXPORT_MARK)
+            && let Some(text) = self.find_state_loss([guest.spawn.module, module])?
+        {
+            let output = text.into_bytes().into();
+            return Ok(Outcome { status: Status::NotUpgradable, output, ..export });
         }
         (transfer.is_used, transfer.needs_acceptance) =
             (false, self.lacks_mark(guest.spawn.module)?);

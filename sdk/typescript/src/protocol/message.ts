@@ -77,6 +77,7 @@ export const EntryFlag = {
   version6: 64,
   correction: 256,
   spreadSpawns: 512,
+  checkedExport: 1024,
 } as const;
 /** The flags from `scaledLimits` to `version5`. `version6` implies them, and excludes their bits. */
 const LEGACY_BITS = 0b11_1100;
@@ -115,7 +116,7 @@ export const entryFlagsCodec: Codec<number> = {
     if (flags < EntryFlag.version6) return flags;
     const marks = u8.read(reader);
     ensure(
-      (flags & ~CURRENT_BITS) === 0 && marks <= 3,
+      (flags & ~CURRENT_BITS) === 0 && marks <= 7,
       () => `an entry has the unknown flags ${flags} or marks ${marks}`,
     );
     return flags + marks * 2 ** 8 + u16.read(reader) * 2 ** 16;

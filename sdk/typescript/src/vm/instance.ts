@@ -14,6 +14,7 @@ import {
 } from "./host.js";
 import { Interpreter, type StateExports } from "./interpreter.js";
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
+import { findScriptSource } from "./script-source.js";
 
 const STACK_UNITS = 65_536;
 const LARGER_STACK_ADVICE =
@@ -23,6 +24,8 @@ export interface CompiledModule extends RewrittenModule {
   compiled: WebAssembly.Module;
   /** Undefined if the module has no valid description. */
   moduleInterface: ModuleInterface | undefined;
+  /** Undefined unless the module was built from JavaScript. */
+  scriptSource: string | undefined;
 }
 
 /** A guest's memory and mutable globals. */
@@ -55,7 +58,8 @@ export async function compileModule(module: Uint8Array): Promise<CompiledModule>
   try {
     const rewritten = rewriteModule(module);
     const moduleInterface = findValidInterface(module);
-    return { ...rewritten, moduleInterface, compiled: await WebAssembly.compile(rewritten.bytes) };
+    const compiled = await WebAssembly.compile(rewritten.bytes);
+    return { ...rewritten, moduleInterface, scriptSource: findScriptSource(module), compiled };
   } catch (error) {
     throwHostFailure(error);
   }

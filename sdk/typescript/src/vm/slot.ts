@@ -8,7 +8,13 @@ import {
   statusCodec,
   withController,
 } from "../protocol/body.js";
-import { concatenateBytes, EMPTY_BYTES, encodePayload, type Hex } from "../protocol/bytes.js";
+import {
+  areBytesEqual,
+  concatenateBytes,
+  EMPTY_BYTES,
+  encodePayload,
+  type Hex,
+} from "../protocol/bytes.js";
 import { bytes, defineStruct, encode } from "../protocol/codec.js";
 import { EntryFlag, type HashedEntry, hasFlag, MAX_FUEL_PER_MESSAGE } from "../protocol/message.js";
 import {
@@ -28,6 +34,7 @@ import {
   type Transaction,
   TransactionKind,
 } from "./host.js";
+import { describeStateLoss, VERSION_1_EXPORT_MARK } from "./script-source.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import type { CopyScan } from "./legacy/copy-scan.js";
 import { type DeferredQueues, markControllerQueue } from "./legacy/sender-queues.js";
@@ -253,7 +260,7 @@ export class Executor {
       if (await this.#lacksMark(action.module))
         return createOutcome("not_upgradable", UNMARKED_MODULE_TEXT);
       const limits = await computeTransferLimits(state, flags);
-      return this.#upgradeGuest(state, action.module, { ...input, limits });
+      return this.#upgradeGuest(state, action.module, { ...input, limits }, flags);
     }
     if (action.kind === "setController") {
       state.spawn = withController(spawn, action.controller);
@@ -285,7 +292,18 @@ export class Executor {
     return this.context.version >= 6 && !(await this.context.loadModule(module)).isMarked;
   }
 
-  #upgradeGuest(state: RunningState, module: Hex, input: Input): Promise<Outcome> {
+  /** Returns the error if `exported`, the state of the module `current`, may be incomplete for `next`. */
+  async #findStateLoss(current: Hex, next: Hex, exported: Uint8Array): Promise<string | undefined> {
+    const prefix = exported.subarray(0, VERSION_1_EXPORT_MARK.length);
+    if (!areBytesEqual(prefix, VERSION_1_EXPORT_MARK)) return undefined;
+    const before = (await this.context.loadModule(current)).scriptSource;
+    const after = (await this.context.loadModule(next)).scriptSource;
+    return before === undefined || after === undefined
+      ? undefined
+      : describeStateLoss(before, after);
+  }
+
+  #upgradeGuest(state: RunningState, module: Hex, input: Input, flags: number): Promise<Outcome> {
     const upgrade = { slot: this.context.slot, previousModule: state.spawn.module, module };
     const upgrades = [...state.upgrades, upgrade].slice(-MAX_LISTED_UPGRADE_COUNT);
     return this.#startGuest(
@@ -297,11 +315,17 @@ export class Executor {
           input,
         );
         if (!effects) return addPrefix("export: ", exported);
+        const exportedState = concatenateBytes(effects.stateParts);
+        if (flags & EntryFlag.checkedExport) {
+          const text = await this.#findStateLoss(state.spawn.module, module, exportedState);
+          if (text)
+            return { ...createOutcome("not_upgradable", text), fuelUsed: exported.fuelUsed };
+        }
         const migrated = await this.#runAndCommit(
           next,
           TransactionKind.migrate,
           { ...input, needsAcceptance: await this.#lacksMark(state.spawn.module) },
-          concatenateBytes(effects.stateParts),
+          exportedState,
         );
         const outcome = { ...migrated, fuelUsed: exported.fuelUsed + migrated.fuelUsed };
         return outcome.status === "success" ? outcome : addPrefix("migration: ", outcome);

@@ -6,9 +6,9 @@ import { entryFlagsCodec, getEntryShardCount, isCorrection } from "../../src/pro
 
 test("an entry of version 6 has a shard count, and no unknown flag or mark", () => {
   for (let bits = 64; bits < 256; bits++) {
-    for (const marks of [0, 1, 2, 3, 4, 128]) {
+    for (const marks of [0, 1, 2, 3, 4, 7, 8, 128]) {
       const encoded = Uint8Array.of(bits, marks, 0x20, 0xf3);
-      if (bits >= 68 || marks > 3) {
+      if (bits >= 68 || marks > 7) {
         assert.throws(() => decode(entryFlagsCodec, encoded), VerificationError);
         continue;
       }

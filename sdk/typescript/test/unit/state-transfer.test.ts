@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { findStateLoss } from "../../src/client/state-transfer.js";
+import { findRefusedConstruct, findScriptSource } from "../../src/vm/script-source.js";
 
 /** Returns a module that has only one custom section. */
 function buildModule(name: string, text: string): Uint8Array {
@@ -10,25 +12,29 @@ function buildModule(name: string, text: string): Uint8Array {
 }
 
 const buildScript = (version: number, source: string, fields = {}): Uint8Array =>
-  buildModule("veract:source", JSON.stringify({ version, files: { "a.js": source }, ...fields }));
+  buildModule(
+    "veract:source",
+    JSON.stringify({ version, ...fields, entry: "a.js", files: { "a.js": source } }),
+  );
+
+const findConstruct = (current: Uint8Array, next: Uint8Array): string | null =>
+  findRefusedConstruct(findScriptSource(current) ?? "", findScriptSource(next) ?? "") ?? null;
 
 test("an upgrade from the first engine is refused if its source could hide state", () => {
-  const [next, accepting] = [buildScript(2, ""), buildScript(2, "", { accepts_state_loss: true })];
-  for (const [source, cause] of [
-    ["export default class A extends withBalance(Object) {}", /an expression computes/],
-    ["export default class A extends Map<string, number> {}", /a built-in base class/],
-    ["export default class { constructor() { return new Proxy(this, {}) } }", /a proxy/],
-    ["const counter = new (class { static count = 0 })();", /not declared at the top level/],
-    ["const Store = Map;\nexport default class extends Store {}", /an alias of one/],
-    ["class A {\n  exportState() {}\n}\nexport default class extends Set {}", /a built-in base/],
-    ["const settings = Object.create({ list: [] });", /a prototype of its own/],
-  ] as const) {
-    assert.match(findStateLoss(buildScript(1, source), next) ?? "", cause);
-    assert.equal(findStateLoss(buildScript(1, source), accepting), undefined);
-    assert.equal(findStateLoss(buildScript(2, source), next), undefined);
+  const path = new URL("../../../../crates/vm/tests/script-sources.json", import.meta.url);
+  const cases = JSON.parse(readFileSync(path, "utf8")) as [string, string | null][];
+  const accepting = buildScript(2, "", { accepts_state_loss: true });
+  for (const [source, expected] of cases) {
+    const current = buildScript(1, source);
+    assert.equal(findConstruct(current, buildScript(1, "")), expected, source);
+    const isBundle = expected?.includes("bundler");
+    assert.equal(findConstruct(current, buildScript(2, "")), isBundle ? null : expected);
+    assert.equal(findConstruct(current, buildScript(1, source)), isBundle ? null : expected);
+    const isAlwaysRefused = expected === "import.meta";
+    assert.equal(findConstruct(current, buildScript(2, source)), isAlwaysRefused ? expected : null);
+    assert.equal(findConstruct(current, accepting), null);
+    assert.equal(findConstruct(buildScript(2, source), buildScript(2, "")), null);
   }
-  const plain = "class Order {}\nexport class Bid extends Order {}\nexport default class Book {}";
-  assert.equal(findStateLoss(buildScript(1, plain), next), undefined);
 });
 
 test("an upgrade from a script that awaits requests to an earlier Rust SDK is refused", () => {

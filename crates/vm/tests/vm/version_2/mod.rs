@@ -10,6 +10,7 @@ mod payload_prefix;
 mod replies;
 mod retirement;
 mod script;
+mod script_exports;
 mod timers;
 
 use std::collections::BTreeMap;
