@@ -143,21 +143,38 @@ fn repetition_after_a_timeout_adds_the_lanes_once() {
     schedulers.retain(|node| node.role == NodeRole::Scheduler);
     cluster.stop_nodes(&schedulers).unwrap();
     assert_failure(path, "network add-lanes --count 2 --timeout 1", 3, "only once");
-    let pending_file = path.join("add-lanes.pending");
-    let pending = fs::read(&pending_file).unwrap();
     cluster.restart_all_nodes().unwrap();
     let remedy = find_problem(path, "lanes_closed").unwrap()["remedy"].take();
     assert!(remedy.as_str().unwrap().contains("add-lanes --count 2"), "{remedy}");
     run_json(path, "key generate --out user.key");
     assert_failure(path, "spawn example:counter --key user.key --shard 20", 2, "less than 20");
 
-    // Another machine has no pending file, and a killed command leaves its own.
-    fs::remove_file(&pending_file).unwrap();
-    assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [4, 40]);
-    fs::write(&pending_file, pending).unwrap();
+    // A command that opens the lanes and cannot report them leaves its pending file.
+    let full_device = fs::OpenOptions::new().write(true).open("/dev/full").unwrap();
+    let mut command = build_command(path, "network add-lanes --count 2");
+    assert!(!command.stdout(full_device).status().unwrap().success());
+    assert!(find_problem(path, "lanes_closed").is_none());
     assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [4, 40]);
     assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [6, 60]);
     assert_eq!(run_json(path, &spawn_counter_in(path, 59))["slot"], 2);
+}
+
+#[test]
+fn addition_that_another_host_has_finished_is_not_reported_again() {
+    let cluster = start_cluster(SMALL_LAYOUT);
+    let path = &cluster.directory().0;
+    fs::create_dir(path.join("other-host")).unwrap();
+    for name in ["network.toml", "administrator.key"] {
+        fs::copy(path.join(name), path.join("other-host").join(name)).unwrap();
+    }
+    let mut schedulers = cluster.nodes();
+    schedulers.retain(|node| node.role == NodeRole::Scheduler);
+    cluster.stop_nodes(&schedulers).unwrap();
+    assert_failure(path, "network add-lanes --count 2 --timeout 1", 3, "only once");
+    cluster.restart_all_nodes().unwrap();
+    let other_command = "network add-lanes --count 2 --network other-host/network.toml";
+    assert_eq!(get_counts(&run_json(path, other_command)), [4, 40]);
+    assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [6, 60]);
 }
 
 #[test]

@@ -20,7 +20,8 @@ use crate::display::format_count;
 use crate::failure::{Classify, CommandResult, Failure, FailureKind};
 use crate::options::GlobalOptions;
 
-/// The file beside the genesis file that marks an addition whose outcome the caller has not seen.
+/// The file beside the genesis file that marks an addition which this host opens, until the caller has
+/// seen that. An addition that is still closed needs no mark, and another host may finish and report it.
 const PENDING_FILE_NAME: &str = "add-lanes.pending";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -79,10 +80,13 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult
     let _lock = network_file.parent().map(lock_path).transpose()?;
     let administrator = Administrator::connect(&arguments.administrator, options).await?;
     let pending_file = administrator.directory.0.join(PENDING_FILE_NAME);
-    let range = add_lanes(&administrator, &arguments).await.map_err(|failure| Failure {
+    let mut has_started = pending_file.exists();
+    let outcome = add_lanes(&administrator, &arguments, &mut has_started).await;
+    let range = outcome.map_err(|failure| Failure {
         error: match failure.kind {
-            FailureKind::Unavailable if pending_file.exists() => failure.error.context(
-                "the lanes may still be added; repeating this command adds them only once",
+            FailureKind::Unavailable if has_started => failure.error.context(
+                "the lanes may still be added; repeating this command adds them only once, \
+                 unless another `add-lanes` finishes them first",
             ),
             _ => failure.error,
         },
@@ -124,10 +128,12 @@ pub fn print_idle_nodes(registry: &Registry, options: &GlobalOptions) {
     }
 }
 
-/// Returns the open lanes of the request, which an earlier attempt may have added.
+/// Returns the open lanes of the request, which an earlier attempt may have added. It sets
+/// `has_started` once a failure could leave them in the registry.
 async fn add_lanes(
     administrator: &Administrator,
     arguments: &Arguments,
+    has_started: &mut bool,
 ) -> CommandResult<LaneRange> {
     let (request, client) = (arguments.request, &administrator.client);
     let pending_file = administrator.directory.0.join(PENDING_FILE_NAME);
@@ -148,17 +154,17 @@ async fn add_lanes(
             .map_err(ConfigError::from_io("write", &pending_file))
     };
     if earlier.is_some() {
-        write_pending_file()?;
+        *has_started = true;
         administrator.save_registry(registry.version()).await;
     } else {
-        open_lanes(administrator, arguments.timeout).await?;
+        open_lanes(administrator, arguments.timeout, || Ok(())).await?;
         let addition = request.apply_to(plan_lane_addition(&registry, Some(request.count)));
         let command = administrator.sign_change(MembershipChange::AddLanes(addition))?;
         check_replicas(client, &command).await?;
-        write_pending_file()?;
+        *has_started = true;
         administrator.apply_command(command).await?;
     }
-    open_lanes(administrator, arguments.timeout).await?;
+    open_lanes(administrator, arguments.timeout, write_pending_file).await?;
     Ok(*client.registry().parameters().get_lane_range(LaneId(first_lane)))
 }
 
@@ -193,13 +199,18 @@ async fn check_replicas(client: &Client, command: &AdministratorCommand) -> Comm
     Err(error).or_unavailable()
 }
 
-/// Opens the closed lanes, if there are any, once they work.
-async fn open_lanes(administrator: &Administrator, timeout_seconds: u32) -> CommandResult {
+/// Opens the closed lanes, if there are any, once they work and `prepare` has succeeded.
+async fn open_lanes(
+    administrator: &Administrator,
+    timeout_seconds: u32,
+    prepare: impl FnOnce() -> Result<(), ConfigError>,
+) -> CommandResult {
     let client = administrator.client.with_timeout(Duration::from_secs(timeout_seconds.into()));
     let Some(range) = client.registry().parameters().get_closed_range().copied() else {
         return Ok(());
     };
     client.wait_for_added_lanes(&range).await?;
+    prepare()?;
     // Other commands may have come between, and an earlier attempt's may have opened the lanes.
     if client.get_current_registry().await?.parameters().get_closed_range() == Some(&range) {
         administrator
