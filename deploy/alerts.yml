@@ -4,9 +4,11 @@ groups:
   - name: veract
     rules:
       - alert: VeractOutage
-        # An isolated node is an outage only if every node that answers is one.
+        # A node behind a partition sees an outage that most others do not. An isolated node is an
+        # outage only if every node that answers is one.
         expr: >-
           max by (job, kind) (veract_problem{severity="outage", kind!="isolated"})
+          unless on (job) avg by (job) (veract_network_can_settle) > 0.5
           or count by (job, kind) (veract_problem{kind="isolated"}) >= on (job) group_left count by (job) (up == 1)
         for: 10s
         labels: { severity: critical }

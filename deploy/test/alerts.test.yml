@@ -23,6 +23,28 @@ tests:
       - alertname: VeractOutage
         eval_time: 30s
         exp_alerts: []
+  - name: an outage that most nodes do not see is none
+    interval: 5s
+    input_series:
+      - series: 'veract_problem{job="veract", instance="a", kind="no_quorum", severity="outage", node="storage-1"}'
+        values: 1x20
+      - series: 'veract_network_can_settle{job="veract", instance="a"}'
+        values: 0x20
+      - series: 'veract_network_can_settle{job="veract", instance="b"}'
+        values: 1x8 0x12
+      - series: 'veract_network_can_settle{job="veract", instance="c"}'
+        values: 1x20
+    alert_rule_test:
+      - alertname: VeractOutage
+        eval_time: 30s
+        exp_alerts: []
+      - alertname: VeractOutage
+        eval_time: 60s
+        exp_alerts:
+          - exp_labels: { job: veract, severity: critical, kind: no_quorum }
+            exp_annotations:
+              summary: "Messages cannot settle: no_quorum"
+              remedy: Run `veract network status`, which names the nodes, the cause and the remedy.
   - name: an isolated node is no outage of the network
     interval: 5s
     input_series:

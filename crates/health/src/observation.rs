@@ -8,6 +8,9 @@ use veract_protocol::{Height, LaneId, NodeId, ProcessId, RegistryVersion};
 /// A healthy disk under any load completes a write or fsync sooner.
 const MAX_PENDING_WRITE_MS: u64 = 3_000;
 
+/// A dial that failed this soon after its target started says nothing about the network.
+const STARTUP_MILLISECONDS: u64 = 2_000;
+
 /// A compute unit reports the stalls of this many processes of each shard, those with the lowest ids.
 pub const MAX_STALLS_PER_SHARD: usize = 8;
 
@@ -147,6 +150,11 @@ impl Disks {
 }
 
 impl Observation {
+    /// Whether this node had finished its start `duration_ms` ago.
+    pub(crate) fn was_running_for(&self, duration_ms: u64) -> bool {
+        self.report.uptime_ms > duration_ms.saturating_add(STARTUP_MILLISECONDS)
+    }
+
     /// Whether only missing checkpoints keep this storage node from being ready.
     pub fn is_refilling_objects(&self) -> bool {
         self.object_repair.as_ref().is_some_and(|repair| repair.is_refilling)

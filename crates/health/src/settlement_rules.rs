@@ -25,6 +25,8 @@ enum Inability {
     Unready(String),
     /// Behind the lane leader with this name.
     Lagging(String),
+    /// Without a connection to the scheduler with this name.
+    Disconnected(String),
 }
 
 type Inabilities = BTreeMap<NodeId, Inability>;
@@ -38,8 +40,12 @@ fn find_inability(status_scan: &StatusScan, node: NodeId, lane: LaneId) -> Optio
         {
             return Some(Inability::OtherRelease);
         }
-        let status = status_scan.registry.get_node(node).ok()?.status;
-        let is_convicted = status == NodeStatus::Convicted;
+        let node = status_scan.registry.get_node(node).ok()?;
+        let is_convicted = node.status == NodeStatus::Convicted;
+        let is_worker = node.role != NodeRole::Storage;
+        if is_worker && !is_convicted && status_scan.served_lanes.contains(&lane) {
+            return None;
+        }
         return Some(if is_convicted { Inability::Convicted } else { Inability::Down });
     };
     if answer.observation.disks.is_full() {
@@ -296,11 +302,10 @@ impl Findings<'_> {
     fn check_schedulers(&mut self, lanes: &[LaneId]) {
         let (status_scan, registry) = (self.status_scan, &self.status_scan.registry);
         let is_unheld = |lane: LaneId, shard: &ShardId| {
-            let holders = &status_scan.lanes[&lane].holders;
-            let holder = holders.get(registry.parameters().get_shard_index(*shard)).copied();
-            holder
-                .flatten()
-                .is_none_or(|holder| status_scan.find_answer(holder.scheduler).is_none())
+            status_scan.find_holder(*shard).is_none_or(|holder| {
+                status_scan.find_answer(holder).is_none()
+                    && !status_scan.served_lanes.contains(&lane)
+            })
         };
         let list_unheld = |&lane: &LaneId| {
             registry.parameters().get_shards(lane).filter(move |shard| is_unheld(lane, shard))
@@ -355,7 +360,15 @@ impl Findings<'_> {
         for &lane in lanes {
             for shard in registry.parameters().get_shards(lane) {
                 let committee = registry.get_committee(shard);
-                let failed_members = list_inabilities(status_scan, committee, lane);
+                let mut failed_members = list_inabilities(status_scan, committee, lane);
+                if let Some(holder) = status_scan.find_holder(shard) {
+                    let is_disconnected =
+                        |unit: &&NodeId| status_scan.has_failed_dial(**unit, holder);
+                    for unit in committee.iter().filter(is_disconnected) {
+                        let inability = Inability::Disconnected(status_scan.get_name(holder));
+                        failed_members.entry(*unit).or_insert(inability);
+                    }
+                }
                 let working =
                     committee.iter().filter(|member| !failed_members.contains_key(member));
                 self.committees.insert(shard, working.copied().collect());
@@ -420,6 +433,10 @@ impl Findings<'_> {
                 Inability::Lagging(leader) => {
                     (format!("seconds behind the lane leader {leader}"), FEED_REMEDY)
                 }
+                Inability::Disconnected(scheduler) => (
+                    format!("no connection to {scheduler}"),
+                    "Check the routes, firewalls and DNS between compute units and schedulers.",
+                ),
                 Inability::Down => (
                     "down".to_owned(),
                     "Start the nodes that are down, or restore their connectivity.",

@@ -1,6 +1,6 @@
 //! The answers of all nodes and lanes at one moment.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,9 +8,9 @@ use std::time::{Duration, Instant};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use veract_client::{Client, get_wall_time};
-use veract_packets::{LaneStatus, Request, Response};
+use veract_packets::{LaneStatus, Request, Response, SUBSCRIPTION_LEASE};
 use veract_protocol::{
-    Error, LaneId, Node, NodeId, NodeRole, Registry, RegistryVersion, ReportQuery,
+    Error, LaneId, Node, NodeId, NodeRole, Registry, RegistryVersion, ReportQuery, ShardId,
 };
 use veract_transport::{Connector, TransportError};
 
@@ -36,6 +36,8 @@ pub struct StatusScan {
     pub answers: BTreeMap<NodeId, Result<Answer, String>>,
     /// The status from the leader of each lane that has one.
     pub lanes: BTreeMap<LaneId, LaneStatus>,
+    /// The lanes whose leaders hear enough workers, although the caller lacks the answers of some.
+    pub served_lanes: BTreeSet<LaneId>,
     /// The control lane's last registry version, if the caller or a node has a later one.
     pub truncated_version: Option<RegistryVersion>,
     /// The caller's wall clock at the end of the status scan.
@@ -97,7 +99,7 @@ impl StatusScan {
     async fn collect_once(client: &Client) -> Self {
         client.resolve_node_addresses().await;
         let client = &client.with_timeout(ANSWER_TIMEOUT);
-        let registry = client.registry();
+        let (registry, start_time) = (client.registry(), Instant::now());
         let ask_node = async |node: &Node| {
             let deadline = Instant::now() + ANSWER_TIMEOUT;
             let answer = match fetch_answer(client, node.id).await {
@@ -115,7 +117,65 @@ impl StatusScan {
         );
         let lanes = lanes.into_iter().flatten().collect();
         let answers = answers.into_iter().collect();
-        Self { registry, answers, lanes, truncated_version: None, time: get_wall_time() }
+        let (served_lanes, time) = (BTreeSet::new(), get_wall_time());
+        let status_scan =
+            Self { registry, answers, lanes, served_lanes, truncated_version: None, time };
+        Self {
+            served_lanes: status_scan.find_served_lanes(client, start_time).await,
+            ..status_scan
+        }
+    }
+
+    /// Workers dial the storage nodes, so one that the caller cannot reach may still work. A leader
+    /// counts a failed unit until its lease ends, so it is asked again that long after `start_time`.
+    async fn find_served_lanes(&self, client: &Client, start_time: Instant) -> BTreeSet<LaneId> {
+        let has_all_workers = |answer: &Answer, lane: LaneId| {
+            let mut reports = answer.observation.report.lanes.iter();
+            reports.any(|report| report.lane == lane && report.condition.has_all_workers)
+        };
+        let mut lanes_by_leader = BTreeMap::<NodeId, Vec<LaneId>>::new();
+        for lane in self.registry.parameters().lanes() {
+            if let Some(leader) = self.lanes.get(&lane).and_then(|status| status.leader)
+                && self.find_answer(leader).is_some_and(|answer| has_all_workers(answer, lane))
+                && self.lacks_worker_answers(lane)
+            {
+                lanes_by_leader.entry(leader).or_default().push(lane);
+            }
+        }
+        let ask_leader = async |(leader, mut lanes): (NodeId, Vec<LaneId>)| {
+            let lease_end = start_time + Duration::from_micros(SUBSCRIPTION_LEASE);
+            tokio::time::sleep_until(lease_end.into()).await;
+            let answer = fetch_answer(client, leader).await;
+            lanes.retain(|lane| answer.as_ref().is_ok_and(|answer| has_all_workers(answer, *lane)));
+            lanes
+        };
+        join_all(lanes_by_leader.into_iter().map(ask_leader)).await.into_iter().flatten().collect()
+    }
+
+    pub(crate) fn find_holder(&self, shard: ShardId) -> Option<NodeId> {
+        let holders = &self.lanes.get(&self.registry.get_lane(shard))?.holders;
+        Some((*holders.get(self.registry.parameters().get_shard_index(shard))?)?.scheduler)
+    }
+
+    /// Whether a shard of `lane` lacks the answer of its holder, or of a threshold of its committee.
+    fn lacks_worker_answers(&self, lane: LaneId) -> bool {
+        let has_answer = |node: &NodeId| self.find_answer(*node).is_some();
+        self.registry.parameters().get_shards(lane).any(|shard| {
+            let members = self.registry.get_committee(shard).iter().copied();
+            members.filter(has_answer).count() < self.registry.get_threshold(shard)
+                || self.find_holder(shard).is_some_and(|holder| !has_answer(&holder))
+        })
+    }
+
+    /// Whether `node` has just failed to connect to `peer`, which has answered and was running then.
+    pub(crate) fn has_failed_dial(&self, node: NodeId, peer: NodeId) -> bool {
+        let (Some(answer), Some(peer_answer)) = (self.find_answer(node), self.find_answer(peer))
+        else {
+            return false;
+        };
+        answer.observation.unreachable_peers.iter().any(|&(other, age_ms)| {
+            other == peer && peer_answer.observation.was_running_for(age_ms)
+        })
     }
 
     /// Returns the latest registry version that any node reports.

@@ -117,6 +117,7 @@ fn status_advises_no_restore_while_drained_nodes_may_have_the_fragments() {
         answers: build_observations(&registry).into_iter().map(build_answer).collect(),
         lanes: BTreeMap::new(),
         registry: registry.into(),
+        served_lanes: Default::default(),
         truncated_version: None,
         time: 0,
     };

@@ -27,6 +27,9 @@ pub struct LaneCondition {
     pub violations: Vec<ViolationCount>,
     /// The shards whose grant this scheduler has, but not yet their state. It assigns no slot in them.
     pub loading_shards: Vec<ShardId>,
+    /// Whether this node leads the lane, and hears a scheduler and a threshold of units of each shard.
+    #[serde(default)]
+    pub has_all_workers: bool,
 }
 
 /// A storage node's copy of a lane. Under cuts, its gate and replica set are those of the cuts.
@@ -118,5 +121,6 @@ impl LaneCondition {
         self.scheduler = self.scheduler.or(other.scheduler);
         self.compute = self.compute.or(other.compute);
         self.violations.extend(other.violations);
+        self.has_all_workers |= other.has_all_workers;
     }
 }

@@ -1,6 +1,7 @@
 //! The side of a lane that faces schedulers and compute units: starts and ends its leader, passes it
 //! packets, and takes its blocks.
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use parking_lot::RwLockUpgradableReadGuard;
@@ -36,12 +37,14 @@ pub struct Lane {
     penalties: Penalties,
     /// When the proposals since the last block arrived, up to one block's worth.
     proposal_times: Vec<Instant>,
+    /// Whether the last [`Self::count_unserved_shards`] of a leader gave 0.
+    was_served: Cell<bool>,
 }
 
 impl Lane {
     pub fn new(node: Arc<SharedNode>, shared: Arc<SharedLane>, is_speculative: bool) -> Self {
-        let (penalties, proposal_times) = Default::default();
-        Self { shared, node, leader: None, is_speculative, penalties, proposal_times }
+        let (penalties, proposal_times, was_served) = Default::default();
+        Self { shared, node, leader: None, is_speculative, penalties, proposal_times, was_served }
     }
 
     pub fn node_id(&self) -> NodeId {
@@ -64,7 +67,13 @@ impl Lane {
     ) -> u32 {
         let count_shards =
             |leader: &Leader| leader.count_unserved_shards(context, state_machine, &self.penalties);
-        self.leader.as_ref().map_or(0, count_shards)
+        let shard_count = self.leader.as_ref().map(count_shards);
+        self.was_served.set(shard_count == Some(0));
+        shard_count.unwrap_or(0)
+    }
+
+    pub fn has_all_workers(&self) -> bool {
+        self.leader.is_some() && self.was_served.get()
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {

@@ -1,6 +1,7 @@
 //! The rules, on status scans that are built by hand.
 
 mod leaders;
+mod partitions;
 
 use std::ops::Range;
 
@@ -59,6 +60,7 @@ fn build_healthy_status_scan(genesis: Genesis) -> StatusScan {
         answers: answers.collect(),
         lanes: registry.parameters().lanes().chain([LaneId::CONTROL]).map(build_status).collect(),
         registry: registry.into(),
+        served_lanes: Default::default(),
         truncated_version: None,
         time: TIME,
     }

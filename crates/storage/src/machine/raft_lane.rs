@@ -290,6 +290,7 @@ impl StorageJob for RaftLaneMachine {
         status.add_violations(
             self.lane.leader().into_iter().flat_map(|leader| leader.list_violations()),
         );
+        status.condition.has_all_workers = self.lane.has_all_workers();
         self.lane.shared.extend_status(status)
     }
 }

@@ -203,6 +203,8 @@ impl StorageJob for SelectedLeaderLaneMachine {
         let leader = self.state.as_ref().and_then(|state| state.lane.leader());
         let mut status = MachineStatus { unready_reason, ..MachineStatus::default() };
         status.add_violations(leader.into_iter().flat_map(Leader::list_violations));
+        status.condition.has_all_workers =
+            self.state.as_ref().is_some_and(|state| state.lane.has_all_workers());
         status
     }
 }
