@@ -10,4 +10,5 @@ Found by an independent model tester.
 
 **Tests.** The rows of `upgrade`, `set-controller`, `interface` and `source` in `stale_replicas`, and `stale-gateway.test.ts`.
 
-**Open.** A list has no proof, so a client's only gateway can still omit a process. The signed feed of the owner would prove it, but makes the committees replay every log of that owner.
+**One gateway.** A list has no proof, so a client's only gateway could still omit a process from a transfer. After a page that no second gateway has answered, `transferOwner` now also reads the owner's feed, which the committees sign.
+That replays and downloads every result of that owner, so the listed processes are passed on first. A list that storage nodes sign would be cheaper, but is a new format for a rare case. `findProcesses` itself stays unverified, as documented.

@@ -25,9 +25,11 @@ function checkProcessId(value: unknown): Hex {
   return value;
 }
 
+/** Calls `reportSingleSource` for each page that only one gateway has answered. */
 export async function* findProcesses(
   connection: Connection,
   filter: ProcessFilter | undefined,
+  reportSingleSource?: () => void,
 ): AsyncGenerator<Hex, void> {
   filter = parseOptions(filter, PROCESS_FILTER_OPTIONS);
   const owner = filter.owner === undefined ? undefined : validateId("owner", filter.owner);
@@ -64,6 +66,7 @@ export async function* findProcesses(
   };
   for (let from: Hex | undefined = "00".repeat(24); from !== undefined;) {
     const pages: Awaited<ReturnType<typeof fetchPages>> = await fetchPages(from);
+    if (pages.length === 1) reportSingleSource?.();
     const next = pages.flatMap(({ next }) => next ?? []).sort()[0];
     const ids = new Set(pages.flatMap(({ ids }) => ids));
     yield* [...ids].filter((id) => next === undefined || id < next).sort();

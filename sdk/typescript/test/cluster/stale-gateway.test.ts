@@ -7,7 +7,6 @@ import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
 import { Client, IncompatibleUpgradeError, InvalidInputError, SecretKey } from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
-import { expectFailure } from "../support/expect-failure.js";
 import { readModule } from "../support/fixtures.js";
 import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
 
@@ -166,6 +165,5 @@ test("the only gateway cannot omit a process from a transfer", async (context) =
       : forwardRequest(request, honestUrl),
   );
   const client = await cluster.connectClient([url]);
-  const passedCount = await countPassedProcesses(client);
-  expectFailure(() => assert.equal(passedCount, 1));
+  assert.equal(await countPassedProcesses(client), 1);
 });
