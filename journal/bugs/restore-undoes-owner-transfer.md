@@ -11,7 +11,9 @@ the other nodes on its host, so a local cluster does not depend on that order. A
 
 The first version also took a later recovery from those files. With a `replication_factor`, the last host of a restore then waited for yet another one, which `late_host_joins_a_restore_that_only_the_control_lane_has_finished` showed.
 
-**Tests.** `restore_keeps_a_transfer_that_only_the_file_of_a_compute_unit_has`, `recovery_keeps_a_transfer_that_only_a_compute_unit_on_another_host_has` and `compute_unit_that_misses_a_recovery_keeps_its_lost_records`.
+Such a late node now also sends its copy to the control lane, which [revokes](../decisions/restore-limits.md#a-late-node) the keys that those records revoke or replace. It tries again at each start.
+
+**Tests.** `lost_revocations_apply_once_and_only_from_the_branch_that_a_recovery_has_abandoned`, `restore_keeps_a_transfer_that_only_the_file_of_a_compute_unit_has`, `recovery_keeps_a_transfer_that_only_a_compute_unit_on_another_host_has` and `compute_unit_that_misses_a_recovery_keeps_its_lost_records_and_revokes_their_keys`.
 
 **Cost.** Each scheduler and compute unit writes the whole registry, from memory, after a change of the policy. It then pauses for ten times that duration, up to 5 s.
 

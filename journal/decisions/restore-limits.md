@@ -11,8 +11,24 @@ This entry says why the others have no safe fix. The arguments are on paper.
 | --- | --- | --- |
 | The storage hosts are lost, and other hosts have the record | Have the administrator's file follow owners' commands: it is only written when the administrator acts. Have every node save them. | The second is built. |
 | No host has the record | The network then has the same bytes as one in which the command was never given, so any rule acts alike in both. Voiding all admissions, or refusing all keys, would punish every restore for it. | None. The signer's own `network.registry` makes its next command fail and name the loss. |
-| A node with the record starts after the recovery | Waiting for all workers lets one dead host block the restore, and waiting for one deadlocks a network whose workers must first be added. Applying the record later would accept commands of an earlier history, and so any old command that a thief has saved. | The node keeps its file, and warns. The manual starts the workers first. |
+| A node with the record starts after the recovery | Waiting for all workers lets one dead host block the restore, and waiting for one deadlocks a network whose workers must first be added. Applying the record later would accept commands of an earlier history, and so any old command that a thief has saved. | The node keeps its file, and [its revocations apply](#a-late-node). The manual starts the workers first. |
 | A file is of another history than the backups, and the operator renames it | Records form a hash chain, and commands sign their history, so they cannot follow other records. Only their signers can repeat them. | `restore` refuses until that rename, and says what it gives up. |
+
+## A late node
+
+The objection to old commands does not hold for records with a certificate: the network had applied those. But whoever sends them chooses where they end, and nobody knows the true end of an abandoned history.
+
+| Effect of the lost records | If a later record is withheld | Result |
+| --- | --- | --- |
+| A replaced key is refused | No record undoes that. | Applied |
+| A revoked key is refused | The administrator may have admitted it again, and has to repeat that once. | Applied. An admission after the recovery wins. |
+| The new key gets the rights | A thief sends its own transfer without the administrator's correction, at a time of its choice. | Not applied. The administrator repeats the transfer. |
+| Pauses and limits | A service stops that was resumed long ago. | Not applied |
+
+A replaced administrator key can forge a certified branch from any version at which it was valid. So the branch must start exactly at a recovery, and the key must not have changed since.
+
+The time between the recovery and the node's start has no fix. The running nodes then have the same bytes as those of a network without the transfer, so they must accept the key or wait for every worker in every restore.
+A thief who acts in that time is stopped as any other, by the administrator's transfer. The test keeps that as an expected failure.
 
 ## Modules
 

@@ -17,16 +17,18 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use veract_client::Client;
 use veract_config::{
-    ConfigError, apply_registry_file, get_node_registry_path, read_registry_updates,
-    write_registry_file,
+    ConfigError, apply_registry_file, apply_registry_updates, get_node_registry_path,
+    read_registry_updates, write_registry_file,
 };
-use veract_protocol::{NodeRole, PublicKey, RecoveryEpoch, Registry};
+use veract_protocol::{Genesis, NodeRole, PublicKey, RecoveryEpoch, Registry, RegistryUpdate};
 
 use crate::error::ignore_invalid_file;
 
 pub(crate) const FILE_NAME: &str = "network.registry";
 /// After the restart that follows a recovery, the path of a memory file that replaces the cache.
 pub(crate) const INHERITED_REGISTRY_VARIABLE: &str = "VERACT_INHERITED_REGISTRY";
+/// The name of a copy of an abandoned registry continues with its epoch and version.
+const ABANDONED_FILE_PREFIX: &str = "network.registry.abandoned-";
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 /// A change of the policy alone waits for this multiple of the last write's duration. Any owner can
 /// cause such a change, and each write takes time in proportion to the whole registry.
@@ -89,12 +91,18 @@ pub(crate) async fn maintain_registry_cache(
     let read_saved = move || apply_registry_file(Registry::new(genesis).ok()?, &saved_path).ok();
     let mut saved = tokio::task::spawn_blocking(read_saved).await.ok().flatten();
     let mut saved_counts = saved.as_ref().map(count_tracked_changes).unwrap_or_default();
+    let repeat_revocations = {
+        let (registries, path) = (registries.clone(), path.clone());
+        move || tokio::spawn(repeat_lost_revocations(registries.clone(), path.clone()))
+    };
+    repeat_revocations();
     loop {
         let changed =
             registries.wait_for(|registry| count_tracked_changes(registry) != saved_counts);
         let Ok(registry) = changed.await.map(|registry| registry.clone()) else { return };
         if let Some(abandoned) = saved.take_if(|saved| !saved.is_compatible_with(&registry)) {
             keep_abandoned_registry(abandoned, &path).await;
+            repeat_revocations();
         }
         let started_at = Instant::now();
         let result = save_registry(&registry, path.clone()).await;
@@ -127,14 +135,45 @@ pub(crate) async fn maintain_registry_cache(
 async fn keep_abandoned_registry(abandoned: Registry, path: &Path) {
     let (epoch, version) = (abandoned.recovery_epoch(), abandoned.version());
     let (path, copy_path) =
-        (path.to_owned(), path.with_extension(format!("registry.abandoned-{epoch}-{version}")));
+        (path.to_owned(), path.with_file_name(format!("{ABANDONED_FILE_PREFIX}{epoch}-{version}")));
     tracing::warn!(
         file = %copy_path.display(),
-        "a recovery has lost registry records that this node has; repeat their revocations and transfers"
+        "a recovery has lost registry records that this node has; it revokes their keys again, \
+         but the administrator must repeat the transfers and other commands"
     );
     let copy_file = move || write_registry_file(&copy_path, &read_registry_updates(&path)?);
     if let Ok(Err(error)) = tokio::task::spawn_blocking(copy_file).await {
         tracing::warn!(%error, "cannot keep the abandoned registry");
+    }
+}
+
+/// Returns each valid copy of an abandoned registry beside `path`, with its updates.
+fn read_abandoned_registries(
+    genesis: &Genesis,
+    path: &Path,
+) -> Vec<(Registry, Vec<RegistryUpdate>)> {
+    let read_copy = |file: std::fs::DirEntry| {
+        file.file_name().to_str().filter(|name| name.starts_with(ABANDONED_FILE_PREFIX))?;
+        let updates = read_registry_updates(&file.path()).ok()?;
+        let registry = Registry::new(genesis.clone()).ok()?;
+        Some((apply_registry_updates(registry, &updates, &file.path()).ok()?, updates))
+    };
+    let files = std::fs::read_dir(path.with_file_name(".")).into_iter().flatten().flatten();
+    files.filter_map(read_copy).collect()
+}
+
+/// Sends each abandoned registry beside `path` to the control lane, until that has its revocations.
+async fn repeat_lost_revocations(registries: watch::Receiver<Arc<Registry>>, path: PathBuf) {
+    let get_registry = || registries.borrow().clone();
+    let genesis = get_registry().genesis().clone();
+    let copies = tokio::task::spawn_blocking(move || read_abandoned_registries(&genesis, &path));
+    for (abandoned, updates) in copies.await.unwrap_or_default() {
+        while !get_registry().list_lost_revocations(&abandoned).is_empty()
+            && let Err(error) = Client::new(get_registry()).repeat_revocations(&updates).await
+        {
+            tracing::warn!(%error, "cannot repeat the revocations that a recovery has lost");
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
     }
 }
 

@@ -480,6 +480,9 @@ pub enum Request {
     /// To any replica of `log`, or of a data lane for the log of cuts: read the segment with the block at
     /// `height` from the device. `VerifiedHeight`, or the error `Unavailable` until its damage is repaired.
     VerifySegment { log: LaneId, height: Height },
+    /// To the control lane's leader, with the encoded updates of an abandoned history from genesis on.
+    /// `Registered`, once the registry has that history's revocations.
+    RepeatRevocations(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -102,3 +102,39 @@ fn generations_ascend_with_terms_and_epochs() {
     let is_earlier = numbers.map(|number| number.precedes_recovery(Term(first.0 + 2)));
     assert_eq!(is_earlier, [true, true, false, false, false]);
 }
+
+#[test]
+fn lost_revocations_apply_once_and_only_from_the_branch_that_a_recovery_has_abandoned() {
+    let [old, new, revoked] = ["old", "new", "revoked"].map(|name| derive_key(name).public_key());
+    let backup = TestNetwork::new(Parameters::default());
+    let mut abandoned = backup.clone();
+    let transfer = PolicyAction::TransferOwnerV2 { old, new, acceptance: None };
+    for action in [transfer, PolicyAction::SetAdmitted(revoked, false)] {
+        abandoned.change_policy("administrator", action).unwrap();
+    }
+    let list_keys =
+        |network: &TestNetwork| network.registry.list_lost_revocations(&abandoned.registry);
+    assert_eq!(list_keys(&backup), []);
+    let mut forked = backup.clone();
+    forked.upload_module(b"module");
+    forked.record_recovery(EPOCH);
+    assert_eq!(list_keys(&forked), []);
+
+    let mut network = backup.clone();
+    network.record_recovery(EPOCH);
+    let mut expected = [old, revoked];
+    expected.sort();
+    assert_eq!(list_keys(&network), expected);
+    let mut rotated = network.clone();
+    let [_, rotation] = sign_commands(&rotated.registry);
+    rotated.change_registry(rotation, None);
+    assert_eq!(list_keys(&rotated), []);
+
+    network.change_registry(RegistryChange::LostRevocations(list_keys(&network)), None);
+    let policy = network.registry.policy();
+    assert_eq!([old, new, revoked].map(|key| policy.is_revoked(&key)), [true, false, true]);
+    assert_eq!(policy.find_successor(&old), None);
+    assert_eq!(list_keys(&network), []);
+    network.change_policy("administrator", PolicyAction::SetAdmitted(revoked, true)).unwrap();
+    assert_eq!(list_keys(&network), []);
+}

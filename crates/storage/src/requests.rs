@@ -11,7 +11,8 @@ use veract_log_store::Store;
 use veract_packets::{Request, Response};
 use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
-    RegistryChange, ReportQuery, Result, Signed, Timestamp, ensure, hash_object,
+    RegistryChange, RegistryUpdate, ReportQuery, Result, Signed, Timestamp, decode, ensure,
+    hash_object,
     limits::TARGET_BATCH_BYTES,
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
 };
@@ -280,6 +281,7 @@ fn plan_control_request(
                 Ok(Append::Registry(RegistryChange::Conviction(conviction), Some(proof)).into())
             })))
         }
+        Request::RepeatRevocations(updates) => plan_lost_revocations(registry, updates)?,
         Request::CheckDrain(id) => drains::check_drain(id, &registry, node, now)?.into(),
         Request::ChangeMembership(command) => {
             let archive = node.get_archive(&registry).cloned();
@@ -296,6 +298,19 @@ fn plan_control_request(
         }
         _ => return Err(Error::Malformed("only a compute unit serves this request".to_owned())),
     })
+}
+
+/// Like a fraud proof, `updates` holds a whole registry, so both wait in one queue.
+fn plan_lost_revocations(registry: Arc<Registry>, updates: Bytes) -> Result<Step> {
+    ensure!(registry.recovery_epoch() > 0, Malformed, "the registry has no recovery");
+    Ok(Step::Validate(Validation::FraudProof(Box::new(move || {
+        let mut abandoned = Registry::new(registry.genesis().clone())?;
+        for update in decode::<Vec<RegistryUpdate>>(&updates)? {
+            abandoned = abandoned.apply_update(&update)?;
+        }
+        let change = RegistryChange::LostRevocations(registry.list_lost_revocations(&abandoned));
+        Ok(Append::Registry(change, None).into())
+    }))))
 }
 
 fn plan_policy_change(

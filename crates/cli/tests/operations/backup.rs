@@ -220,7 +220,7 @@ fn recovery_keeps_a_transfer_that_only_a_compute_unit_on_another_host_has() {
 }
 
 #[test]
-fn compute_unit_that_misses_a_recovery_keeps_its_lost_records() {
+fn compute_unit_that_misses_a_recovery_keeps_its_lost_records_and_revokes_their_keys() {
     let directory = start_network_with_a_later_transfer();
     let (path, cluster) = (directory.path(), directory.open_cluster().unwrap());
     let expected = fs::read(path.join("nodes/compute-0/network.registry")).unwrap();
@@ -229,6 +229,12 @@ fn compute_unit_that_misses_a_recovery_keeps_its_lost_records() {
         cluster.start_node(&node.name).unwrap();
     }
     run_json(path, "policy open --key administrator.key --timeout 90");
+    let is_refused = || {
+        let spawn = build_command(path, "spawn example:counter --key user.key").output().unwrap();
+        spawn.status.code() == Some(2) && String::from_utf8_lossy(&spawn.stderr).contains("revoked")
+    };
+    // No running node has the transfer yet.
+    let was_refused = is_refused();
     run_json(path, "cluster up --dir .");
     wait_until("the compute unit copies its file", || {
         let mut files = fs::read_dir(path.join("nodes/compute-0")).unwrap().flatten();
@@ -237,8 +243,12 @@ fn compute_unit_that_misses_a_recovery_keeps_its_lost_records() {
                 && fs::read(file.path()).is_ok_and(|bytes| bytes == expected)
         })
     });
-    let spawn = build_command(path, "spawn example:counter --key user.key").output().unwrap();
-    expect_failure!(assert_eq!(spawn.status.code(), Some(2), "the replaced key is refused"));
+    wait_until("the replaced key is refused", is_refused);
+    let [old, new] = ["user.key", "new.key"]
+        .map(|name| veract_config::read_key_file(&path.join(name)).unwrap().public_key());
+    run_json(path, &format!("policy transfer-owner {old} {new} --key administrator.key"));
+    assert_failure(path, "spawn example:counter --key user.key", 2, "was replaced");
+    expect_failure!(assert!(was_refused, "the replaced key is refused before the unit starts"));
 }
 
 #[test]

@@ -49,6 +49,7 @@ impl TrafficClass {
             | Request::GetObjects(_)
             | Request::UploadModule(_)
             | Request::UploadSignedModule(..)
+            | Request::RepeatRevocations(_)
             | Request::SubmitFraudProof(_) => Self::Bulk,
             Request::WaitForSlot { .. } => Self::Waiting,
             _ => Self::Interactive,

@@ -294,6 +294,13 @@ impl Requester {
         Ok(ProofReceipt::from_registry(&self.registry(), hash))
     }
 
+    /// Makes the network revoke the keys that `updates`, a history that a recovery has abandoned, refuse.
+    #[doc(hidden)]
+    pub async fn repeat_revocations(&self, updates: &[RegistryUpdate]) -> Result<()> {
+        let request = Request::RepeatRevocations(veract_protocol::encode(&updates).into());
+        self.change_registry(request).await.map(drop)
+    }
+
     /// Returns the file of the published fraud proof `hash`, with all its registry records.
     pub async fn get_fraud_proof(&self, hash: Hash) -> Result<Vec<u8>> {
         let blob = self.get_blob(hash).await?;

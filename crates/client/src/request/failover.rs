@@ -337,6 +337,7 @@ fn get_max_upload_time(request: &Request) -> Duration {
     match request {
         Request::UploadModule(blob)
         | Request::UploadSignedModule(blob, _)
+        | Request::RepeatRevocations(blob)
         | Request::SubmitFraudProof(blob) => {
             Duration::from_secs_f64(blob.len() as f64 / MIN_UPLOAD_RATE)
         }

@@ -78,6 +78,15 @@ impl Policy {
         });
     }
 
+    pub(crate) fn revoke_keys(&mut self, version: RegistryVersion, keys: &[PublicKey]) {
+        self.version = version;
+        keys.iter().for_each(|key| self.set_admitted(*key, false));
+    }
+
+    pub(crate) fn list_revoked_keys(&self) -> impl Iterator<Item = PublicKey> {
+        self.owners.keys().copied().filter(|key| self.is_revoked(key))
+    }
+
     /// Counts a new module of `owner`, or an anonymous one, unless the policy refuses it.
     pub(crate) fn add_module(&mut self, owner: Option<PublicKey>) -> Result<()> {
         self.check_upload(owner)?;

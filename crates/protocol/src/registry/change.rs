@@ -129,6 +129,8 @@ pub enum RegistryChange {
     Recovery(Recovery),
     /// Like `Recovery`, after a whole-network restore that has shortened separate lanes to fit each other.
     Restore(Recovery),
+    /// Revokes keys that certified records had revoked or replaced, which a recovery has lost.
+    LostRevocations(Vec<PublicKey>),
 }
 
 impl RegistryChange {

@@ -84,6 +84,10 @@ impl Registry {
                 next.policy.apply_usage(next.version, *owner, *usage);
                 return Ok(next);
             }
+            RegistryChange::LostRevocations(keys) => {
+                next.policy.revoke_keys(next.version, keys);
+                return Ok(next);
+            }
             RegistryChange::Membership(command) => next.apply_command(command)?,
             RegistryChange::Liveness { suspended, resumed } => {
                 next.set_status(suspended, NodeStatus::Suspended)?;

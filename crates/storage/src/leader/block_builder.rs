@@ -414,6 +414,9 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
             have_status(suspended, NodeStatus::Suspended)
                 && have_status(resumed, NodeStatus::Active)
         }
+        RegistryChange::LostRevocations(keys) => {
+            keys.iter().all(|key| registry.policy().is_revoked(key))
+        }
         RegistryChange::Conviction(conviction) => registry.has_conviction(conviction),
     }
 }

@@ -245,7 +245,7 @@ export function applyPolicyCommand(policy: Policy, command: PolicyCommand): void
   }
 }
 
-function setAdmitted(policy: Policy, key: Hex, isAdmitted: boolean): void {
+export function setAdmitted(policy: Policy, key: Hex, isAdmitted: boolean): void {
   policy.admittedKeys[isAdmitted ? "add" : "delete"](key);
   policy.revokedKeys[isAdmitted ? "delete" : "add"](key);
 }

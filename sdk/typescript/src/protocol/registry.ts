@@ -66,6 +66,7 @@ import {
   type Policy,
   policyCommandCodec,
   replaceAdministrator,
+  setAdmitted,
   usageCodec,
 } from "./policy.js";
 import { type CheckContext, runChecks } from "./signatures.js";
@@ -133,6 +134,7 @@ export const registryRecordCodec = defineStruct({
     usage: usageCodec,
     recovery: recoveryCodec,
     restore: recoveryCodec,
+    lostRevocations: defineStruct({ keys: defineList(publicKeyCodec) }),
   }),
 });
 export const registryUpdateCodec = defineStruct({
@@ -384,6 +386,9 @@ export class Registry {
         return;
       case "usage":
         applyUsage(state.policy, change);
+        return;
+      case "lostRevocations":
+        for (const key of change.keys) setAdmitted(state.policy, key, false);
         return;
       case "module":
       case "ownedModule":
