@@ -141,6 +141,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [trust-gaps](decisions/trust-gaps.md): What one lying node of each role can do.
 - [origins](decisions/origins.md): Attestations name their start state, so that colluders cannot frame an honest unit.
 - [auditor](decisions/auditor.md): A continuous auditor replays whole blocks, and needs no key.
+- [auditor-limits](decisions/auditor-limits.md): Each process has a share of a round's time and memory, and the rest continues as a backlog.
 - [repair](decisions/repair.md): After a conviction, a correction delivers each displaced or withheld message once.
 - [verification](decisions/verification.md): How verification and audits run in parallel with bounded memory.
 - [checkpoint-intervals](decisions/checkpoint-intervals.md): A checkpoint every 20,000 slots balances downloads and replays.

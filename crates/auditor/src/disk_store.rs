@@ -4,8 +4,9 @@ use std::error::Error as _;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use fjall::{Database, Keyspace, KeyspaceCreateOptions, PersistMode};
+use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 use veract_verifier::{AuditStore, StoreChange, StoreError};
 
@@ -16,6 +17,12 @@ const MAX_JOURNALED_BYTES: usize = 4 << 20;
 const CACHE_BYTES: u64 = 64 << 20;
 /// A start replays the journals. This is the least that the engine accepts.
 const MAX_JOURNAL_BYTES: u64 = 64 << 20;
+/// A write waits while the engine has this many unmerged runs of tables. The engine's own wait never ends
+/// after a failed compaction, and omits ingested tables, of which its format allows 255 runs.
+const MAX_UNMERGED_RUN_COUNT: usize = 16;
+/// The same for the memtables that wait for their flush.
+const MAX_SEALED_MEMTABLE_COUNT: usize = 3;
+const WORKER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// A store that has ended this many processes in a row while they opened it is damaged.
 const MAX_OPEN_ATTEMPTS: usize = 3;
 /// An LZ4 block expands by less than this.
@@ -56,7 +63,8 @@ fn convert_error(error: fjall::Error) -> StoreError {
 
 fn open_engine(directory: &Path) -> Result<(Keyspace, Database), StoreError> {
     let open = || {
-        let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(2);
+        // Of several workers, the first passes each compaction on, and spins while no other takes it.
+        let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
         let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
         Ok((database.keyspace("audit", KeyspaceCreateOptions::default)?, database))
     };
@@ -70,6 +78,20 @@ fn decompress_value(bytes: &[u8]) -> Result<Vec<u8>, StoreError> {
         lz4_flex::block::decompress(block, size.min(block.len() * MAX_COMPRESSION_RATIO)).ok()
     };
     decompress().ok_or_else(|| StoreError::Damaged("a value cannot be decompressed".into()))
+}
+
+/// Waits until the engine's worker has caught up. Fails if that has ended with an error.
+fn wait_for_worker((keyspace, database): &(Keyspace, Database)) -> fjall::Result<()> {
+    loop {
+        database.persist(PersistMode::Buffer)?;
+        if keyspace.tree.l0_run_count() >= MAX_UNMERGED_RUN_COUNT {
+            // The worker may have no request left.
+            keyspace.compact()?;
+        } else if keyspace.sealed_memtable_count() < MAX_SEALED_MEMTABLE_COUNT {
+            return Ok(());
+        }
+        std::thread::sleep(WORKER_POLL_INTERVAL);
+    }
 }
 
 /// Writes a small batch to the journal, and a large one as new tables, which become visible together.
@@ -98,6 +120,8 @@ fn write_batch(
         byte_count += key.len() + value.as_ref().map_or(0, Vec::len);
         first_changes.push((key, value));
     }
+    // Only the worker's flush replaces a full journal, and an ingestion would flush the memtable itself.
+    keyspace.rotate_memtable()?;
     let mut ingestion = keyspace.start_ingestion()?;
     for (key, value) in first_changes.into_iter().chain(changes) {
         match value {
@@ -169,7 +193,13 @@ impl AuditStore for DiskStore {
         changes: &mut dyn Iterator<Item = StoreChange>,
     ) -> Result<(), StoreError> {
         let handles = self.get_engine()?;
-        write_batch(&handles, changes).map_err(convert_error).inspect_err(|_| {
+        let outcome = wait_for_worker(&handles).and_then(|()| write_batch(&handles, changes));
+        // The engine does not keep the error of its worker, so this repeats the compaction.
+        let find_cause = |error| match error {
+            fjall::Error::Poisoned => handles.0.compact().err().unwrap_or(error),
+            _ => error,
+        };
+        outcome.map_err(find_cause).map_err(convert_error).inspect_err(|_| {
             // The engine refuses every write after a failed one.
             let mut engine = self.engine.write();
             drop((engine.take(), handles));
@@ -179,13 +209,8 @@ impl AuditStore for DiskStore {
 }
 
 #[cfg(test)]
-#[macro_use]
-#[path = "../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
-#[cfg(test)]
 mod tests {
-    use std::time::{Duration, Instant};
+    use std::time::Instant;
 
     use veract_protocol::hash_object;
 
@@ -219,35 +244,61 @@ mod tests {
         }
     }
 
+    /// Writes `row_count` incompressible rows of 4 KiB, which replace those of the previous call.
+    fn write_rows(store: &DiskStore, row_count: usize) -> Result<(), StoreError> {
+        let value = Vec::from_iter((0..128u8).flat_map(|index| hash_object(&[index]).0));
+        let keys = (0..row_count).map(|index| index.to_be_bytes().to_vec());
+        store.write_changes(&mut keys.map(|key| (key, Some(value.clone()))))
+    }
+
+    const LARGE_ROW_COUNT: usize = MAX_JOURNALED_BYTES / 4096 + 1;
+
     /// The auditor replaces a damaged store, but keeps one that is only unavailable.
     #[test]
     fn compaction_that_finds_a_flipped_bit_reports_damage() {
-        let directory = tempfile::tempdir().unwrap();
-        let store = DiskStore::open(&directory.path().join("store")).unwrap();
-        let value = Vec::from_iter((0..128u8).flat_map(|index| hash_object(&[index]).0));
-        let write_rows = |row_count: usize| {
-            let keys = (0..row_count).map(|index| index.to_be_bytes().to_vec());
-            store.write_changes(&mut keys.map(|key| (key, Some(value.clone()))))
-        };
-        let large_row_count = MAX_JOURNALED_BYTES / value.len() + 1;
-        write_rows(large_row_count).unwrap();
-        let tables = fs::read_dir(store.get_engine().unwrap().0.path().join("tables")).unwrap();
-        let table_path = tables.map(|table| table.unwrap().path()).next().unwrap();
-        let mut bytes = fs::read(&table_path).unwrap();
-        let offset = bytes.len() / 2;
-        bytes[offset] ^= 1;
-        let table = fs::OpenOptions::new().write(true).open(&table_path).unwrap();
-        std::os::unix::fs::FileExt::write_all_at(&table, &bytes[offset..=offset], offset as u64)
-            .unwrap();
+        for row_count in [1, LARGE_ROW_COUNT] {
+            let directory = tempfile::tempdir().unwrap();
+            let store = DiskStore::open(&directory.path().join("store")).unwrap();
+            write_rows(&store, LARGE_ROW_COUNT).unwrap();
+            let tables = fs::read_dir(store.get_engine().unwrap().0.path().join("tables")).unwrap();
+            let table_path = tables.map(|table| table.unwrap().path()).next().unwrap();
+            let bytes = fs::read(&table_path).unwrap();
+            let offset = bytes.len() / 2;
+            let table = fs::OpenOptions::new().write(true).open(&table_path).unwrap();
+            std::os::unix::fs::FileExt::write_all_at(&table, &[bytes[offset] ^ 1], offset as u64)
+                .unwrap();
 
-        // Overlapping tables start a compaction, which runs in the background.
-        let mut result = (0..8).try_for_each(|_| write_rows(large_row_count));
-        let deadline = Instant::now() + Duration::from_secs(120);
-        while result.is_ok() && Instant::now() < deadline {
-            std::thread::sleep(Duration::from_millis(10));
-            result = write_rows(1);
+            // Overlapping tables start a compaction, which runs in the background.
+            let mut result = (0..8).try_for_each(|_| write_rows(&store, LARGE_ROW_COUNT));
+            let (deadline, mut large_count) = (Instant::now() + Duration::from_secs(120), 8);
+            while result.is_ok() && Instant::now() < deadline && large_count < 40 {
+                std::thread::sleep(Duration::from_millis(10));
+                result = write_rows(&store, row_count);
+                large_count += usize::from(row_count == LARGE_ROW_COUNT);
+            }
+            assert!(matches!(result, Err(StoreError::Damaged(_))), "{row_count} rows: {result:?}");
         }
-        let error = result.expect_err("a compaction reads the damaged table");
-        expect_failure!(assert!(matches!(error, StoreError::Damaged(_)), "{error:?}"));
+    }
+
+    #[test]
+    fn journal_is_replaced_although_large_batches_flush_the_memtable() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("store");
+        let store = DiskStore::open(&path).unwrap();
+        let first_journal = path.join("0.jnl");
+        assert!(first_journal.exists());
+        // The small batches have 100 MiB.
+        for _ in 0..5 {
+            (0..7).try_for_each(|_| write_rows(&store, 750)).unwrap();
+            write_rows(&store, LARGE_ROW_COUNT).unwrap();
+        }
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while first_journal.exists() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        assert!(!first_journal.exists());
+        store.write_changes(&mut [(vec![0; 8], Some(vec![7]))].into_iter()).unwrap();
+        drop(store);
+        assert_eq!(DiskStore::open(&path).unwrap().get_value(&[0; 8]).unwrap(), Some(vec![7]));
     }
 }

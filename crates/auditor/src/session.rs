@@ -76,12 +76,12 @@ impl Service<'_> {
                     }
                 }
                 if checkpoint_batch.is_none()
-                    && let Some(batch) = follower.plan_checkpoint_batch()
+                    && let Some(batch) = follower.plan_checkpoint_batch()?
                 {
                     checkpoint_batch = Some(scope.spawn(|| verifier.run_checkpoint_batch(batch)));
                 }
                 if let Some(task) = checkpoint_batch.take_if(|task| is_last || task.is_finished()) {
-                    follower.apply_checkpoint_batch(join_task(task));
+                    follower.apply_checkpoint_batch(join_task(task))?;
                 }
                 for suspect in follower.suspects.select_due().take(MAX_INVESTIGATION_COUNT) {
                     if investigations.len() < MAX_INVESTIGATION_COUNT

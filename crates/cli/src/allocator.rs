@@ -1,6 +1,8 @@
 //! The global allocator. See journal/decisions/memory.md.
 
-use std::ffi::{CStr, c_char};
+use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::ptr::null_mut;
+use std::time::Duration;
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -21,3 +23,35 @@ const OPTIONS: &CStr = match cfg!(target_os = "linux") {
 #[allow(unsafe_code)]
 #[unsafe(export_name = "_rjem_malloc_conf")]
 static MALLOC_CONF: &c_char = unsafe { &*OPTIONS.as_ptr() };
+
+/// The `narenas` of [`OPTIONS`].
+const ARENA_COUNT: usize = 4;
+
+// SAFETY: this is jemalloc's declaration.
+#[allow(unsafe_code)]
+unsafe extern "C" {
+    #[link_name = "_rjem_mallctl"]
+    fn mallctl(
+        name: *const c_char,
+        old_value: *mut c_void,
+        old_length: *mut usize,
+        new_value: *mut c_void,
+        new_length: usize,
+    ) -> c_int;
+}
+
+/// Returns unused memory to the operating system within `decay_time`.
+pub fn set_decay_time(decay_time: Duration) {
+    let mut milliseconds = decay_time.as_millis() as isize;
+    // The first name is the default of the arenas that do not exist yet, for which the others fail.
+    let arenas = (0..ARENA_COUNT).map(|index| format!("arena.{index}"));
+    for arena in std::iter::once("arenas".to_owned()).chain(arenas) {
+        let name = CString::new(format!("{arena}.dirty_decay_ms")).expect("the name has no NUL");
+        let value = (&raw mut milliseconds).cast();
+        // SAFETY: the option takes an `ssize_t`, and both pointers outlive the call.
+        #[allow(unsafe_code)]
+        unsafe {
+            mallctl(name.as_ptr(), null_mut(), null_mut(), value, size_of::<isize>())
+        };
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use veract_auditor::{AuditorError, AuditorOptions, Event, Status, run_auditor};
@@ -14,6 +15,9 @@ use crate::failure::{CommandResult, Failure};
 use crate::options::GlobalOptions;
 use crate::output::Output;
 use crate::verification::{format_fraud, format_receipt};
+
+/// A catch-up frees states at the speed of the replay, and the allocator's default keeps 10 s of them.
+const MEMORY_DECAY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Default, PartialEq)]
 #[group(id = "auditor", requires = "follow", multiple = true)]
@@ -73,6 +77,7 @@ pub fn run(
         listen_address: arguments.listen,
         ..defaults
     };
+    crate::allocator::set_decay_time(MEMORY_DECAY_TIME);
     let output = options.output;
     let Err(error) = run_auditor(&auditor_options, &|event| print_event(event, output));
     Err(match error {

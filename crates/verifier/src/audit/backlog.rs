@@ -2,14 +2,17 @@
 //!
 //! Compute units pace an owner's slots in order of time, and record nothing about it. So a message is
 //! late only from the last delivery of an earlier or simultaneous slot, and after the time that the
-//! bytes since then need at the permitted rate. Later traffic never extends that wait.
+//! bytes since then need at the permitted rate. Later traffic extends that wait only if it precedes the
+//! end of a hold, during which it may have overtaken the message.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     Action, CascadeId, HashedEntry, Message, ProcessId, PublicKey, SECOND, ShardId, Slot,
     Timestamp,
+    limits::{MAX_OUTBOX_BYTES, MAX_PAYLOAD_BYTES, MAX_SENDS_PER_MESSAGE},
     policy::{BULK_BYTES_PER_SECOND, Policy, Runaway, THROTTLED_BYTES_PER_SECOND},
 };
 use veract_vm::Applied;
@@ -17,6 +20,9 @@ use veract_vm::Applied;
 /// Upper bounds of what a slot or message, and a spawn, cost besides their payloads.
 const ITEM_BYTES: u64 = 256;
 const SPAWN_BYTES: u64 = 4_096;
+/// An upper bound of [`estimate_slot_bytes`] for the call of one message.
+const MAX_SLOT_BYTES: u64 = (MAX_OUTBOX_BYTES + MAX_PAYLOAD_BYTES) as u64
+    + (MAX_SENDS_PER_MESSAGE as u64 + 1) * (ITEM_BYTES + SPAWN_BYTES);
 /// A smaller slot delays the next one of its bulk traffic by a negligible time.
 const MIN_BULK_SLOT_BYTES: u64 = 64 << 10;
 /// Intervals that have been paid for this long are merged. It exceeds the delivery timeout.
@@ -42,6 +48,11 @@ impl Queue {
             Self::Runaways(..) => Some(THROTTLED_BYTES_PER_SECOND / u64::from(shard_count)),
         };
         rate.unwrap_or(u64::MAX).max(1)
+    }
+
+    /// Returns the microseconds for which one slot of unknown size can delay the next.
+    pub fn get_max_slot_duration(self, policy: &Policy, shard_count: u16) -> u64 {
+        MAX_SLOT_BYTES * SECOND / self.get_bytes_per_second(policy, shard_count)
     }
 }
 
@@ -221,16 +232,21 @@ pub(super) struct Backlogs {
 }
 
 impl Backlogs {
-    /// Whether `queue` has counted a slot up to `timestamp`, or a delivery from a later second.
+    /// Whether `queue` has counted a slot up to `timestamp` and is not delivering uncounted ones, or has a
+    /// delivery from a later second.
     pub fn has_reached(&self, queue: Queue, timestamp: Timestamp) -> bool {
         let second = timestamp / SECOND;
-        self.first_counted_seconds.get(&queue).is_some_and(|first| *first <= second)
-            || self.last_delivered_seconds.get(&queue).is_some_and(|last| *last > second)
+        let last_delivered = self.last_delivered_seconds.get(&queue);
+        self.first_counted_seconds.get(&queue).is_some_and(|first| {
+            *first <= second && last_delivered.is_none_or(|last| last >= first)
+        }) || last_delivered.is_some_and(|last| *last > second)
     }
 
-    /// Returns the wait of a slot with `timestamp`. It does not start before that.
-    pub fn get_wait(&self, queue: Queue, timestamp: Timestamp) -> Wait {
-        let last = self.waits.range((queue, 0)..=(queue, timestamp / SECOND)).next_back();
+    /// Returns the wait of a slot at the start of `times` behind the slots up to their end. It does not
+    /// start before that slot.
+    pub fn get_wait(&self, queue: Queue, times: RangeInclusive<Timestamp>) -> Wait {
+        let (timestamp, last_time) = times.into_inner();
+        let last = self.waits.range((queue, 0)..=(queue, last_time / SECOND)).next_back();
         let Wait { start, end } = last.map(|(_, wait)| *wait).unwrap_or_default();
         Wait { start: start.max(timestamp), end: end.max(timestamp) }
     }

@@ -48,10 +48,14 @@ impl DeliveryRule {
                 || bodies.iter().any(|body| policy.is_output_held(&owner, body))
                 || is_slower(policy)
         };
+        // The slots that have overtaken it during a hold are paid for first.
+        let release_time = self.history.find_release_time(is_held).max(due_time);
         queues.iter().all(|queue| {
-            let Wait { start, end } = self.backlogs.get_wait(*queue, due_time);
-            let duration = (end - start).saturating_add(timeout);
-            self.history.has_been_released_for(duration, (start, self.now), is_held)
+            [due_time, release_time].into_iter().all(|last_time| {
+                let Wait { start, end } = self.backlogs.get_wait(*queue, due_time..=last_time);
+                let duration = (end - start).saturating_add(timeout);
+                self.history.has_been_released_for(duration, (start, self.now), is_held)
+            })
         })
     }
 }

@@ -21,6 +21,10 @@ use crate::{
 
 /// The replaced timers that a process keeps. The entry of an older one costs a replay of its slot.
 const MAX_REPLACED_TIMER_COUNT: usize = 256;
+/// What hashing and matching a message costs, in fuel.
+const FUEL_PER_SENT_MESSAGE: u64 = 5_000;
+/// A smaller module counts as this many bytes, because fetching it takes a request.
+const MIN_MODULE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) enum WorkItem<'a> {
@@ -158,6 +162,24 @@ impl AuditedProcess {
     }
 }
 
+/// A slot that exceeds one of these fails with [`Error::Inconclusive`], and changes nothing.
+pub(super) struct SlotLimits {
+    /// Each slot uses some up.
+    pub fuel_credit: Option<u64>,
+    pub max_growth_bytes: usize,
+    /// The bytes of the modules that may still be compiled. The last one may exceed them.
+    pub module_credit: usize,
+    /// The cost of the last slot, which can exceed the credit that it has had.
+    pub last_cost: u64,
+}
+
+impl Default for SlotLimits {
+    fn default() -> Self {
+        let (max_growth_bytes, module_credit) = (usize::MAX, usize::MAX);
+        Self { fuel_credit: None, max_growth_bytes, module_credit, last_cost: 0 }
+    }
+}
+
 pub(super) struct Partition {
     pub registry: Registry,
     pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
@@ -171,8 +193,7 @@ pub(super) struct Partition {
     pub runaway_slots: RunawaySlots,
     /// The owners of sources whose states are not in `processes`.
     pub evicted_owners: HashMap<ProcessId, Option<PublicKey>>,
-    /// If set, a slot that needs more fails with [`Error::Inconclusive`]. Each slot uses some up.
-    pub fuel_credit: Option<u64>,
+    pub limits: SlotLimits,
 }
 
 impl Partition {
@@ -189,12 +210,17 @@ impl Partition {
             traffic,
             runaway_slots: RunawaySlots::default(),
             evicted_owners: HashMap::default(),
-            fuel_credit: None,
+            limits: SlotLimits::default(),
         }
     }
 
     pub fn list_states(&self) -> impl Iterator<Item = &Process> {
         self.processes.values().map(|audited| &audited.state)
+    }
+
+    /// Estimates the memory of the unmatched messages, with the slack of their table.
+    pub fn count_unmatched_bytes(&self) -> usize {
+        self.unmatched.len() * 256
     }
 
     pub fn find_owner(&self, process: ProcessId) -> Option<PublicKey> {
@@ -282,7 +308,7 @@ impl Partition {
             verifier,
             &mut audited.state,
             entry,
-            &mut self.fuel_credit,
+            &mut self.limits,
             &mut self.report,
         )?
         else {
@@ -446,31 +472,37 @@ fn apply_if_compilable(
     verifier: &Verifier,
     state: &mut Process,
     entry: &HashedEntry,
-    fuel_credit: &mut Option<u64>,
+    SlotLimits { fuel_credit, max_growth_bytes, module_credit, last_cost }: &mut SlotLimits,
     report: &mut AuditReport,
 ) -> Result<Option<Applied>> {
+    let build_error =
+        |limit| Err(build_inconclusive(format!("slot {} exceeds the {limit}", entry.slot)));
     loop {
-        let hash =
-            match verifier.vm.apply_with_budget(state, entry, fuel_credit.unwrap_or(u64::MAX)) {
-                Err(HostError::ModuleNotLoaded(hash)) => hash,
-                Err(HostError::BudgetExceeded) => {
-                    *fuel_credit = fuel_credit.and(Some(0));
-                    return Err(build_inconclusive(format!(
-                        "slot {} exceeds the fuel credit",
-                        entry.slot
-                    )));
-                }
-                result => {
-                    let (applied, cost) = result?;
-                    *fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
-                    return Ok(Some(applied));
-                }
-            };
+        let fuel_budget = fuel_credit.unwrap_or(u64::MAX);
+        let hash = match verifier.vm.apply_with_limits(state, entry, fuel_budget, *max_growth_bytes)
+        {
+            Err(HostError::ModuleNotLoaded(hash)) => hash,
+            Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
+                *fuel_credit = fuel_credit.and(Some(0));
+                return build_error("fuel credit or max_growth_bytes");
+            }
+            result => {
+                let (applied, cost) = result?;
+                *fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
+                *last_cost = cost + applied.deliveries.len() as u64 * FUEL_PER_SENT_MESSAGE;
+                return Ok(Some(applied));
+            }
+        };
         if let Some(module) = report.uncompilable_modules.get_mut(&hash) {
             module.process_count += 1;
             return Ok(None);
         }
-        match verifier.vm.load_module(&verifier.fetch_blob(hash)?).map_err(Error::from) {
+        if *module_credit == 0 {
+            return build_error("module credit");
+        }
+        let bytes = verifier.fetch_blob(hash)?;
+        *module_credit = module_credit.saturating_sub(bytes.len().max(MIN_MODULE_BYTES));
+        match verifier.vm.load_module(&bytes).map_err(Error::from) {
             Err(Error::Compilation(cause)) => {
                 report
                     .uncompilable_modules

@@ -60,6 +60,12 @@ impl PolicyHistory {
         &self.policies[self.policies.len() - 1].1
     }
 
+    /// Returns when the nodes have applied the last command that has made `is_held` false.
+    pub fn find_release_time(&self, is_held: impl Fn(&Policy) -> bool) -> Timestamp {
+        let released = self.policies.iter().rev().take_while(|(_, policy)| !is_held(policy));
+        released.last().map_or(Timestamp::MAX, |(time, _)| time.saturating_add(RELEASE_DELAY))
+    }
+
     /// Whether `is_held` is false now, and has been for `duration` in all between `start` and `now`.
     pub fn has_been_released_for(
         &self,

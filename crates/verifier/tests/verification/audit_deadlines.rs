@@ -8,8 +8,9 @@ use veract_protocol::{
     testing::derive_key,
     *,
 };
-use veract_verifier::{AuditOptions, Follower};
+use veract_verifier::{AuditOptions, Follower, Promise};
 
+use crate::audit::assert_violation;
 use crate::follower::{MemoryStore, OPTIONS, WITHOUT_MEMORY, open_follower, poll_after, run_probe};
 use crate::network::Network;
 
@@ -53,7 +54,7 @@ impl Case {
     fn check_followers(&mut self, missing_count: usize) {
         let (mut restarted, source) = (self.poll_followers(), self.network.build_source());
         let rules = self.network.registry().policy().find_owner(&self.owner());
-        // A message from before a throttle is only repaired.
+        // A message from before a throttle may wait behind a slot of any size.
         let has_throttle = rules.is_some_and(|rules| !rules.runaways.is_empty());
         for follower in &mut self.followers {
             let outcome = run_probe(&self.network, &source, follower);
@@ -213,6 +214,11 @@ fn throttle_holds_the_slots_behind_a_runaway() {
     // One of 20 shards gets 13,107 bytes per second.
     assert_eq!(case.audit_after(33), HELD);
     assert_eq!(case.audit_after(3), MISSING);
+    assert_eq!(case.audit_after(3_000), MISSING);
+    let source = case.network.build_source();
+    for follower in &mut case.followers {
+        assert_eq!(run_probe(&case.network, &source, follower).missing.len(), 1);
+    }
 }
 
 #[test]
@@ -344,4 +350,59 @@ fn long_backlog_under_a_limit_is_held_while_it_drains() {
         assert_eq!(case.audit_after(50), (0, held_count));
     }
     assert_eq!(case.audit_after(100), MISSING);
+}
+
+#[test]
+fn message_that_was_withheld_before_a_limit_is_repaired_and_counts_as_missing() {
+    let (mut network, source) = Network::with_log(1);
+    network.send_message(source, &source.0);
+    let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
+    poll_after(&mut network, &mut follower, 0);
+    let limits = OwnerLimits { bytes_per_second: Some(1 << 30), ..OwnerLimits::default() };
+    let limit = PolicyAction::SetLimits(network.key.public_key(), limits);
+    network.chain.change_policy("administrator", limit).unwrap();
+    for _ in 0..2 {
+        poll_after(&mut network, &mut follower, 60);
+    }
+    assert_violation(&network.run_audit(), Promise::P4, "missing delivery");
+    let outcome = run_probe(&network, &network.build_source(), &mut follower);
+    assert_eq!(outcome.overdue_slots, [(source, 2)]);
+    assert_eq!(outcome.missing.len(), 1);
+}
+
+/// The sibling's bytes take 100 s at the limit, and the resumed process waits for them.
+#[test]
+fn resumed_message_is_held_behind_a_later_slot_of_its_owner() {
+    let mut case = Case::new();
+    let sibling = case.network.spawn_process(0);
+    case.set_rate(Some(600));
+    case.send_bytes(0);
+    case.change_policy("client", PolicyAction::Pause(Scope::Process(case.source)));
+    case.network.chain.time += 2 * SECOND;
+    case.network.send_message(sibling, &[&case.target.0[..], &[255; 60_000]].concat());
+    let delivery = case.network.outbox.pop_back().unwrap();
+    case.network.schedule_message(Message::Delivery(delivery));
+    case.change_policy("client", PolicyAction::Resume(Scope::Process(case.source)));
+    assert_eq!(case.audit_after(60), HELD);
+    // Traffic after the release waits behind it, so it hides nothing.
+    case.network.vm.load_module(&wat::parse_str(include_str!("relay.wat")).unwrap()).unwrap();
+    case.network.send_message(sibling, &[&case.target.0[..], &[255; 60_000]].concat());
+    let delivery = case.network.outbox.pop_back().unwrap();
+    case.network.schedule_message(Message::Delivery(delivery));
+    assert_eq!(case.audit_after(80), MISSING);
+}
+
+#[test]
+fn message_behind_a_sibling_from_before_a_limit_is_held_for_a_bounded_time() {
+    let mut case = Case::new();
+    let sibling = case.network.spawn_process(0);
+    case.network.send_message(sibling, &[&case.target.0[..], &[255; 60_000]].concat());
+    case.poll_followers();
+    case.advance_time(2);
+    case.set_rate(Some(600));
+    case.network.vm.load_module(&wat::parse_str(include_str!("relay.wat")).unwrap()).unwrap();
+    case.deliver_next();
+    case.send_bytes(0);
+    assert_eq!(case.audit_after(60), HELD);
+    assert_eq!(case.audit_after(100_000), MISSING);
 }

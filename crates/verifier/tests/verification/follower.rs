@@ -24,7 +24,7 @@ pub const WITHOUT_MEMORY: FollowerOptions = FollowerOptions { memory_budget: 0, 
 
 #[derive(Default)]
 pub struct MemoryStore {
-    rows: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
+    pub rows: Mutex<BTreeMap<Vec<u8>, Vec<u8>>>,
     is_full: AtomicBool,
 }
 
@@ -76,14 +76,16 @@ pub fn poll_after(network: &mut Network, follower: &mut Follower, seconds: u64) 
 }
 
 fn check_late_checkpoints(network: &Network, follower: &mut Follower) {
-    while let Some(batch) = follower.plan_checkpoint_batch() {
-        follower.apply_checkpoint_batch(
-            network.with_verifier(|verifier| verifier.run_checkpoint_batch(batch)),
-        );
+    while let Some(batch) = follower.plan_checkpoint_batch().unwrap() {
+        follower
+            .apply_checkpoint_batch(
+                network.with_verifier(|verifier| verifier.run_checkpoint_batch(batch)),
+            )
+            .unwrap();
     }
 }
 
-fn replay_slow_processes(network: &mut Network, follower: &mut Follower) {
+pub fn replay_slow_processes(network: &mut Network, follower: &mut Follower) {
     while let Some(batch) = follower.plan_slow_batch(network.registry()).unwrap() {
         network
             .with_verifier(|verifier| {
@@ -133,7 +135,7 @@ fn build_network() -> (Network, Delivery) {
     (network, delivery)
 }
 
-fn forge_payload(delivery: &Delivery) -> Message {
+pub fn forge_payload(delivery: &Delivery) -> Message {
     let mut forged = delivery.clone();
     forged.body.payload = "pay 9".into();
     Message::Delivery(forged)
@@ -548,7 +550,12 @@ fn expensive_process_delays_no_other_and_is_audited_apart() {
         let ((mut network, delivery), store) = (build_network(), Arc::default());
         network.vm.load_module(STRESS.bytes).unwrap();
         let module = network.chain.upload_module(STRESS.bytes);
-        let spawn = network.chain.sign_spawn(&network.key, ShardId(2), module, b"");
+        // The conviction for the first forgery would settle a second one with the same signers.
+        let signers = &network.get_committee(delivery.source)[..2];
+        let has_other_signers =
+            |shard: &ShardId| network.registry().get_committee(*shard)[..2] != *signers;
+        let shard = (2..20).map(ShardId).find(has_other_signers).unwrap();
+        let spawn = network.chain.sign_spawn(&network.key, shard, module, b"");
         let slow = network.schedule_message(spawn.into()).process();
         let first_time = network.send_message(slow, b"spin 20000000").timestamp;
         network.outbox.clear();

@@ -227,8 +227,49 @@ impl InstanceCache {
     }
 
     fn get_thread_pool(&self) -> &Mutex<ThreadPool> {
-        static THREAD_COUNT: AtomicUsize = AtomicUsize::new(0);
-        thread_local!(static THREAD_INDEX: usize = THREAD_COUNT.fetch_add(1, Ordering::Relaxed));
-        &self.pools[THREAD_INDEX.with(|index| index % POOL_COUNT)]
+        thread_local!(static THREAD_INDEX: ThreadIndex = ThreadIndex::acquire());
+        &self.pools[THREAD_INDEX.try_with(|index| index.0 % POOL_COUNT).unwrap_or(0)]
+    }
+}
+
+/// Whether a thread has each index.
+static USED_INDICES: Mutex<Vec<bool>> = Mutex::new(Vec::new());
+
+/// The lowest number that no other running thread has. Short-lived threads would otherwise fill every pool.
+struct ThreadIndex(usize);
+
+impl ThreadIndex {
+    fn acquire() -> Self {
+        let mut used = USED_INDICES.lock();
+        let index = used.iter().position(|is_used| !is_used).unwrap_or_else(|| {
+            used.push(false);
+            used.len() - 1
+        });
+        used[index] = true;
+        Self(index)
+    }
+}
+
+impl Drop for ThreadIndex {
+    fn drop(&mut self) {
+        USED_INDICES.lock()[self.0] = false;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn threads_that_follow_each_other_share_a_pool() {
+        let cache = Arc::new(InstanceCache::new(0));
+        let get_pool_address = |_| {
+            let cache = cache.clone();
+            let task = move || std::ptr::from_ref(cache.get_thread_pool()).addr();
+            std::thread::spawn(task).join().unwrap()
+        };
+        // The threads of other tests hold indices too.
+        let pools = std::collections::BTreeSet::from_iter((0..POOL_COUNT).map(get_pool_address));
+        assert!(pools.len() < POOL_COUNT / 2, "{} pools", pools.len());
     }
 }

@@ -1,9 +1,9 @@
 //! A partition whose states are loaded from the store on demand.
 
-use std::collections::{VecDeque, btree_map::Entry};
+use std::collections::btree_map::Entry;
 use std::hash::BuildHasher;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use veract_protocol::{
     Checkpoint, CountedCheckpoint, Hash, HashedEntry, Message, ProcessId, PublicKey, Registry,
     Slot, Timestamp,
@@ -11,7 +11,9 @@ use veract_protocol::{
 
 use super::{
     FollowError,
-    slow::Backlog,
+    backlogs::Backlog,
+    limits::{MemoryCredit, RoundFuel},
+    send_windows::{SendWindow, SendWindows},
     store::{AuditStore, StoreError, Undelivered, build_state_key, decode_owner, decode_process},
     suspects::Suspect,
 };
@@ -27,6 +29,8 @@ const PROCESS_OVERHEAD_BYTES: usize = 256;
 /// for each slot, up to 20 ms.
 const FUEL_PER_SLOT: u64 = 2_000_000;
 const MAX_FUEL_CREDIT: u64 = 100_000_000;
+/// The bytes of the modules that one partition compiles in a pass.
+const MODULE_CREDIT_BYTES: usize = 8 << 20;
 /// The roots that a process keeps for checkpoints which have not counted yet. Units keep 32 waiting.
 const MAX_ROOT_COUNT: usize = 64;
 /// The slots of one partition whose results one probe compares.
@@ -62,8 +66,12 @@ pub(super) struct CachedPartition {
     samples: Vec<Sample>,
     sampled_count: u64,
     pub backlogs: HashMap<ProcessId, Backlog>,
-    /// The checkpoints whose roots were not kept, in the order of their records.
-    pub late_checkpoints: VecDeque<CountedCheckpoint>,
+    /// The backlogs that the next pass of the current round continues.
+    pub deferred_processes: HashSet<ProcessId>,
+    pub round_fuel: RoundFuel,
+    pub send_windows: SendWindows,
+    /// The checkpoints whose roots were not kept, until the follower queues them.
+    pub late_checkpoints: Vec<CountedCheckpoint>,
     pub suspects: Vec<Suspect>,
     pub skipped_slot_count: u64,
     pub warnings: Vec<String>,
@@ -81,27 +89,47 @@ impl CachedPartition {
             samples,
             sampled_count,
             backlogs,
-            late_checkpoints: VecDeque::new(),
+            deferred_processes: HashSet::default(),
+            round_fuel: RoundFuel::default(),
+            send_windows: SendWindows::default(),
+            late_checkpoints: Vec::new(),
             suspects,
             skipped_slot_count,
             warnings,
         }
     }
 
-    /// After an error, only some of `items` are applied.
+    pub fn count_resident_bytes(&self) -> usize {
+        self.resident_bytes + self.partition.count_unmatched_bytes()
+    }
+
+    /// Leaves in `items` those that `memory` has not sufficed for, which the next call may continue. After
+    /// an error, only some of `items` are applied.
     pub fn apply_work(
         &mut self,
         verifier: &Verifier,
         store: &dyn AuditStore,
-        items: Vec<WorkItem>,
+        items: &mut Vec<WorkItem>,
+        memory: &MemoryCredit,
     ) -> Result<(), FollowError> {
-        self.partition.fuel_credit = Some(MAX_FUEL_CREDIT);
-        for item in items {
+        let limits = &mut self.partition.limits;
+        (limits.fuel_credit, limits.module_credit) = (Some(MAX_FUEL_CREDIT), MODULE_CREDIT_BYTES);
+        self.deferred_processes.drain().for_each(|process| _ = self.backlogs.remove(&process));
+        let mut charged_bytes = self.count_resident_bytes();
+        // The blocks are ordered by lane. A message whose delivery is among them must not fill a window.
+        let is_delivery = |item: &&WorkItem| matches!(item, WorkItem::MatchDelivery(..));
+        let all_items = std::mem::take(items);
+        let others = all_items.iter().filter(|item| !is_delivery(item));
+        for &item in all_items.iter().filter(is_delivery).chain(others) {
             let process = item.process();
             let outcome = match self.partition.unreplayed.contains(&process) {
                 true => Ok(()),
-                false => self.apply_item(verifier, store, item),
+                false => self.apply_item(verifier, store, item, !memory.is_exhausted()),
             };
+            memory.charge_change(&mut charged_bytes, self.count_resident_bytes());
+            if !is_delivery(&&item) && self.deferred_processes.contains(&process) {
+                items.push(item);
+            }
             match outcome {
                 Err(FollowError::Network(error)) if !is_retryable(&error) => {
                     self.skip_process(process, &error)
@@ -131,14 +159,27 @@ impl CachedPartition {
         verifier: &Verifier,
         store: &dyn AuditStore,
         item: WorkItem,
+        has_memory: bool,
     ) -> Result<(), FollowError> {
         let process = item.process();
         match (item, self.backlogs.get_mut(&process)) {
-            (WorkItem::MatchDelivery(..), _) => _ = self.partition.apply_item(verifier, item)?,
-            (WorkItem::Execute(entry), Some(backlog)) => backlog.last_slot = entry.slot,
-            (WorkItem::Execute(entry), None) => self.execute_entry(verifier, store, entry)?,
-            (WorkItem::Compare(counted), Some(backlog)) => {
-                backlog.checkpoints.push(counted.clone())
+            (WorkItem::MatchDelivery(_, delivery), _) => {
+                self.send_windows.record_delivery(process, delivery.source_slot);
+                self.partition.apply_item(verifier, item)?;
+            }
+            (WorkItem::Execute(entry), Some(backlog)) => backlog.append_entry(entry),
+            (WorkItem::Execute(entry), None) if has_memory => {
+                self.execute_entry(verifier, store, entry)?
+            }
+            (WorkItem::Execute(entry), None) => {
+                self.deferred_processes.insert(process);
+                self.start_backlog(entry);
+            }
+            (WorkItem::Compare(counted), Some(backlog)) => backlog.append_checkpoint(counted),
+            (WorkItem::Compare(counted), None)
+                if !has_memory && !self.residents.contains_key(&process) =>
+            {
+                self.late_checkpoints.push(counted.clone())
             }
             (WorkItem::Compare(counted), None) => {
                 self.load_process(store, process)?;
@@ -148,7 +189,7 @@ impl CachedPartition {
         Ok(())
     }
 
-    /// Starts a backlog if `entry` is expensive, or does not continue the saved state.
+    /// Starts a backlog if `entry` exceeds a limit, or does not continue the saved state.
     fn execute_entry(
         &mut self,
         verifier: &Verifier,
@@ -156,13 +197,18 @@ impl CachedPartition {
         entry: &HashedEntry,
     ) -> Result<(), FollowError> {
         let process = entry.process();
-        if self.load_process(store, process)?.state.log_hash() != entry.previous {
+        let audited = self.load_process(store, process)?;
+        let owner = audited.owner.or(entry.message.spawn().map(|spawn| spawn.owner));
+        if audited.state.log_hash() != entry.previous {
             self.warnings.push(format!("process {process} is replayed again from slot 1"));
             let state = create_empty_state(&self.partition.registry, process);
             self.partition.processes.insert(process, AuditedProcess::new(state).into());
             self.record_slot(process);
-        } else {
-            let credit = self.partition.fuel_credit.get_or_insert(0);
+        } else if !self.round_fuel.is_exhausted(process)
+            && self.send_windows.get_allowance(owner) > 0
+        {
+            let initial_count = self.partition.unmatched.len();
+            let credit = self.partition.limits.fuel_credit.get_or_insert(0);
             *credit = (*credit + FUEL_PER_SLOT).min(MAX_FUEL_CREDIT);
             match (self.partition.apply_item(verifier, WorkItem::Execute(entry)), &entry.message) {
                 (Err(Error::Inconclusive(_)), _) => {}
@@ -170,16 +216,30 @@ impl CachedPartition {
                     if let (Some(_), Message::Timer(timer)) = (outcome?, message) {
                         self.suspects.push(Suspect::from_timer(entry.message_id(), timer));
                     }
+                    self.round_fuel.charge_slot(process, self.partition.limits.last_cost);
+                    let message_count =
+                        self.partition.unmatched.len().saturating_sub(initial_count);
+                    let window = SendWindow { owner, message_count, last_slot: entry.slot };
+                    self.send_windows.add_messages(process, window);
                     self.record_slot(process);
                     return Ok(());
                 }
             }
         }
-        let (first_slot, last_slot, timestamp) = (entry.slot, entry.slot, entry.timestamp);
-        let backlog =
-            Backlog { first_slot, last_slot, timestamp, checkpoints: Vec::new(), batch_number: 0 };
-        self.backlogs.insert(process, backlog);
+        self.start_backlog(entry);
         Ok(())
+    }
+
+    fn start_backlog(&mut self, entry: &HashedEntry) {
+        let process = entry.process();
+        // The owner decides the backlog's turn, and whether it is suspended.
+        if let Some(spawn) = entry.message.spawn().filter(|_| entry.slot == 1) {
+            match self.partition.processes.get_mut(&process) {
+                Some(audited) => audited.owner = Some(spawn.owner),
+                None => _ = self.partition.evicted_owners.insert(process, Some(spawn.owner)),
+            }
+        }
+        self.backlogs.insert(process, Backlog::new(entry));
     }
 
     /// The process of `counted` must be resident.
@@ -193,7 +253,7 @@ impl CachedPartition {
             slot <= audited.state.slot() && !audited.checkpoint_roots.contains_key(&slot)
         });
         if is_late {
-            self.late_checkpoints.push_back(counted.clone());
+            self.late_checkpoints.push(counted.clone());
         } else if self.partition.apply_item(verifier, WorkItem::Compare(counted))?.is_some() {
             self.suspects.push(Suspect::Checkpoint(counted.clone()));
         } else if let Some(audited) = self.partition.processes.get_mut(&process)

@@ -157,14 +157,19 @@ impl Follower {
         rule.has_expired(&PendingOutput { process, owner, due_time, queues, bodies }, timeout)
     }
 
-    /// False if the slot of `item` may have been replayed before its owner got a limit or a throttle,
-    /// so that the backlogs lack it.
-    pub(super) fn is_accounted(&self, rule: &DeliveryRule, item: &Undelivered) -> bool {
+    /// Returns the further microseconds that `item` may wait behind a slot whose bytes the backlogs lack,
+    /// because it was replayed before its owner got a limit or a throttle.
+    pub(super) fn get_unaccounted_wait(
+        &self,
+        registry: &Registry,
+        rule: &DeliveryRule,
+        item: &Undelivered,
+    ) -> u64 {
         let current = rule.history.get_current();
         let Some((owner, rules)) =
             item.owner.and_then(|owner| Some((owner, current.find_owner(&owner)?)))
         else {
-            return true;
+            return 0;
         };
         let has_throttles = |policy: &Policy| {
             policy
@@ -172,8 +177,14 @@ impl Follower {
                 .is_some_and(|earlier| rules.runaways.is_subset(&earlier.runaways))
         };
         let limit = Queue::Limit(owner, item.source.shard());
-        (rules.limits.bytes_per_second.is_none() || rule.backlogs.has_reached(limit, item.due_time))
-            && (rules.runaways.is_empty()
-                || rule.history.find_policy(item.due_time).is_some_and(has_throttles))
+        let lacks_limit = rules.limits.bytes_per_second.is_some()
+            && !rule.backlogs.has_reached(limit, item.due_time);
+        let lacks_throttle = !rules.runaways.is_empty()
+            && !rule.history.find_policy(item.due_time).is_some_and(has_throttles);
+        let throttle = Queue::Runaways(owner, item.source.shard());
+        let queues = [lacks_limit.then_some(limit), lacks_throttle.then_some(throttle)];
+        let shard_count = registry.parameters().shard_count;
+        let get_duration = |queue: Queue| queue.get_max_slot_duration(current, shard_count);
+        queues.into_iter().flatten().map(get_duration).max().unwrap_or(0)
     }
 }

@@ -4,12 +4,16 @@
 //! The caller repeats [`Follower::poll`]. Beside that it runs the follower's probes, slow batches and checkpoint
 //! batches, and investigates its [`Suspects`], which stay in the store until they are resolved.
 
+mod backlogs;
 mod cache;
 mod holds;
 mod late_checkpoints;
+mod limits;
 mod position;
 mod probe;
+mod round;
 mod saving;
+mod send_windows;
 mod slow;
 mod store;
 mod suspects;
@@ -17,7 +21,7 @@ mod suspects;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -28,12 +32,16 @@ use veract_protocol::{
 };
 
 use self::{
+    backlogs::Backlog,
     cache::CachedPartition,
     holds::Holds,
+    late_checkpoints::LateCheckpoints,
     position::Position,
     saving::PendingSave,
-    slow::Backlog,
-    store::{HOLDS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key, decode_value},
+    store::{
+        HOLDS_KEY, LIMITS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key,
+        decode_value,
+    },
 };
 pub use self::{
     late_checkpoints::CheckpointBatch,
@@ -44,7 +52,7 @@ pub use self::{
 };
 use super::{
     lane::{BlockChecks, BlockMerger},
-    partition::{Side, Unmatched, distribute_work, get_partition_index},
+    partition::{Side, Unmatched, get_partition_index},
     policy_history::PolicyHistory,
 };
 use crate::{Error, Verifier, error::build_invalid_proof, parallel::map_parallel};
@@ -52,6 +60,8 @@ use crate::{Error, Verifier, error::build_invalid_proof, parallel::map_parallel}
 const PARTITION_COUNT: usize = 32;
 /// A poll returns after this many rounds of blocks, so that the caller can act on its findings.
 const MAX_ROUNDS_PER_POLL: usize = 8;
+/// It starts no round after this time if a backlog waits for its turn.
+const MAX_POLL_TIME_WITH_BACKLOG: Duration = Duration::from_secs(1);
 /// The first byte of the saved position.
 const SAVE_FORMAT_VERSION: u8 = 1;
 
@@ -84,16 +94,18 @@ struct SavedFollower {
     unmatched: Vec<(MessageId, Unmatched)>,
     suspects: Vec<Suspect>,
     backlogs: Vec<(ProcessId, Backlog)>,
+    /// Only an earlier release has saved any here.
     late_checkpoints: Vec<CountedCheckpoint>,
 }
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FollowerProgress {
-    /// Every block that was certified before this time has been replayed. 0 before the first.
+    /// Every block that was certified before this time has been replayed, except for slots that wait
+    /// behind undelivered messages and on which none of those blocks depends. 0 before the first.
     pub audited_time: Timestamp,
     /// The same for all but the slow processes.
     pub read_time: Timestamp,
-    /// The processes that are replayed apart, because they are expensive or their state was lost.
+    /// The processes that are replayed apart, because they exceed a limit of a round or their state was lost.
     pub slow_process_count: usize,
     /// The checkpoints of earlier slots that wait for a replay of their own.
     pub late_checkpoint_count: usize,
@@ -112,11 +124,12 @@ pub struct Follower {
     position: Position,
     partitions: Vec<CachedPartition>,
     holds: Holds,
+    late_checkpoints: LateCheckpoints,
     /// `None` before the first poll or probe.
     history: Option<PolicyHistory>,
     /// The signers of the unmatched deliveries that this follower has read.
     signers: HashMap<MessageId, Vec<NodeId>>,
-    /// The rows of delivered messages and replaced timers. The next save removes them.
+    /// The rows of delivered messages, replaced timers and compared checkpoints. The next save removes them.
     delivered_keys: BTreeSet<Vec<u8>>,
     /// Messages that had a slot at some time, which the replay may not have reached.
     confirmations: Vec<(Timestamp, Undelivered)>,
@@ -178,6 +191,7 @@ impl Follower {
                 .map(|_| CachedPartition::new(registry.clone()))
                 .collect(),
             holds: Holds::default(),
+            late_checkpoints: LateCheckpoints::default(),
             history: None,
             signers: HashMap::default(),
             delivered_keys: BTreeSet::new(),
@@ -200,9 +214,13 @@ impl Follower {
         for (process, backlog) in backlogs {
             follower.get_partition(process).backlogs.insert(process, backlog);
         }
+        let limits = follower.store.get_value(LIMITS_KEY)?;
+        follower.import_limits(limits.map(|bytes| decode_value(&bytes)).transpose()?);
         for counted in late_checkpoints {
-            follower.get_partition(counted.checkpoint.process).late_checkpoints.push_back(counted);
+            follower.get_partition(counted.checkpoint.process).late_checkpoints.push(counted);
         }
+        follower.late_checkpoints.count = follower.count_saved_checkpoints()?;
+        follower.collect_late_checkpoints()?;
         suspects.into_iter().for_each(|suspect| follower.suspects.insert_suspect(suspect));
         Ok(follower)
     }
@@ -218,11 +236,7 @@ impl Follower {
                 .fold(read_time, u64::min),
             read_time,
             slow_process_count: backlogs.count(),
-            late_checkpoint_count: self
-                .partitions
-                .iter()
-                .map(|cached| cached.late_checkpoints.len())
-                .sum(),
+            late_checkpoint_count: self.late_checkpoints.count,
             heights: lanes.iter().map(|(lane, position)| (*lane, position.height)).collect(),
             slot_count: *slot_count,
             skipped_slot_count: *skipped_slot_count,
@@ -281,6 +295,7 @@ impl Follower {
         now: Timestamp,
     ) -> Result<bool, FollowError> {
         let epoch = verifier.get_registry().recovery_epoch();
+        let (start_time, suspect_count) = (Instant::now(), self.suspects.count());
         std::thread::scope(|scope| {
             let mut merger = BlockMerger::start(
                 scope,
@@ -306,52 +321,17 @@ impl Follower {
                         is_complete = false;
                     }
                 }
-                self.replay_blocks(verifier, &blocks)?;
-                self.position.lanes = lanes;
-                self.collect_suspects(&verifier.get_registry(), &blocks)?;
-                self.maintain_store(verifier.vm)?;
-                if is_complete {
-                    return Ok(true);
+                self.replay_round(verifier, &blocks, lanes)?;
+                if is_complete
+                    || self.suspects.count() > suspect_count
+                    || start_time.elapsed() >= MAX_POLL_TIME_WITH_BACKLOG
+                        && self.has_runnable_backlog()
+                {
+                    return Ok(is_complete);
                 }
             }
             Ok(false)
         })
-    }
-
-    /// After a failure this follower is the one that was last saved.
-    fn replay_blocks(
-        &mut self,
-        verifier: &Verifier,
-        blocks: &[HashedBlock],
-    ) -> Result<(), FollowError> {
-        let (registry, store, share) =
-            (verifier.get_registry(), self.store.clone(), self.options.share);
-        let mut tasks = Vec::new();
-        for (cached, mut items) in
-            self.partitions.iter_mut().zip(distribute_work(blocks, PARTITION_COUNT))
-        {
-            if share != LaneShare::ALL {
-                items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
-            }
-            cached.partition.registry = registry.clone();
-            tasks.extend((!items.is_empty()).then_some((cached, items)));
-        }
-        tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
-        let outcomes = map_parallel(verifier.thread_count, tasks.into_iter(), |(cached, items)| {
-            cached.apply_work(verifier, &*store, items)
-        });
-        if let Some(error) = outcomes.into_iter().find_map(Result::err) {
-            self.finish_save()?;
-            *self = Self::open(store, &registry, self.options)?;
-            return Err(error);
-        }
-        for cached in &mut self.partitions {
-            self.position.slot_count += std::mem::take(&mut cached.partition.report.slot_count);
-            self.position.skipped_slot_count += std::mem::take(&mut cached.skipped_slot_count);
-        }
-        self.collect_holds(blocks);
-        self.is_dirty |= !blocks.is_empty();
-        Ok(())
     }
 
     /// A delivery is a suspect once its source has passed its slot, or has had the time to reach it.
@@ -368,14 +348,15 @@ impl Follower {
                 side != Side::Sent && {
                     signers
                         .insert(*message_id, self.signers.remove(message_id).unwrap_or_default());
+                    let backlog = backlogs.get_mut(&source);
+                    let backlog = backlog.filter(|backlog| backlog.contains_slot(source_slot));
+                    let is_in_backlog =
+                        backlog.map(|backlog| backlog.require_slot(source_slot)).is_some();
                     partition
                         .processes
                         .get(&source)
                         .is_some_and(|found| found.state.slot() >= source_slot)
-                        || self.position.is_overdue(registry, source, timestamp)
-                            && backlogs.get(&source).is_none_or(|backlog| {
-                                !(backlog.first_slot..=backlog.last_slot).contains(&source_slot)
-                            })
+                        || self.position.is_overdue(registry, source, timestamp) && !is_in_backlog
                 }
             };
             for (message_id, message) in Vec::from_iter(partition.unmatched.extract_if(is_decided))

@@ -177,14 +177,15 @@ impl Follower {
         overdue.dedup();
         let held =
             overdue.iter().filter(|item| !self.has_expired(&rule, item, 0)).copied().collect();
-        let is_expired = |item: &&Undelivered| {
-            !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
-                && self.has_expired(&rule, item, delivery_timeout)
-        };
-        // The later slots of a source wait behind one that the backlogs lack.
-        let sources = overdue.chunk_by(|left, right| left.source == right.source);
-        let accounted = sources.filter(|items| self.is_accounted(&rule, &items[0]));
-        let expired = accounted.flatten().filter(is_expired).copied().collect();
+        let mut expired = BTreeSet::new();
+        for items in overdue.chunk_by(|left, right| left.source == right.source) {
+            // The later slots of a source wait behind one that the backlogs lack.
+            let timeout = delivery_timeout + self.get_unaccounted_wait(registry, &rule, &items[0]);
+            expired.extend(items.iter().filter(|item| {
+                !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
+                    && self.has_expired(&rule, item, timeout)
+            }));
+        }
         Ok(Probe { time: now, samples, overdue, held, expired })
     }
 
@@ -237,7 +238,9 @@ impl Follower {
             self.position.is_overdue(registry, message.target(), *time)
         };
         for (_, message) in Vec::from_iter(self.confirmations.extract_if(.., is_passed)) {
-            let unmatched = &mut self.get_partition(message.source).partition.unmatched;
+            let cached = self.get_partition(message.source);
+            cached.send_windows.record_delivery(message.source, message.source_slot);
+            let unmatched = &mut cached.partition.unmatched;
             if message.message.is_none_or(|(_, message_id)| unmatched.remove(&message_id).is_none())
             {
                 self.delivered_keys.insert(message.build_key());

@@ -4,29 +4,31 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use veract_protocol::{MessageId, encode};
+use veract_protocol::{MessageId, ProcessId, encode};
 use veract_vm::Vm;
 
 use super::{
     Follower, SAVE_FORMAT_VERSION, SavedFollower,
+    cache::CachedPartition,
     store::{
-        HOLDS_KEY, POSITION_KEY, StoreError, Undelivered, build_state_key, build_timer_key,
-        encode_process,
+        HOLDS_KEY, LIMITS_KEY, POSITION_KEY, StoreError, build_delivery_key, build_state_key,
+        build_timer_key, encode_process,
     },
 };
-use crate::audit::partition::{AuditedProcess, Side};
+use crate::audit::partition::{AuditedProcess, Side, Unmatched};
 
 /// A restart repeats the blocks of one interval. Within these bounds, saves take a tenth of the time.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_SAVE_INTERVAL: Duration = Duration::from_secs(20);
 const SAVE_INTERVAL_FACTOR: u32 = 10;
-/// The memory of one unmatched message, with the slack of its table.
-const UNMATCHED_BYTES: usize = 256;
 
 pub(super) struct PendingSave {
     task: JoinHandle<Result<Duration, StoreError>>,
-    /// The overdue messages that it writes. They leave the memory once it has ended.
-    spilled: Vec<(MessageId, Undelivered)>,
+    /// The unmatched messages that it writes, with their sources and keys. They leave the memory once it has ended.
+    spilled: Vec<(MessageId, ProcessId, Vec<u8>)>,
+    pub has_deliveries: bool,
+    /// The keys of the late checkpoints that it writes.
+    checkpoint_keys: Vec<Vec<u8>>,
     removed_keys: BTreeSet<Vec<u8>>,
 }
 
@@ -34,17 +36,27 @@ impl Follower {
     /// Ends or starts a save if one is due, and evicts states above the memory budget.
     pub(super) fn maintain_store(&mut self, vm: &Vm) -> Result<(), StoreError> {
         if self.count_resident_bytes() > self.options.memory_budget {
-            self.save()?;
-            self.evict_states(vm);
+            self.release_memory(vm)?;
         } else if self.pending_save.as_ref().is_some_and(|save| save.task.is_finished()) {
-            match self.finish_save() {
-                // The audit continues in memory.
-                Err(error @ StoreError::Unavailable(_)) => self.warnings.push(error.to_string()),
-                outcome => outcome?,
-            }
+            self.finish_background_save()?;
             self.unload_modules(vm);
         } else if self.pending_save.is_none() && self.is_dirty && Instant::now() >= self.next_save {
             self.start_save();
+        }
+        Ok(())
+    }
+
+    pub(super) fn release_memory(&mut self, vm: &Vm) -> Result<(), StoreError> {
+        self.save()?;
+        self.evict_states(vm);
+        Ok(())
+    }
+
+    /// Waits for the pending save. If the store is unavailable, the audit continues in memory.
+    pub(super) fn finish_background_save(&mut self) -> Result<(), StoreError> {
+        match self.finish_save() {
+            Err(error @ StoreError::Unavailable(_)) => self.warnings.push(error.to_string()),
+            outcome => outcome?,
         }
         Ok(())
     }
@@ -57,17 +69,21 @@ impl Follower {
     }
 
     pub(super) fn count_resident_bytes(&self) -> usize {
-        (self.partitions.iter())
-            .map(|cached| {
-                cached.resident_bytes + cached.partition.unmatched.len() * UNMATCHED_BYTES
-            })
-            .sum()
+        self.partitions.iter().map(|cached| cached.count_resident_bytes()).sum::<usize>()
+            + self.late_checkpoints.count_resident_bytes()
+    }
+
+    /// Whether the pending or the next save removes the row with `key`.
+    pub(super) fn is_row_removed(&self, key: &[u8]) -> bool {
+        self.delivered_keys.contains(key)
+            || self.pending_save.as_ref().is_some_and(|save| save.removed_keys.contains(key))
     }
 
     fn start_save(&mut self) {
         let (mut states, mut unmatched, mut spilled) = (Vec::new(), Vec::new(), Vec::new());
         let (mut removed_keys, mut changes) =
             (std::mem::take(&mut self.delivered_keys), BTreeMap::new());
+        let mut has_deliveries = false;
         for cached in &mut self.partitions {
             for (process, residency) in
                 cached.residents.iter_mut().filter(|(_, found)| found.is_dirty)
@@ -83,27 +99,43 @@ impl Follower {
                 states.push((**audited).clone());
             }
             for (message_id, message) in &cached.partition.unmatched {
-                let registry = &cached.partition.registry;
+                let Unmatched { source, source_slot, timestamp, side, .. } = *message;
                 // The target's lane may be unavailable, so the age is that in the source's.
-                if message.side == Side::Sent
-                    && self.position.is_overdue(registry, message.source, message.timestamp)
-                {
+                let is_overdue =
+                    self.position.is_overdue(&cached.partition.registry, source, timestamp);
+                let (key, value) = if is_overdue && side == Side::Sent {
                     let undelivered = cached.describe_message(*message_id, message);
-                    changes.insert(undelivered.build_key(), Some(encode(&undelivered)));
-                    spilled.push((*message_id, undelivered));
+                    (undelivered.build_key(), encode(&undelivered))
+                } else if is_overdue
+                    && !cached.deferred_processes.contains(&source)
+                    && cached.backlogs.get(&source).is_some_and(|found| {
+                        found.contains_slot(source_slot) && source_slot <= found.required_slot
+                    })
+                {
+                    has_deliveries = true;
+                    let signers = self.signers.get(message_id).cloned().unwrap_or_default();
+                    let key = build_delivery_key(source, source_slot, *message_id);
+                    (key, encode(&(message_id, message, signers)))
                 } else {
                     unmatched.push((*message_id, *message));
-                }
+                    continue;
+                };
+                spilled.push((*message_id, source, key.clone()));
+                changes.insert(key, Some(value));
             }
             // The cause may have passed.
             cached.partition.unreplayed.clear();
         }
+        let checkpoints = &self.late_checkpoints.unsaved;
+        let checkpoint_keys = checkpoints.keys().cloned().collect();
+        changes.extend(checkpoints.iter().map(|(key, found)| (key.clone(), Some(encode(found)))));
+        removed_keys.retain(|key| !checkpoints.contains_key(key));
         removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
         changes.insert(HOLDS_KEY.to_vec(), Some(encode(&self.export_holds())));
+        changes.insert(LIMITS_KEY.to_vec(), self.export_limits().as_ref().map(encode));
         let (position, suspects) = (self.position.clone(), self.suspects.list_all());
         let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.clone()).collect();
-        let late_checkpoints =
-            self.partitions.iter().flat_map(|cached| cached.late_checkpoints.clone()).collect();
+        let late_checkpoints = Vec::new();
         let saved = (
             SAVE_FORMAT_VERSION,
             SavedFollower { position, unmatched, suspects, backlogs, late_checkpoints },
@@ -119,12 +151,16 @@ impl Follower {
                 .write_changes(&mut std::iter::once(position).chain(states).chain(changes))
                 .map(|()| start_time.elapsed())
         });
-        (self.pending_save, self.is_dirty) =
-            (Some(PendingSave { task, spilled, removed_keys }), false);
+        (self.pending_save, self.is_dirty) = (
+            Some(PendingSave { task, spilled, has_deliveries, checkpoint_keys, removed_keys }),
+            false,
+        );
     }
 
     pub(super) fn finish_save(&mut self) -> Result<(), StoreError> {
-        let Some(PendingSave { task, spilled, removed_keys }) = self.pending_save.take() else {
+        let Some(PendingSave { task, spilled, checkpoint_keys, removed_keys, .. }) =
+            self.pending_save.take()
+        else {
             return Ok(());
         };
         let duration = task.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic));
@@ -138,10 +174,10 @@ impl Follower {
         let interval =
             (duration * SAVE_INTERVAL_FACTOR).clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL);
         self.next_save = Instant::now() + interval.saturating_sub(duration);
-        for (message_id, undelivered) in spilled {
-            let unmatched = &mut self.get_partition(undelivered.source).partition.unmatched;
-            if unmatched.remove(&message_id).is_none() {
-                self.delivered_keys.insert(undelivered.build_key());
+        checkpoint_keys.iter().for_each(|key| _ = self.late_checkpoints.unsaved.remove(key));
+        for (message_id, source, key) in spilled {
+            if self.get_partition(source).partition.unmatched.remove(&message_id).is_none() {
+                self.delivered_keys.insert(key);
             }
         }
         self.partitions.iter_mut().for_each(|cached| cached.partition.unmatched.shrink_to(1 << 10));
@@ -163,9 +199,11 @@ impl Follower {
             cached.evict_process(process);
             excess = excess.saturating_sub(initial_bytes - cached.resident_bytes);
         }
-        for partition in self.partitions.iter_mut().map(|cached| &mut cached.partition) {
+        for CachedPartition { partition, backlogs, .. } in &mut self.partitions {
             let sources = BTreeSet::from_iter(partition.unmatched.values().map(|sent| sent.source));
-            partition.evicted_owners.retain(|process, _| sources.contains(process));
+            partition
+                .evicted_owners
+                .retain(|process, _| sources.contains(process) || backlogs.contains_key(process));
         }
         self.unload_modules(vm);
     }

@@ -1,37 +1,36 @@
-//! Processes that are replayed from their own logs, beside the lanes: those with expensive slots, and
-//! those whose saved state is lost. A scheduler never waits for execution, so one sender could
+//! Processes that are replayed from their own logs, beside the lanes: those that exceed a limit of a
+//! round, and those whose saved state is lost. A scheduler never waits for execution, so one sender could
 //! otherwise delay the audit of all processes by hours.
 
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{CountedCheckpoint, Hash, Message, ProcessId, Registry, Slot, Timestamp};
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use veract_protocol::{
+    Hash, HashedEntry, Message, MessageId, NodeId, ProcessId, Registry, Slot,
+    limits::MAX_SENDS_PER_MESSAGE,
+};
 
-use super::{FollowError, Follower, StoreError, Suspect, cache::is_retryable};
+use super::{
+    FollowError, Follower, PARTITION_COUNT, StoreError, Suspect,
+    backlogs::Backlog,
+    cache::is_retryable,
+    limits::{MIN_CREDIT_BYTES, MemoryCredit, compute_max_slot_growth},
+    send_windows::SendWindow,
+    store::{build_delivery_key, decode_value},
+};
 use crate::{
     Error, LogDetail, Result, Verifier,
-    audit::partition::{AuditedProcess, Partition, WorkItem},
+    audit::partition::{AuditedProcess, Partition, Unmatched, WorkItem, get_partition_index},
     parallel::map_parallel,
 };
 
 const MAX_BATCH_LENGTH: usize = 256;
 /// A batch starts no slot after this time, so that the processes take turns.
 const BATCH_DURATION: Duration = Duration::from_secs(2);
-/// A replay also ends once it has sent this many messages.
-const MAX_SENT_COUNT: usize = 16_384;
-
-/// What the lanes have shown of a process beyond its state.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Backlog {
-    /// The earlier slots have been audited, so their replay only rebuilds the state.
-    pub first_slot: Slot,
-    pub last_slot: Slot,
-    /// At most that of the first slot which has not been audited.
-    pub timestamp: Timestamp,
-    pub checkpoints: Vec<CountedCheckpoint>,
-    /// The number of the last batch that replayed it.
-    pub batch_number: u64,
-}
+/// The bytes of states and messages that a batch may add. The polling thread matches and saves them.
+const MAX_BATCH_GROWTH_BYTES: usize = 128 << 20;
 
 struct SlowReplay {
     process: ProcessId,
@@ -39,6 +38,9 @@ struct SlowReplay {
     log_hash: Hash,
     first_slot: Slot,
     last_slot: Slot,
+    required_slot: Slot,
+    /// The messages after which it starts no slot beyond `required_slot`.
+    send_allowance: usize,
     /// It holds only this process, and what that sends.
     partition: Partition,
     false_timers: Vec<Suspect>,
@@ -46,27 +48,64 @@ struct SlowReplay {
     outcome: Option<Result<()>>,
 }
 
-pub struct SlowBatch(Vec<SlowReplay>);
+impl SlowReplay {
+    fn count_resident_bytes(&self) -> usize {
+        let states = self.partition.list_states().map(|state| state.resident_bytes());
+        states.sum::<usize>() + self.partition.count_unmatched_bytes()
+    }
+}
+
+pub struct SlowBatch {
+    replays: Vec<SlowReplay>,
+    max_growth_bytes: usize,
+}
+
+/// What the replays of one batch share.
+struct BatchLimits {
+    deadline: Instant,
+    memory: MemoryCredit,
+    /// Held during a slot that may add any amount of memory. It has the bytes that such slots may still add.
+    large_slot_credit: Mutex<usize>,
+}
 
 impl Follower {
-    /// Returns the processes that have waited longest for a turn, if there are any.
+    /// Returns the processes whose turn it is, if there are any.
     pub fn plan_slow_batch(
         &mut self,
         registry: &Registry,
     ) -> Result<Option<SlowBatch>, StoreError> {
-        let backlogs = self.partitions.iter().flat_map(|cached| &cached.backlogs);
-        let mut processes =
-            Vec::from_iter(backlogs.map(|(process, backlog)| (backlog.batch_number, *process)));
-        processes.sort_unstable();
-        let (store, mut replays) = (self.store.clone(), Vec::new());
-        let mut remaining_bytes = self.options.memory_budget / 4;
-        for (_, process) in processes.into_iter().take(MAX_BATCH_LENGTH) {
+        let (store, memory_budget) = (self.store.clone(), self.options.memory_budget);
+        let max_growth_bytes = (memory_budget / 4).clamp(MIN_CREDIT_BYTES, MAX_BATCH_GROWTH_BYTES);
+        let (mut replays, mut remaining_bytes) = (Vec::new(), max_growth_bytes);
+        let mut reserved_counts = HashMap::<_, usize>::default();
+        for process in self.list_turns() {
             let cached = self.get_partition(process);
+            let (backlog, owner) =
+                (&cached.backlogs[&process], cached.partition.find_owner(process));
+            let Backlog { first_slot, last_slot, required_slot, .. } = *backlog;
+            let reserved_count =
+                reserved_counts.entry((get_partition_index(process, PARTITION_COUNT), owner));
+            let reserved_count = reserved_count.or_default();
+            let send_allowance = (cached.send_windows.get_allowance(owner))
+                .saturating_sub(*reserved_count)
+                .min(MAX_SENDS_PER_MESSAGE);
+            *reserved_count += send_allowance;
+            if send_allowance == 0 && !backlog.is_required() {
+                continue;
+            }
             let audited = cached.load_process(&*store, process)?.clone();
             let (log_hash, byte_count) = (audited.state.log_hash(), audited.state.resident_bytes());
-            let Backlog { first_slot, last_slot, .. } = cached.backlogs[&process];
             let (mut partition, false_timers, outcome) =
                 (Partition::new(registry.clone()), Vec::new(), None);
+            // Its owner was not known, and has no allowance.
+            if cached.send_windows.get_allowance(audited.owner) == 0 && required_slot < first_slot {
+                remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+                match remaining_bytes {
+                    0 => break,
+                    _ => continue,
+                }
+            }
+            partition.limits.max_growth_bytes = compute_max_slot_growth(memory_budget);
             partition.processes.insert(process, audited.into());
             let runaway_slot = cached.partition.runaway_slots.0.get(&process);
             partition.runaway_slots.0.extend(runaway_slot.map(|slot| (process, *slot)));
@@ -75,14 +114,37 @@ impl Follower {
                 log_hash,
                 first_slot,
                 last_slot,
+                required_slot,
+                send_allowance,
                 partition,
                 false_timers,
                 outcome,
             });
-            let Some(rest) = remaining_bytes.checked_sub(byte_count) else { break };
-            remaining_bytes = rest;
+            remaining_bytes = remaining_bytes.saturating_sub(byte_count);
+            if remaining_bytes == 0 || replays.len() == MAX_BATCH_LENGTH {
+                break;
+            }
         }
-        Ok((!replays.is_empty()).then_some(SlowBatch(replays)))
+        Ok((!replays.is_empty()).then_some(SlowBatch { replays, max_growth_bytes }))
+    }
+
+    /// Returns to the memory the saved deliveries from `slots` of `source`.
+    fn load_deliveries(&mut self, source: ProcessId, slots: Range<Slot>) -> Result<(), StoreError> {
+        let [first_key, end_key] = [slots.start, slots.end]
+            .map(|slot| build_delivery_key(source, slot, MessageId([0; 32])));
+        let mut rows = Vec::new();
+        self.store.scan_rows(&first_key, &mut |key, value| {
+            let is_in_range = *key < *end_key;
+            rows.extend(is_in_range.then(|| (key.to_vec(), decode_value(value))));
+            is_in_range
+        })?;
+        for (key, row) in rows {
+            let (message_id, delivery, signers): (MessageId, Unmatched, Vec<NodeId>) = row?;
+            self.get_partition(source).partition.unmatched.insert(message_id, delivery);
+            self.signers.insert(message_id, signers);
+            self.delivered_keys.insert(key);
+        }
+        Ok(())
     }
 
     /// Adopts the states that [`Verifier::run_slow_batch`] has reached, and matches their messages.
@@ -91,15 +153,20 @@ impl Follower {
         verifier: &Verifier,
         batch: SlowBatch,
     ) -> Result<(), FollowError> {
+        // Each delivery must be either in the memory or in the store.
+        if self.pending_save.as_ref().is_some_and(|save| save.has_deliveries) {
+            self.finish_background_save()?;
+        }
         self.position.batch_count += 1;
         let (store, batch_number) = (self.store.clone(), self.position.batch_count);
-        for SlowReplay { process, log_hash, mut partition, false_timers, outcome, .. } in batch.0 {
+        for SlowReplay { process, log_hash, mut partition, false_timers, outcome, .. } in
+            batch.replays
+        {
+            let Some(outcome) = outcome else { continue };
             let cached = self.get_partition(process);
             // This follower may have returned to its last save meanwhile.
             let is_current = cached.load_process(&*store, process)?.state.log_hash() == log_hash;
-            let (Some(outcome), Some(backlog), true) =
-                (outcome, cached.backlogs.get_mut(&process), is_current)
-            else {
+            let (Some(backlog), true) = (cached.backlogs.get_mut(&process), is_current) else {
                 continue;
             };
             backlog.batch_number = batch_number;
@@ -115,7 +182,7 @@ impl Follower {
                     continue;
                 }
             };
-            let AuditedProcess { state, .. } = &*audited;
+            let AuditedProcess { ref state, owner, .. } = *audited;
             let (slot, audited_count) =
                 (state.slot(), (state.slot() + 1).saturating_sub(backlog.first_slot));
             backlog.first_slot += audited_count;
@@ -123,13 +190,19 @@ impl Follower {
             let checkpoints = Vec::from_iter(
                 backlog.checkpoints.extract_if(.., |counted| counted.checkpoint.slot <= slot),
             );
-            cached.partition.report.slot_count += audited_count;
             cached.partition.processes.insert(process, audited);
             cached.suspects.extend(false_timers);
             cached.partition.traffic.merge_traffic(partition.traffic);
             cached.partition.restricted_bodies.extend(partition.restricted_bodies);
             cached.partition.runaway_slots.0.extend(partition.runaway_slots.0);
+            self.position.slot_count += audited_count;
+            self.load_deliveries(process, slot + 1 - audited_count..slot + 1)?;
+            let cached = self.get_partition(process);
             for (message_id, sent) in partition.unmatched {
+                let message_count =
+                    usize::from(!cached.partition.unmatched.contains_key(&message_id));
+                let window = SendWindow { owner, message_count, last_slot: sent.source_slot };
+                cached.send_windows.add_messages(process, window);
                 cached.partition.match_message(message_id, sent);
             }
             for counted in checkpoints {
@@ -143,23 +216,30 @@ impl Follower {
             cached.record_slot(process);
             self.is_dirty = true;
         }
-        Ok(())
+        Ok(self.collect_late_checkpoints()?)
     }
 }
 
 impl Verifier<'_> {
     pub fn run_slow_batch(&self, mut batch: SlowBatch) -> SlowBatch {
-        let deadline = Instant::now() + BATCH_DURATION;
-        map_parallel(self.thread_count, batch.0.iter_mut(), |replay| {
-            replay.outcome =
-                (Instant::now() < deadline).then(|| self.continue_replay(replay, deadline));
+        let limits = BatchLimits {
+            deadline: Instant::now() + BATCH_DURATION,
+            memory: MemoryCredit::new(batch.max_growth_bytes),
+            large_slot_credit: Mutex::new(batch.max_growth_bytes),
+        };
+        map_parallel(self.thread_count, batch.replays.iter_mut(), |replay| {
+            let has_turn = Instant::now() < limits.deadline && !limits.memory.is_exhausted();
+            replay.outcome = has_turn.then(|| self.continue_replay(replay, &limits));
         });
         batch
     }
 
-    fn continue_replay(&self, replay: &mut SlowReplay, deadline: Instant) -> Result<()> {
-        let SlowReplay { process, first_slot, last_slot, ref mut partition, .. } = *replay;
-        while let Some(slot) = partition.processes.get(&process).map(|audited| audited.state.slot())
+    fn continue_replay(&self, replay: &mut SlowReplay, limits: &BatchLimits) -> Result<()> {
+        let SlowReplay { process, first_slot, last_slot, required_slot, .. } = *replay;
+        let initial_bytes = replay.count_resident_bytes();
+        let (mut charged_bytes, mut required_count) = (initial_bytes, 0);
+        while let Some(audited) = replay.partition.processes.get(&process)
+            && let slot = audited.state.slot()
             && slot < last_slot
         {
             let entries =
@@ -169,18 +249,61 @@ impl Verifier<'_> {
                 return Err(Error::Source(veract_protocol::Error::Unavailable(cause)));
             }
             for entry in entries.iter().take_while(|entry| entry.slot <= last_slot) {
-                let is_false = partition.apply_item(self, WorkItem::Execute(entry))?.is_some();
+                let Some(is_false) = self.execute_slow_entry(replay, entry, limits)? else {
+                    return Ok(());
+                };
+                let partition = &mut replay.partition;
                 if entry.slot < first_slot {
                     partition.unmatched.clear();
                     (partition.traffic, partition.restricted_bodies) = Default::default();
                 } else if let (Message::Timer(timer), true) = (&entry.message, is_false) {
                     replay.false_timers.push(Suspect::from_timer(entry.message_id(), timer));
                 }
-                if Instant::now() >= deadline || partition.unmatched.len() >= MAX_SENT_COUNT {
+                if entry.slot <= required_slot {
+                    required_count = partition.unmatched.len();
+                }
+                let is_window_full = entry.slot >= required_slot
+                    && partition.unmatched.len() >= required_count + replay.send_allowance;
+                limits.memory.charge_change(&mut charged_bytes, replay.count_resident_bytes());
+                // A process that has added little keeps its turn.
+                let exceeds_memory = limits.memory.is_exhausted()
+                    && charged_bytes >= initial_bytes + MIN_CREDIT_BYTES;
+                if is_window_full || exceeds_memory || Instant::now() >= limits.deadline {
                     return Ok(());
                 }
             }
         }
         Ok(())
+    }
+
+    /// Returns whether `entry` is a false timer, or `None` if it must wait for another batch. Of the slots
+    /// that exceed the growth limit, one runs at a time.
+    fn execute_slow_entry(
+        &self,
+        replay: &mut SlowReplay,
+        entry: &HashedEntry,
+        limits: &BatchLimits,
+    ) -> Result<Option<bool>> {
+        let item = WorkItem::Execute(entry);
+        match replay.partition.apply_item(self, item) {
+            Err(Error::Inconclusive(_)) => {}
+            outcome => return Ok(Some(outcome?.is_some())),
+        }
+        let mut credit = limits.large_slot_credit.lock();
+        if *credit == 0 {
+            return Ok(None);
+        }
+        let initial_bytes = replay.count_resident_bytes();
+        let max_growth_bytes =
+            std::mem::replace(&mut replay.partition.limits.max_growth_bytes, usize::MAX);
+        let outcome = replay.partition.apply_item(self, item);
+        replay.partition.limits.max_growth_bytes = max_growth_bytes;
+        *credit = match Instant::now() < limits.deadline {
+            true => {
+                credit.saturating_sub(replay.count_resident_bytes().saturating_sub(initial_bytes))
+            }
+            false => 0,
+        };
+        Ok(Some(outcome?.is_some()))
     }
 }

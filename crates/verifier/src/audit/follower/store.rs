@@ -15,6 +15,10 @@ const STATE_TAG: u8 = 1;
 pub(super) const MESSAGE_TAG: u8 = 2;
 pub(super) const TIMER_TAG: u8 = 3;
 pub(super) const HOLDS_KEY: &[u8] = &[4];
+pub(super) const LIMITS_KEY: &[u8] = &[5];
+/// The deliveries whose source slots are in backlogs.
+const DELIVERY_TAG: u8 = 6;
+pub(super) const CHECKPOINT_TAG: u8 = 7;
 
 /// A key, and its new value or `None` to remove it.
 pub type StoreChange = (Vec<u8>, Option<Vec<u8>>);
@@ -88,6 +92,10 @@ pub(super) fn build_message_key(source: ProcessId, slot: Slot, message_id: Messa
     [&[MESSAGE_TAG][..], &source.0, &slot.to_be_bytes(), &message_id.0].concat()
 }
 
+pub(super) fn build_delivery_key(source: ProcessId, slot: Slot, message_id: MessageId) -> Vec<u8> {
+    [&[DELIVERY_TAG][..], &source.0, &slot.to_be_bytes(), &message_id.0].concat()
+}
+
 pub(super) fn build_timer_key(due_time: Timestamp, process: ProcessId) -> Vec<u8> {
     [&[TIMER_TAG][..], &due_time.to_be_bytes(), &process.0].concat()
 }
@@ -96,7 +104,7 @@ pub(super) fn build_state_key(process: ProcessId) -> Vec<u8> {
     [&[STATE_TAG][..], &process.0].concat()
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(BorshDeserialize)]
 struct SavedProcess {
     owner: Option<PublicKey>,
     last_timer: Option<(Timer, Timestamp)>,
@@ -107,8 +115,15 @@ struct SavedProcess {
 
 pub(super) fn encode_process(audited: AuditedProcess) -> Vec<u8> {
     let AuditedProcess { state, owner, last_timer, checkpoint_roots, .. } = audited;
-    let objects = state.export_objects(None).collect();
-    encode(&SavedProcess { owner, last_timer, checkpoint_roots, objects })
+    // The encoding of a `SavedProcess`, without a second copy of all objects.
+    let objects = Vec::from_iter(state.iterate_objects(None));
+    let mut bytes = encode(&(owner, last_timer, checkpoint_roots, objects.len() as u32));
+    let header_bytes = size_of::<Hash>() + size_of::<u32>();
+    bytes.reserve_exact(objects.iter().map(|object| header_bytes + object.count_bytes()).sum());
+    for object in objects {
+        (object.hash, object.to_bytes()).serialize(&mut bytes).expect("a vector accepts any write");
+    }
+    bytes
 }
 
 /// Returns the owner in the encoded [`SavedProcess`], whose first field it is.

@@ -183,10 +183,11 @@ impl Suspects {
             let Suspect::Message { message_id, source, source_slot, signers, .. } = suspect else {
                 return false;
             };
-            let partition =
-                &mut partitions[get_partition_index(*source, partitions.len())].partition;
+            let CachedPartition { partition, send_windows, .. } =
+                &mut partitions[get_partition_index(*source, partitions.len())];
             if partition.unmatched.get(message_id).is_some_and(|found| found.side == Side::Sent) {
                 partition.unmatched.remove(message_id);
+                send_windows.record_delivery(*source, *source_slot);
                 let (group_key, key) = suspect.get_keys();
                 self.groups.entry(group_key).and_modify(|group| _ = group.suspects.remove(&key));
                 return false;

@@ -1,0 +1,38 @@
+# Limits of a process in the auditor's rounds
+
+## Problem
+
+[One user could stop the auditor](../bugs/one-user-stops-auditor.md), with time, with states, or with messages that no unit would send for hours. docs/auditor.md has the resulting limits.
+
+## Choices
+
+| Question | Chosen | Rejected, without building it |
+| --- | --- | --- |
+| Held messages | Suspend the replay at 32,768 undelivered messages, as the units do. A delivery, timer or checkpoint from a suspended slot makes it run. | Write all to the store: 100 million rows at ten times the tester's load |
+| Whose messages | An owner's, in each partition | A process's: 2,500 processes with one slot each evade that |
+| The count | Per source, and emptied by a delivery from its last slot, so an error does not last | An exact count of the store's rows, which needs a scan or cannot recover |
+| `audited_time` | Omits suspended slots, on which no block depends | To wait for them lets any user raise the alert for ever. |
+| Fuel | Per process and round, and lower in a partition that is very busy | Per owner: a market has one, and all of it would become backlogs in a catch-up |
+| A round above the budget | The unreached slots become backlogs, the follower saves and evicts, and a further pass continues them from the blocks at hand | Shorter rounds: one block can touch any number of states. Only backlogs: a small budget would read every process's log. |
+
+## Measurements
+
+Development builds at optimization level 2, on a shared 32-core host with a load average of 40 to 140. The figures before the change are the testers'.
+
+| Load | Before | After | At ten times the size |
+| --- | --- | --- | --- |
+| 2,500 held broadcasts | No conviction for 40 s or more, 5 GiB | 0.4 s, 84 MiB | 0.4 s, 80 MiB (21,291 of 25,000 messages got slots) |
+| 163,840 slots of 1.9 million fuel | No conviction for 46 s or more | 0.4 s | 0.6 s, 489 MiB |
+| 32 states of 64 MiB, budget 128 MiB | 4.4 GiB | 521 MiB | 541 MiB, under a limit of 1.5 GiB |
+
+## Failures and wrong guesses
+
+- With the states bounded, the peak was still 1,291 MiB at a budget of 128 MiB. It was 490 MiB without jemalloc's delayed release, and 659 MiB with one arena. The auditor now releases within 1 s, and a save makes one copy less.
+- The market's hot process became a backlog. A round is ordered by lane, so its messages filled the window before their deliveries in the same round were seen. Deliveries now come first.
+- The TypeScript market's catch-up took 16 s instead of 6, with 2,700 backlogs. The fuel limit was blamed first and raised, without effect. The cause was a limit of 1 MiB of modules, which its second module exceeded.
+- By reading, each new thread took the next of the VM's 64 pools of up to 64 MiB, and the auditor starts threads in every round. Threads now reuse the indices of ended ones.
+
+## Left
+
+- Fuel that is spread over very many processes cannot be told from a large market. Each slot below 2 million fuel then runs in its round.
+- Each further owner has its own window, so many keys can fill the store with held messages. They do not stay in memory.
