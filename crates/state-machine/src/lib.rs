@@ -17,7 +17,7 @@ mod wakeup_meter;
 
 pub use base_latency::BaseLatency;
 pub use context::*;
-pub use fair_queue::FairQueue;
+pub use fair_queue::{FairQueue, FlowItems};
 pub use histogram::*;
 pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;

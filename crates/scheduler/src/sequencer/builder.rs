@@ -131,13 +131,14 @@ impl Sequencer {
     ) {
         // A node's message is an escalation, whose deadline holds however many clients wait.
         while draft.has_capacity(divisor)
-            && let Some((flow, Submission { client, message_id, message, received_at })) =
-                self.client_queue.pop_nodes_first(|flow, first| {
-                    let has_credit = self.pipeline.account.has_client_capacity(&flow.owner);
-                    window.is_admitted(draft.signed_at, flow, has_credit)
-                        && !self.drains.is_held(&first.message)
-                })
+            && let Some((flow, submission)) = self.client_queue.pop_nodes_first(|flow, first| {
+                let has_credit = self.pipeline.account.has_client_capacity(&flow.owner);
+                window.is_admitted(draft.signed_at, flow, first.get_sender(), has_credit)
+                    && !self.drains.is_held(&first.message)
+            })
         {
+            let sender = submission.get_sender();
+            let Submission { client, message_id, message, received_at } = submission;
             let cascade = message.get_cascade(message_id);
             let checked =
                 self.check_policy(registry, view, draft.signed_at, client, &message, message_id);
@@ -145,7 +146,7 @@ impl Sequencer {
                 self.append_message(registry, view, draft, message, message_id, false)
             }) {
                 Ok(entry_index) => {
-                    window.open_cascade(draft.signed_at, flow, cascade);
+                    window.open_cascade(draft.signed_at, flow, sender, cascade);
                     draft.clients.entry(client).or_default().push(entry_index);
                     draft.received_times.push(received_at);
                 }

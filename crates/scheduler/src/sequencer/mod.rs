@@ -6,12 +6,14 @@ mod paging;
 mod policy;
 mod renewal;
 mod rows;
+mod senders;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use drain::Drains;
 use paging::MissingPages;
 use rows::{RowLoader, find_partial_state};
+use senders::SenderQueues;
 use veract_packets::{Packet, SNAPSHOT_ITEMS_PER_ROUND};
 use veract_protocol::{
     ChannelPosition, Error, GenerationNumber, Grant, Hash, Identity, Message, MessageId, NetworkId,
@@ -30,7 +32,7 @@ use crate::{
 };
 
 const MAX_QUEUED_BYTES_PER_FLOW: usize = 4 << 20;
-/// While storage is overloaded, a flow whose first message has waited this long is refused others.
+/// While storage is overloaded, a key whose first message has waited this long is refused others.
 const MAX_OVERLOAD_WAIT: u64 = SECOND;
 /// A delivery whose premise was false never takes a slot, so its arrival time expires.
 const ARRIVAL_TIME_RETENTION: u64 = 60 * SECOND;
@@ -83,7 +85,7 @@ pub struct Sequencer {
     requested_at: Instant,
     /// When the grant was requested, or a part of its state was last loaded.
     pub progressed_at: Instant,
-    pub client_queue: FairQueue<Submission, Flow>,
+    pub client_queue: FairQueue<Submission, Flow, SenderQueues>,
     pub pool: DeliveryPool,
     pub pipeline: Pipeline,
     grant: Option<AdoptedGrant>,
@@ -225,9 +227,10 @@ impl Sequencer {
         let flow = Flow { peer: client.peer, owner: find_owner(&self.shards, message) };
         if let Peer::Client(_) = flow.peer
             && self.pipeline.account.is_overloaded()
-            && let Some(first) = self.client_queue.get_head(&flow)
+            && let Some(senders) = self.client_queue.find_flow(&flow)
+            && let Some(arrival) = senders.find_reference_arrival(&submission.get_sender())
         {
-            let wait = received_at.saturating_sub(first.received_at);
+            let wait = received_at.saturating_sub(arrival);
             ensure!(
                 wait < MAX_OVERLOAD_WAIT,
                 Overloaded,
@@ -277,8 +280,9 @@ impl Sequencer {
 
     /// Returns when the window and the credit first admit a waiting client message.
     fn get_admission_time(&self, window: &CascadeWindow) -> Option<Instant> {
-        let get_time = |(flow, _): (Flow, _)| {
-            window.get_admission_time(flow, self.pipeline.account.has_client_capacity(&flow.owner))
+        let get_time = |(flow, first): (Flow, &Submission)| {
+            let has_credit = self.pipeline.account.has_client_capacity(&flow.owner);
+            window.get_admission_time(flow, first.get_sender(), has_credit)
         };
         let list_times = || {
             self.client_queue

@@ -114,7 +114,7 @@ impl Sequencer {
         is_loaded
     }
 
-    /// Removes all waiting client messages. Those of each connection and owner keep their order.
+    /// Removes all waiting client messages. Those of each connection, owner and key keep their order.
     pub(super) fn take_submissions(&mut self) -> Vec<Submission> {
         std::iter::from_fn(|| self.client_queue.pop().or_else(|| self.rows.submissions.pop()))
             .collect()

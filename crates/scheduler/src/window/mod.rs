@@ -6,6 +6,7 @@
 
 mod limit;
 mod progress;
+mod shares;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +14,7 @@ use foldhash::HashMap;
 use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
+use shares::{OpenCounts, Origin};
 use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND, prefetch_value};
 use veract_state_machine::{Instant, Peer};
 
@@ -53,56 +55,11 @@ impl From<Flow> for Peer {
 }
 
 struct Cascade {
-    flow: Flow,
+    origin: Origin,
     opened_at: Instant,
     progressed_at: Instant,
     is_stalled: bool,
     progress: Box<Progress>,
-}
-
-/// The number of open cascades: in all, and of each owner and flow that has any.
-#[derive(Default)]
-struct OpenCounts {
-    total: usize,
-    /// The cascades and the flows of each owner.
-    owners: HashMap<PublicKey, (usize, usize)>,
-    flows: HashMap<Flow, usize>,
-}
-
-impl OpenCounts {
-    fn add_cascade(&mut self, flow: Flow) {
-        let (count, flow_count) = self.owners.entry(flow.owner).or_default();
-        let own_count = self.flows.entry(flow).or_default();
-        *flow_count += usize::from(*own_count == 0);
-        (self.total, *count, *own_count) = (self.total + 1, *count + 1, *own_count + 1);
-    }
-
-    fn remove_cascade(&mut self, flow: Flow) {
-        self.total -= 1;
-        let is_last = match self.flows.get_mut(&flow) {
-            Some(count @ 2..) => {
-                *count -= 1;
-                false
-            }
-            _ => self.flows.remove(&flow).is_some(),
-        };
-        match self.owners.get_mut(&flow.owner) {
-            Some((count @ 2.., flow_count)) => {
-                (*count, *flow_count) = (*count - 1, *flow_count - usize::from(is_last))
-            }
-            _ => _ = self.owners.remove(&flow.owner),
-        }
-    }
-
-    /// Owners share `limit` equally, and so do the flows of each. New flows can take an owner to twice
-    /// its share, which leaves a third `limit` for new owners.
-    fn is_below_share(&self, flow: Flow, limit: usize) -> bool {
-        let (count, flow_count) = self.owners.get(&flow.owner).copied().unwrap_or_default();
-        let own_count = self.flows.get(&flow).copied().unwrap_or(0);
-        self.total < 3 * limit
-            && count * self.owners.len() < 2 * limit
-            && own_count * flow_count * self.owners.len() < limit
-    }
 }
 
 #[derive(Default)]
@@ -122,36 +79,48 @@ pub struct CascadeWindow {
 
 impl CascadeWindow {
     pub fn open_count(&self) -> usize {
-        self.open.total
+        self.open.total()
     }
 
-    /// Returns the time from which `flow` may start a cascade; `None` until others have finished, or
+    /// Returns the time from which `sender` in `flow` may start a cascade; `None` until others have finished, or
     /// while its owner lacks the credit.
-    pub fn get_admission_time(&self, flow: Flow, has_credit: bool) -> Option<Instant> {
+    pub fn get_admission_time(
+        &self,
+        flow: Flow,
+        sender: PublicKey,
+        has_credit: bool,
+    ) -> Option<Instant> {
         let limit = self.limit.value();
-        if has_credit && self.open.total < limit {
+        if has_credit && self.open.total() < limit {
             return Some(0);
         }
         if let Peer::Node(_) = flow.peer {
             return Some(self.last_escalation + ESCALATION_INTERVAL);
         }
-        (has_credit && self.open.is_below_share(flow, limit)).then_some(0)
+        (has_credit && self.open.is_below_share(flow, sender, limit)).then_some(0)
     }
 
-    /// Whether `flow` may start a cascade at `now`. All escalations that wait pass together.
-    pub fn is_admitted(&self, now: Instant, flow: Flow, has_credit: bool) -> bool {
-        self.get_admission_time(flow, has_credit)
+    /// Whether `sender` in `flow` may start a cascade at `now`. All escalations that wait pass together.
+    pub fn is_admitted(
+        &self,
+        now: Instant,
+        flow: Flow,
+        sender: PublicKey,
+        has_credit: bool,
+    ) -> bool {
+        self.get_admission_time(flow, sender, has_credit)
             .is_some_and(|time| time <= now || now == self.last_escalation)
     }
 
-    pub fn open_cascade(&mut self, now: Instant, flow: Flow, id: CascadeId) {
+    pub fn open_cascade(&mut self, now: Instant, flow: Flow, sender: PublicKey, id: CascadeId) {
         if let Peer::Node(_) = flow.peer {
             self.last_escalation = now;
         }
         self.cascades.entry(id).or_insert_with(|| {
-            self.open.add_cascade(flow);
+            let origin = Origin::new(flow, sender, self.limit.value());
+            self.open.add_cascade(&origin);
             Cascade {
-                flow,
+                origin,
                 opened_at: now,
                 progressed_at: now,
                 is_stalled: false,
@@ -180,7 +149,7 @@ impl CascadeWindow {
             (cascade.progressed_at, self.last_result) = (now, now);
             self.limit.count_result();
             if std::mem::take(&mut cascade.is_stalled) {
-                self.open.add_cascade(cascade.flow);
+                self.open.add_cascade(&cascade.origin);
             }
         }
         if !cascade.progress.is_finished() {
@@ -193,7 +162,7 @@ impl CascadeWindow {
 
     pub fn close_cascade(&mut self, id: CascadeId) {
         if let Some(cascade) = self.cascades.remove(&id).filter(|cascade| !cascade.is_stalled) {
-            self.open.remove_cascade(cascade.flow);
+            self.open.remove_cascade(&cascade.origin);
         }
     }
 
@@ -209,21 +178,21 @@ impl CascadeWindow {
     }
 
     fn release_stalled(&mut self, now: Instant) {
-        let initial_count = self.open.total;
+        let initial_count = self.open.total();
         let timeout = MIN_STALL_TIMEOUT.max(2 * self.longest_hop);
         self.longest_hop -= self.longest_hop / 16;
-        let has_capacity = self.cascades.len() - self.open.total < MAX_STALLED_CASCADES;
+        let has_capacity = self.cascades.len() - self.open.total() < MAX_STALLED_CASCADES;
         self.cascades.retain(|_, cascade| {
             let idle_time = now - cascade.progressed_at;
             if cascade.is_stalled || idle_time < timeout {
                 return idle_time < RETENTION;
             }
             cascade.is_stalled = true;
-            self.open.remove_cascade(cascade.flow);
+            self.open.remove_cascade(&cascade.origin);
             has_capacity
         });
         if now >= self.last_result + timeout {
-            self.limit.increase_value(initial_count - self.open.total);
+            self.limit.increase_value(initial_count - self.open.total());
         }
         self.cascades.shrink_to(4 * self.cascades.len().max(256));
     }

@@ -20,12 +20,16 @@ impl Harness {
     }
 
     fn offer_to_owner(&mut self, peer: Peer, owner: u8, count: usize) -> Vec<CascadeId> {
-        let flow = Flow { peer, owner: PublicKey([owner; 32]) };
+        self.offer_from_key(Flow { peer, owner: PublicKey([owner; 32]) }, 0, count)
+    }
+
+    fn offer_from_key(&mut self, flow: Flow, sender: u8, count: usize) -> Vec<CascadeId> {
+        let sender = PublicKey([sender; 32]);
         let mut cascades = Vec::new();
-        while cascades.len() < count && self.window.is_admitted(self.now, flow, true) {
+        while cascades.len() < count && self.window.is_admitted(self.now, flow, sender, true) {
             self.admitted_count += 1;
             let cascade = *cascades.push_mut(CascadeId(self.admitted_count.to_le_bytes()));
-            self.window.open_cascade(self.now, flow, cascade);
+            self.window.open_cascade(self.now, flow, sender, cascade);
         }
         cascades
     }
@@ -75,6 +79,36 @@ fn owner_gets_its_share_on_the_connections_with_which_another_has_filled_the_win
     (0..100).for_each(|index| _ = harness.offer_to_owner(Peer::Client(index), 0, usize::MAX));
     assert_eq!(harness.offer_to_owner(CLIENT, 1, usize::MAX).len(), MIN_LIMIT / 2);
     assert_eq!(harness.offer_to_owner(Peer::Client(100), 0, 1).len(), 0);
+}
+
+#[test]
+fn keys_of_a_full_flow_get_a_bounded_reserve() {
+    let (mut harness, flow) =
+        (Harness::default(), Flow { peer: CLIENT, owner: PublicKey([0; 32]) });
+    let counts =
+        Vec::from_iter((0..=255).map(|key| harness.offer_from_key(flow, key, usize::MAX).len()));
+    assert_eq!(counts[..3], [MIN_LIMIT, MIN_LIMIT / 16, 22]);
+    assert!(counts[64..].iter().all(|count| *count == 0));
+    assert!(harness.offer_messages(Peer::Client(1), usize::MAX).len() > MIN_LIMIT / 4);
+}
+
+/// Quick messages raise the limit, and slow ones fill the window and then reduce the limit.
+#[test]
+fn cascades_from_before_a_reduction_of_the_limit_keep_out_no_other_owner_flow_or_key() {
+    let mut harness = Harness::default();
+    harness.window.limit.increase_value(MAX_LIMIT);
+    let mut cascades = harness.offer_messages(CLIENT, usize::MAX);
+    assert_eq!(cascades.len(), MAX_LIMIT);
+    while harness.window.limit.value() > MIN_LIMIT {
+        harness.report_result(cascades.pop().unwrap(), &[0, 1], 0, 0);
+        harness.advance_time(SCAN_INTERVAL);
+    }
+    assert!(harness.window.open_count() > MAX_LIMIT - 20);
+    assert_eq!(harness.offer_messages(CLIENT, 1).len(), 0);
+    let flow = Flow { peer: CLIENT, owner: PublicKey([0; 32]) };
+    assert_eq!(harness.offer_from_key(flow, 1, 1).len(), 1);
+    assert_eq!(harness.offer_messages(Peer::Client(1), 1).len(), 1);
+    assert_eq!(harness.offer_to_owner(CLIENT, 1, usize::MAX).len(), MIN_LIMIT / 2);
 }
 
 #[test]

@@ -5,6 +5,7 @@
 mod expect_failure;
 mod known_issues;
 mod rows;
+mod senders;
 
 use std::{ops::Range, sync::Arc};
 
