@@ -727,6 +727,20 @@ fn keys_with_no_process_or_a_newer_one_do_not_block_the_pause_of_an_owner() {
 }
 
 #[test]
+fn no_flood_blocks_the_pause_of_an_owner_with_a_runaway() {
+    let (age, owner) = (Some(60 * SECOND), derive_key("owner"));
+    let (mut lane, scope) = (flood_control_lane(&[age]), Scope::Owner(owner.public_key()));
+    let change = RegistryChange::Usage(owner.public_key(), Usage::Runaway(Runaway::Timers));
+    lane.registry = lane.registry.apply_record(&lane.registry.build_record(change)).unwrap();
+    let process = Scope::Process(ProcessId([1; 24]));
+    lane.apply_owner_action(&owner, Pause(process), age).unwrap();
+    lane.apply_owner_action(&owner, Pause(scope), age).unwrap();
+    for action in [Pause(Scope::Process(ProcessId([2; 24]))), Resume(scope)] {
+        assert_error(lane.apply_owner_action(&owner, action, age), "one registry record per 20 s");
+    }
+}
+
+#[test]
 fn keys_with_equally_old_processes_do_not_block_the_pause_of_an_owner() {
     let (age, owner) = (Some(60 * SECOND), derive_key("owner"));
     let pause = Pause(Scope::Owner(owner.public_key()));

@@ -143,5 +143,11 @@ fn is_exempt_pause(policy: &Policy, command: &PolicyCommand) -> bool {
     };
     // Keys that the administrator has not listed cost nothing, so their pauses share a bound.
     let rule_count = policy.restricted_owners.len() + policy.processes.len();
-    is_new && (is_listed(rules) || (rule_count as u64) < UNPACED_OWNER_COMMAND_COUNT)
+    // A runaway has cost its owner a whole cascade limit, and is what a pause is most needed for.
+    let is_for_runaway = rules.is_some_and(|rules| {
+        matches!(command.action, PolicyAction::Pause(Scope::Owner(_)) if !rules.runaways.is_empty())
+            || rules.paused_process_count < rules.runaways.len() as u64
+    });
+    is_new
+        && (is_listed(rules) || is_for_runaway || (rule_count as u64) < UNPACED_OWNER_COMMAND_COUNT)
 }
