@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
-    CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
+    CascadeId, HashedEntry, LaneId, Message, ProcessId, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{
         ANSWER_FACTOR, BULK_BYTES_PER_SECOND, ContentionMeter, Meter, MeterReading, Onset,
@@ -19,8 +19,9 @@ use veract_state_machine::{Address, Instant};
 
 use super::{
     ExecutionEvent, Executor, ProcessKey,
+    presumed_timers::{PresumedTimers, has_throttled_timers},
     remote_timers::RemoteTimers,
-    slot_usage::{SliceUsage, SlotUsage},
+    slot_usage::{SliceUsage, SlotUsage, find_source},
 };
 use crate::{
     committee_memberships::list_served_shards,
@@ -68,6 +69,8 @@ struct Cost {
     /// For the quotas.
     byte_count: u64,
     spawn_count: u64,
+    /// Whether it is paced as bulk traffic instead, if its cascade is throttled.
+    is_awaited: bool,
 }
 
 pub type MeterKey = (PublicKey, Runaway, ShardId);
@@ -91,9 +94,10 @@ impl SentBytes {
 
 /// A cascade that a timer has started.
 #[derive(Clone, Copy)]
-struct TimerCascade {
+pub struct TimerCascade {
     /// The owner of the timer.
-    owner: PublicKey,
+    pub owner: PublicKey,
+    pub process: ProcessId,
     /// What other owners may still send in it before that counts as their own timer traffic.
     answer_bytes: u64,
     /// The number of sweeps at which it would have expired without a throttle, since its last slot.
@@ -113,6 +117,9 @@ pub struct Meters {
     /// and in the one before. The latter also has the idle ones of throttled timers.
     timer_cascades: [HashMap<CascadeId, TimerCascade>; 2],
     pub remote_timers: RemoteTimers,
+    pub presumed_timers: PresumedTimers,
+    /// The throttled cascades in which several owners send, according to the control lane's leader.
+    shared_cascades: BTreeSet<CascadeId>,
     /// The owners whose processes are counted.
     counted_owners: BTreeSet<PublicKey>,
     /// The runaways of all owners.
@@ -131,11 +138,15 @@ impl Meters {
         self.has_news |= !(self.counted_owners.is_empty() && self.reported.is_empty());
         self.throttled_runaways =
             policy.owners().flat_map(|(_, rules)| rules.runaways.iter().copied()).collect();
+        self.shared_cascades.retain(|id| self.throttled_runaways.contains(&Runaway::Cascade(*id)));
         // A runaway whose throttle is lifted starts again from zero.
         for (key @ (owner, runaway, _), meter) in &mut self.sent {
             if policy.find_owner(owner).is_some_and(|rules| rules.runaways.contains(runaway)) {
                 meter.restart_count();
                 self.bulk.remove(key);
+            }
+            if is_throttled_cascade(&self.throttled_runaways, runaway) {
+                self.has_news |= self.reported.insert(*key);
             }
         }
     }
@@ -158,10 +169,33 @@ impl Meters {
         self.is_bulk(owner, entry) && self.contention.is_shared(now, &owner)
     }
 
-    /// Whether `entry` belongs to a runaway that `rules` throttle.
-    pub fn is_runaway(&self, rules: &OwnerPolicy, entry: &HashedEntry) -> bool {
+    pub fn has_runaways(&self) -> bool {
+        !self.throttled_runaways.is_empty()
+    }
+
+    /// Whether `entry` belongs to a runaway that the `rules` of `owner` throttle.
+    pub fn is_runaway(&self, owner: PublicKey, rules: &OwnerPolicy, entry: &HashedEntry) -> bool {
         let (cascade, is_from_timer) = self.classify_entry(entry);
-        is_throttled(rules, cascade, is_from_timer)
+        let presumed = self.presumed_timers.classify_message(owner, cascade, find_source(entry));
+        is_throttled(rules, cascade, is_from_timer || presumed.is_some())
+    }
+
+    /// Whether other owners than `owner` send in the throttled `cascade` of a message from `source`.
+    pub fn is_shared(
+        &self,
+        owner: PublicKey,
+        cascade: CascadeId,
+        source: Option<ProcessId>,
+    ) -> bool {
+        self.shared_cascades.contains(&cascade)
+            || self.find_timer(&cascade).is_some_and(|timer| timer.owner != owner)
+            || self.presumed_timers.classify_message(owner, cascade, source) == Some(true)
+    }
+
+    /// Returns whether `cascade` is throttled, and was not known to be shared.
+    pub fn add_shared_cascade(&mut self, cascade: CascadeId) -> bool {
+        self.throttled_runaways.contains(&Runaway::Cascade(cascade))
+            && self.shared_cascades.insert(cascade)
     }
 
     pub fn finish_report(&mut self) {
@@ -192,9 +226,29 @@ impl Meters {
         if self.is_timer_cascade(&cascade) { Runaway::Timers } else { Runaway::Cascade(cascade) }
     }
 
-    /// Returns the owner of the timer that started `cascade`, if this unit has executed it recently.
-    pub fn find_timer_owner(&self, cascade: &CascadeId) -> Option<PublicKey> {
-        self.timer_cascades.iter().find_map(|cascades| Some(cascades.get(cascade)?.owner))
+    /// Returns the timer that started `cascade`, if this unit has executed it recently.
+    pub fn find_timer(&self, cascade: &CascadeId) -> Option<TimerCascade> {
+        self.timer_cascades.iter().find_map(|cascades| cascades.get(cascade).copied())
+    }
+
+    /// Returns those of the `byte_count` bytes of `owner` in `cascade` that count as the traffic of its
+    /// timers; `None` unless a timer of this lane has started it.
+    pub fn deduct_answers(
+        &mut self,
+        owner: PublicKey,
+        cascade: CascadeId,
+        byte_count: u64,
+    ) -> Option<u64> {
+        let known = self.find_timer(&cascade)?;
+        let cascade = self.timer_cascades[0].entry(cascade).or_insert(known);
+        cascade.idle_sweep_count = 0;
+        if cascade.owner == owner {
+            cascade.answer_bytes += ANSWER_FACTOR * byte_count;
+            return Some(byte_count);
+        }
+        let answer_bytes = cascade.answer_bytes.min(byte_count);
+        cascade.answer_bytes -= answer_bytes;
+        Some(byte_count - answer_bytes)
     }
 
     pub fn read_meter(&self, key @ (owner, runaway, shard): MeterKey) -> Option<MeterReading> {
@@ -207,25 +261,19 @@ impl Meters {
         self.timer_cascades.iter().any(|cascades| cascades.contains_key(cascade))
     }
 
-    /// Returns the bytes of `slot`, in a process of `owner`, that count as the traffic of its timers;
+    /// Returns the bytes of `slot`, in `process` of `owner`, that count as the traffic of its timers;
     /// `None` unless a timer has started its cascade.
-    fn count_timer_bytes(&mut self, owner: PublicKey, slot: &SlotUsage) -> Option<u64> {
-        let [current, previous] = &mut self.timer_cascades;
-        let known = current.get(&slot.cascade).or_else(|| previous.get(&slot.cascade)).copied();
-        let cascade = known.or(slot.is_timer.then_some(TimerCascade {
-            owner,
-            answer_bytes: 0,
-            idle_sweep_count: 0,
-        }))?;
-        let cascade = current.entry(slot.cascade).or_insert(cascade);
-        cascade.idle_sweep_count = 0;
-        if cascade.owner == owner {
-            cascade.answer_bytes += ANSWER_FACTOR * slot.byte_count;
-            return Some(slot.byte_count);
+    fn count_timer_bytes(
+        &mut self,
+        owner: PublicKey,
+        process: ProcessId,
+        slot: &SlotUsage,
+    ) -> Option<u64> {
+        if slot.is_timer && !self.is_timer_cascade(&slot.cascade) {
+            let cascade = TimerCascade { owner, process, answer_bytes: 0, idle_sweep_count: 0 };
+            self.timer_cascades[0].insert(slot.cascade, cascade);
         }
-        let answer_bytes = cascade.answer_bytes.min(slot.byte_count);
-        cascade.answer_bytes -= answer_bytes;
-        Some(slot.byte_count - answer_bytes)
+        self.deduct_answers(owner, slot.cascade, slot.byte_count)
     }
 
     /// Returns the meter's new value.
@@ -245,7 +293,9 @@ impl Meters {
         if meter.byte_count >= MIN_BULK_BYTES || meter.paced_until >= now + MIN_BULK_LEAD {
             self.bulk.insert(key);
         }
-        if meter.byte_count >= min_reported_bytes {
+        if meter.byte_count >= min_reported_bytes
+            || is_throttled_cascade(&self.throttled_runaways, &key.1)
+        {
             self.reported.insert(key);
             self.has_news = true;
         }
@@ -291,6 +341,7 @@ impl Meters {
         self.bulk.retain(|key| self.sent[key].idle_sweep_count == 0);
         self.remote_timers.remove_old_readings();
         self.remove_idle_timer_cascades(policy);
+        self.presumed_timers.remove_idle_items(now.saturating_sub(SWEEP_INTERVAL), policy);
         self.sent.retain(|key @ (_, runaway, _), meter| {
             if *runaway == Runaway::Timers {
                 meter.byte_count -= meter.byte_count / TIMER_DECAY_DIVISOR;
@@ -310,6 +361,11 @@ impl Meters {
     }
 }
 
+/// The meters of all owners in such a cascade are reported, so that the leader finds it if it is shared.
+fn is_throttled_cascade(throttled_runaways: &BTreeSet<Runaway>, runaway: &Runaway) -> bool {
+    *runaway != Runaway::Timers && throttled_runaways.contains(runaway)
+}
+
 fn is_throttled(rules: &OwnerPolicy, cascade: CascadeId, is_from_timer: bool) -> bool {
     rules.runaways.contains(&Runaway::Cascade(cascade))
         || (is_from_timer && rules.runaways.contains(&Runaway::Timers))
@@ -321,11 +377,21 @@ impl Executor {
         let record = &mut self.records[key];
         let (shard, releases) = (record.id.shard(), std::mem::take(&mut record.quota_releases));
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
+        let (process, awaited_slot, recovered_slot) =
+            (record.id, record.awaited_slot, record.recovered_slot);
+        let are_timers_throttled = has_throttled_timers(&self.policy, &owner);
         let mut charges = Charges::default();
         for slot in usage.slots {
             self.meters.has_news |= slot.is_spawn && self.meters.counted_owners.contains(&owner);
             charges.total_bytes += slot.byte_count;
-            let (runaway, metered_bytes) = match self.meters.count_timer_bytes(owner, &slot) {
+            let meters = &mut self.meters;
+            let timer_bytes = meters.count_timer_bytes(owner, process, &slot).or_else(|| {
+                let is_recovered = slot.slot <= recovered_slot;
+                (are_timers_throttled
+                    && meters.presumed_timers.add_slot(now, owner, &slot, is_recovered))
+                .then_some(slot.byte_count)
+            });
+            let (runaway, metered_bytes) = match timer_bytes {
                 Some(byte_count) => (Runaway::Timers, byte_count),
                 None => (Runaway::Cascade(slot.cascade), slot.sampled_bytes),
             };
@@ -335,6 +401,8 @@ impl Executor {
                 metered_bytes,
                 byte_count: slot.byte_count,
                 spawn_count: slot.spawn_count,
+                is_awaited: slot.slot < awaited_slot
+                    && meters.is_shared(owner, slot.cascade, slot.source),
             };
             self.meter_cost(now, (owner, runaway, shard), cost, &mut charges);
         }
@@ -355,7 +423,8 @@ impl Executor {
     ) {
         let (onset, metered_bytes, mut charges) =
             (Onset::default(), byte_count, Charges::default());
-        let cost = Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0 };
+        let cost =
+            Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0, is_awaited: false };
         self.meter_cost(now, key, cost, &mut charges);
         self.charge_quotas(now, (owner, shard), charges, Default::default());
     }
@@ -366,7 +435,10 @@ impl Executor {
             self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
         if rules.is_some_and(|rules| is_throttled(rules, cost.cascade, runaway == Runaway::Timers))
         {
-            charges.runaway_bytes += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
+            charges.is_bulk |= cost.is_awaited;
+            let charge =
+                if cost.is_awaited { &mut charges.bulk_bytes } else { &mut charges.runaway_bytes };
+            *charge += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
             meters.add_throttled_bytes(key, cost.metered_bytes);
             return;
         }

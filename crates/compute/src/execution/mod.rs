@@ -16,6 +16,7 @@ mod owners;
 mod pending_work_items;
 mod prefetch;
 mod preloading;
+mod presumed_timers;
 mod progress;
 mod record;
 mod remote_timers;
@@ -39,7 +40,7 @@ use metering::Meters;
 use owner_lookup::OwnerLookup;
 use owners::Owners;
 use prefetch::PrefetchedLoad;
-use record::{Activity, Hold, ProcessRecord, Quota};
+use record::{Activity, Hold, ProcessRecord};
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
 use speculation::WaitingProcesses;
@@ -257,9 +258,7 @@ impl Executor {
         }
         if record.activity == Activity::Idle {
             self.schedule_process(key);
-        } else if record.activity == Activity::Held(Hold::Quota(Quota::Bulk))
-            && record.expedited_slot == record.head_slot
-        {
+        } else if record.is_hold_expedited() {
             self.release_process(key);
         } else if record.snapshot.is_none() {
             self.loader.promote_load(record.owner, key);

@@ -46,6 +46,7 @@ impl Executor {
         match pending_work {
             PendingWork::Replay(first_slot) => {
                 let key = self.insert_replay(process, first_slot, (head_slot, head_hash));
+                self.records[key].recovered_slot = head_slot;
                 self.enqueue_load(key, false);
             }
             PendingWork::Wake(wake_time) => {

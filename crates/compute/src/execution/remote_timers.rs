@@ -2,7 +2,8 @@
 //!
 //! Only the committee in which a cascade starts knows whether a timer has started it, and only that one
 //! can hold the timer. So the others send it their readings of every cascade that is not small,
-//! and of a sample of the rest.
+//! and of a sample of the rest. It returns what other owners have sent beyond their allowance, which
+//! counts for their own timers, as it does in the timer's lane.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -10,7 +11,7 @@ use foldhash::HashMap;
 use smallvec::SmallVec;
 use veract_packets::Packet;
 use veract_protocol::{
-    CascadeId, MILLISECOND, NodeId, Registry, ShardId,
+    CascadeId, MILLISECOND, NodeId, PublicKey, Registry, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{Meter, MeterReading, Runaway},
 };
@@ -40,7 +41,12 @@ fn estimate_charge(cascade: CascadeId, value: u64) -> u64 {
 struct ShardReadings {
     values: SmallVec<[(u64, NodeId); 3]>,
     charged_bytes: u64,
+    /// For another owner than the timer's, the part of that which exceeds its allowance.
+    excess_bytes: u64,
 }
+
+/// An owner, a cascade, the shard in which it has sent, and the shard whose committee says so.
+type ReadingKey = (PublicKey, CascadeId, ShardId, ShardId);
 
 #[derive(Default)]
 pub struct RemoteTimers {
@@ -48,7 +54,7 @@ pub struct RemoteTimers {
     changed: BTreeSet<MeterKey>,
     forward_at: Option<Instant>,
     /// Those of this sweep interval and of the one before.
-    readings: [HashMap<(CascadeId, ShardId), ShardReadings>; 2],
+    readings: [HashMap<ReadingKey, ShardReadings>; 2],
 }
 
 impl RemoteTimers {
@@ -74,7 +80,7 @@ impl RemoteTimers {
     /// Returns by how much the value that `threshold` members have reached rises with that of `unit`.
     fn add_reading(
         &mut self,
-        key: (CascadeId, ShardId),
+        key: ReadingKey,
         (value, unit): (u64, NodeId),
         threshold: usize,
     ) -> u64 {
@@ -89,6 +95,13 @@ impl RemoteTimers {
         readings.charged_bytes += increase;
         increase
     }
+
+    /// Adds `byte_count` to the excess of `key`, which has just had a reading, and returns the sum.
+    fn add_excess(&mut self, key: ReadingKey, byte_count: u64) -> u64 {
+        let readings = self.readings[0].entry(key).or_default();
+        readings.excess_bytes += byte_count;
+        readings.excess_bytes
+    }
 }
 
 impl Executor {
@@ -97,14 +110,19 @@ impl Executor {
         if self.meters.remote_timers.forward_at.take_if(|time| *time <= now).is_none() {
             return;
         }
+        let changed = std::mem::take(&mut self.meters.remote_timers.changed);
+        self.send_readings(changed.into_iter().filter_map(|key| match key.1 {
+            Runaway::Cascade(cascade) => Some((cascade.shard(), self.meters.read_meter(key)?)),
+            Runaway::Timers => None,
+        }));
+    }
+
+    /// Sends each of `readings` to the committee of the shard beside it.
+    fn send_readings(&self, readings: impl IntoIterator<Item = (ShardId, MeterReading)>) {
         let (registry, mut packets) = (self.io.registry(), BTreeMap::<_, Vec<_>>::new());
-        for key in std::mem::take(&mut self.meters.remote_timers.changed) {
-            let (Runaway::Cascade(cascade), Some(reading)) = (key.1, self.meters.read_meter(key))
-            else {
-                continue;
-            };
-            let lane = registry.get_lane(cascade.shard());
-            for member in registry.get_committee(cascade.shard()) {
+        for (shard, reading) in readings {
+            let lane = registry.get_lane(shard);
+            for member in registry.get_committee(shard) {
                 packets.entry(Address::for_node(*member, lane)).or_default().push(reading);
             }
         }
@@ -115,7 +133,8 @@ impl Executor {
         }
     }
 
-    /// Charges the timers that this unit has executed for the `readings` of `unit` about their owners.
+    /// Charges timers for the `readings` of `unit`: those that this unit has executed, and those of the
+    /// owners whose excess it reports.
     pub fn handle_readings(
         &mut self,
         now: Instant,
@@ -123,26 +142,58 @@ impl Executor {
         unit: NodeId,
         readings: Vec<MeterReading>,
     ) {
-        for MeterReading { owner, meter, shard, total, .. } in readings {
-            if let Meter::SentBytes(Runaway::Cascade(cascade)) = meter
-                && self.meters.find_timer_owner(&cascade) == Some(owner)
-                && registry.get_committee(shard).contains(&unit)
-            {
-                let remote_timers = &mut self.meters.remote_timers;
-                // Colluders must not overflow a meter or a token bucket.
-                let value = estimate_charge(cascade, total.min(u32::MAX.into()));
-                let increase = remote_timers.add_reading(
-                    (cascade, shard),
-                    (value, unit),
-                    registry.get_threshold(shard),
-                );
-                self.account_bytes(
-                    now,
-                    (owner, Runaway::Timers, cascade.shard()),
-                    cascade,
-                    increase,
-                );
+        let mut excess_readings = Vec::new();
+        for reading @ MeterReading { owner, meter, shard, total, .. } in readings {
+            // Colluders must not overflow a meter or a token bucket.
+            let total = total.min(u32::MAX.into());
+            match meter {
+                Meter::SentBytes(Runaway::Cascade(cascade))
+                    if registry.get_committee(shard).contains(&unit) =>
+                {
+                    let Some(timer) = self.meters.find_timer(&cascade) else { continue };
+                    let (key, threshold) =
+                        ((owner, cascade, shard, shard), registry.get_threshold(shard));
+                    if owner == timer.owner {
+                        let value = (estimate_charge(cascade, total), unit);
+                        let increase = self.meters.remote_timers.add_reading(key, value, threshold);
+                        self.meters.deduct_answers(owner, cascade, increase);
+                        self.account_bytes(
+                            now,
+                            (owner, Runaway::Timers, cascade.shard()),
+                            cascade,
+                            increase,
+                        );
+                        continue;
+                    }
+                    let increase =
+                        self.meters.remote_timers.add_reading(key, (total, unit), threshold);
+                    if let Some(excess @ 1..) = self.meters.deduct_answers(owner, cascade, increase)
+                    {
+                        let total = self.meters.remote_timers.add_excess(key, excess);
+                        let meter = Meter::TimerExcess { cascade, process: timer.process };
+                        excess_readings
+                            .push((shard, MeterReading { meter, value: total, total, ..reading }));
+                    }
+                }
+                Meter::TimerExcess { cascade, process }
+                    if registry.get_committee(cascade.shard()).contains(&unit) =>
+                {
+                    // No committee can charge an owner for more than it has sent here.
+                    let own_key = (owner, Runaway::Cascade(cascade), shard);
+                    let Some(own) = self.meters.read_meter(own_key) else { continue };
+                    let increase = self.meters.remote_timers.add_reading(
+                        (owner, cascade, shard, cascade.shard()),
+                        (total.min(own.total), unit),
+                        registry.get_threshold(cascade.shard()),
+                    );
+                    if increase > 0 {
+                        self.meters.presumed_timers.add_source(now, owner, process);
+                        self.account_bytes(now, (owner, Runaway::Timers, shard), cascade, increase);
+                    }
+                }
+                _ => {}
             }
         }
+        self.send_readings(excess_readings);
     }
 }

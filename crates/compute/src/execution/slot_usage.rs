@@ -2,7 +2,8 @@
 
 use smallvec::SmallVec;
 use veract_protocol::{
-    Action, CascadeId, Delivery, EntryFlags, HashedEntry, Message, MessageId, policy::Onset,
+    Action, CascadeId, Delivery, EntryFlags, HashedEntry, Message, MessageId, ProcessId, Slot,
+    policy::Onset,
 };
 use veract_vm::Applied;
 
@@ -21,7 +22,10 @@ const SPAWN_BYTES: usize = 1_024;
 
 /// What one slot adds to the meters.
 pub struct SlotUsage {
+    pub slot: Slot,
     pub cascade: CascadeId,
+    /// The sender of a delivery.
+    pub source: Option<ProcessId>,
     pub is_timer: bool,
     pub is_spawn: bool,
     pub onset: Onset,
@@ -36,6 +40,14 @@ pub struct SliceUsage {
     pub slot_count: u64,
     /// The slots that send, spawn or are timers.
     pub slots: SmallVec<[SlotUsage; 2]>,
+}
+
+/// Returns the sender of `entry`, if that is a delivery.
+pub fn find_source(entry: &HashedEntry) -> Option<ProcessId> {
+    match &entry.message {
+        Message::Delivery(delivery) => Some(delivery.source),
+        _ => None,
+    }
 }
 
 /// Returns the bytes of `delivery` for which its target pays, because it has requested that reply.
@@ -61,7 +73,9 @@ impl SliceUsage {
     pub fn add_slot(&mut self, entry: &HashedEntry, applied: &Applied) {
         let is_fan_out = applied.deliveries.len() >= MIN_FAN_OUT_MESSAGES;
         let mut usage = SlotUsage {
+            slot: entry.slot,
             cascade: applied.result.cascade,
+            source: find_source(entry),
             is_timer: matches!(entry.message, Message::Timer(_)),
             is_spawn: entry.message.spawn().is_some(),
             onset: if is_fan_out { Onset::FanOut } else { Onset::Sample }(entry.timestamp),

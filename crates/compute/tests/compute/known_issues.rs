@@ -10,49 +10,11 @@ use veract_protocol::{testing::derive_key, *};
 
 use crate::harness::Harness;
 
+/// In a loop of two owners, the log does not show which one serves the other.
 #[test]
-fn loop_with_one_request_in_flight_does_not_get_its_service_throttled() {
-    let mut harness = Harness::new();
-    let [_, service] = harness.spawn_pair([0, 1], 1 << 20);
-    // The guest keeps a payload that is a target and a request, and sends that after each other message.
-    let module = wat::parse_str(
-        r#"(module
-        (import "veract" "read_payload" (func $read_payload (param i32)))
-        (import "veract" "send" (func $send (param i32 i32 i32)))
-        (memory (export "memory") 1)
-        (func (export "veract_handle") (param $kind i32) (param $length i32)
-            (br_if 0 (i32.eqz (local.get $length)))
-            (if (i32.eq (local.get $length) (i32.const 2524))
-                (then (call $read_payload (i32.const 0)))
-                (else (call $send (i32.const 0) (i32.const 24) (i32.const 2500))))))"#,
-    );
-    let (module, key, backend) = (module.unwrap(), derive_key("flooder"), &mut harness.backend);
-    backend.objects.insert(hash_object(&module), module.clone().into());
-    backend.network.upload_module(&module);
-    let spawn = backend.network.sign_spawn(&key, ShardId(0), hash_object(&module), b"");
-    let request = format!("{:2500}", format!("send-bytes 32000 {}", spawn.target));
-    let setup = backend.network.sign_message(
-        &key,
-        spawn.target,
-        &[&service.0, request.as_bytes()].concat(),
-    );
-    backend.schedule_messages(vec![spawn.into(), setup.into()]);
-    harness.send_command(service, &request);
-    harness.run_with_metering(5 * SECOND);
-    assert!(!harness.list_throttled_owners().is_empty());
+fn loop_with_one_request_in_flight_is_recorded_for_its_caller() {
+    let (harness, _) = crate::shared_runaways::start_request_loop(1);
     expect_failure!(assert_eq!(harness.list_throttled_owners(), ["flooder"]));
-}
-
-#[test]
-fn timers_that_send_through_a_second_owner_in_another_lane_are_throttled() {
-    let mut harness = Harness::new();
-    let [ticker, sender] = harness.spawn_pair([0, 1], 1 << 20);
-    let build_command =
-        |index| format!("start-timers 1 {index}00000 send {sender} send-bytes 200000 self;");
-    harness.send_command(ticker, &String::from_iter((1..=30).map(build_command)));
-    harness.run_with_metering(5 * SECOND);
-    assert!(harness.get_head_slot(sender) > 10);
-    expect_failure!(assert!(!harness.list_throttled_owners().is_empty()));
 }
 
 #[test]
@@ -126,13 +88,6 @@ fn measure_dry_run_delay(page_count: u64, small_count: usize) -> u64 {
     // The small one starts at each phase of the others.
     let durations = (0..12).map(|delay| measure_duration(other_requests.clone(), delay));
     durations.max().unwrap().saturating_sub(expected)
-}
-
-#[test]
-fn cascade_of_a_throttled_timer_stays_throttled_after_a_restart() {
-    let (mut harness, process) = crate::attribution::start_throttled_timer_loop();
-    harness.restart_all_units();
-    expect_failure!(assert!(crate::attribution::is_rate_throttled(&mut harness, process)));
 }
 
 /// The blocks of those slots are deleted after an hour, and each slot is in another file of the archive.

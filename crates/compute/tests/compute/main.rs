@@ -17,5 +17,6 @@ mod policy;
 mod reads;
 mod recovery;
 mod repairs;
+mod shared_runaways;
 mod spawns;
 mod stalls;

@@ -44,6 +44,7 @@ impl Harness {
         let usage = match reading.meter {
             Meter::SentBytes(runaway) => Usage::Runaway(runaway),
             Meter::Processes => Usage::Processes { process_count: reading.value, shard_count: 1 },
+            Meter::TimerExcess { .. } => panic!("{reading:?} is only for compute units"),
         };
         self.change_registry(RegistryChange::Usage(reading.owner, usage));
         usage

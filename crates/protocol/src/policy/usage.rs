@@ -1,12 +1,12 @@
 //! What compute units measure about owners, and what the control lane records of it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::Policy;
-use crate::{CascadeId, NodeId, PublicKey, Registry, ShardId, Timestamp};
+use crate::{CascadeId, NodeId, ProcessId, PublicKey, Registry, ShardId, Timestamp};
 
 /// For each byte that one owner sends, other owners may send this many in answer without counting.
 pub const ANSWER_FACTOR: u64 = 16;
@@ -46,6 +46,12 @@ impl std::fmt::Display for Runaway {
 pub enum Meter {
     SentBytes(Runaway),
     Processes,
+    /// Only between compute units: what the owner has sent beyond its allowance in `cascade`, which a
+    /// timer of another owner's `process` has started.
+    TimerExcess {
+        cascade: CascadeId,
+        process: ProcessId,
+    },
 }
 
 /// When an owner began to send in a cascade. The owner with the lowest one has caused a flood.
@@ -113,6 +119,7 @@ pub fn find_usage(
                     }
                     Usage::Runaway(runaway)
                 }
+                Meter::TimerExcess { .. } => continue,
             };
             if !policy.has_usage(&owner, usage) {
                 findings.push((owner, usage));
@@ -120,6 +127,18 @@ pub fn find_usage(
         }
     }
     findings
+}
+
+/// Returns the meters of the cascades in which, by the latest `readings`, several owners have sent.
+pub fn find_shared_meters(
+    registry: &Registry,
+    readings: impl IntoIterator<Item = (NodeId, MeterReading)>,
+) -> BTreeSet<Meter> {
+    let is_of_cascade = |(_, reading): &(_, MeterReading)| {
+        matches!(reading.meter, Meter::SentBytes(Runaway::Cascade(_)))
+    };
+    let sums = sum_meters(registry, readings.into_iter().filter(is_of_cascade));
+    sums.into_iter().filter(|(_, sums)| sums.len() > 1).map(|(meter, _)| meter).collect()
 }
 
 /// Returns the bytes that `owner` may send in `runaway` as answers to the owners that began earlier.
