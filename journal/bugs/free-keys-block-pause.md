@@ -15,6 +15,10 @@ owner was rejected: spawns are free in an open network, so the registry, which e
 A second analysis found no rule that avoids both. Nothing distinguishes the owner from a key with an equally old process, so a rule that always takes the owner's first pause takes one record from
 each such key. A separate rate for first pauses would cost a flooder only one aged key in 20 s. Neither was built.
 
+The expected failure shows why. It floods until a key is refused, and the owner's command then has the same evidence as that key's. So only evidence that is costly can help.
+A recorded runaway is such evidence: it has cost 160 MiB, has a record already, and is what a pause is most needed for. Its owner's pauses are now exempt,
+which `no_flood_blocks_the_pause_of_an_owner_with_a_runaway` shows. Any other remedy is a new feature, such as a fee or pauses outside the registry.
+
 **Tests.** `keys_with_no_process_or_a_newer_one_do_not_block_the_pause_of_an_owner`, and the expected failure
 `keys_with_equally_old_processes_do_not_block_the_pause_of_an_owner`.
 

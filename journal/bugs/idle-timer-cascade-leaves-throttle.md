@@ -14,6 +14,5 @@ change: neither of those lets a client's cascade evade its throttle.
 
 **Cost.** By arithmetic, about 9 MB for each lane at that bound.
 
-**Still open.** A restart loses that knowledge, so each such cascade can send its limit once more. No delivery says that a timer began its cascade, and adding that changes the
-VM's output and a signed format. Treating every unknown cascade as a timer's would throttle clients' cascades too. Neither was built.
-`cascade_of_a_throttled_timer_stays_throttled_after_a_restart` is its expected failure.
+**After a restart** that knowledge is lost, and each such cascade could send its limit once more. It is now [presumed](../decisions/shared-runaways.md#timers-whose-first-slot-a-unit-has-not-seen) to be a timer's.
+The tests are `cascade_of_a_throttled_timer_stays_throttled_after_a_restart` and `cascades_of_clients_run_at_full_speed_beside_throttled_timers_after_a_restart`.

@@ -1,4 +1,4 @@
-# The meters can name the wrong owner, or none (open)
+# The meters can name the wrong owner, or none (partly open)
 
 **Found by** an independent model tester of the clients.
 
@@ -7,15 +7,17 @@ its other users waited up to 26 s. Separately, timers that sent through a second
 
 **Cause.** Below 16 messages in a slot, the first sampled owner counts as the cause of a flood. A timer is charged only for its own owner's traffic in other shards.
 
-**Why it is open.** These options were compared on paper, and none was built.
+**Fix.** [The service's users no longer wait for the throttle](../decisions/shared-runaways.md), and the timer's committee tells the other shard what to charge and hold.
+
+**Why the record can still name the service.** These options were compared on paper, and none was built.
 
 | Option | Why not |
 | --- | --- |
 | Record the exact first sender | The stranger sends the first request to the service as a client, as the test does. |
 | Blame the owner that sends less | The stranger sends the larger messages instead. In a loop of two processes, the log does not show which one serves. |
 | Charge a timer for other owners' traffic | Any process that a timer calls could then get the timer's owner throttled. |
-| Charge the second owner's timer meter from the timer's committee | It could record the runaway, but the other shard's committee does not know which cascades to hold. That needs a new packet. |
-| The same, and hold only the process whose timer feeds a throttled owner | A bidder could then stop the timers of an auction that notifies it. |
+| Hold only the process whose timer feeds a throttled owner | A bidder could then stop the timers of an auction that notifies it. |
 | Do not hold a throttled slot while another user's message waits behind it | That spares the service's users, but any second key would then lift any throttle. |
 
-**Tests.** `loop_with_one_request_in_flight_does_not_get_its_service_throttled` and `timers_that_send_through_a_second_owner_in_another_lane_are_throttled`, both expected failures.
+**Tests.** `loop_of_a_stranger_does_not_block_the_other_users_of_its_service` and `timers_that_send_through_a_second_owner_in_another_lane_are_throttled`.
+The expected failures are `loop_with_one_request_in_flight_is_recorded_for_its_caller` and `timers_that_reach_a_second_owner_through_a_further_process_are_held`.

@@ -15,7 +15,7 @@ So their rate fell with the backlog, and [a failover stalled a busy client](../b
 | Retries, and the timeouts of sent messages | A scan of only the windows, whose size is bounded |
 | Timeouts of queued messages, and escalations | The full scan, as before |
 
-Signing keys take turns in the backlog, the look-ups and the pulls, because a gateway's users share them.
+Signing keys take turns in the backlog, the look-ups and the pulls, because a gateway's users share them. [Schedulers](../bugs/backlog-delays-other-keys.md) give them turns too.
 
 | Option | Verdict |
 | --- | --- |
@@ -43,7 +43,5 @@ On a loaded machine with a development build, 65,000 stored messages returned in
 ## Open
 
 - A message that is really refused needs its own signed report from a majority, 64 at a time. Sharing one needs a new signed format.
-- The scheduler serves one connection's messages to one owner in their order. So at a gateway, one key's window of up to 8,192 messages delays another key's message to the same owner: by 7 to 14 s in a tester's run on a loaded machine.
-  `message_does_not_wait_for_the_backlog_of_another_key_on_its_connection` is the expected failure. Keys are free, so turns by key must stay within their connection's share.
 - The full scan blocks the dispatcher for a time that grows with the backlog.
 - TypeScript has no such queue, since the gateway holds its messages. The nodes were not searched for the pattern, beyond [the recovery of many shards](../bugs/recovery-of-many-shards.md).

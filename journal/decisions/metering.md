@@ -62,4 +62,4 @@ In the compute unit's tests, with lowered limits. `scripts/mutations/compute.tom
 | Forwarded readings | Nobody is throttled | The owner is, and at most 20 of 50 timers fire |
 | A spawn counts 1 KiB more | By arithmetic, a fork bomb is throttled after about 500,000 spawns | After about 125,000 |
 
-[Bulk traffic](bulk-traffic.md) has the later changes to pacing.
+[Bulk traffic](bulk-traffic.md) has the later changes to pacing, and [shared runaways](shared-runaways.md) those to loops and timers.

@@ -18,6 +18,21 @@ fn loop_with_one_request_in_flight_is_recorded_for_its_caller() {
 }
 
 #[test]
+fn timers_that_reach_a_second_owner_through_a_further_process_are_held() {
+    let mut harness = Harness::new();
+    let [ticker, sender] = harness.spawn_pair([0, 1], 1 << 20);
+    let relay = harness.spawn_process("flooder", 0);
+    let build_command = |index| {
+        format!("start-timers 1 {index}00000 send {relay} send {sender} send-bytes 200000 self;")
+    };
+    harness.send_command(ticker, &String::from_iter((1..=100).map(build_command)));
+    harness.run_with_metering(15 * SECOND);
+    assert_eq!(harness.list_throttled_owners(), ["target"]);
+    let executed_count = harness.get_head_slot(sender) - 101;
+    expect_failure!(assert!(executed_count <= 20, "{executed_count} of 100 requests have run"));
+}
+
+#[test]
 fn feed_keeps_no_state_above_the_budget_of_its_lane() {
     let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
     let mut harness = Harness::with_settings(20_000, options);
