@@ -102,6 +102,8 @@ pub struct LeaderInstruction {
     pub is_stop_requested: bool,
     /// The replicas that get its pushes. The first of each group passes them on to the others.
     pub relay_groups: Vec<Vec<NodeId>>,
+    /// The lane's validators that have recently stalled. They are the last to supply replicas.
+    pub stalling_validators: Vec<NodeId>,
     /// The compute units that have attested a premise which does not exist.
     pub distrusted_units: Vec<crate::Distrust>,
 }

@@ -1,6 +1,6 @@
 //! Messages between replicas. They use Borsh, so no peer bytes reach the protobuf parser.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -42,7 +42,30 @@ pub(crate) struct Header {
     pub sync_latency: u32,
     /// Microseconds in which the sender reacts and hears from a majority, as its probes measure them.
     pub delay: u32,
+    pub wakeups: WakeupReport,
     pub other_roles: OtherRoles,
+}
+
+/// The microseconds for which the threads of a replica's node wait for a core.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct WakeupReport {
+    #[borsh(serialize_with = "write_logarithm", deserialize_with = "read_logarithm")]
+    pub latency: u32,
+    /// The highest recent `latency`, which decays.
+    #[borsh(serialize_with = "write_logarithm", deserialize_with = "read_logarithm")]
+    pub peak: u32,
+}
+
+/// Every vote has a header, so these values take one byte, at a precision of 9%.
+const STEPS_PER_DOUBLING: f64 = 8.0;
+
+fn write_logarithm(value: &u32, writer: &mut impl io::Write) -> io::Result<()> {
+    (((f64::from(*value) + 1.0).log2() * STEPS_PER_DOUBLING).round() as u8).serialize(writer)
+}
+
+fn read_logarithm(reader: &mut impl io::Read) -> io::Result<u32> {
+    let step_count = u8::deserialize_reader(reader)?;
+    Ok((f64::from(step_count) / STEPS_PER_DOUBLING).exp2() as u32 - 1)
 }
 
 impl Header {
@@ -115,7 +138,10 @@ pub(crate) enum RaftBody {
         is_granted: bool,
         candidate: Incarnation,
     },
-    TimeoutNow,
+    /// `stall_move_count` is that of the receiver's [`veract_state_machine::StallHistory`].
+    TimeoutNow {
+        stall_move_count: u8,
+    },
     /// The receiver counts as excluded for the next `duration` microseconds, also in later terms.
     Exclusion {
         duration: u64,

@@ -12,6 +12,7 @@ mod leader_tracker;
 mod pacer;
 mod registry_follower;
 mod scheduler_probe;
+mod stall_detector;
 mod status;
 mod wakeup_meter;
 
@@ -23,6 +24,7 @@ pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
 pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
 pub use scheduler_probe::ISOLATION_ROUND_COUNT;
+pub use stall_detector::{StallDetector, StallHistory};
 pub use status::{
     ASSIGNED_MESSAGE_COUNTER, ComputeCondition, LOAD_FAILURE_COUNTER, LaneCondition, MachineStatus,
     ReplicaCondition, SchedulerCondition, Violation, ViolationCount,

@@ -20,7 +20,11 @@ const STALL_MARGIN: u64 = MILLISECOND / 2;
 
 /// Returns whether a node with the wakeup `latency` is far worse than one with `reference`.
 pub fn is_stalling(latency: u32, reference: u32) -> bool {
-    u64::from(latency) > STALL_FACTOR * u64::from(reference) + STALL_MARGIN
+    u64::from(latency) > compute_stall_limit(reference)
+}
+
+pub(crate) fn compute_stall_limit(reference: u32) -> u64 {
+    STALL_FACTOR * u64::from(reference) + STALL_MARGIN
 }
 
 #[derive(Default)]

@@ -1,4 +1,4 @@
-//! Moves leadership off slow, full or draining nodes, and spreads the leaders over the nodes.
+//! Moves leadership off slow, stalling, full or draining nodes, and spreads the leaders over the nodes.
 //!
 //! The voters' measurements decide what is slow: a leader compares itself with their median.
 
@@ -144,18 +144,31 @@ impl Replica {
         if now >= self.balancer.transfer_retry_at
             && self.is_past_gate()
             && let Some(target) = self.select_successor(started_at, median_latency)
-            && let Some(leadership) = &mut self.leadership
         {
-            tracing::info!(lane = %self.lane, successor = %target, "transferring leadership");
+            tracing::info!(
+                lane = %self.lane,
+                successor = %target,
+                is_stalling = self.is_stall_transfer_due(),
+                wakeup_latency = self.stalls.detector.latency,
+                reference = self.stalls.detector.reference,
+                successor_peak = self.get_wakeup_report(target).peak,
+                "transferring leadership"
+            );
+            if self.is_stall_transfer_due() {
+                context.count("replication_stalling_leader_transfers", 1);
+                self.stalls.hold_peak(now);
+            }
             let deadline = now + TRANSFER_TIMEOUT + 4 * median_latency.min(SECOND);
             self.balancer.transfer_retry_at = now + TRANSFER_RETRY_INTERVAL;
-            leadership.transfer = Some(Transfer { target, deadline, is_requested: false });
+            if let Some(leadership) = &mut self.leadership {
+                leadership.transfer = Some(Transfer { target, deadline, is_requested: false });
+            }
         }
     }
 
     /// Returns the best-ranked eligible replica, if possible one without other roles from the faster
     /// half. A leader that can stay yields only to its lane's preferred leader, or in a shared log
-    /// to escape another role of its node.
+    /// to escape another role of its node, or to a replica that stalls far less.
     fn select_successor(&self, started_at: Uptime, median_latency: u64) -> Option<NodeId> {
         let node_id = self.identity.node_id;
         let is_retained = |node: NodeId| {
@@ -170,7 +183,18 @@ impl Replica {
             && is_retained(node_id)
             && self.membership.ranking.contains(&node_id);
         let has_preferred_leader = !self.membership.is_shared_log;
-        let period = if can_stay { STABILITY_PERIOD } else { 0 };
+        let is_stalling = self.is_stall_transfer_due();
+        let period = if can_stay && !is_stalling { STABILITY_PERIOD } else { 0 };
+        // A role in another region may cost more than the stalls do.
+        let max_delay = u64::from(self.prober.get_delay()) + SLOW_MARGIN;
+        let is_improvement = |node: NodeId, header: &Header| match is_stalling {
+            true => self.has_fewer_stalls(node, node_id) && u64::from(header.delay) <= max_delay,
+            false => {
+                header.other_roles.is_empty()
+                    && !self.has_stalled(node)
+                    && !self.stalls.detector.is_on_hold()
+            }
+        };
         let is_preferred =
             |header: &Header| header.can_lead && !is_slow(header.get_latency(), median_latency);
         // A slow successor is better than a leader that builds no block.
@@ -178,7 +202,7 @@ impl Replica {
         let is_eligible = |node: &NodeId| {
             self.get_responsive_peer(*node).is_some_and(|peer| {
                 (is_preferred(&peer.header) || is_blocked && peer.header.is_operational)
-                    && (!can_stay || peer.header.other_roles.is_empty())
+                    && (!can_stay || is_improvement(*node, &peer.header))
                     && self.clock.get_elapsed(peer.eligible_since.max(started_at)) >= period
             }) && self.is_caught_up(*node)
                 && is_retained(*node)
@@ -187,14 +211,18 @@ impl Replica {
         let is_crowded = self.other_roles.leads_lane
             || self.other_roles.leads_shared_log && self.lane == LaneId::CUTS;
         let is_escaping = is_crowded && self.get_commit_latency() < MAX_ESCAPE_COMMIT_LATENCY;
-        let candidate_count =
-            if !can_stay || is_escaping { usize::MAX } else { has_preferred_leader.into() };
+        let candidate_count = if !can_stay || is_escaping || is_stalling {
+            usize::MAX
+        } else {
+            has_preferred_leader.into()
+        };
         let compute_cost = |node: &NodeId| {
             let header = &self.peers[node].header;
             let roles = header.other_roles;
             (
                 !is_preferred(header),
                 roles.is_excluded,
+                !is_resigning && self.has_stalled(*node),
                 !roles.is_empty(),
                 !is_resigning && header.get_latency() > median_latency,
             )
@@ -217,7 +245,8 @@ impl Replica {
         };
         let now = self.clock.uptime;
         let is_overdue = now >= transfer.deadline;
-        if is_overdue && (transfer.is_requested || now >= self.balancer.demoted_until) {
+        let is_slow = now < self.balancer.demoted_until || self.is_stall_transfer_due();
+        if is_overdue && (transfer.is_requested || !is_slow) {
             return;
         }
         let is_ready = self.get_uncertified_count() == 0 && self.get_peer_lag(transfer.target) == 0;
@@ -228,7 +257,9 @@ impl Replica {
             transfer.deadline = now + TRANSFER_TIMEOUT + round_trip.min(SECOND);
             context.count("replication_leader_transfers", 1);
             self.announce_certificate(context);
-            self.send_raft_message(context, vec![transfer.target], RaftBody::TimeoutNow);
+            let stall_move_count = self.stalls.detector.build_history().move_count;
+            let body = RaftBody::TimeoutNow { stall_move_count };
+            self.send_raft_message(context, vec![transfer.target], body);
         }
         if let Some(leadership) = &mut self.leadership {
             leadership.transfer = Some(transfer);

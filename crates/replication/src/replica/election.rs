@@ -7,7 +7,7 @@ use raft::{
     eraftpb::{Message, MessageType},
 };
 use veract_protocol::{Backoff, MILLISECOND, NodeId, Term};
-use veract_state_machine::Context;
+use veract_state_machine::{Context, StallHistory};
 
 use super::Replica;
 use crate::{
@@ -153,8 +153,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: Term) {
+    pub(super) fn handle_timeout_now(&mut self, from: NodeId, term: Term, move_count: u8) {
         if term == self.get_term() && self.get_leader() == Some(from) && self.can_campaign() {
+            let predecessor_latency = self.get_wakeup_report(from).latency;
+            self.stalls.inherited_history = StallHistory { move_count, predecessor_latency };
             self.election.election_votes.clear();
             self.raft.campaign(raft::CAMPAIGN_TRANSFER);
             self.await_election();

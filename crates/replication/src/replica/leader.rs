@@ -253,6 +253,7 @@ impl Replica {
         let is_sole_voter = self.membership.get_voters().len() == 1;
         let term_offset = if is_sole_voter { self.sync_queue.get_written_offset() } else { 0 };
         let started_at = self.clock.uptime;
+        self.stalls.begin_term(started_at);
         self.leadership = Some(Leadership { started_at, term_offset, ..Leadership::default() });
         if !self.start_block_clock(context) {
             return self.step_down(self.get_term());
@@ -302,6 +303,7 @@ impl Replica {
             self.update_block_clock(context);
             self.check_quorum(context);
             self.advance_membership(context, application);
+            self.sample_stalls();
             self.balance_leadership(context);
             self.update_relay_plan();
         }

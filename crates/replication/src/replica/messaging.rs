@@ -151,6 +151,7 @@ impl Replica {
             is_operational: self.is_operational(),
             sync_latency: self.sync_queue.get_latency(self.clock.uptime),
             delay: self.prober.get_delay(),
+            wakeups: self.stalls.build_report(self.clock.uptime),
             other_roles: self.other_roles,
         };
         encode_message(&header, body, blocks)
@@ -218,7 +219,9 @@ impl Replica {
                 self.handle_lease_extension(from, term, duration)
             }
             RaftBody::Exclusion { duration } => self.set_exclusion(duration),
-            RaftBody::TimeoutNow => self.handle_timeout_now(from, term),
+            RaftBody::TimeoutNow { stall_move_count } => {
+                self.handle_timeout_now(from, term, stall_move_count)
+            }
         }
         self.assume_leadership(context, application);
         self.drain_raft_messages(context);

@@ -21,6 +21,7 @@ mod refill;
 mod relay;
 mod repair;
 mod rollback;
+mod stalls;
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -133,6 +134,7 @@ pub struct Replica {
     /// The highest certified replica set that a peer reported in order to exclude this node.
     announced_membership: u32,
     balancer: Balancer,
+    stalls: stalls::StallState,
     deferred_appends: Option<DeferredAppends>,
     repair: Repair,
     outline_transfer: OutlineTransfer,
@@ -214,6 +216,7 @@ impl Replica {
             pending_certificates: VecDeque::new(),
             announced_membership: 0,
             balancer: Balancer::default(),
+            stalls: Default::default(),
             deferred_appends: None,
             repair: Repair::default(),
             outline_transfer: OutlineTransfer::default(),
@@ -473,6 +476,7 @@ impl Replica {
 
     fn observe_context<C>(&mut self, context: &Context<C>) {
         self.clock.advance_to(context.now);
+        self.stalls.set_latency(self.clock.uptime, context.wakeup_latency);
         self.follow_recovery(context);
         self.refresh_membership(&context.registry);
         if !self.is_started {

@@ -36,6 +36,8 @@ const MAX_DEFERRED_APPENDS: usize = 8;
 const MAX_DEFERRED_BYTES: usize = 256 << 10;
 /// A follower whose latency exceeds this multiple of the median is avoided as a relay.
 const SLOW_RELAY_FACTOR: u64 = 2;
+/// The threads that a follower wakes in turn for one vote. Each adds its wakeup latency.
+const WAKEUPS_PER_VOTE: u64 = 4;
 /// The weight of the previous average in a follower's latency, per heartbeat interval.
 const LATENCY_AVERAGE_WEIGHT: u64 = 15;
 /// The average of a follower that has just caught up. For some seconds it is thus no relay, is
@@ -120,7 +122,8 @@ impl Replica {
         // At the start of a term, all followers are new.
         let initial_latency = if self.is_term_new() { 0 } else { INITIAL_LATENCY };
         let compute_average = |node: NodeId| {
-            let sample = self.peers.get(&node).map_or(0, |peer| peer.header.get_latency());
+            let sample = self.peers.get(&node).map_or(0, |peer| peer.header.get_latency())
+                + WAKEUPS_PER_VOTE * u64::from(self.get_wakeup_report(node).peak);
             let previous =
                 plan.average_latencies.get(&node).copied().unwrap_or(initial_latency.max(sample));
             (node, compute_moving_average(previous, sample, LATENCY_AVERAGE_WEIGHT))
@@ -129,7 +132,9 @@ impl Replica {
         let mut followers: Vec<_> = eligible.map(compute_average).collect();
         followers.sort_by_key(|(_, latency)| *latency);
         let median = followers.get(followers.len() / 2).map_or(0, |(_, latency)| *latency);
-        let slow = followers.iter().filter(|(_, latency)| *latency > SLOW_RELAY_FACTOR * median);
+        let slow = followers.iter().filter(|(node, latency)| {
+            *latency > SLOW_RELAY_FACTOR * median || self.has_stalled(*node)
+        });
         let slow = slow.map(|(node, _)| *node).collect();
         followers
             .sort_by_key(|(node, _)| self.membership.relay_candidates.binary_search(node).is_err());

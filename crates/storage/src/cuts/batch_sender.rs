@@ -41,6 +41,8 @@ struct Validator {
     delay: Option<u64>,
     /// The moving average of those times.
     average_delay: u64,
+    /// Whether the cut leader knows of recent stalls.
+    is_stalling: bool,
 }
 
 impl Validator {
@@ -77,12 +79,19 @@ impl BatchSender {
             awaited: VecDeque::new(),
             delay: None,
             average_delay: 0,
+            is_stalling: false,
         });
         Self { validators: validators.collect(), identity, batches: VecDeque::new() }
     }
 
     pub fn get_deadline(&self) -> Option<Instant> {
         self.batches.iter().map(|batch| batch.resend_at).min()
+    }
+
+    pub fn set_stalling_validators(&mut self, nodes: &[NodeId]) {
+        for validator in &mut self.validators {
+            validator.is_stalling = nodes.contains(&validator.node);
+        }
     }
 
     pub fn handle_disconnect(&mut self, node: NodeId) {
@@ -231,7 +240,9 @@ impl BatchSender {
                 let is_on_the_way = registry.get_site(node) == site && site != own_site;
                 let is_fast = find_nearby_average(supplier)
                     .is_some_and(|average| average <= min_average * 3 / 2 + SUPPLIER_MARGIN);
-                (is_on_the_way || is_fast).then(|| (!is_on_the_way, shares[index].len(), index))
+                let is_stalling = self.validators[index].is_stalling;
+                (is_on_the_way || is_fast)
+                    .then(|| (!is_on_the_way, is_stalling, shares[index].len(), index))
             };
             match prompt.iter().filter_map(rank_supplier).min() {
                 Some((.., index)) => shares[index].push(group),

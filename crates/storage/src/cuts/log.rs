@@ -8,9 +8,9 @@ use std::{mem, sync::Arc};
 use veract_log_store::{LaneLog, LaneOutline, Store};
 use veract_packets::{CutPacket, Packet};
 use veract_protocol::{
-    BlockGraph, BlockId, Certificate, Cut, CutPath, GenerationNumber, HashedBlock, Height,
-    LaneCertificate, LaneHead, LaneId, LaneValidators, RecoveryEpoch, Registry, Result, Timestamp,
-    ensure, extend_closed_heights, get_term_epoch,
+    Backoff, BlockGraph, BlockId, Certificate, Cut, CutPath, GenerationNumber, HashedBlock, Height,
+    LaneCertificate, LaneHead, LaneId, LaneValidators, RecoveryEpoch, Registry, Result, SECOND,
+    Timestamp, ensure, extend_closed_heights, get_term_epoch,
 };
 use veract_replication::{Admission, Replica};
 use veract_state_machine::Address;
@@ -19,10 +19,14 @@ use super::{
     block_appender::OpenGeneration,
     followed_lane::{FollowedLane, matches_stored_hash},
 };
-use crate::{Context, reader::convert_store_error};
+use crate::{Context, exclusion::Exclusion, reader::convert_store_error};
 
 /// The replica learns of the lanes' writes in steps of this size. Each step starts an fsync.
 const WRITE_ACCOUNTING_BYTES: usize = 2 << 20;
+
+/// The time after a generation in which no lane moves for stalls. Each move pauses all lanes, so stalls
+/// that wander are not followed closely.
+const GENERATION_BACKOFF: Backoff = Backoff::new(4 * SECOND, 32 * SECOND);
 
 pub struct CutLog {
     log: LaneLog,
@@ -38,6 +42,8 @@ pub struct CutLog {
     committed_height: Height,
     certified_height: Height,
     certified_generation: GenerationNumber,
+    /// Active after a generation, and for longer after several. Every replica keeps it for its next term.
+    pub recent_generations: Exclusion,
     /// The height of the last cut that was checked, if it waits for validation.
     unvalidated_height: Option<Height>,
     /// The lanes whose signatures it lacks.
@@ -100,6 +106,7 @@ impl CutLog {
             log,
             last: None,
             is_complete: false,
+            recent_generations: Exclusion::default(),
             holdings: Vec::new(),
             can_write: true,
             unaccounted_bytes: 0,
@@ -412,6 +419,9 @@ impl CutLog {
             let path = path.map_err(convert_store_error)?;
             let (is_announcing, generation) =
                 (replica.get_leading_term().is_some(), cut.generation.number);
+            if ![generation, GenerationNumber(0)].contains(&self.certified_generation) {
+                self.recent_generations.add_fault(context.now, GENERATION_BACKOFF);
+            }
             for ((lane, head), leader) in
                 lanes.iter_mut().zip(cut.heads).zip(cut.generation.leaders)
             {

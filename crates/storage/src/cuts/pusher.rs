@@ -171,6 +171,9 @@ impl Pusher {
         self.instruction = Some((instruction.id, now));
         self.is_stopped = instruction.is_stop_requested;
         self.groups = instruction.relay_groups;
+        if let Some(sender) = &mut self.batch_sender {
+            sender.set_stalling_validators(&instruction.stalling_validators);
+        }
     }
 
     pub fn handle_validation(

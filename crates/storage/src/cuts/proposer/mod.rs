@@ -6,6 +6,7 @@ mod leader_instances;
 mod leader_monitor;
 mod placement;
 mod recent_premises;
+mod stalling_leaders;
 mod supervisor;
 mod validator_selection;
 
@@ -180,8 +181,7 @@ impl Proposer {
         }
         self.has_ticked = context.now >= self.supervisor.get_next_tick();
         if self.has_ticked {
-            let is_certified = log.certified_generation() == self.supervisor.generation;
-            self.supervisor.run_tick(context, replica, is_certified);
+            self.supervisor.run_tick(context, replica, log);
             if let Some(cut) = log.last() {
                 self.check_premises(context, replica, cut, lanes);
             }

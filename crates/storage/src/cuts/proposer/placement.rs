@@ -17,6 +17,7 @@ use veract_replication::{
 use super::{
     leader_instances::select_leaders,
     leader_monitor::{AVERAGE_WEIGHT, LeaderMonitor},
+    stalling_leaders::StallingLeaders,
     validator_selection::ValidatorSelector,
 };
 use crate::{
@@ -52,7 +53,8 @@ const POOR_SERVICE_BACKOFF: Backoff = create_periods(60 * SECOND);
 pub enum MoveReason {
     /// A leader serves its lane poorly, or is drained. The lane moves even if that voids blocks.
     Required,
-    /// A lane was added or can have a leader again, or one in its site, or other validators, or one node has too many lanes.
+    /// A lane was added or can have a leader again, or one in its site, or other validators, or one node has too many
+    /// lanes, or a leader stalls.
     Optional,
 }
 
@@ -76,6 +78,7 @@ struct LaneHistory {
 #[derive(Default)]
 pub struct Placement {
     pub validators: ValidatorSelector,
+    pub stalls: StallingLeaders,
     /// Indexed by lane.
     histories: Vec<LaneHistory>,
     exclusions: BTreeMap<NodeId, Exclusion>,
@@ -163,11 +166,14 @@ fn weigh_poor_service(
 
 impl Placement {
     pub fn new(lane_count: usize) -> Self {
-        Self { histories: vec![LaneHistory::default(); lane_count], ..Self::default() }
+        let mut placement = Self::default();
+        placement.set_lane_count(lane_count);
+        placement
     }
 
     pub fn set_lane_count(&mut self, lane_count: usize) {
         self.histories.resize_with(lane_count, LaneHistory::default);
+        self.stalls.set_lane_count(lane_count);
     }
 
     pub fn get_leader_timeout(&self, index: usize) -> u64 {
@@ -190,6 +196,7 @@ impl Placement {
     pub fn record_leader_instance(&mut self, now: Uptime, index: usize) {
         (self.histories[index].selected_at, self.histories[index].poor_time) = (now, 0);
         self.histories[index].outage.restart_timeout();
+        self.stalls.begin_tenure(now, index);
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {
@@ -337,6 +344,7 @@ impl Placement {
             site.is_some() && registry.get_site(old) != site && registry.get_site(new) == site
                 || current.iter().filter(|node| **node == old).count() > 2 * count_lanes(new)
         };
+        let ends_stalls = moved.clone().any(|index| self.stalls.is_move_due(index));
         let misplaced = Vec::from_iter(moved.filter(is_misplaced));
         if misplaced != self.misplaced_lanes.0 {
             self.misplaced_lanes = (misplaced, now);
@@ -357,6 +365,7 @@ impl Placement {
         let (lanes, since) = &self.misplaced_lanes;
         let is_due = !lanes.is_empty() && (now >= since + STABILITY_PERIOD || follows_registry)
             || is_outdated && now >= outdated_since + STABILITY_PERIOD
+            || ends_stalls
             || fills_vacancy
             || adds_lanes;
         (is_due && !self.abandoned_moves.is_active(now)).then_some(MoveReason::Optional)
@@ -423,7 +432,17 @@ impl Placement {
             let drawbacks = (!preferred.contains(&node))
                 .then(|| (!replica.has_answered_recently(node), self.is_excluded(now, node)));
             let avoided_at = self.histories[index].avoided_leaders.get(&node);
-            (!can_lead(lane, node), drawbacks, avoided_at, !is_in_site(lane, node), is_suspect)
+            // A node's own report comes last, so it overrides no measurement.
+            let stall_rank =
+                self.stalls.rank_node(replica, index, current.get(index).copied(), node);
+            (
+                !can_lead(lane, node),
+                drawbacks,
+                avoided_at,
+                !is_in_site(lane, node),
+                is_suspect,
+                stall_rank,
+            )
         };
         let current =
             Vec::from_iter((0..self.histories.len()).map(|index| current.get(index).copied()));

@@ -21,6 +21,7 @@ use super::{
 use crate::{
     Context,
     clock::{TICK_INTERVAL, Uptime},
+    cuts::log::CutLog,
     outage_timer::OutageTimer,
 };
 
@@ -175,14 +176,14 @@ impl Supervisor {
     }
 
     /// Judges the leaders. Call it at [`Self::get_next_tick`].
-    pub fn run_tick(&mut self, context: &mut Context, replica: &mut Replica, is_certified: bool) {
+    pub fn run_tick(&mut self, context: &mut Context, replica: &mut Replica, log: &CutLog) {
         let now = context.now;
         // A pause of this node counts as two ticks.
         let elapsed = (now - std::mem::replace(&mut self.last_tick, now)).min(2 * TICK_INTERVAL);
         let elapsed = if replica.has_recent_quorum() { elapsed } else { 0 };
         self.uptime += elapsed;
         self.placement.update_candidates(self.uptime, replica);
-        if !is_certified {
+        if log.certified_generation() != self.generation {
             // No leader starts before its selection is certified.
             return self.await_first_reports(now, LEADER_TIMEOUT);
         }
@@ -192,6 +193,8 @@ impl Supervisor {
         }
         let uptime = self.uptime;
         self.check_vacancies(context, replica);
+        self.placement.stalls.is_postponed = log.recent_generations.is_active(now);
+        self.placement.stalls.add_samples(uptime, replica, &self.monitors);
         self.placement.judge_service(context, (uptime, elapsed), replica, &self.monitors);
         match &self.planned_move {
             None => self.begin_move(context, replica),
@@ -329,6 +332,7 @@ impl Supervisor {
             )
         {
             tracing::info!(?reason, "stopping the lane leaders for a planned move");
+            self.placement.stalls.report_moves(context, replica, (&current, &leaders));
             let timeout = STOP_TIMEOUT + 2 * replica.get_commit_latency();
             // The stop would wait behind the same queue as the last instruction, and all lanes with it.
             let moved = self.monitors.iter().zip(&leaders).filter(|(old, new)| old.leader != **new);
@@ -358,12 +362,15 @@ impl Supervisor {
 
     fn send_instruction(&mut self, context: &mut Context, replica: &Replica, index: usize) {
         let (monitor, lane) = (&mut self.monitors[index], LaneId(index as u16));
+        let validators = self.placement.validators.named().get_lane(lane).unwrap_or_default();
+        let stalling_validators = validators.iter().filter(|node| replica.has_stalled(**node));
         let instruction = LeaderInstruction {
             id: InstructionId { term: self.term, sent_at: monitor.record_instruction(context.now) },
             lane,
             generation: self.generation,
             is_stop_requested: monitor.is_stop_requested(),
             relay_groups: replica.list_relay_groups(lane),
+            stalling_validators: stalling_validators.copied().collect(),
             distrusted_units: self.distrusted_units.list_entries(context.now),
         };
         let leader = Address::for_node(monitor.leader.node, lane);
