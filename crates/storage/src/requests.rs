@@ -13,7 +13,7 @@ use veract_protocol::{
     Bytes, Checkpoint, Error, Hash, LaneId, MembershipChange, NodeRole, Parent, Registry,
     RegistryChange, RegistryUpdate, ReportQuery, Result, Signed, Timestamp, decode, ensure,
     hash_object,
-    limits::TARGET_BATCH_BYTES,
+    limits::{MAX_BLOB_BYTES, TARGET_BATCH_BYTES, check_limit},
     policy::{PolicyCommand, PolicyConfirmation, UploadSignature, verify_ownership},
 };
 use veract_state_machine::Instant;
@@ -303,6 +303,7 @@ fn plan_control_request(
 /// Like a fraud proof, `updates` holds a whole registry, so both wait in one queue.
 fn plan_lost_revocations(registry: Arc<Registry>, updates: Bytes) -> Result<Step> {
     ensure!(registry.recovery_epoch() > 0, Malformed, "the registry has no recovery");
+    check_limit("size of the registry updates in bytes", updates.len(), MAX_BLOB_BYTES)?;
     Ok(Step::Validate(Validation::FraudProof(Box::new(move || {
         let mut abandoned = Registry::new(registry.genesis().clone())?;
         for update in decode::<Vec<RegistryUpdate>>(&updates)? {

@@ -179,3 +179,13 @@ test("registries relate as in the vectors", async () => {
     vectors.registries.map(({ relations }) => relations),
   );
 });
+
+test("a record of lost revocations revokes its keys, and transfers nothing", async () => {
+  const encoded = decodeHex(`${networkId}0901000000${newKey.publicKey}`);
+  const registry = new Registry(genesis);
+  await runChecks(registry, (context) => {
+    registry.applyRecord(context, decode(registryRecordCodec, encoded));
+  });
+  assert.deepEqual([...registry.policy.revokedKeys], [newKey.publicKey]);
+  assert.equal(registry.policy.successors.size, 0);
+});
