@@ -28,15 +28,16 @@ pub(crate) fn list_problems(status_scan: &StatusScan) -> Vec<Problem> {
             Misconduct::InvalidProposals => (
                 ProblemKind::InvalidProposals,
                 format!("{name} has made proposals that {reporters} refused"),
-                "An honest proposal is refused only if it is seconds late. Check that scheduler's \
-                 load and links, and remove it if they are normal.",
+                "No delay explains them. Compare that scheduler's version with the others', read \
+                 the lane leader's log, and remove the scheduler if this repeats.",
             ),
             Misconduct::OmittedPremises => (
                 ProblemKind::OmittedPremises,
                 format!(
                     "{name} attests uncertified blocks without a premise, according to {reporters}"
                 ),
-                "Alone it can do no harm, but its committees tolerate no second such unit. Remove it.",
+                "Alone it can do no harm, but its committees tolerate no second such unit. One \
+                 scheduler's word is no proof: remove the unit if several report it.",
             ),
         };
         let (nodes, remedy) = (vec![name], remedy.to_owned());

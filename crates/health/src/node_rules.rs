@@ -309,9 +309,11 @@ fn describe_displacement(
     if !is_scheduler || observation.report.uptime_ms < FAILBACK_MILLISECONDS {
         return None;
     }
+    let is_on_standby =
+        |report: &LaneReport| report.condition.scheduler.is_some_and(|lane| lane.is_on_standby);
     let find_substitute = |report: &LaneReport| {
-        let status =
-            status_scan.lanes.get(&report.lane).filter(|_| report.unready_reason.is_some())?;
+        let is_displaced = report.unready_reason.is_some() || is_on_standby(report);
+        let status = status_scan.lanes.get(&report.lane).filter(|_| is_displaced)?;
         let mut holders = registry.parameters().get_shards(report.lane).zip(&status.holders);
         holders.find_map(|(shard, holder)| {
             let substitute = holder.as_ref()?.scheduler;
@@ -324,15 +326,19 @@ fn describe_displacement(
     };
     let (leader, shard, substitute) = observation.report.lanes.iter().find_map(find_substitute)?;
     let leader = status_scan.get_name(leader);
+    let (severity, reason) = match observation.report.get_lane_unready_reason() {
+        None => (Notice, "it was slow, or its host did not run it"),
+        Some(_) => (Degraded, "it was silent, or ignored or falsified messages"),
+    };
     let predicate = format!(
-        "runs, but {leader} has moved its shard {shard} to {}: it was slow or silent, or ignored or falsified messages",
+        "runs, but {leader} has moved its shard {shard} to {}: {reason}",
         status_scan.get_name(substitute)
     );
     let remedy = format!(
         "The shards return by themselves. If this repeats, the log of {leader} gives the reason: check {}'s host and links, or remove it.",
         node.name
     );
-    Some(build_problem(Degraded, Displaced, node, predicate, &remedy))
+    Some(build_problem(severity, Displaced, node, predicate, &remedy))
 }
 
 fn describe_feed_lag(status_scan: &StatusScan, node: &Node) -> Option<Problem> {
@@ -352,8 +358,8 @@ fn describe_feed_lag(status_scan: &StatusScan, node: &Node) -> Option<Problem> {
 
 fn describe_suspension(node: &Node) -> Option<Problem> {
     (node.status == NodeStatus::Suspended).then(|| {
-        let predicate = "is suspended, because its heartbeats or its progress stopped".to_owned();
-        let remedy = "It resumes by itself once it reaches the storage nodes and has caught up.";
+        let predicate = "is suspended, because its heartbeats or its progress stopped, or its host stalls".to_owned();
+        let remedy = "It resumes by itself once it reaches the storage nodes, has caught up and gets CPU time.";
         build_problem(Degraded, Suspended, node, predicate, remedy)
     })
 }

@@ -238,6 +238,18 @@ pub enum Packet {
         request: Box<Request>,
         block: Option<veract_protocol::LaneHead>,
     },
+    /// Lane leader to a scheduler's control lane, with the leader's clock. The reply is `WakeupLatency`.
+    ProbeWakeups(u64),
+    /// The microseconds for which the sender's threads wait for a core. It also follows each
+    /// heartbeat of a compute unit unless that time is 0, and of a scheduler while it is high.
+    WakeupLatency {
+        latency: u32,
+        /// The clock reading of the `ProbeWakeups` that it answers.
+        requested_at: Option<u64>,
+    },
+    /// Lane leader to a home scheduler, after each heartbeat: its shards stay with a substitute only
+    /// because that is faster.
+    Standby,
 }
 
 /// The record of a scheduler that has ignored escalated messages.

@@ -21,7 +21,7 @@ use veract_protocol::{
 };
 use veract_state_machine::{FairQueue, Instant};
 
-use crate::{Context, account::CreditAccount};
+use crate::{Context, account::CreditAccount, premise_audit::Omission};
 
 /// Messages that are not scheduled within this time are dropped; their senders retry.
 const RETENTION: u64 = 5 * SECOND;
@@ -194,9 +194,8 @@ pub struct DeliveryPool {
     escalated: VecDeque<ChannelPosition>,
     signer_usage: BTreeMap<NodeId, Arc<AtomicUsize>>,
     batch_count: u64,
-    /// For each signer, the messages that it attested without a premise before another member did with
-    /// one, since its own last premise.
-    omitted_premise_counts: BTreeMap<NodeId, u64>,
+    /// The last one that a batch has revealed, until the lane takes it.
+    pub omission: Option<Omission>,
     /// The units that have sent a false signature, and until when only their escalations count.
     ignored_signers: BTreeMap<NodeId, Instant>,
     unreported_forgery_count: u64,
@@ -214,11 +213,6 @@ impl DeliveryPool {
     pub fn list_attestations(&self) -> impl Iterator<Item = (&ChannelPosition, &Attestation)> {
         (self.positions.iter())
             .flat_map(|(position, items)| items.iter().map(move |item| (position, item)))
-    }
-
-    /// Returns the number of omitted premises of each signer that has any.
-    pub fn list_omitted_premises(&self) -> impl Iterator<Item = (u64, NodeId)> {
-        self.omitted_premise_counts.iter().map(|(signer, count)| (*count, *signer))
     }
 
     /// Whether [`Self::pop_candidate`] may return a position.
@@ -246,9 +240,6 @@ impl DeliveryPool {
         let is_early = self.filter.is_early(attested.premise);
         let is_needed = |position: &ChannelPosition| is_early || is_needed(position);
         let signer = attested.signer;
-        if attested.premise.is_some() {
-            self.omitted_premise_counts.remove(&signer);
-        }
         let signer_usage = self.signer_usage.entry(signer).or_default().clone();
         let byte_count = attested.batch.values().map(Message::estimate_size).sum();
         let is_within_quota = signer_usage.fetch_add(byte_count, Relaxed) < MAX_BYTES_PER_SIGNER;
@@ -274,10 +265,11 @@ impl DeliveryPool {
             let Some(position) = position.filter(&is_needed) else { continue };
             let attestations = self.positions.entry(position).or_default();
             attestations.retain(|attestation| attestation.signer() != signer);
-            if batch.attested.premise.is_some() {
-                for other in attestations.iter().filter(|other| other.get_premise().is_none()) {
-                    *self.omitted_premise_counts.entry(other.signer()).or_default() += 1;
-                }
+            if let Some(Premise { block, .. }) = batch.attested.premise
+                && let Some(other) =
+                    attestations.iter().find(|other| other.get_claim() == (message_id, &None))
+            {
+                self.omission = Some(Omission { unit: other.signer(), block });
             }
             attestations.push(Attestation { batch: batch.clone(), item_index });
             if is_escalated {

@@ -14,13 +14,14 @@ use veract_protocol::{
 };
 use veract_state_machine::{
     Address, Instant, LaneCondition, LeaderTracker, MachineStatus, Peer, SchedulerCondition,
-    Violation, ViolationCount,
+    report_high_wakeup_latency,
 };
 
 use crate::{
     Context, Input,
     delivery_pool::Deliveries,
     input::SummarizedResults,
+    premise_audit::PremiseAudit,
     registry_probe::RegistryProbe,
     relay::{Relay, ResultParts},
     result_buffer::ResultBuffer,
@@ -60,6 +61,9 @@ pub struct LaneScheduler {
     home_shards: Vec<ShardId>,
     /// Whether the lane works in another site, whose schedulers keep its shards.
     is_lane_elsewhere: bool,
+    /// Until then, the leader keeps the home shards with a substitute only because that is faster.
+    standby_until: Option<Instant>,
+    premise_audit: PremiseAudit,
     /// The compute units whose premises the lane's leader refuses.
     distrusted_units: DistrustList,
     registry_probe: Option<RegistryProbe>,
@@ -87,6 +91,8 @@ impl LaneScheduler {
             rejections: Rejections::new(),
             home_shards: Vec::new(),
             is_lane_elsewhere: false,
+            standby_until: None,
+            premise_audit: PremiseAudit::default(),
             distrusted_units: DistrustList::default(),
             registry_probe: None,
             registry_current_at: None,
@@ -211,7 +217,10 @@ impl LaneScheduler {
             .filter(|_| !self.is_lane_elsewhere);
         let sum = |measure: fn(&Sequencer) -> usize| active().map(measure).sum::<usize>() as u64;
         let in_flight_count = sum(|sequencer| sequencer.pipeline.pending().len());
-        let scheduler = Some(SchedulerCondition { has_proposals_in_flight: in_flight_count > 0 });
+        let is_on_standby = missing.is_some() && self.standby_until.is_some();
+        let has_proposals_in_flight = in_flight_count > 0;
+        let scheduler = Some(SchedulerCondition { has_proposals_in_flight, is_on_standby });
+        let missing = missing.filter(|_| !is_on_standby);
         let loading = self.sequencers.iter().filter(|sequencer| !sequencer.is_active());
         let loading_shards = loading
             .filter_map(Sequencer::grant)
@@ -234,13 +243,7 @@ impl LaneScheduler {
                 ("scheduler_watched_cascades", self.relay.cascade_count() as u64),
             ],
         };
-        let omissions = active().flat_map(|sequencer| sequencer.pool.list_omitted_premises());
-        let kind = Violation::OmittedPremise;
-        status.add_violations(omissions.max().map(|(count, node)| ViolationCount {
-            kind,
-            node,
-            count,
-        }));
+        status.add_violations(self.premise_audit.find_violation());
         status
     }
 
@@ -355,8 +358,11 @@ impl LaneScheduler {
 
     fn route_deliveries(&mut self, context: &mut Context, deliveries: Deliveries) {
         let Attested { signer, premise, .. } = &deliveries.attested;
-        if premise.is_some() && self.distrusted_units.is_distrusted(context.now, *signer) {
-            return;
+        if premise.is_some() {
+            self.premise_audit.record_premise(*signer);
+            if self.distrusted_units.is_distrusted(context.now, *signer) {
+                return;
+            }
         }
         let mut receivers: Vec<_> = (self.sequencers.iter_mut())
             .filter(|sequencer| {
@@ -372,6 +378,11 @@ impl LaneScheduler {
             sequencer.add_deliveries(context, deliveries.clone());
         }
         last.add_deliveries(context, deliveries);
+        for omission in self.sequencers.iter_mut().filter_map(|item| item.pool.omission.take()) {
+            if let Some(Address { peer: Peer::Node(leader), .. }) = self.tracker.get_leader() {
+                self.premise_audit.check_omission(context, leader, omission);
+            }
+        }
     }
 
     fn handle_storage_packet(&mut self, context: &mut Context, replica: NodeId, packet: Packet) {
@@ -380,6 +391,9 @@ impl LaneScheduler {
             Packet::Response { id, response } => match (&mut self.registry_probe, *response) {
                 (Some(probe), Ok(Response::Report(report))) => {
                     probe.add_report(&context.registry, *report)
+                }
+                (_, Ok(Response::Status(status))) => {
+                    self.premise_audit.handle_status(replica, id, &status)
                 }
                 (_, Ok(Response::Rows(rows))) => {
                     let sequencer =
@@ -390,6 +404,7 @@ impl LaneScheduler {
                 }
                 _ => {}
             },
+            Packet::Standby => self.standby_until = Some(context.now + STATUS_TIMEOUT),
             Packet::DistrustedUnits(units) => {
                 self.distrusted_units.merge_entries(context.now, &units)
             }
@@ -580,6 +595,7 @@ impl LaneScheduler {
         self.home_shards = shards
             .filter(|shard| context.registry.get_home(*shard) == Some(self.identity.node_id))
             .collect();
+        self.standby_until.take_if(|end| now >= *end);
         let site = context.registry.get_site(self.identity.node_id);
         self.is_lane_elsewhere =
             context.registry.get_lane_site(self.lane).is_some_and(|other| Some(other) != site);
@@ -624,6 +640,7 @@ impl LaneScheduler {
             .collect();
         let registry_version = context.registry.version();
         context.send(target, Packet::Heartbeat { registry_version, epochs });
+        report_high_wakeup_latency(context, target);
     }
 
     fn find_sequencer(&mut self, grant: Hash) -> Option<&mut Sequencer> {

@@ -7,6 +7,7 @@ mod delivery_pool;
 mod input;
 mod lane;
 mod pipeline;
+mod premise_audit;
 mod registry_probe;
 mod relay;
 mod result_buffer;

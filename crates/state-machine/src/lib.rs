@@ -22,7 +22,9 @@ pub use fair_queue::{FairQueue, FlowItems};
 pub use histogram::*;
 pub use leader_tracker::LeaderTracker;
 pub use pacer::Pacer;
-pub use registry_follower::{CONTROL_HEARTBEAT_INTERVAL, RegistryFollower};
+pub use registry_follower::{
+    CONTROL_HEARTBEAT_INTERVAL, RegistryFollower, report_high_wakeup_latency,
+};
 pub use scheduler_probe::ISOLATION_ROUND_COUNT;
 pub use stall_detector::{StallDetector, StallHistory};
 pub use status::{

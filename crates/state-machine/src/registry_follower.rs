@@ -6,7 +6,8 @@ use veract_packets::{Packet, UnitReport};
 use veract_protocol::{LaneId, MILLISECOND, NodeRole};
 
 use crate::{
-    Address, Context, Instant, LeaderTracker, MachineStatus, Peer, scheduler_probe::SchedulerProbe,
+    Address, Context, Instant, LeaderTracker, MachineStatus, Peer, is_stalling,
+    scheduler_probe::SchedulerProbe,
 };
 
 /// Time between a node's heartbeats to the control lane's leader.
@@ -54,6 +55,10 @@ impl RegistryFollower {
                 }
             }
             Packet::Ping => send_heartbeat(context, from),
+            Packet::ProbeWakeups(time) => {
+                let latency = context.wakeup_latency;
+                context.send(from, Packet::WakeupLatency { latency, requested_at: Some(time) })
+            }
             Packet::Registry(update) => match context.registry.apply_storage_update(&update) {
                 Ok(registry) => context.publish_registry(Arc::new(registry)),
                 Err(error) => tracing::debug!(%replica, %error, "registry update was not applied"),
@@ -75,6 +80,10 @@ impl RegistryFollower {
                     context.send(target, Packet::UnitReport(UnitReport::Isolated(schedulers)));
                 }
                 send_heartbeat(context, target);
+                let latency = context.wakeup_latency;
+                if self.probe.is_some() && latency > 0 {
+                    context.send(target, Packet::WakeupLatency { latency, requested_at: None });
+                }
             }
         }
     }
@@ -87,6 +96,14 @@ impl RegistryFollower {
         let unready_reason =
             (!self.has_caught_up).then(|| "waiting for the current registry".to_owned());
         MachineStatus { unready_reason, ..MachineStatus::default() }
+    }
+}
+
+/// Sends this node's wakeup latency to `leader` if it would be stalling beside an idle node.
+pub fn report_high_wakeup_latency<C>(context: &mut Context<C>, leader: Address) {
+    let latency = context.wakeup_latency;
+    if is_stalling(latency, 0) {
+        context.send(leader, Packet::WakeupLatency { latency, requested_at: None });
     }
 }
 

@@ -64,6 +64,9 @@ pub struct ReplicaCondition {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SchedulerCondition {
     pub has_proposals_in_flight: bool,
+    /// Whether a substitute keeps one of its shards only because that is faster.
+    #[serde(default)]
+    pub is_on_standby: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -65,6 +65,7 @@ pub enum LaneInput {
 /// A packet that only the lane's leader acts on.
 pub enum LeaderInput {
     Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
+    WakeupLatency { node: NodeId, latency: u32, requested_at: Option<u64> },
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
     RequestPage { grant: Hash, shard: ShardId, end: PageKey, max_count: u32 },
     SnapshotProgress { grant: Hash, part_count: u32 },
@@ -164,6 +165,9 @@ impl LeaderInput {
             (Packet::Heartbeat { registry_version, epochs }, Peer::Node(node)) => {
                 check_limit("epoch count", epochs.len(), MAX_BATCH_ITEMS)?;
                 Self::Heartbeat { node, registry_version, epochs }
+            }
+            (Packet::WakeupLatency { latency, requested_at }, Peer::Node(node)) => {
+                Self::WakeupLatency { node, latency, requested_at }
             }
             (Packet::GrantRequest { nonce, shards }, _) => Self::GrantRequest {
                 scheduler: peer.require_role(registry, NodeRole::Scheduler)?,

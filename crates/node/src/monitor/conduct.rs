@@ -25,7 +25,8 @@ impl ConductTracker {
             for &ViolationCount { kind, node, count } in &report.condition.violations {
                 // The count from which a rise matters, and the number of rises that one stands for.
                 let (misconduct, minimum, weight) = match kind {
-                    Violation::RefusedGrant => (Misconduct::InvalidProposals, 1, 1),
+                    // An honest proposal is refused too if load delays it. The others are false proposals.
+                    Violation::RefusedGrant => continue,
                     Violation::FalseProposal => (Misconduct::InvalidProposals, 1, MIN_RISE_COUNT),
                     Violation::OmittedPremise => (Misconduct::OmittedPremises, 20, 1),
                 };
@@ -52,8 +53,8 @@ impl ConductTracker {
 mod tests {
     use super::*;
 
-    fn record_refusals(tracker: &mut ConductTracker, scheduler: u16, count: u64) -> Vec<NodeId> {
-        let (kind, node) = (Violation::RefusedGrant, NodeId(scheduler));
+    fn record_omissions(tracker: &mut ConductTracker, unit: u16, count: u64) -> Vec<NodeId> {
+        let (kind, node) = (Violation::OmittedPremise, NodeId(unit));
         record_violation(tracker, ViolationCount { kind, node, count })
     }
 
@@ -74,14 +75,24 @@ mod tests {
     }
 
     #[test]
+    fn refusals_of_late_proposals_accuse_nobody() {
+        let mut tracker = ConductTracker::default();
+        for count in 1..=SAMPLE_COUNT as u64 {
+            let violation =
+                ViolationCount { kind: Violation::RefusedGrant, node: NodeId(3), count };
+            assert_eq!(record_violation(&mut tracker, violation), []);
+        }
+    }
+
+    #[test]
     fn only_a_repetition_accuses_and_only_for_a_while() {
         let mut tracker = ConductTracker::default();
-        for (scheduler, count) in [(1, 1), (2, 2), (2, 2)] {
-            assert_eq!(record_refusals(&mut tracker, scheduler, count), []);
+        for (unit, count) in [(1, 21), (2, 22), (2, 22)] {
+            assert_eq!(record_omissions(&mut tracker, unit, count), []);
         }
         for _ in 3..SAMPLE_COUNT {
-            assert_eq!(record_refusals(&mut tracker, 1, 3), [NodeId(1)]);
+            assert_eq!(record_omissions(&mut tracker, 1, 23), [NodeId(1)]);
         }
-        assert_eq!(record_refusals(&mut tracker, 1, 3), []);
+        assert_eq!(record_omissions(&mut tracker, 1, 23), []);
     }
 }

@@ -1,9 +1,6 @@
 //! One scheduler, driven packet by packet. The simulator tests schedulers in a whole network.
 
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-mod known_issues;
+mod premises;
 mod rows;
 mod senders;
 

@@ -207,3 +207,20 @@ fn unit_that_lies_about_premises_delays_no_cascade_and_causes_no_rollback() {
         fail_leader_at_depth(simulation, lane, HOP_COUNT, true);
     }
 }
+
+#[test]
+fn scheduler_names_only_the_unit_that_omits_its_premises() {
+    let world = &mut World::new(1, Layout::default());
+    world.run_for(4 * SECOND);
+    let mut load = veract_sim::CascadeLoad::spawn_processes(world);
+    let registry = world.oracle.registry().clone();
+    let (shard, lane) = (veract_protocol::ShardId(0), LaneId(0));
+    let (unit, scheduler) = (registry.get_committee(shard)[0], registry.get_home(shard).unwrap());
+    load.run_load(world, 1_000, SECOND);
+    assert_eq!(world.get_gauge(scheduler, lane, "scheduler_omitted_premises"), None);
+    world.set_lie(unit, Lie::OmitPremise);
+    load.run_load(world, 1_000, 3 * SECOND);
+    let get_gauge = |name| world.get_gauge(scheduler, lane, name).unwrap();
+    assert_eq!(get_gauge("scheduler_premise_omitter"), u64::from(unit.0));
+    assert!(get_gauge("scheduler_omitted_premises") >= 20);
+}

@@ -36,7 +36,7 @@ impl LivenessChange {
         RegistryChange::Liveness { suspended, resumed }
     }
 
-    fn preview_registry(&self, registry: &Registry) -> Option<Registry> {
+    pub fn preview_registry(&self, registry: &Registry) -> Option<Registry> {
         registry.apply_record(&registry.build_record(self.to_registry_change())).ok()
     }
 }

@@ -16,6 +16,7 @@ use super::{
     committee_memberships::{
         Handover, LivenessChange, find_urgent_change, list_stalled_shards, select_return_group,
     },
+    stalling_units::StallingUnits,
     validator_liveness::ValidatorLiveness,
 };
 
@@ -70,6 +71,7 @@ impl NodeState {
 #[derive(Default)]
 pub struct ControlLeader {
     pub validators: ValidatorLiveness,
+    pub stalling_units: StallingUnits,
     nodes: BTreeMap<NodeId, NodeState>,
     /// The time of each report, by shard, reported unit and reporter.
     reports: BTreeMap<(ShardId, NodeId, NodeId), Uptime>,
@@ -329,6 +331,7 @@ impl ControlLeader {
         }
         self.next_handover_check = now + CONTROL_HEARTBEAT_INTERVAL;
         let registry = &context.registry;
+        self.stalling_units.update_units(registry, now);
         let list_failed = |duration| {
             self.select_units(registry, NodeStatus::Active, |state| {
                 state.has_failed_for(now, duration)
@@ -340,6 +343,7 @@ impl ControlLeader {
         let is_stable =
             |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
         let mut returned = self.list_returned_units(registry, now);
+        returned.retain(|id| !self.stalling_units.is_withheld(*id));
         self.remove_lagging_sites(registry, now, &mut returned);
         if returned.iter().any(is_stable) {
             change.resumed = select_return_group(registry, returned);
@@ -347,7 +351,19 @@ impl ControlLeader {
         if !list_failed(SUSPENSION_TIMEOUT).is_empty() {
             change.suspended = list_failed(MAX_HEARTBEAT_GAP);
         }
-        self.handover.prepare_change(context, now, &change).then_some(change)
+        // Stalls come last: their substitute might be a unit that has just failed.
+        let is_for_stalls =
+            change == LivenessChange::default() && list_failed(MAX_HEARTBEAT_GAP).is_empty();
+        if is_for_stalls {
+            change.suspended = self.stalling_units.plan_suspensions(registry, now);
+        }
+        let is_due = self.handover.prepare_change(context, now, &change);
+        if is_due && is_for_stalls {
+            tracing::warn!(units = ?change.suspended, "suspending compute units whose hosts stall");
+            context.count("storage_stalling_units_suspended", change.suspended.len() as u64);
+            self.stalling_units.begin_suspensions(now);
+        }
+        is_due.then_some(change)
     }
 }
 

@@ -90,6 +90,8 @@ pub struct GrantManager {
     pub false_schedulers: BTreeSet<NodeId>,
     /// The shards whose holder is still receiving their state. A move would discard that work.
     pub loading_shards: BTreeSet<ShardId>,
+    /// The homes whose shards stay with a substitute only because that is faster.
+    pub standby_homes: BTreeSet<NodeId>,
     pub service: ServiceMonitor,
 }
 
@@ -269,6 +271,7 @@ impl GrantManager {
         };
         // A grant ends as a whole, so one never mixes the shards of two homes.
         let mut groups = BTreeMap::<(NodeId, Option<NodeId>), Vec<ShardId>>::new();
+        let mut standby_homes = BTreeSet::new();
         for shard in registry.parameters().get_shards(lane).filter(|shard| !offered.contains(shard))
         {
             let (home, holder) = (registry.get_home(shard), holders.get(&shard).copied());
@@ -294,6 +297,12 @@ impl GrantManager {
                     && holders.values().filter(|other| **other == holder).count() == 1
                     && registry.get_home_shards(holder).is_empty()
             };
+            if let Some((home, holder)) = home.zip(holder)
+                && (self.service.is_excluded(context.now, home)
+                    || available_home.is_some() && can_keep(home, holder))
+            {
+                standby_homes.insert(home);
+            }
             let target = available_home
                 .filter(|home| {
                     holder.is_none_or(|holder| {
@@ -310,14 +319,26 @@ impl GrantManager {
                             && !groups.keys().any(|(target, _)| target == scheduler)
                             && registry.get_home_shards(*scheduler).is_empty()
                     };
+                    let (faster, latencies) = holder.or(home).map_or_else(Default::default, |id| {
+                        let successors = self.service.wakeups.list_successors(context.now, id);
+                        let faster = self.service.list_faster_successors(context.now, id);
+                        (faster, BTreeMap::from_iter(successors))
+                    });
+                    // Busy ones keep their ranking, so that they share the shards.
+                    let get_rank = |scheduler: &NodeId| {
+                        let is_idle = is_idle(scheduler);
+                        let latency = latencies.get(scheduler).filter(|_| is_idle);
+                        (!faster.contains(scheduler), !is_idle, *latency.unwrap_or(&u32::MAX))
+                    };
                     let substitute =
-                        self.select_substitute(&registry, now, shard, get_exclusion, is_idle);
+                        self.select_substitute(&registry, now, shard, get_exclusion, get_rank);
                     substitute.filter(|other| holder.is_none() || get_exclusion(other) == 0)
                 });
             if let Some(target) = target.filter(|_| target != holder) {
                 groups.entry((target, home)).or_default().push(shard);
             }
         }
+        self.standby_homes = standby_homes;
         for ((scheduler, home), shards) in groups {
             // A holder outside the lane's site adds a long trip to each hop, so it does not wait.
             let can_wait = |shard| holders.get(shard).is_some_and(is_in_site);
@@ -416,15 +437,15 @@ impl GrantManager {
     }
 
     /// Returns the first scheduler in the shard's ranking that is not excluded, and if possible not
-    /// suspected, and then idle. If all are excluded, returns a live one whose exclusion ends first, since any scheduler
+    /// suspected, and then least by `get_rank`. If all are excluded, returns a live one whose exclusion ends first, since any scheduler
     /// is better than none. Only homes and holders send heartbeats, so if none is live, all are tried in turn.
-    fn select_substitute(
+    fn select_substitute<R: Ord>(
         &self,
         registry: &Registry,
         now: Uptime,
         shard: ShardId,
         get_exclusion: impl Fn(&NodeId) -> u64,
-        is_idle: impl Fn(&NodeId) -> bool,
+        get_rank: impl Fn(&NodeId) -> R,
     ) -> Option<NodeId> {
         let home = registry.get_home(shard);
         if home.is_some_and(|home| now < GRACE_PERIOD && !self.schedulers.contains_key(&home)) {
@@ -438,7 +459,7 @@ impl GrantManager {
             .iter()
             .copied()
             .filter(|scheduler| Some(*scheduler) != home && get_exclusion(scheduler) == 0)
-            .min_by_key(|scheduler| (is_suspected(scheduler), !is_idle(scheduler)));
+            .min_by_key(|scheduler| (is_suspected(scheduler), get_rank(scheduler)));
         let live = self.list_live_schedulers(now).filter(|live| ranking.contains(live));
         substitute.or_else(|| live.min_by_key(get_exclusion)).or_else(|| {
             let faults =

@@ -14,9 +14,11 @@ mod receipts;
 mod recovery;
 mod renewals;
 mod service;
+mod stalling_units;
 mod subscriptions;
 mod usage;
 mod validator_liveness;
+mod wakeup_reports;
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -237,6 +239,9 @@ impl Leader {
                 if context.registry.get_key(node, NodeRole::Scheduler).is_ok() {
                     self.grants.service.record_heartbeat(context.now, node);
                 }
+                if self.grants.standby_homes.contains(&node) {
+                    context.send(from, Packet::Standby);
+                }
                 self.renewals.handle_heartbeat(context, &state_machine.state, node, &epochs);
                 self.grants.handle_heartbeat(
                     self.clock.uptime(),
@@ -244,6 +249,12 @@ impl Leader {
                     node,
                     &epochs,
                 )
+            }
+            LeaderInput::WakeupLatency { node, latency, .. } if self.lane == LaneId::CONTROL => {
+                self.control.stalling_units.record_report(self.clock.uptime(), node, latency)
+            }
+            LeaderInput::WakeupLatency { node, latency, requested_at } => {
+                self.grants.service.wakeups.record_report(context.now, node, latency, requested_at)
             }
             LeaderInput::GrantRequest { scheduler, nonce, shards } => {
                 if self.grants.accept_request(self.clock.uptime(), scheduler, &shards) {
@@ -551,7 +562,7 @@ impl Leader {
         let is_lagging = self.builder.credits.is_commit_lagging();
         let elapsed = if is_lagging { elapsed / 2 } else { elapsed };
         if is_lagging {
-            self.grants.service.discard_period();
+            self.grants.service.record_lagging_tick();
         }
         self.grants.loading_shards = self.handovers.list_shards(state_machine);
         for scheduler in self.escalations.find_unresponsive_schedulers(

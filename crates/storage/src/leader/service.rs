@@ -1,16 +1,16 @@
 //! Finds the schedulers that are far slower than their peers (journal/decisions/slow-schedulers.md).
 //!
-//! A cascade passes many schedulers, so a few slow ones set the tail latency of all. Only this leader's own
-//! measurements count. A flood slows any holder of a shard, so each move is a trial: if the successor is no
-//! faster, the shards return and stay.
+//! A cascade passes many schedulers, so a few slow ones set the tail latency of all. This leader's own
+//! measurements count, and a high wakeup latency that a scheduler reports of itself. A flood slows any holder
+//! of a shard, so each move is a trial: if the successor is no faster, the shards return and stay.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use veract_packets::SCHEDULER_HEARTBEAT_INTERVAL;
 use veract_protocol::{HashedBlock, MILLISECOND, NodeId, SECOND, ShardId};
-use veract_state_machine::Instant;
+use veract_state_machine::{Instant, is_stalling};
 
-use super::credits::measure_round_trip;
+use super::{credits::measure_round_trip, wakeup_reports::WakeupReports};
 use crate::{Context, penalties::Penalties};
 
 const PERIOD: u64 = SECOND;
@@ -72,11 +72,15 @@ struct SchedulerService {
     last_entry_count: u64,
     score: u8,
     is_slow: bool,
+    /// Whether its reports have raised the score since that was last zero.
+    had_stalls: bool,
     immune_until: Instant,
     /// The end of its trial, or of the exclusion that has followed.
     excluded_until: Instant,
     /// When its last trial began, or a grant of it last timed out.
     failed_at: Option<Instant>,
+    /// Whether it was slow or reported stalls then.
+    was_slow_at_failure: bool,
 }
 
 struct Trial {
@@ -91,7 +95,9 @@ pub struct ServiceMonitor {
     /// The sum and the number of this leader's own timer delays in the period.
     own_delays: (u64, u64),
     period_end: Instant,
-    is_period_discarded: bool,
+    /// The ticks of the period at which the commit has lagged.
+    lagging_tick_count: u64,
+    pub wakeups: WakeupReports,
     trials: Vec<Trial>,
 }
 
@@ -131,9 +137,9 @@ impl ServiceMonitor {
         self.own_delays = (self.own_delays.0 + delay, self.own_delays.1 + 1);
     }
 
-    /// Leaves the scores as they are at the end of this period, in which storage has been slow.
-    pub fn discard_period(&mut self) {
-        self.is_period_discarded = true;
+    /// Discards this leader's measurements of the period, in which storage has been slow.
+    pub fn record_lagging_tick(&mut self) {
+        self.lagging_tick_count += 1;
     }
 
     /// Whether `scheduler` must hand its shards over.
@@ -142,24 +148,42 @@ impl ServiceMonitor {
     }
 
     pub fn record_failure(&mut self, now: Instant, scheduler: NodeId) {
-        self.schedulers.entry(scheduler).or_default().failed_at = Some(now);
+        let service = self.schedulers.entry(scheduler).or_default();
+        service.failed_at = Some(now);
+        service.was_slow_at_failure = service.is_slow || service.had_stalls;
     }
 
     /// Whether `home` has recently lost its shards by a trial or a timeout, and they are busy under their
     /// `holder`. If `home` failed again, the next successor would have to load them under a backlog.
+    /// A slow host often relapses, so after that any traffic counts: each move delays it.
     pub fn is_return_risky(&self, now: Instant, home: NodeId, holder: NodeId) -> bool {
         let services = [home, holder].map(|id| self.schedulers.get(&id));
         let count_entries =
             |service: &SchedulerService| service.last_entry_count + service.samples.entry_count;
-        let failed_at = services[0].and_then(|service| service.failed_at);
-        failed_at.is_some_and(|time| now < time + BUSY_EXCLUSION)
-            && services.into_iter().flatten().map(count_entries).sum::<u64>() >= MIN_HOT_ENTRY_COUNT
+        let entry_count: u64 = services.into_iter().flatten().map(count_entries).sum();
+        services[0].is_some_and(|home| {
+            home.failed_at.is_some_and(|time| now < time + BUSY_EXCLUSION)
+                && entry_count >= if home.was_slow_at_failure { 1 } else { MIN_HOT_ENTRY_COUNT }
+        })
     }
 
     /// Whether `scheduler` should get no further shards.
     pub fn is_unfit(&self, now: Instant, scheduler: NodeId) -> bool {
         let is_slow = |service: &SchedulerService| service.is_slow && now >= service.immune_until;
         self.schedulers.get(&scheduler).is_some_and(is_slow) || self.is_on_trial(scheduler)
+    }
+
+    /// Whether `scheduler` has lost its shards for being slow, and does not get them back yet.
+    pub fn is_excluded(&self, now: Instant, scheduler: NodeId) -> bool {
+        self.is_unfit(now, scheduler)
+            || self.schedulers.get(&scheduler).is_some_and(|service| now < service.excluded_until)
+    }
+
+    /// Returns the possible successors beside which `scheduler` is stalling.
+    pub fn list_faster_successors(&self, now: Instant, scheduler: NodeId) -> BTreeSet<NodeId> {
+        let latency = self.wakeups.get_latency(now, scheduler);
+        let successors = self.wakeups.list_successors(now, scheduler);
+        successors.filter(|(_, other)| is_stalling(latency, *other)).map(|(id, _)| id).collect()
     }
 
     /// At the end of each period, rates the schedulers, and ends and starts trials.
@@ -169,7 +193,11 @@ impl ServiceMonitor {
         holders: &BTreeMap<ShardId, NodeId>,
         penalties: &mut Penalties,
     ) {
-        if context.now < self.period_end {
+        let now = context.now;
+        self.wakeups.send_probes(context, holders, |scheduler| {
+            penalties.get_remaining_exclusion(now, scheduler) == 0
+        });
+        if now < self.period_end {
             return;
         }
         self.period_end = context.now + PERIOD;
@@ -179,7 +207,6 @@ impl ServiceMonitor {
         for trial in Vec::from_iter(self.trials.extract_if(.., has_ended)) {
             self.end_trial(context, trial, holders, penalties);
         }
-        let now = context.now;
         for scheduler in BTreeSet::from_iter(holders.values().copied()) {
             let shards = holders.iter().filter(|(_, holder)| **holder == scheduler);
             let shards = Vec::from_iter(shards.map(|(shard, _)| *shard));
@@ -210,8 +237,10 @@ impl ServiceMonitor {
         let mut samples = Vec::from_iter(self.schedulers.values_mut().map(take_samples));
         samples.iter_mut().for_each(|samples| samples.round_trips.sort_unstable());
         let (sum, count) = std::mem::take(&mut self.own_delays);
-        let is_discarded = std::mem::take(&mut self.is_period_discarded);
-        for (index, service) in self.schedulers.values_mut().enumerate().filter(|_| !is_discarded) {
+        let lagging_tick_count = std::mem::take(&mut self.lagging_tick_count);
+        // A move waits for a commit, so it would only add to the delays of a lane whose commits are mostly late.
+        let is_rated = 2 * lagging_tick_count <= count;
+        for (index, (id, service)) in self.schedulers.iter_mut().enumerate().filter(|_| is_rated) {
             let peers = || samples[..index].iter().chain(&samples[index + 1..]);
             let peer_entry_count = peers().map(|samples| samples.entry_count).max();
             let entry_count = samples[index].entry_count;
@@ -224,11 +253,29 @@ impl ServiceMonitor {
                 rate_delay(samples[index].get_wakeup_delay(), wakeup_delays, WAKEUP_MARGIN).max(
                     rate_delay(samples[index].get_round_trip(), round_trips, ROUND_TRIP_MARGIN),
                 );
+            let latency = match self.wakeups.get_latency(now, *id) {
+                // Its own threads compete for its cores.
+                latency if is_hot => latency / 2,
+                // A scheduler near the threshold must not alternate.
+                latency if service.is_slow => latency.saturating_add(latency / 2),
+                latency => latency,
+            };
+            let has_stalls = self
+                .wakeups
+                .list_successors(now, *id)
+                .any(|(_, other)| is_stalling(latency, other));
+            // A lag discards only this leader's measurements. A score that reports have raised still falls.
+            if lagging_tick_count > 0 && !has_stalls && !service.had_stalls {
+                continue;
+            }
+            service.had_stalls = has_stalls || service.had_stalls && service.score > 1;
+            let increase = if is_hot || lagging_tick_count > 0 { 0 } else { increase };
+            let increase = increase.max(has_stalls.into());
             // A starved machine may seem healthy while it has no shards, so their return is a trial too.
             let is_on_probation = service.excluded_until > 0
                 && (service.excluded_until..service.excluded_until.saturating_add(IMMUNITY))
                     .contains(&now);
-            service.score = match if is_hot { 0 } else { increase } {
+            service.score = match increase {
                 0 => service.score.saturating_sub(1),
                 _ if is_on_probation => SLOW_SCORE,
                 _ => SLOW_SCORE.min(service.score + increase),
@@ -246,8 +293,11 @@ impl ServiceMonitor {
         penalties: &mut Penalties,
     ) {
         let now = context.now;
+        let faster_successors = self.list_faster_successors(now, scheduler);
         let is_no_faster = |holder: &NodeId| {
-            *holder == scheduler || self.schedulers.get(holder).is_some_and(|other| other.score > 1)
+            *holder == scheduler
+                || self.schedulers.get(holder).is_some_and(|other| other.score > 1)
+                    && !faster_successors.contains(holder)
         };
         let successors = shards.iter().filter_map(|shard| holders.get(shard).copied());
         let slow_successors = Vec::from_iter(successors.filter(is_no_faster));
