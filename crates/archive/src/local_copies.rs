@@ -123,6 +123,7 @@ impl LocalCopies {
     fn can_add_copy(&self, state: &State, version: &Version) -> bool {
         let copies = &state.copies;
         !copies.contains_key(&version.fragments_root)
+            && copies.len() < self.disk.get_max_temporary_file_count()
             && copies.values().filter(|state| state.expires_at.is_none()).count()
                 < MAX_PENDING_COUNT
             && state.count_bytes() + u64::from(version.file_bytes) <= self.max_bytes

@@ -65,6 +65,11 @@ impl ArchiveDisk {
         Ok(())
     }
 
+    /// Returns how many files of [`Self::write_temporary_file`] may be in use at once. Does no I/O.
+    pub fn get_max_temporary_file_count(&self) -> usize {
+        self.files.limits.temporary_count
+    }
+
     /// Returns a file without a name that holds `bytes`. Maintenance frees it after its last use.
     pub fn write_temporary_file(&self, bytes: &[u8]) -> Result<Arc<dyn DiskFile>> {
         self.check_space(bytes.len() as u64)?;
@@ -72,7 +77,7 @@ impl ArchiveDisk {
         let name = format!("archive/copy-{number}.tmp");
         let file = self.files.disk.create_file(&name, Placement::AnyVolume)?;
         self.files.disk.remove_file(&name)?;
-        self.files.removed.add_file(file.clone());
+        self.files.add_removed_file(file.clone());
         // The kernel would write unsynced bytes back all at once, and delay the write-ahead log.
         self.write_in_steps(&*file, 0, bytes)?;
         Ok(file)

@@ -36,6 +36,10 @@ impl<K: Eq + Hash, V: Clone> Cache<K, V> {
         self.0.retain(|key, _| is_kept(key));
     }
 
+    pub fn remove(&self, key: &K) {
+        self.0.remove(key);
+    }
+
     /// Returns the cached value, or caches the value and weight that `load_value` returns.
     pub fn get_or_load<E>(
         &self,

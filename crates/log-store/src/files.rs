@@ -9,8 +9,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Condvar, Mutex};
 
 use crate::checksum::{append_record, compute_record_header, parse_record};
-use crate::disk::{Disk, DiskFile, Placement};
+use crate::disk::{Disk, DiskFile, Placement, PooledDisk};
 use crate::error::{Result, StoreError, add_file_name, create_damage_error, ignore_damage};
+use crate::options::OpenFileLimits;
 use crate::pacing::{MIN_STEP_BYTES, Pacer};
 use crate::removed_files::RemovedFiles;
 
@@ -58,6 +59,9 @@ impl NameLocks {
 #[derive(Clone)]
 pub(crate) struct Files {
     pub disk: Arc<dyn Disk>,
+    /// The same disk.
+    pool: Arc<PooledDisk>,
+    pub limits: OpenFileLimits,
     pub network_id: [u8; 32],
     pub pacer: Arc<Pacer>,
     pub removed: Arc<RemovedFiles>,
@@ -69,8 +73,15 @@ pub(crate) struct Files {
 
 impl Files {
     pub fn new(disk: Arc<dyn Disk>, network_id: [u8; 32]) -> Self {
+        Self::with_limits(disk, network_id, OpenFileLimits::default())
+    }
+
+    pub fn with_limits(disk: Arc<dyn Disk>, network_id: [u8; 32], limits: OpenFileLimits) -> Self {
+        let pool = Arc::new(PooledDisk::new(disk, limits.pooled_count));
         Self {
-            disk,
+            disk: pool.clone(),
+            pool,
+            limits,
             network_id,
             pacer: Arc::default(),
             removed: Arc::default(),
@@ -87,6 +98,18 @@ impl Files {
 
     pub fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
         if self.is_cached { self.disk.open_file(name) } else { self.disk.open_uncached_file(name) }
+    }
+
+    /// Like [`Self::open_file`], for a file that is never written again. Its handle may be kept for
+    /// any time, because it holds no descriptor of its own while the file has its name.
+    pub fn open_immutable_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        if self.is_cached { self.pool.open_pooled_file(name) } else { self.open_file(name) }
+    }
+
+    /// Frees a `file` whose removal is durable, later and in steps. Every reader of it must use a
+    /// clone of `file`. Blocking.
+    pub fn add_removed_file(&self, file: Arc<dyn DiskFile>) {
+        self.removed.add_file(self, file);
     }
 
     /// Leaves the disk to the message path between two steps of background work.
@@ -156,7 +179,7 @@ impl Files {
         name: &str,
         format: Format,
     ) -> io::Result<(Arc<dyn DiskFile>, T)> {
-        let file = self.open_file(name)?;
+        let file = self.open_immutable_file(name)?;
         self.read_footer(&*file, name, format).map(|footer| (file, footer))
     }
 
@@ -182,7 +205,7 @@ impl Files {
     pub fn create_writer(&self, name: &str, placement: Placement) -> io::Result<FileWriter> {
         let temporary_name = format!("{name}{TEMPORARY_SUFFIX}");
         Ok(FileWriter {
-            file: self.disk.create_file(&temporary_name, placement)?,
+            file: Some(self.disk.create_file(&temporary_name, placement)?),
             files: self.clone(),
             name: name.to_owned(),
             temporary_name,
@@ -211,7 +234,8 @@ impl Files {
 /// Writes a new file under a temporary name. Dropping it uncommitted removes the file.
 pub(crate) struct FileWriter {
     files: Files,
-    file: Arc<dyn DiskFile>,
+    /// `None` from [`Self::close_descriptor`] until the next write.
+    file: Option<Arc<dyn DiskFile>>,
     name: String,
     temporary_name: String,
     buffer: Vec<u8>,
@@ -239,6 +263,11 @@ impl FileWriter {
         write_bytes(&mut self.buffer)
     }
 
+    /// For a writer that is kept between calls. All that it has written is synced, so no error is lost.
+    pub fn close_descriptor(&mut self) {
+        self.file = None;
+    }
+
     /// Makes the file durable under its final name. After an error it may have that name too.
     pub fn commit(mut self) -> io::Result<()> {
         self.write_back(self.buffer.len())?;
@@ -264,14 +293,18 @@ impl FileWriter {
     /// Makes the first `length` bytes of the buffer durable, in steps, so that the write-ahead log's
     /// fsync never queues behind a large writeback.
     fn write_back(&mut self, length: usize) -> io::Result<()> {
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => self.file.insert(self.files.disk.open_file(&self.temporary_name)?),
+        };
         for chunk in self.buffer[..length].chunks(self.files.pacer.get_step_bytes()) {
             if self.written_bytes > 0 {
                 self.files.yield_disk(&mut self.seen_sync_count);
             }
-            self.file.write_at(self.written_bytes, chunk)?;
-            self.file.sync_data()?;
+            file.write_at(self.written_bytes, chunk)?;
+            file.sync_data()?;
             if !self.is_cached {
-                self.file.discard_cache();
+                file.discard_cache();
             }
             self.written_bytes += chunk.len() as u64;
         }
@@ -297,5 +330,24 @@ impl Drop for FileWriter {
             // Best effort: the next writer of the same name replaces a leftover file.
             let _ = self.files.disk.remove_file(&self.temporary_name);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::MemoryDisk;
+
+    #[test]
+    fn writer_continues_after_closing_its_descriptor() {
+        let files = Files::new(Arc::new(MemoryDisk::new(0)), [0; 32]);
+        let mut writer = files.create_writer("file", Placement::Primary).unwrap();
+        let parts = [1, 2, 3].map(|byte| vec![byte; files.pacer.get_step_bytes() + 1]);
+        for part in &parts {
+            writer.write_all(part).unwrap();
+            writer.close_descriptor();
+        }
+        writer.commit().unwrap();
+        assert!(files.open_file("file").unwrap().read_all().unwrap() == parts.concat());
     }
 }

@@ -46,7 +46,7 @@ pub use lane::{
     StoredSnapshot,
 };
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
-pub use options::StoreOptions;
+pub use options::{OpenFileLimits, StoreOptions};
 pub use recovery::DAMAGE_MARKER_NAME;
 pub use rows::RowFiles;
 pub use store::{RESTORE_MARKER_NAME, Store, StoreStatistics};

@@ -14,6 +14,32 @@ const FULL_SIZE_LANE_COUNT: usize = 6;
 const MAX_CACHING_REPLICA_COUNT: usize = 16;
 const MAX_SIZE_DIVISOR: usize = 4;
 
+/// The descriptors that a store keeps between calls, besides those of its write-ahead log.
+#[derive(Clone, Copy, Debug)]
+pub struct OpenFileLimits {
+    /// For index runs, row files and segments. The others are reopened when they are read.
+    pub pooled_count: usize,
+    /// For removed files without readers, whose space is freed in steps.
+    pub removed_count: usize,
+    /// For the archive's local copies, which have no names.
+    pub temporary_count: usize,
+}
+
+impl OpenFileLimits {
+    /// Divides `descriptor_count` among the three kinds.
+    pub fn from_total(descriptor_count: usize) -> Self {
+        let share = descriptor_count / 8;
+        Self { pooled_count: 5 * share, removed_count: share, temporary_count: 2 * share }
+    }
+}
+
+impl Default for OpenFileLimits {
+    /// Fits a command that runs with the lowest common open-file limit, which is 256.
+    fn default() -> Self {
+        Self::from_total(128)
+    }
+}
+
 /// Sizes and limits of a [`Store`](crate::Store).
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
@@ -44,6 +70,7 @@ pub struct StoreOptions {
     pub reserve_bytes: u64,
     /// How much a maintenance call with no other work reads to look for damage.
     pub scrub_bytes: usize,
+    pub open_file_limits: OpenFileLimits,
 }
 
 impl Default for StoreOptions {
@@ -62,6 +89,7 @@ impl Default for StoreOptions {
             archived_hash_count: 65_536,
             reserve_bytes: 128 * MIB as u64,
             scrub_bytes: 8 * MIB,
+            open_file_limits: OpenFileLimits::default(),
         }
     }
 }
@@ -111,6 +139,7 @@ impl StoreOptions {
             archived_hash_count: 64,
             reserve_bytes: 64 * KIB as u64,
             scrub_bytes: 64 * KIB,
+            open_file_limits: OpenFileLimits::from_total(512),
         }
     }
 }

@@ -95,7 +95,7 @@ impl Store {
         if ignore_damage(disk.open_file(RESTORE_MARKER_NAME))?.is_some() {
             return Err(StoreError::Restored);
         }
-        let files = Files::new(disk, network_id.0);
+        let files = Files::with_limits(disk, network_id.0, options.open_file_limits);
         let (states, wal) = recover_lanes(&files, &options)?;
         let damage_marker = ignore_damage(files.disk.open_file(DAMAGE_MARKER_NAME))?;
         let shared = Arc::new(SharedResources::new(files, options, wal));

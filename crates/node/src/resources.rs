@@ -4,6 +4,7 @@ use std::num::{NonZero, NonZeroU32};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use veract_config::{NodeConfig, Settings};
+use veract_log_store::OpenFileLimits;
 use veract_transport::Limits;
 
 use crate::NodeError;
@@ -12,7 +13,7 @@ use crate::NodeError;
 const CORE_OVERSUBSCRIPTION: usize = 4;
 /// Open-file limits to try in order. macOS refuses values far below its reported hard limit.
 const OPEN_FILE_LIMITS: [u64; 2] = [1 << 20, 10_240];
-/// The runtimes alone take about 20 descriptors, and a store keeps 128 segments open.
+/// A quarter of it must suffice for the runtimes, the write-ahead log and the connections to other nodes.
 const MIN_OPEN_FILE_LIMIT: usize = 512;
 /// Compute units, assumed to be one in this many colocated nodes, share half of the memory.
 const ROLE_COUNT: usize = 3;
@@ -21,6 +22,7 @@ const DEFAULT_MAX_HTTP_CONNECTIONS: usize = 1024;
 /// By default, the local states of colocated nodes take one in this many parts of their file system.
 const STATE_STORE_DIVISOR: u64 = 10;
 const MAX_STATE_FILE_COUNT: usize = 2_048;
+const MAX_STORE_FILE_COUNT: usize = 16_384;
 const MAX_DEFAULT_STATE_STORE_BYTES: u64 = 32 << 30;
 
 pub(crate) struct Resources {
@@ -31,6 +33,8 @@ pub(crate) struct Resources {
     pub max_http_connections: usize,
     /// The files that a compute unit's local store keeps open.
     pub max_state_file_count: usize,
+    /// The files that a storage node's store keeps open.
+    pub store_file_limits: OpenFileLimits,
 }
 
 impl Resources {
@@ -42,8 +46,8 @@ impl Resources {
         let thread_count = settings.thread_count.map_or(core_share, |count| count.get().into());
         // Signature verification uses this pool. It is already built only if a test embeds the node.
         let _ = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build_global();
-        // Each of the three kinds of anonymous connection gets a sixth of the descriptors, which
-        // leaves half for the disk and for other nodes.
+        // Each of the three kinds of anonymous connection gets a sixth of the descriptors, and the
+        // role's store a quarter. The last quarter is for other nodes and for the files of running calls.
         let open_file_limit = raise_open_file_limit();
         if open_file_limit < MIN_OPEN_FILE_LIMIT {
             let minimum = MIN_OPEN_FILE_LIMIT;
@@ -66,6 +70,9 @@ impl Resources {
                 ..defaults
             },
             max_state_file_count: select_limit(None, MAX_STATE_FILE_COUNT),
+            store_file_limits: OpenFileLimits::from_total(
+                MAX_STORE_FILE_COUNT.min(open_file_limit / 4),
+            ),
             max_http_connections: select_limit(
                 settings.max_http_connections,
                 DEFAULT_MAX_HTTP_CONNECTIONS,

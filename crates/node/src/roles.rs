@@ -60,6 +60,7 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 identity.network_id,
                 StoreOptions {
                     reserve_bytes: get_disk_reserve_bytes(&config.settings),
+                    open_file_limits: node.resources.store_file_limits,
                     ..StoreOptions::for_node(identity.node_id, lane_count, replica_count)
                 },
             )

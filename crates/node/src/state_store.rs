@@ -66,7 +66,11 @@ impl Generations {
         let keyspace = database.keyspace(&format!("{}{number}", self.prefix), || options)?;
         self.keyspaces.insert(0, (number, keyspace));
         let oldest = self.keyspaces.split_off(self.keyspaces.len().min(2));
-        oldest.into_iter().try_for_each(|(_, keyspace)| database.delete_keyspace(keyspace))
+        oldest.into_iter().try_for_each(|(_, keyspace)| {
+            // fjall closes the cached descriptors of dropped files, but not those of a deleted keyspace.
+            keyspace.tree.drop_range::<&[u8], _>(..)?;
+            database.delete_keyspace(keyspace)
+        })
     }
 
     fn get_newest(&self) -> &Keyspace {
@@ -279,11 +283,6 @@ impl StateStore for DiskStateStore {
 }
 
 #[cfg(test)]
-#[macro_use]
-#[path = "../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
-#[cfg(test)]
 mod tests {
     use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 
@@ -359,7 +358,6 @@ mod tests {
         assert!(store.read_latest(build_process(1)).unwrap().is_some());
     }
 
-    /// fjall's descriptor cache keeps the blob files of a deleted keyspace open.
     #[test]
     #[cfg(target_os = "linux")]
     fn files_of_deleted_keyspaces_stay_within_the_disk_limit() {
@@ -385,7 +383,7 @@ mod tests {
         let descriptors = fs::read_dir("/proc/self/fd").unwrap().flatten().map(|item| item.path());
         let files = descriptors.filter(is_deleted_file).flat_map(fs::metadata);
         let byte_count: u64 = files.map(|file| file.len()).sum();
-        expect_failure!(assert!(byte_count < MAX_BYTES, "open deleted files: {byte_count} bytes"));
+        assert!(byte_count < MAX_BYTES, "open deleted files: {byte_count} bytes");
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod directory;
 mod directory_sync;
 mod memory;
 mod overlay;
+mod pool;
 mod read_only;
 mod statistics;
 mod uncached;
@@ -16,6 +17,7 @@ use std::time::Duration;
 pub use directory::DirectoryDisk;
 pub use memory::{DiskSnapshot, MemoryDisk};
 pub(crate) use overlay::OverlayDisk;
+pub(crate) use pool::PooledDisk;
 pub use read_only::ReadOnlyDisk;
 pub use statistics::WriteTimes;
 

@@ -170,7 +170,8 @@ impl Index {
         };
         match merge.advance(MERGE_STEP_ROW_COUNT) {
             Ok(true) => self.install_run(merge.writer)?,
-            Ok(false) => *pending_merge = Some(merge),
+            // Every lane may have a pending merge at once.
+            Ok(false) => pending_merge.insert(merge).writer.file.close_descriptor(),
             Err(_) if runs.iter().any(|run| run.is_damaged()) => {}
             Err(error) => return Err(error),
         }
@@ -234,7 +235,7 @@ impl Index {
         drop(runs);
         for run in replaced_runs.iter().filter(|run| run.sources != sources) {
             self.files.disk.remove_file(&self.get_run_name(&run.sources))?;
-            self.files.removed.add_file(run.file.clone());
+            self.files.add_removed_file(run.file.clone());
         }
         Ok(())
     }

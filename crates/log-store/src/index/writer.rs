@@ -11,7 +11,7 @@ use crate::files::FileWriter;
 pub(crate) struct RunWriter {
     pub(super) sources: Range<u32>,
     source_ids: Vec<SourceId>,
-    file: FileWriter,
+    pub(super) file: FileWriter,
     tables: Vec<TableExtent>,
     page: Vec<u8>,
     max_page_length: usize,

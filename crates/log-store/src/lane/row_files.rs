@@ -36,7 +36,7 @@ fn open_named_file(
     id: u64,
     damaged: &DamagedIds,
 ) -> io::Result<RowFile> {
-    let file = RowFile::open(files, files.open_file(name)?, damaged)?;
+    let file = RowFile::open(files, files.open_immutable_file(name)?, damaged)?;
     match file.id == id {
         true => Ok(file),
         false => Err(create_damage_error(format!("file {name} has id {}", file.id))),
@@ -120,7 +120,7 @@ impl RowFileReceiver {
             let name = get_row_file_name(self.lane, generate_id(&self.files));
             let file = disk.create_file(&name, Placement::Primary)?;
             disk.remove_file(&name)?;
-            self.files.removed.add_file(file.clone());
+            self.files.add_removed_file(file.clone());
             self.received.push(file);
             self.offset = 0;
         }
@@ -182,7 +182,7 @@ impl LaneLog {
                 let handle = open_files.iter().find(has_name).map(|file| file.file.clone());
                 let handle = handle.or_else(|| files.open_file(&name).ok());
                 files.disk.remove_file(&name)?;
-                handle.into_iter().for_each(|handle| files.removed.add_file(handle));
+                handle.into_iter().for_each(|handle| files.add_removed_file(handle));
             }
         }
         *self.0.row_files.open_files.lock() = kept.0.iter().map(Arc::downgrade).collect();

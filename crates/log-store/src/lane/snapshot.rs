@@ -108,7 +108,7 @@ impl LaneLog {
             ids => files.write_value(&name, ROW_SNAPSHOT_FORMAT, (body, ids))?,
         }
         self.0.archived.snapshot_height.store(height, Ordering::Relaxed);
-        previous_file.into_iter().for_each(|file| files.removed.add_file(file));
+        previous_file.into_iter().for_each(|file| files.add_removed_file(file));
         self.remove_other_row_files(row_files)
     }
 

@@ -148,7 +148,7 @@ impl ObjectStore {
         self.removed_pack_count.fetch_add(1, Ordering::SeqCst);
         self.files.disk.remove_file(&name)?;
         drop((recent_puts, write_guard));
-        file.into_iter().for_each(|file| self.files.removed.add_file(file));
+        file.into_iter().for_each(|file| self.files.add_removed_file(file));
         let subtract = |bytes: u64| Some(bytes.saturating_sub(pack.len() as u64));
         _ = self.stored_bytes.fetch_update(Ordering::Relaxed, Ordering::Relaxed, subtract);
         summary.freed_bytes += (freeable_bytes - count_bytes(&revived)) as u64;

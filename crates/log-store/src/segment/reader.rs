@@ -43,7 +43,7 @@ impl Segment {
         first_height: Height,
         expected_root: Hash,
     ) -> io::Result<Self> {
-        let file = files.open_file(name)?;
+        let file = files.open_immutable_file(name)?;
         let (footer, extension, is_opaque): (SegmentFooter, _, _) =
             match files.read_footer(&*file, name, SEGMENT_FORMAT) {
                 Ok((footer, extension)) => (footer, Some(extension), false),

@@ -1,9 +1,5 @@
 //! Tests of the store through its public API, against an in-memory model.
 
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
 mod archived;
 mod archived_large_entries;
 mod backlog;

@@ -206,5 +206,23 @@ fn store_with_many_lanes_stays_within_the_minimum_open_file_limit() {
     const OPEN_FILE_LIMIT: usize = 512;
     assert!(count_open_files(8) < OPEN_FILE_LIMIT);
     let file_count = count_open_files(256);
-    expect_failure!(assert!(file_count < OPEN_FILE_LIMIT, "{file_count} files are open"));
+    assert!(file_count < OPEN_FILE_LIMIT, "{file_count} files are open");
+}
+
+#[test]
+fn store_seals_merges_and_reads_with_fewer_descriptors_than_files() {
+    let disk = FaultyDisk::new(MemoryDisk::new(1));
+    let open_file_limits = OpenFileLimits::from_total(8);
+    let options = StoreOptions { open_file_limits, ..StoreOptions::for_simulation() };
+    let store = Store::open(Arc::new(disk.clone()), NETWORK_ID, options).unwrap();
+    let mut models = Vec::from_iter((0..6).map(|lane| LaneModel::new(LaneId(lane))));
+    for _ in 0..4 {
+        models.iter_mut().for_each(|model| extend_lane(&store, model, 25));
+        models.iter().for_each(|model| model.assert_equal(&store.open_lane(model.lane)));
+        // The others are the files of the write-ahead log.
+        let file_count = Arc::strong_count(&disk.is_stalled) - 2;
+        assert!(file_count <= 12, "{file_count} files are open");
+    }
+    let statistics = store.get_statistics();
+    assert!(statistics.segment_count > 6 * 8, "{statistics:?}");
 }

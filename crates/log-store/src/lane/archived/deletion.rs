@@ -54,7 +54,7 @@ impl LaneLog {
             let file = files.disk.open_file(&name);
             files.disk.remove_file(&name)?;
             *removed_count += 1;
-            file.into_iter().for_each(|file| files.removed.add_file(file));
+            file.into_iter().for_each(|file| files.add_removed_file(file));
             files.removed.free_space(files)?;
         }
         Ok(self.count_deleted_segments() - previous.segment_count)
