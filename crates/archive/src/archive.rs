@@ -13,6 +13,7 @@ use crate::{
     error::ArchiveError,
     fragments::FragmentStore,
     local_copies::LocalCopies,
+    message::HeightBounds,
     options::ArchiveOptions,
     read_cache::{CachedFile, ReadCache, ReadLease},
     refill_marker,
@@ -92,6 +93,11 @@ impl Archive {
         self.catalog.read().clone()
     }
 
+    /// Returns the disk from which [`Catalog`] reads its pages.
+    pub fn get_disk(&self) -> ArchiveDisk {
+        self.disk.clone()
+    }
+
     /// Returns the status as of the machine's last tick.
     pub fn get_status(&self) -> ArchiveStatus {
         self.status.read().clone()
@@ -132,11 +138,14 @@ impl Archive {
         lanes.for_each(|lane| self.store.open_lane(lane).accept_archive_loss());
     }
 
-    /// Returns the lanes of which this node has deleted segments, each with their last height. Does no I/O.
-    pub(crate) fn list_deleted_heights(&self) -> BTreeMap<LaneId, Height> {
-        let lanes = self.store.list_lane_ids().into_iter();
-        let heights = lanes.map(|lane| (lane, self.store.open_lane(lane).get_deleted_height()));
-        heights.filter(|(_, height)| *height > 0).collect()
+    /// Returns the lanes of which this node has deleted segments, each with their heights. Does no I/O.
+    pub(crate) fn list_deleted_heights(&self) -> BTreeMap<LaneId, Vec<HeightBounds>> {
+        let list_bounds = |lane| {
+            let heights = self.store.open_lane(lane).get_deleted_heights();
+            (lane, Vec::from_iter(heights.into_iter().map(std::ops::RangeInclusive::into_inner)))
+        };
+        let lanes = self.store.list_lane_ids().into_iter().map(list_bounds);
+        lanes.filter(|(_, bounds)| !bounds.is_empty()).collect()
     }
 
     pub(crate) fn set_status(&self, status: ArchiveStatus) {

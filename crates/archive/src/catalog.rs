@@ -97,6 +97,11 @@ impl Catalog {
         self.open_versions.range(first..=last).map(|(_, started)| started)
     }
 
+    /// Returns the open version that has to be completed before any later file of `lane`.
+    pub(crate) fn get_first_incomplete_version(&self, lane: LaneId) -> Option<&StartedVersion> {
+        self.open_versions.get(&FileId { lane, number: self.get_lane(lane).complete_count })
+    }
+
     pub fn list_pages(&self) -> impl Iterator<Item = PageId> {
         self.lanes.iter().flat_map(|(&lane, files)| {
             (0..files.complete_count.div_ceil(FILES_PER_PAGE))
@@ -127,18 +132,44 @@ impl Catalog {
         lane: LaneId,
         height: Height,
     ) -> Result<Option<Version>> {
+        let version = self.find_next_version(disk, lane, height)?;
+        Ok(version.filter(|version| version.file.first_height <= height))
+    }
+
+    /// Like [`Self::find_version`], but returns the next file if `height` is in a gap. Blocking.
+    pub(crate) fn find_next_version(
+        &self,
+        disk: &ArchiveDisk,
+        lane: LaneId,
+        height: Height,
+    ) -> Result<Option<Version>> {
         let (mut low, mut high) = (0, self.get_lane(lane).complete_count.div_ceil(FILES_PER_PAGE));
+        let mut next = None;
         while low < high {
             let number = low.midpoint(high);
             let mut versions =
                 self.read_page(disk, PageId { lane, number })?.into_iter().map(|row| row.version);
             match versions.find(|version| version.file.last_height >= height) {
                 Some(version) if version.file.first_height <= height => return Ok(Some(version)),
-                Some(_) => high = number,
+                Some(version) => (high, next) = (number, Some(version)),
                 None => low = number + 1,
             }
         }
-        Ok(None)
+        Ok(next)
+    }
+
+    /// Returns the height up to which complete files hold every block of `lane`. Blocking.
+    pub fn find_gapless_height(&self, disk: &ArchiveDisk, lane: LaneId) -> Result<Height> {
+        let mut height = 0;
+        for page in self.list_pages().filter(|page| page.lane == lane) {
+            for CompleteVersion { version, .. } in self.read_page(disk, page)? {
+                if version.file.first_height > height + 1 {
+                    return Ok(height);
+                }
+                height = version.file.last_height;
+            }
+        }
+        Ok(height)
     }
 
     /// Whether `version` holds the same blocks as the `complete` one, and is neither that nor the open one.
@@ -190,7 +221,15 @@ impl CatalogUpdate {
         for record in &block.records {
             let Record::Archive(bytes) = record else { continue };
             let is_applied = match decode(bytes) {
-                Ok(ArchiveRecord::Start(version)) => self.apply_start(disk, block, version)?,
+                Ok(ArchiveRecord::Start(version)) => {
+                    self.apply_start(disk, block, version, false)?
+                }
+                Ok(ArchiveRecord::StartAfterGap(version)) => {
+                    self.apply_start(disk, block, version, true)?
+                }
+                Ok(ArchiveRecord::Abandon { lane, start_hash }) => {
+                    self.apply_abandonment(lane, start_hash)
+                }
                 Ok(ArchiveRecord::Complete(proof)) => {
                     self.apply_completion(disk, registry, block, &proof)?
                 }
@@ -208,6 +247,7 @@ impl CatalogUpdate {
         disk: &ArchiveDisk,
         block: &HashedBlock,
         version: Version,
+        allows_gap: bool,
     ) -> Result<bool> {
         let (id, file) = (version.id(), version.file);
         let mut files = self.catalog.get_lane(id.lane);
@@ -232,7 +272,8 @@ impl CatalogUpdate {
             }
             None => {
                 id.number == files.file_count
-                    && file.first_height == files.last_height + 1
+                    && (file.first_height == files.last_height + 1
+                        || allows_gap && file.first_height > files.last_height)
                     && file.first_height <= file.last_height
             }
         };
@@ -246,6 +287,20 @@ impl CatalogUpdate {
             self.catalog.open_versions.insert(id, started);
         }
         Ok(is_valid)
+    }
+
+    /// Returns whether `start_hash` is that of the first incomplete file of `lane`. No node has deleted
+    /// anything for such a file.
+    fn apply_abandonment(&mut self, lane: LaneId, start_hash: Hash) -> bool {
+        let first = self.catalog.get_first_incomplete_version(lane);
+        let is_valid = first.is_some_and(|started| started.start_hash == start_hash);
+        if let Some(files) = self.catalog.lanes.get_mut(&lane).filter(|_| is_valid) {
+            (files.file_count, files.last_height) = (files.complete_count, files.complete_height);
+            self.catalog
+                .open_versions
+                .retain(|id, _| id.lane != lane || id.number < files.file_count);
+        }
+        is_valid
     }
 
     /// Returns whether `proof` completes the latest version of its file.

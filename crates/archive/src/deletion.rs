@@ -6,12 +6,13 @@
 
 use std::collections::BTreeSet;
 
+use veract_log_store::ArchiveFile;
 use veract_protocol::{Height, LaneId, NodeId, SECOND, Timestamp};
 use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
     archive::Archive,
-    catalog::Catalog,
+    catalog::{Catalog, CompleteVersion},
     error::Result,
     fragment_query::FragmentQuery,
     fragments::FragmentId,
@@ -58,50 +59,73 @@ fn plan_deletion(
     target: Target,
     max_time: Timestamp,
 ) -> Result<Option<DeletionPlan>> {
-    let (page, first_height) = match target {
-        Target::Fragments(page) => (page, 0),
-        Target::Segments(lane) => {
-            let first_height = archive.store.open_lane(lane).get_deleted_height() + 1;
-            let Some(first) = catalog.find_version(&archive.disk, lane, first_height)? else {
-                return Ok(None);
-            };
-            (first.id().page(), first_height)
-        }
+    let page = match target {
+        Target::Fragments(page) => page,
+        Target::Segments(lane) => return plan_segment_deletion(archive, catalog, lane, max_time),
     };
-    let mut plan = DeletionPlan::default();
-    if let Target::Fragments(_) = target {
-        let stored = archive.fragments.list_fragments(page)?;
-        for row in
-            catalog.read_page(&archive.disk, page)?.into_iter().filter(|row| row.time <= max_time)
-        {
-            let replaced = stored
-                .iter()
-                .filter(|stored| catalog.is_replaced_by(&stored.version, &row.version));
-            let count = plan.fragments.len();
-            plan.fragments.extend(replaced.map(|stored| stored.id()));
-            plan.versions.extend((plan.fragments.len() > count).then_some(row.version));
-            if plan.versions.len() == VERSIONS_PER_QUERY {
-                break;
-            }
-        }
-        return Ok((!plan.fragments.is_empty()).then_some(plan));
-    }
-    // A segment may continue in the next page.
-    let pages = [page, PageId { number: page.number + 1, ..page }];
-    let rows =
-        [catalog.read_page(&archive.disk, pages[0])?, catalog.read_page(&archive.disk, pages[1])?];
-    let rows =
-        rows.into_iter().flatten().skip_while(|row| row.version.file.last_height < first_height);
-    let (log, mut height) = (archive.store.open_lane(page.lane), 0);
-    for row in rows.take_while(|row| row.time <= max_time) {
-        height = log.find_deletable_height(row.version.file.last_height);
-        plan.versions.push(row.version);
-        if height >= first_height && plan.versions.len() >= VERSIONS_PER_QUERY {
+    let (mut plan, stored) = (DeletionPlan::default(), archive.fragments.list_fragments(page)?);
+    for row in
+        catalog.read_page(&archive.disk, page)?.into_iter().filter(|row| row.time <= max_time)
+    {
+        let replaced =
+            stored.iter().filter(|stored| catalog.is_replaced_by(&stored.version, &row.version));
+        let count = plan.fragments.len();
+        plan.fragments.extend(replaced.map(|stored| stored.id()));
+        plan.versions.extend((plan.fragments.len() > count).then_some(row.version));
+        if plan.versions.len() == VERSIONS_PER_QUERY {
             break;
         }
     }
-    plan.versions.retain(|version| version.file.first_height <= height);
-    Ok((height >= first_height).then_some(plan))
+    Ok((!plan.fragments.is_empty()).then_some(plan))
+}
+
+/// Returns the files of the first segments of `lane` that could be deleted. It passes over the segments
+/// with a block in a gap, or in a file with an accepted loss, which may never become redundant. Blocking.
+fn plan_segment_deletion(
+    archive: &Archive,
+    catalog: &Catalog,
+    lane: LaneId,
+    max_time: Timestamp,
+) -> Result<Option<DeletionPlan>> {
+    let (log, mut first_height) = (archive.store.open_lane(lane), 1);
+    while let Some(candidate) = log.find_deletable_heights(first_height..=Height::MAX)
+        && let Some(first) = catalog.find_next_version(&archive.disk, lane, *candidate.start())?
+    {
+        // A segment may continue in the next page.
+        let page = first.id().page();
+        let pages = [page, PageId { number: page.number + 1, ..page }];
+        let rows = [
+            catalog.read_page(&archive.disk, pages[0])?,
+            catalog.read_page(&archive.disk, pages[1])?,
+        ];
+        let rows = rows.into_iter().flatten().skip(first.id().row_index());
+        let (mut versions, mut heights) = (Vec::new(), None);
+        let (mut next_height, mut later_height) = (*candidate.start(), None);
+        for CompleteVersion { version, .. } in rows.take_while(|row| row.time <= max_time) {
+            if version.file.first_height > next_height {
+                later_height = Some(version.file.first_height);
+                break;
+            } else if archive.has_accepted_loss(&version) {
+                later_height = Some(version.file.last_height + 1);
+                break;
+            }
+            heights = log.find_deletable_heights(*candidate.start()..=version.file.last_height);
+            next_height = version.file.last_height + 1;
+            versions.push(version);
+            if heights.is_some() && versions.len() >= VERSIONS_PER_QUERY {
+                break;
+            }
+        }
+        match (heights, later_height) {
+            (Some(heights), _) => {
+                versions.retain(|version| version.file.first_height <= *heights.end());
+                return Ok(Some(DeletionPlan { versions, fragments: Vec::new() }));
+            }
+            (None, Some(height)) => first_height = height,
+            (None, None) => break,
+        }
+    }
+    Ok(None)
 }
 
 impl Deletion {
@@ -214,10 +238,11 @@ impl Deletion {
             });
         } else {
             let last = versions.iter().take_while(is_redundant).last();
-            let (lane, height): (LaneId, Height) =
-                (versions[0].file.lane, last.map_or(0, |last| last.file.last_height));
+            let ArchiveFile { lane, first_height, .. } = versions[0].file;
+            let last_height = last.map_or(0, |last| last.file.last_height);
             round.spawn(TaskKind::Coding, move |archive| {
-                let count = archive.store.open_lane(lane).delete_segments(height);
+                let count =
+                    archive.store.open_lane(lane).delete_segments(first_height..=last_height);
                 TaskResult::Deleted(None, count.map(|count| (count, 0)).map_err(Into::into))
             });
         }

@@ -11,7 +11,7 @@ use crate::{
     error::Result,
     fragments::FragmentId,
     inventory::Inventory,
-    message::Body,
+    message::{Body, HeightBounds},
     peers::Peers,
     placement::Holders,
     record::{ArchiveClaim, StartedVersion},
@@ -59,14 +59,10 @@ impl Holder {
         self.lost_versions.iter().map(|lost| (lost.id(), lost.fragments_root)).collect()
     }
 
-    /// Returns the first block of those versions in each lane.
-    pub fn list_lost_heights(&self) -> BTreeMap<LaneId, Height> {
-        let mut heights = BTreeMap::new();
-        for Version { file, .. } in &self.lost_versions {
-            let height = heights.entry(file.lane).or_insert(file.first_height);
-            *height = file.first_height.min(*height);
-        }
-        heights
+    /// Returns the blocks of those versions.
+    pub fn list_lost_heights(&self) -> Vec<(LaneId, HeightBounds)> {
+        let files = self.lost_versions.iter().map(|lost| lost.file);
+        files.map(|file| (file.lane, (file.first_height, file.last_height))).collect()
     }
 
     /// Lists the open versions that started at or below `height`, of which this node lacks its fragment.

@@ -64,7 +64,7 @@ fn check_page(
     let stored_bytes = stored.iter().map(StoredFragment::stored_bytes).sum();
     let (mut check, mut holders) =
         (PageCheck { stored_bytes, ..PageCheck::default() }, BTreeMap::new());
-    let deleted_height = archive.store.open_lane(page.lane).get_deleted_height();
+    let deleted_heights = archive.store.open_lane(page.lane).get_deleted_heights();
     for version in rows.into_iter().map(|row| row.version) {
         let layout = version.layout;
         let holders =
@@ -77,7 +77,8 @@ fn check_page(
         if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
             // Nothing waits for a file that is given up, but its repair is still tried.
             counts.missing_count += u64::from(!archive.has_accepted_loss(&version));
-            check.lacks_deleted_file |= version.file.first_height <= deleted_height;
+            check.lacks_deleted_file |=
+                deleted_heights.overlaps(&(version.file.first_height..=version.file.last_height));
             check.missing.push(version);
         }
     }

@@ -14,6 +14,7 @@ mod drain_check;
 mod drain_request;
 mod error;
 mod fetcher;
+mod file_reader;
 mod fragment_query;
 mod fragments;
 mod holder;

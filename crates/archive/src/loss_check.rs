@@ -56,9 +56,13 @@ impl LossCheck {
             else {
                 continue;
             };
-            let height = check.height;
+            let deleted = log
+                .get_deleted_heights()
+                .into_iter()
+                .find(|heights| *heights.end() >= check.height);
+            let height = deleted.as_ref().map_or(0, |heights| check.height.max(*heights.start()));
             check.due_at = Instant::MAX;
-            if check.was_gated && round.replica.is_current || height > log.get_deleted_height() {
+            if check.was_gated && round.replica.is_current || deleted.is_none() {
                 self.lanes.remove(&lane);
             } else if check.failing_since.is_some_and(|since| round.now >= since + STEP_TIMEOUT) {
                 round.spawn(TaskKind::Background, move |archive| {

@@ -90,20 +90,22 @@ impl SealRequest {
 /// The epoch of a node's registry, and the height of the log of cuts that its catalog reflects. Heights
 /// repeat after a recovery, and those of an abandoned log may be higher.
 pub type CatalogPosition = (RecoveryEpoch, Height);
+/// The first and the last height of consecutive blocks.
+pub type HeightBounds = (Height, Height);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Report {
     /// Whether the sender follows the log of cuts, and has space for fragments.
     pub is_available: bool,
-    /// For each lane of which it has deleted segments, the height up to which it depends on the archive.
-    pub deleted_heights: BTreeMap<LaneId, Height>,
+    /// For each lane of which it has deleted segments, the heights for which it depends on the archive.
+    pub deleted_heights: BTreeMap<LaneId, Vec<HeightBounds>>,
     pub catalog_position: CatalogPosition,
     /// The layouts in which it lacks a fragment of a complete version. `None` until it has checked all.
     pub incomplete_layouts: Option<Vec<Layout>>,
     /// Some complete versions, by their roots, of which the nodes that answer have too few fragments.
     pub lost_versions: Vec<(FileId, Hash)>,
-    /// The first block of those in each lane.
-    pub lost_heights: BTreeMap<LaneId, Height>,
+    /// The blocks of those.
+    pub lost_heights: Vec<(LaneId, HeightBounds)>,
     /// Whether it is refilling an empty disk, and has no fragment yet.
     pub is_empty: bool,
     /// Changes at each start, and whenever it finds that it has lost a fragment.

@@ -1,12 +1,16 @@
 //! The latest reports of the storage nodes, this one included.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::RangeInclusive,
+};
 
+use veract_log_store::HeightSet;
 use veract_protocol::{Height, LaneId, NodeId, NodeRole, Registry, SECOND};
 use veract_state_machine::Instant;
 
 use crate::{
-    message::{Body, CatalogPosition, Report},
+    message::{Body, CatalogPosition, HeightBounds, Report},
     placement::{Holders, get_failure_tolerance},
     round::Round,
     version::Layout,
@@ -28,6 +32,12 @@ pub struct Peers {
 
 fn get_report_interval(registry: &Registry) -> u64 {
     SECOND.max(registry.get_replicas(LaneId::CUTS).len() as u64 * SECOND / REPORTS_PER_SECOND)
+}
+
+/// Whether the sender of `report` has deleted a block of `lane` from `first` to `last`.
+fn has_deleted(report: &Report, lane: LaneId, (first, last): HeightBounds) -> bool {
+    let mut deleted = report.deleted_heights.get(&lane).into_iter().flatten();
+    deleted.any(|bounds| bounds.0 <= last && first <= bounds.1)
 }
 
 impl Peers {
@@ -110,21 +120,30 @@ impl Peers {
         self.reports().filter(move |(_, report)| is_ready(report)).map(|(node, _)| node)
     }
 
-    /// Returns the lanes of which a majority of the members has deleted segments, each with the height
-    /// that they have all reached. Only members that have all their fragments count.
-    pub fn list_deleted_heights(&self, registry: &Registry) -> Vec<(LaneId, Height)> {
+    /// Returns the blocks that a majority of the members has deleted. Only members that have all their
+    /// fragments count.
+    pub fn list_deleted_heights(
+        &self,
+        registry: &Registry,
+    ) -> Vec<(LaneId, RangeInclusive<Height>)> {
         let members = registry.get_replicas(LaneId::CUTS);
         let reports = members.iter().filter_map(|node| Some(&self.reports.get(node)?.1));
         let reports =
             reports.filter(|report| report.incomplete_layouts.as_ref().is_some_and(Vec::is_empty));
-        let find_height = |lane| {
-            let mut heights = Vec::from_iter(
-                reports.clone().filter_map(|report| report.deleted_heights.get(&lane)),
-            );
-            heights.sort_unstable_by(|left, right| right.cmp(left));
-            Some((lane, **heights.get(get_failure_tolerance(members.len()))?))
+        let list_ranges = |lane| {
+            let bounds = reports.clone().filter_map(|report| report.deleted_heights.get(&lane));
+            let edges = bounds.flatten().flat_map(|(first, last)| [first.saturating_sub(1), *last]);
+            let edges = Vec::from_iter(BTreeSet::from_iter(edges));
+            // No report begins or ends between two adjacent edges.
+            let is_deleted = |heights: &RangeInclusive<Height>| {
+                let bounds = heights.clone().into_inner();
+                let holders = reports.clone().filter(|report| has_deleted(report, lane, bounds));
+                holders.count() > get_failure_tolerance(members.len())
+            };
+            let ranges = edges.windows(2).map(|pair| pair[0] + 1..=pair[1]).filter(is_deleted);
+            HeightSet::from_iter(ranges).into_iter().map(move |heights| (lane, heights))
         };
-        registry.parameters().lanes().filter_map(find_height).collect()
+        registry.parameters().lanes().flat_map(list_ranges).collect()
     }
 
     pub fn has_deleted_segments(&self) -> bool {
@@ -134,8 +153,8 @@ impl Peers {
     /// Whether a repair has found too few fragments of a file that some node has deleted.
     pub fn has_lost_deleted_file(&self) -> bool {
         let mut losses = self.reports().flat_map(|(_, report)| &report.lost_heights);
-        losses.any(|(lane, height)| {
-            self.reports().any(|(_, report)| report.deleted_heights.get(lane) >= Some(height))
+        losses.any(|(lane, bounds)| {
+            self.reports().any(|(_, report)| has_deleted(report, *lane, *bounds))
         })
     }
 

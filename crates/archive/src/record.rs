@@ -17,6 +17,13 @@ pub enum ArchiveRecord {
     /// It replaces any version of its file that is started and not complete.
     Start(Version),
     Complete(CompletionProof),
+    /// A `Start` of a lane's next file that leaves a gap, because the blocks in between need an accepted loss.
+    StartAfterGap(Version),
+    /// Drops the files of `lane` that have no complete version, if the first of them has this `start_hash`.
+    Abandon {
+        lane: LaneId,
+        start_hash: Hash,
+    },
 }
 
 impl ArchiveRecord {

@@ -5,6 +5,8 @@
 //! since its disk was lost, and the disk counts as lost until it can discard no more, and has its
 //! fragments of what it has discarded.
 
+use std::ops::RangeInclusive;
+
 use veract_log_store::StoreError;
 use veract_protocol::{Height, LaneId};
 use veract_state_machine::{Instant, TaskKind};
@@ -28,14 +30,16 @@ pub struct Refill {
     due_at: Instant,
 }
 
-/// Discards the segments up to `heights` if that is needed, and returns their number. Blocking.
-fn discard_segments(archive: &Archive, heights: &[(LaneId, Height)]) -> Result<u32> {
+/// Discards the segments within `ranges` if that is needed, and returns their number. Blocking.
+fn discard_segments(archive: &Archive, ranges: &[(LaneId, RangeInclusive<Height>)]) -> Result<u32> {
     archive.begin_refill()?;
     let min_free_bytes = MIN_FREE_FILE_COUNT * archive.options.file_bytes as u64;
     let mut total_count = 0;
     if archive.disk.check_space(min_free_bytes) == Err(StoreError::Full) {
-        for (lane, height) in heights {
-            while let count @ 1.. = archive.store.open_lane(*lane).delete_segments(*height)? {
+        for (lane, heights) in ranges {
+            while let count @ 1.. =
+                archive.store.open_lane(*lane).delete_segments(heights.clone())?
+            {
                 total_count += count;
             }
         }

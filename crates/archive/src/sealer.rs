@@ -10,6 +10,7 @@ use crate::{
     archive::Archive,
     coding::{EncodedFile, ProvenChunks},
     error::{ArchiveError, Result},
+    file_reader::FileReader,
     fragments::FragmentId,
     message::{Body, SealRequest},
     round::{Round, STEP_TIMEOUT},
@@ -32,9 +33,14 @@ pub struct Sealer {
 }
 
 /// Blocking.
-fn seal_file(archive: &Archive, request: SealRequest) -> Result<(Version, Arc<EncodedFile>)> {
+fn seal_file(
+    archive: &Archive,
+    request: SealRequest,
+    reader: &mut FileReader,
+) -> Result<(Version, Arc<EncodedFile>)> {
     let SealRequest { number, file, layout } = request;
-    let bytes = archive.store.open_lane(file.lane).build_archive_file(&file)?;
+    let bytes = archive.store.open_lane(file.lane).build_archive_file(&file);
+    let bytes = bytes.or_else(|error| reader.read_after_loss(archive, &file, error))?;
     if !layout.is_valid_for(bytes.len()) {
         return Err(ArchiveError::InvalidLayout { layout, file_bytes: bytes.len() });
     }
@@ -56,7 +62,11 @@ impl Sealer {
             round.send(from, &Body::Sealed(sealed.version.clone()));
         } else if self.requester.is_none() {
             (self.requester, self.sealed) = (Some((from, request.id())), None);
-            round.spawn_resumable(move |archive| seal_file(archive, request), TaskResult::Sealed);
+            let mut reader = FileReader::default();
+            round.spawn_resumable(
+                move |archive| seal_file(archive, request, &mut reader),
+                TaskResult::Sealed,
+            );
         }
     }
 

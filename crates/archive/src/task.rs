@@ -59,7 +59,8 @@ pub enum TaskResult {
 /// Returns `None` if it lacks bytes of the archive.
 pub type ResumableTask = Box<dyn FnMut() -> Option<TaskResult> + Send>;
 
-/// What a node may delete if `versions` are redundant: `fragments`, or without any its segments.
+/// What a node may delete if `versions` are redundant: `fragments`, or without any the segments
+/// within their files, which then leave no gap.
 #[derive(Default)]
 pub struct DeletionPlan {
     pub versions: Vec<Version>,

@@ -8,6 +8,7 @@ use crate::{
     archive::Archive,
     download::{Download, Downloads, Purpose},
     error::Result,
+    file_reader::FileReader,
     message::Body,
     peers::Peers,
     record::{ArchiveClaim, StartedVersion},
@@ -60,13 +61,18 @@ impl Verifier {
             self.active = None;
             return;
         }
-        let mut reconstructed = None;
+        let (mut reconstructed, mut reader) = (None, FileReader::default());
         let verify_file = move |archive: &Archive| {
             let reconstruct =
                 || download.reconstruct_file().map(|encoded| encoded.get_file(&download.version));
             let (bytes, file) =
                 (reconstructed.get_or_insert_with(reconstruct).clone()?, download.version.file);
-            Ok(archive.store.open_lane(file.lane).verify_archive_file(&file, bytes)?)
+            let result =
+                archive.store.open_lane(file.lane).verify_archive_file(&file, bytes.clone());
+            result.or_else(|error| {
+                let expected = reader.read_after_loss(archive, &file, error.clone())?;
+                (bytes == expected).then_some(()).ok_or(error.into())
+            })
         };
         round.spawn_resumable(verify_file, TaskResult::Verified);
     }

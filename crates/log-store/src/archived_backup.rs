@@ -10,7 +10,10 @@ use crate::StoreOptions;
 use crate::disk::Placement;
 use crate::error::{Result, StoreError};
 use crate::files::Files;
-use crate::lane::{Manifest, compute_nodes, count_nodes, get_peaks, get_segment_name, locate_node};
+use crate::lane::{
+    Manifest, compute_nodes, count_nodes, get_peaks, get_segment_name, locate_node,
+    read_retained_node,
+};
 use crate::segment::{IndexedBlock, SegmentBuilder};
 
 /// Returns some of the first blocks of a lane at the given heights, or why there are none.
@@ -31,12 +34,16 @@ impl NodeSource for CopiedTree<'_> {
         let (height, node_number) = locate_node(level, index);
         let number = self.manifest.find_segment(height);
         let first_node = count_nodes(self.manifest.get_heights(number).start() - 1);
-        let segment = self.manifest.open_segment(self.files, self.lane, number)?;
-        Ok(segment.create_cursor().read_node(node_number - first_node)?)
+        match self.manifest.open_segment(self.files, self.lane, number) {
+            Ok(segment) => Ok(segment.create_cursor().read_node(node_number - first_node)?),
+            Err(error) => {
+                read_retained_node(self.files, self.lane, (level, index))?.ok_or(error.into())
+            }
+        }
     }
 }
 
-/// Writes the segment `number` to `files`, which has all earlier ones, and returns its length.
+/// Writes the segment `number` to `files`, which has all earlier ones or their accepted losses, and returns its length.
 pub(crate) fn write_fetched_segment(
     files: &Files,
     (lane, manifest): (LaneId, &Manifest),

@@ -241,13 +241,14 @@ impl<'a, 'b> Copier<'a, 'b> {
 
     fn copy_segments(&mut self, manifests: &BTreeMap<LaneId, Manifest>) -> Result<()> {
         for (&lane, manifest) in manifests {
-            let (segment_count, mut deleted_count) = (manifest.get_segment_count(), 0);
+            let (segment_count, mut prefix) =
+                (manifest.get_segment_count(), ArchivedPrefix::default());
             // The node may have deleted a segment since this copy began.
             let mut is_deleted = |source: &Files, number| -> Result<bool> {
-                if number >= deleted_count {
-                    deleted_count = ArchivedPrefix::read_count(source, lane)?;
+                if !prefix.is_deleted(number) {
+                    prefix = ArchivedPrefix::read_latest(source, lane)?;
                 }
-                Ok(number < deleted_count)
+                Ok(prefix.is_deleted(number))
             };
             for number in
                 self.segment_counts.insert(lane, segment_count).unwrap_or(0)..segment_count

@@ -167,9 +167,13 @@ impl Files {
 
     /// Reads a file of [`Self::write_value`]. Returns `None` if it is missing or damaged.
     pub fn read_value<T: BorshDeserialize>(&self, name: &str, format: Format) -> Result<Option<T>> {
+        self.parse_envelope(name, format, &self.read_bytes(name)?)
+    }
+
+    /// Returns the bytes of the file `name`, or none if it is missing.
+    pub fn read_bytes(&self, name: &str) -> Result<Vec<u8>> {
         let bytes = ignore_damage(self.open_file(name).and_then(|file| file.read_all()));
-        let bytes = bytes.map_err(add_file_name(name))?;
-        self.parse_envelope(name, format, &bytes.unwrap_or_default())
+        Ok(bytes.map_err(add_file_name(name))?.unwrap_or_default())
     }
 
     /// Opens a file of [`FileWriter::commit_with_footer`]. Such files can be rebuilt or fetched,

@@ -62,7 +62,7 @@ impl StoreImage {
     pub fn has_later_deletion(&self) -> Result<bool> {
         for lane in self.manifests.keys() {
             let count = self.store.open_lane(*lane).count_deleted_segments();
-            if ArchivedPrefix::read_count(&self.source, *lane)? > count {
+            if ArchivedPrefix::read_latest(&self.source, *lane)?.count_deleted() > count {
                 return Ok(true);
             }
         }

@@ -5,6 +5,7 @@
 
 pub mod archive;
 pub mod archive_drains;
+pub mod archive_gaps;
 pub mod bases;
 pub mod corrections;
 pub mod cuts;

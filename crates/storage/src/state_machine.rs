@@ -237,6 +237,8 @@ impl LaneStateMachine {
         let previous =
             std::mem::replace(self, open(self.log.clone(), registry, self.lane(), node)?);
         self.rows.copy_settings(&previous.rows);
+        (self.snapshot_interval_bytes, self.snapshot_bytes_per_item) =
+            (previous.snapshot_interval_bytes, previous.snapshot_bytes_per_item);
         Ok(())
     }
 

@@ -210,7 +210,15 @@ impl Job {
             self.retry_at = round.now + RETRY_INTERVAL;
             match &self.step {
                 Step::Sealing { request, sealer } => round.send(*sealer, &Body::Seal(*request)),
-                Step::Starting(version) => round.propose(&ArchiveRecord::Start(version.clone())),
+                Step::Starting(version) => {
+                    let files = round.catalog.get_lane(version.file.lane);
+                    let leaves_gap = version.number == files.file_count
+                        && version.file.first_height > files.last_height + 1;
+                    round.propose(&match leaves_gap {
+                        true => ArchiveRecord::StartAfterGap(version.clone()),
+                        false => ArchiveRecord::Start(version.clone()),
+                    })
+                }
                 Step::Waiting | Step::Collecting => {}
             }
         }

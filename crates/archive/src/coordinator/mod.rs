@@ -17,7 +17,7 @@ use crate::{
     message::SealRequest,
     peers::Peers,
     placement::{needs_new_version, select_layout},
-    record::ArchiveClaim,
+    record::{ArchiveClaim, ArchiveRecord},
     round::{RETRY_INTERVAL, Round, STEP_TIMEOUT},
     task::TaskResult,
     version::{FileId, Layout, PageId, Version},
@@ -34,7 +34,8 @@ enum NextFile {
     /// The blocks after the first height, up to the second and sealed one, fill no file.
     TooSmall(Height, Height),
     FailedAt(Instant),
-    Found(ArchiveFile),
+    /// The file after this height.
+    Found(Height, ArchiveFile),
 }
 
 #[derive(Default)]
@@ -48,6 +49,9 @@ pub struct Coordinator {
     searched_page: Option<PageId>,
     /// `Instant::MAX` while that search runs.
     search_due_at: Instant,
+    /// For each page, the file whose replacement was started last.
+    replaced_numbers: BTreeMap<PageId, u32>,
+    abandonment_due_at: Instant,
 }
 
 impl Coordinator {
@@ -78,6 +82,7 @@ impl Coordinator {
 
     pub fn advance(&mut self, round: &mut Round, peers: &Peers, inventory: &Inventory) {
         self.follow_catalog(round);
+        self.abandon_lost_files(round);
         let layout = self.select_layout(round, peers);
         self.workers.busy = self.jobs.values().flat_map(Job::list_workers).collect();
         self.jobs.retain(|_, job| job.advance(round, &mut self.workers, layout));
@@ -99,7 +104,7 @@ impl Coordinator {
         heights: (Height, Height),
     ) {
         let next = match result {
-            Ok(Some(file)) => NextFile::Found(file),
+            Ok(Some(file)) => NextFile::Found(heights.0, file),
             Ok(None) => NextFile::TooSmall(heights.0, heights.1),
             Err(error) => {
                 tracing::debug!(%lane, %error, "the next file of the archive cannot be selected");
@@ -115,7 +120,11 @@ impl Coordinator {
         peers: &Peers,
         result: Result<Vec<Version>>,
     ) {
-        let (versions, job_count) = (result.unwrap_or_default(), self.jobs.len());
+        let (mut versions, job_count) = (result.unwrap_or_default(), self.jobs.len());
+        // The files of a page take turns, so that those which no node can seal do not take all jobs.
+        versions.sort_by_key(|version| {
+            Some(&version.number) <= self.replaced_numbers.get(&version.id().page())
+        });
         let layout = self.select_layout(round, peers);
         for (Version { number, file, .. }, layout) in
             versions.into_iter().zip(layout.iter().cycle())
@@ -123,8 +132,9 @@ impl Coordinator {
             let request = SealRequest { number, file, layout: *layout };
             if self.count_old_file_jobs(round) < MAX_OLD_FILE_JOBS
                 && !self.jobs.contains_key(&request.id())
+                && self.start_job(round, request)
             {
-                self.start_job(round, request);
+                self.replaced_numbers.insert(request.id().page(), number);
             }
         }
         round.count("archive_replaced_versions", (self.jobs.len() - job_count) as u64);
@@ -168,10 +178,31 @@ impl Coordinator {
         })
     }
 
-    fn start_job(&mut self, round: &mut Round, request: SealRequest) {
+    /// Returns `false` if no node can seal the file now.
+    fn start_job(&mut self, round: &mut Round, request: SealRequest) -> bool {
         let mut job = Job::new(request.number, request.file);
-        if job.advance(round, &mut self.workers, Some(request.layout)) {
-            self.jobs.insert(request.id(), job);
+        let has_started = job.advance(round, &mut self.workers, Some(request.layout));
+        self.jobs.extend(has_started.then_some((request.id(), job)));
+        has_started
+    }
+
+    /// A file that needs an accepted loss cannot be verified, and no later one is completed before it.
+    fn abandon_lost_files(&mut self, round: &mut Round) {
+        if round.now < self.abandonment_due_at {
+            return;
+        }
+        self.abandonment_due_at = round.now + RETRY_INTERVAL;
+        for lane in round.registry.parameters().lanes() {
+            if let Some(started) = round.catalog.get_first_incomplete_version(lane)
+                && round
+                    .archive
+                    .store
+                    .open_lane(lane)
+                    .depends_on_accepted_loss(&started.version.file)
+            {
+                let start_hash = started.start_hash;
+                round.propose(&ArchiveRecord::Abandon { lane, start_hash });
+            }
         }
     }
 
@@ -184,11 +215,12 @@ impl Coordinator {
             return;
         }
         match self.next_files.get(&lane) {
-            Some(NextFile::Found(file)) if file.first_height == files.last_height + 1 => {
-                return self.start_job(
+            Some(NextFile::Found(last, file)) if *last == files.last_height => {
+                self.start_job(
                     round,
                     SealRequest { number: files.file_count, file: *file, layout },
                 );
+                return;
             }
             Some(NextFile::Searching) => return,
             Some(NextFile::TooSmall(last, sealed)) if (*last, *sealed) == heights => return,

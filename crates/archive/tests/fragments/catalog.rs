@@ -84,6 +84,41 @@ fn files_continue_their_lane_and_complete_in_order() {
     assert!(is_accepted(&store, &registry, proof) && is_accepted(&store, &registry, next_proof));
 }
 
+#[test]
+fn abandonment_drops_only_incomplete_files_and_a_gap_ends_the_gapless_height() {
+    let (store, registry, first) = create_network();
+    let (disk, lane) = (store.get_archive_disk(), first.file.lane);
+    let started = start_version(&store, &first);
+    assert!(is_accepted(&store, &registry, build_proof(&registry, &started)));
+    let open = [1, 2].map(|number| start_version(&store, &build_version(number, 2, LAYOUT, 500).0));
+    let replacement = start_version(&store, &build_version(0, 3, LAYOUT, 500).0);
+    for (start_hash, open_count) in [&started, &replacement, &open[1], &open[0]]
+        .map(|started| started.start_hash)
+        .into_iter()
+        .zip([3, 3, 3, 1])
+    {
+        commit_record(&store, &ArchiveRecord::Abandon { lane, start_hash });
+        assert_eq!(load_catalog(&store, &registry).unwrap().open_versions.len(), open_count);
+    }
+    commit_record(&store, &ArchiveRecord::Complete(build_proof(&registry, &open[0])));
+    assert_eq!(load_catalog(&store, &registry).unwrap().count_complete_files(), 1);
+
+    let later = Version { number: 1, ..build_version(5, 4, LAYOUT, 500).0 };
+    let overlapping = ArchiveFile { first_height: first.file.last_height, ..later.file };
+    commit_record(
+        &store,
+        &ArchiveRecord::StartAfterGap(Version { file: overlapping, ..later.clone() }),
+    );
+    commit_record(&store, &ArchiveRecord::StartAfterGap(later.clone()));
+    let started = load_catalog(&store, &registry).unwrap().open_versions[&later.id()].clone();
+    assert!(is_accepted(&store, &registry, build_proof(&registry, &started)));
+    let (catalog, height) = (load_catalog(&store, &registry).unwrap(), later.file.first_height);
+    assert_eq!(catalog.find_gapless_height(&disk, lane), Ok(first.file.last_height));
+    let found =
+        [height - 1, height].map(|height| catalog.find_version(&disk, lane, height).unwrap());
+    assert_eq!(found, [None, Some(later)]);
+}
+
 /// A node that signed for it could lose its disk, and pass its gate before the record is certified.
 #[test]
 fn uncommitted_start_opens_no_version() {

@@ -124,6 +124,10 @@ impl Run {
         Ok(self.read_rows(self.get_extent(table)?, (0..self.count_rows_before(table, key)?).rev()))
     }
 
+    pub fn has_source_in(&self, sources: &Range<u32>) -> bool {
+        self.sources.start.max(sources.start) < self.sources.end.min(sources.end)
+    }
+
     pub(super) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Ordering::Relaxed)
     }

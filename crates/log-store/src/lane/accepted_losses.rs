@@ -47,6 +47,14 @@ pub(crate) fn has_accepted_loss(files: &Files, lane: LaneId) -> Result<bool> {
     Ok(!LossRecord::read(files, lane)?.segments.is_empty())
 }
 
+pub(crate) fn read_retained_node(
+    files: &Files,
+    lane: LaneId,
+    position: NodePosition,
+) -> Result<Option<Hash>> {
+    Ok(LossRecord::read(files, lane)?.nodes.remove(&position))
+}
+
 impl Manifest {
     /// Returns whether `source` has accepted the loss of the segment `number`, and copies that record.
     pub fn copy_accepted_loss(
@@ -85,15 +93,19 @@ impl LaneLog {
     /// Returns the lowest height above which no block, and no proof of one, needs an accepted loss.
     pub fn get_loss_horizon(&self) -> Height {
         let mut height = self.list_lost_ranges().pop().map_or(0, |heights| *heights.end());
-        let is_lost = |position @ (level, index): &NodePosition| {
-            self.is_block_lost(locate_node(*level, *index).0)
-                && !self.0.retained_nodes.lock().contains_key(position)
-        };
         // A peak is needed until its right sibling is complete.
-        while let Some((level, index)) = list_peak_positions(height).find(is_lost) {
+        while let Some((level, index)) = self.find_lost_peak(height) {
             height = locate_node(level, index + 1).0;
         }
         height
+    }
+
+    /// Returns a peak of the tree at `height` that is in an accepted loss, and not retained. Does no I/O.
+    pub(super) fn find_lost_peak(&self, height: Height) -> Option<NodePosition> {
+        list_peak_positions(height).find(|position @ (level, index)| {
+            self.is_block_lost(locate_node(*level, *index).0)
+                && !self.0.retained_nodes.lock().contains_key(position)
+        })
     }
 
     /// Whether the state after the block at `height` can be derived: no lost block precedes it, or the

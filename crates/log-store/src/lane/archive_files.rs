@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use veract_protocol::{Hash, HashedBlock, Height};
 
-use super::LaneLog;
 use super::proofs::StoredTree;
 use super::sealing::compute_nodes;
 use super::tree::get_peaks;
+use super::{HeightSet, LaneLog};
 use crate::archive_reader::ArchiveFile;
 use crate::disk::{MemoryDisk, Placement};
 use crate::error::{Result, StoreError, create_damage_error};
@@ -37,14 +37,19 @@ impl LaneLog {
             * u64::from(later_count)
     }
 
-    /// Returns the shortest file from `first_height` on whose sealed blocks have `min_bytes`. Blocking.
+    /// Returns the shortest file from `first_height` on whose sealed blocks have `min_bytes`. It starts
+    /// later only if it would need an accepted loss. Blocking.
     pub fn find_archive_file(
         &self,
-        first_height: Height,
+        mut first_height: Height,
         min_bytes: usize,
     ) -> Result<Option<ArchiveFile>> {
         let (manifest, mut byte_count) = (self.get_manifest(), 0);
         for number in manifest.find_segment(first_height)..manifest.get_segment_count() {
+            if self.is_segment_lost(number) || self.find_lost_peak(first_height - 1).is_some() {
+                (first_height, byte_count) = (manifest.get_heights(number).end() + 1, 0);
+                continue;
+            }
             let mut heights = manifest.get_heights(number).filter(|height| *height >= first_height);
             let last_height = self.read_segment(number, |segment| {
                 Ok(heights.find(|height| {
@@ -58,6 +63,13 @@ impl LaneLog {
             }
         }
         Ok(None)
+    }
+
+    /// Whether a block of `file`, or a peak before it, is in an accepted loss. Does no I/O.
+    pub fn depends_on_accepted_loss(&self, file: &ArchiveFile) -> bool {
+        let lost_heights = HeightSet::from_iter(self.list_lost_ranges());
+        lost_heights.overlaps(&(file.first_height..=file.last_height))
+            || self.find_lost_peak(file.first_height - 1).is_some()
     }
 
     /// Returns the bytes of a file with the committed blocks of `file`. They differ between nodes. Blocking.

@@ -45,7 +45,7 @@ impl LaneLog {
         let segment_number = state.manifest.find_segment(first_height);
         let mut heights = first_height..=*state.manifest.get_heights(segment_number).end();
         drop(state);
-        if segment_number < self.count_deleted_segments() {
+        if self.is_segment_deleted(segment_number) {
             return self
                 .read_archived_blocks(first_height..=last_height.min(*heights.end()), max_bytes);
         }
@@ -104,10 +104,10 @@ impl LaneLog {
 
     /// Closes the files of deleted and replaced segments, which would keep their disk space.
     pub(super) fn close_stale_segments(&self) {
-        let deleted_count = self.count_deleted_segments();
+        let prefix = self.get_archived_prefix();
         let current_generation = self.0.segment_generation.load(Ordering::Acquire);
         self.0.shared.open_segments.retain(|&(lane, number, generation)| {
-            lane != self.0.id || (number >= deleted_count && generation == current_generation)
+            lane != self.0.id || (!prefix.is_deleted(number) && generation == current_generation)
         });
     }
 

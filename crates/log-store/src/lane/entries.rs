@@ -1,7 +1,7 @@
 //! Reading one process's entries, without decoding those of other processes.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use veract_protocol::{Entry, Height, ProcessId, Slot, get_encoded_size};
@@ -165,33 +165,56 @@ impl LaneLog {
         prefetch_count: usize,
         visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
     ) -> Result<bool> {
-        let deleted_count = self.count_deleted_segments().min(segment_count);
-        let mut is_stopped = false;
-        let mut visit_archived =
-            |segment: &Segment, row: &SlotRangeRow, slots: &RangeInclusive<Slot>| {
-                let mut visit = |slot, location: EntryLocation| {
-                    visit(slot, location).inspect(|continues| is_stopped = !continues)
+        let mut first_number = 0;
+        for deleted in self.get_archived_prefix().list_deleted_ranges() {
+            let deleted = deleted.start.min(segment_count)..deleted.end.min(segment_count);
+            let mut is_stopped = false;
+            if !self.visit_stored_rows(
+                runs,
+                first_number..deleted.start,
+                (process, slots),
+                visit,
+            )? {
+                return Ok(false);
+            }
+            let mut visit_archived =
+                |segment: &Segment, row: &SlotRangeRow, slots: &RangeInclusive<Slot>| {
+                    let mut visit = |slot, location: EntryLocation| {
+                        visit(slot, location).inspect(|continues| is_stopped = !continues)
+                    };
+                    visit_slot_range(segment, row, slots, &mut visit).map(|_| !is_stopped)
                 };
-                visit_slot_range(segment, row, slots, &mut visit).map(|_| !is_stopped)
-            };
-        if !self.visit_archived_rows(
-            runs,
-            deleted_count,
-            (process, slots),
-            prefetch_count,
-            &mut visit_archived,
-        )? {
-            return Ok(false);
+            first_number = deleted.end;
+            if !self.visit_archived_rows(
+                runs,
+                deleted,
+                (process, slots),
+                prefetch_count,
+                &mut visit_archived,
+            )? {
+                return Ok(false);
+            }
         }
+        self.visit_stored_rows(runs, first_number..segment_count, (process, slots), visit)
+    }
+
+    /// Visits the entries in the segments `numbers`, which are not deleted. Returns whether to continue.
+    fn visit_stored_rows(
+        &self,
+        runs: &[Arc<Run>],
+        numbers: Range<u32>,
+        (process, slots): (ProcessId, &RangeInclusive<Slot>),
+        visit: &mut impl FnMut(Slot, EntryLocation) -> io::Result<bool>,
+    ) -> Result<bool> {
         let key: [u8; 32] = join_fields(&[&process.0, &slots.start().to_be_bytes()]);
-        for run in runs.iter().filter(|run| run.sources.end > deleted_count) {
+        for run in runs.iter().filter(|run| run.has_source_in(&numbers)) {
             for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
                 let row = SlotRangeRow::decode(&self.check_index(row)?);
-                if row.segment_number >= segment_count {
+                if row.segment_number >= numbers.end {
                     return Ok(true);
                 }
                 let visit_row = |segment: &Segment| visit_slot_range(segment, &row, slots, visit);
-                if row.segment_number >= deleted_count
+                if row.segment_number >= numbers.start
                     && !self.read_segment(row.segment_number, visit_row)?
                 {
                     return Ok(false);

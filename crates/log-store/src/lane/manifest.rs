@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{Hash, Height, LaneId, Term};
@@ -178,6 +178,11 @@ impl Manifest {
     pub fn get_heights(&self, segment_number: u32) -> RangeInclusive<Height> {
         let (earlier, later) = self.segments.split_at(segment_number as usize);
         earlier.last().map_or(0, |segment| segment.last_height) + 1..=later[0].last_height
+    }
+
+    /// Returns the heights of the segments `numbers`, of which there is at least one.
+    pub fn get_range_heights(&self, numbers: Range<u32>) -> RangeInclusive<Height> {
+        *self.get_heights(numbers.start).start()..=*self.get_heights(numbers.end - 1).end()
     }
 
     /// Identifies the blocks of a segment: the root covers all up to its last, and the first height

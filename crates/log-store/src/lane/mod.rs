@@ -38,7 +38,7 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId, Term};
 
 use self::accepted_losses::LossRecord;
-pub(crate) use self::accepted_losses::has_accepted_loss;
+pub(crate) use self::accepted_losses::{has_accepted_loss, read_retained_node};
 pub(crate) use self::archived::ArchivedPrefix;
 use self::archived::ArchivedState;
 pub use self::base::{LogBase, SkippedBlocks};
@@ -47,6 +47,7 @@ use self::manifest::get_lane_path;
 pub(crate) use self::manifest::{Manifest, get_segment_name, list_sealed_lanes, read_manifests};
 pub(crate) use self::operation::Operation;
 pub use self::outline::LaneOutline;
+pub use self::repair::HeightSet;
 use self::repair::SegmentDamage;
 use self::row_files::RowFileState;
 pub use self::row_files::{RowFileReceiver, RowFileWriter};

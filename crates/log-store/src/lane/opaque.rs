@@ -52,7 +52,7 @@ impl LaneLog {
 
     /// Rewrites a segment from `builder`, which has its decoded blocks, if it lacks postings.
     pub(super) fn add_postings(&self, number: u32, builder: &SegmentBuilder) -> Result<()> {
-        if number < self.count_deleted_segments() {
+        if self.is_segment_deleted(number) {
             return Ok(());
         }
         let manifest = self.get_manifest();

@@ -29,7 +29,7 @@ impl NodeSource for StoredTree<'_> {
         if let Some(node) = log.0.retained_nodes.lock().get(&(level, index)) {
             return Ok(*node);
         }
-        if segment_number < log.count_deleted_segments() {
+        if log.is_segment_deleted(segment_number) {
             return log.read_archived_node(level, index);
         }
         if let Some(node) = log.find_salvaged_node(segment_number, (level, index)) {

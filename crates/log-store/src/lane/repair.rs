@@ -32,7 +32,7 @@ pub(super) struct SegmentDamage {
     pub is_skipped: bool,
 }
 
-type HeightSet = rangemap::RangeInclusiveSet<Height>;
+pub type HeightSet = rangemap::RangeInclusiveSet<Height>;
 
 impl SegmentDamage {
     /// Returns the damage of a segment with `heights` that has no file.
@@ -85,8 +85,8 @@ impl LaneLog {
 
     /// Opens each segment, and records those that are lost.
     pub(crate) fn find_lost_segments(&self) -> Result<()> {
-        for segment_number in self.count_deleted_segments()..self.get_manifest().get_segment_count()
-        {
+        let numbers = 0..self.get_manifest().get_segment_count();
+        for segment_number in numbers.filter(|number| !self.is_segment_deleted(*number)) {
             let error = match self.open_segment(segment_number) {
                 Ok(_) => continue,
                 Err(error) if is_unreadable(&error) => self.report_damage(segment_number, &error),
@@ -140,7 +140,7 @@ impl LaneLog {
             Err(error) => return error.into(),
         };
         let mut segments = self.0.damaged_segments.lock();
-        if segment_number < self.count_deleted_segments() {
+        if self.is_segment_deleted(segment_number) {
             // The read has raced with the deletion.
             return self.report_archive_miss();
         }
@@ -222,7 +222,7 @@ impl LaneLog {
         &self,
         segment_number: u32,
     ) -> Result<Vec<Arc<IndexedBlock>>> {
-        if segment_number < self.count_deleted_segments() {
+        if self.is_segment_deleted(segment_number) {
             return self.read_indexed_blocks(self.get_manifest().get_heights(segment_number));
         }
         let mut blocks = (self.0.damaged_segments.lock().get(&segment_number))

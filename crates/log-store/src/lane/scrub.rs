@@ -28,15 +28,13 @@ impl LaneLog {
         let cycle = cursor.cycle;
         self.0.index.scrub(max_bytes / 8)?;
         self.scrub_row_files(max_bytes / 8)?;
-        if cursor.segment_number < self.count_deleted_segments() {
-            *cursor = ScrubCursor {
-                segment_number: self.count_deleted_segments(),
-                cycle,
-                ..ScrubCursor::default()
-            };
-        }
-        while cursor.segment_number < manifest.get_segment_count() {
-            let number = cursor.segment_number;
+        let prefix = self.get_archived_prefix();
+        while let number = prefix.skip_deleted(cursor.segment_number)
+            && number < manifest.get_segment_count()
+        {
+            if number > cursor.segment_number {
+                *cursor = ScrubCursor { segment_number: number, cycle, ..ScrubCursor::default() };
+            }
             let is_file_lost =
                 self.0.damaged_segments.lock().get(&number).map(|damage| damage.is_file_lost);
             if cursor.frame_index == 0 {
@@ -68,9 +66,11 @@ impl LaneLog {
     pub fn verify_segment(&self, height: Height) -> Result<Height> {
         // The manifest is read last, so a block that it lacks was in memory during this call.
         let committed_height = self.get_committed_height();
-        let (deleted_height, manifest) = (self.get_deleted_height(), self.get_manifest());
-        if height <= deleted_height {
-            return Ok(deleted_height);
+        let (deleted_heights, manifest) = (self.get_deleted_heights(), self.get_manifest());
+        if let Some(heights) = deleted_heights.get(&height) {
+            return Ok(*heights.end());
+        } else if height == 0 {
+            return Ok(0);
         } else if height > manifest.get_last_height() {
             return Ok(committed_height);
         }

@@ -85,7 +85,7 @@ impl LaneLog {
         let segment_count = state.manifest.get_segment_count();
         let segment_number = state.manifest.find_segment(height);
         drop(state);
-        if segment_number < self.count_deleted_segments() {
+        if self.is_segment_deleted(segment_number) {
             return self.read_archived_entries(process, height, |segment, row| {
                 read_row_entries(segment, row, height)
             });

@@ -6,9 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng, rngs::StdRng};
 use veract_log_store::*;
-use veract_protocol::{Hash, HashedBlock, Height, LaneId, Term, decode, encode, hash_object};
+use veract_protocol::{Hash, HashedBlock, Height, LaneId, Slot, Term, decode, encode, hash_object};
 
+use crate::crash::list_seeds;
 use crate::faulty_disk::{Failure, FaultyDisk};
 use crate::imitation::copy_disk;
 use crate::model::{LANE, LaneModel, extend_lane, finish_maintenance, open_store};
@@ -94,7 +96,7 @@ impl Scenario {
         let store = open_store(&self.disk);
         let log = self.attach_archive(&store);
         for height in [self.archived_height / 2, self.archived_height] {
-            assert!(log.delete_segments(height).unwrap() > 2);
+            assert!(log.delete_segments(1..=height).unwrap() > 2);
         }
         (store, log)
     }
@@ -156,7 +158,7 @@ fn deletion_closes_the_segments_that_reads_have_opened() {
     let log = scenario.attach_archive(&store);
     scenario.model.assert_equal(&log);
     let handle_count = scenario.disk.count_handles();
-    let deleted_count = log.delete_segments(scenario.archived_height).unwrap() as usize;
+    let deleted_count = log.delete_segments(1..=scenario.archived_height).unwrap() as usize;
     assert!(deleted_count > 4);
     let closed_count = handle_count.saturating_sub(scenario.disk.count_handles());
     assert!(closed_count >= deleted_count, "{closed_count} of {deleted_count} segments are closed");
@@ -183,7 +185,7 @@ fn blocks_after_the_snapshot_are_not_deleted() {
     let store = open_store(&scenario.disk);
     let log = scenario.attach_archive(&store);
     log.write_snapshot(40, b"state").unwrap();
-    log.delete_segments(scenario.archived_height).unwrap();
+    log.delete_segments(1..=scenario.archived_height).unwrap();
     assert!((20..=40).contains(&log.get_deleted_height()));
 }
 
@@ -194,7 +196,7 @@ fn last_sealed_block_is_readable_without_the_archive() {
     let store = open_store(&scenario.disk);
     let log = scenario.attach_archive(&store);
     let sealed_height = log.get_sealed_height();
-    while log.delete_segments(sealed_height).unwrap() > 0 {}
+    while log.delete_segments(1..=sealed_height).unwrap() > 0 {}
     assert_eq!(count_segment_files(&scenario.disk), 1);
 
     let log = open_store(&scenario.disk).open_lane(LANE);
@@ -214,7 +216,7 @@ fn any_call_of_a_deletion_can_fail() {
                 *shared_count.lock() += 1;
                 (*shared_count.lock() == failed_index).then_some(failure)
             });
-            _ = log.delete_segments(25);
+            _ = log.delete_segments(1..=25);
             if *call_count.lock() < failed_index {
                 assert!(failed_index > 20);
                 break;
@@ -226,7 +228,7 @@ fn any_call_of_a_deletion_can_fail() {
             for block in &scenario.model.blocks[..30] {
                 assert_eq!(log.read_block_bytes(block.height()).as_ref(), Ok(block.bytes()));
             }
-            log.delete_segments(25).unwrap();
+            log.delete_segments(1..=25).unwrap();
             assert!(
                 disk.open_file("lane-0/segments/0000000000.segment").is_err(),
                 "call {failed_index}"
@@ -293,11 +295,96 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
     scenario.model.assert_equal(&log);
 }
 
+#[test]
+fn segments_are_deleted_in_any_order_and_only_within_the_given_heights() {
+    for seed in list_seeds().take(8) {
+        let (scenario, random) = (Scenario::new(9 << 10), &mut StdRng::seed_from_u64(seed));
+        let (file_count, mut allowed) = (count_segment_files(&scenario.disk), HeightSet::new());
+        let mut deleted_count = 0;
+        for _ in 0..6 {
+            let first_height = random.random_range(1..=scenario.archived_height);
+            let heights = first_height..=(first_height + 25).min(scenario.archived_height);
+            allowed.insert(heights.clone());
+            let store = open_store(&scenario.disk);
+            let log = scenario.attach_archive(&store);
+            deleted_count += log.delete_segments(heights).unwrap() as usize;
+            scenario.model.assert_equal(&log);
+            scenario.disk.simulate_power_loss();
+
+            let store = open_store(&scenario.disk);
+            let (log, deleted) = (scenario.attach_archive(&store), log.get_deleted_heights());
+            assert_eq!(log.get_deleted_heights(), deleted);
+            assert!(deleted.iter().all(|heights| allowed.gaps(heights).next().is_none()));
+            assert_eq!(count_segment_files(&scenario.disk), file_count - deleted_count);
+            (0..20).for_each(|_| store.run_maintenance().unwrap());
+            assert_eq!(log.get_damaged_ranges(), []);
+            scenario.model.assert_equal(&log);
+        }
+        assert!(deleted_count > 2);
+    }
+}
+
+#[test]
+fn deletion_and_backup_pass_an_accepted_loss_and_keep_its_neighbors() {
+    let (scenario, backup) = (Scenario::new(30 << 10), MemoryDisk::new(2));
+    scenario.disk.remove_file("lane-0/segments/0000000002.segment").unwrap();
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    log.accept_lost_segments();
+    finish_maintenance(&store);
+    let lost = log.list_lost_ranges().remove(0);
+    let assert_other_blocks = |log: &LaneLog| {
+        for block in scenario.model.blocks.iter().filter(|block| !lost.contains(&block.height())) {
+            let height = block.height();
+            assert_eq!(log.read_block_bytes(height).as_ref(), Ok(block.bytes()));
+            let proof = log.prove_blocks(height..=height, scenario.model.get_height());
+            assert_eq!(proof, Ok(scenario.model.prove_block(height)));
+            for entry in block.entries() {
+                let entries =
+                    log.read_entries(entry.process(), entry.slot, Slot::MAX, 4 << 10).unwrap();
+                assert_eq!(entries[0], veract_protocol::Entry::clone(entry));
+                assert!(entries.iter().zip(entry.slot..).all(|(entry, slot)| entry.slot == slot));
+            }
+        }
+        assert!(log.read_block(*lost.start()).is_err_and(|error| log.is_accepted_loss(&error)));
+    };
+    let file = log.find_archive_file(*lost.start() - 1, 30 << 10).unwrap().unwrap();
+    assert_eq!(file.first_height, lost.end() + 1);
+    assert!(log.build_archive_file(&file).is_ok() && !log.depends_on_accepted_loss(&file));
+
+    // The segment after the loss begins before these heights.
+    while log.delete_segments(lost.end() + 2..=scenario.archived_height).unwrap() > 0 {}
+    assert_eq!(log.delete_segments(1..=*lost.end()), Ok(2));
+    let deleted = log.get_deleted_heights();
+    assert!(
+        deleted.len() == 2 && !deleted.overlaps(&(*lost.start()..=lost.end() + 1)),
+        "{deleted:?}"
+    );
+    // A drain reads the kept segment.
+    assert!(log.verify_segment(1).unwrap() < *lost.start());
+    let restarted = open_store(&copy_disk(&scenario.disk, 3));
+    for log in [log, scenario.attach_archive(&restarted)] {
+        assert_eq!((log.list_lost_ranges(), log.count_lost_segments()), (vec![lost.clone()], 0));
+        assert_other_blocks(&log);
+    }
+
+    let mut fetch_blocks = |_, heights: std::ops::RangeInclusive<Height>| {
+        let bytes =
+            heights.map(|height| scenario.model.blocks[height as usize - 1].bytes().clone());
+        Ok(HashedBlock::decode_all(bytes.collect()).unwrap())
+    };
+    let (source, destination) = (Arc::new(scenario.disk.clone()), Arc::new(backup.clone()));
+    copy_store_with_optional_lanes(source, destination, NETWORK_ID, &[], &mut fetch_blocks)
+        .unwrap();
+    backup.remove_file(RESTORE_MARKER_NAME).unwrap();
+    assert_other_blocks(&open_store(&backup).open_lane(LANE));
+}
+
 /// Returns the base that skips the archived blocks, after the source has deleted half of them.
 fn read_base(scenario: &Scenario, skipped_blocks: SkippedBlocks) -> Vec<u8> {
     let store = open_store(&scenario.disk);
     let (log, height) = (scenario.attach_archive(&store), scenario.archived_height + 1);
-    log.delete_segments(scenario.archived_height / 2).unwrap();
+    log.delete_segments(1..=scenario.archived_height / 2).unwrap();
     encode(&log.read_base(height..=height, skipped_blocks).unwrap())
 }
 

@@ -76,7 +76,7 @@ fn delete_first_file(store: &Store, file_bytes: usize) -> Arc<RemoteArchive> {
         Arc::new(RemoteFile { file, bytes, are_resident, requests, is_busy: false.into() });
     let archive = Arc::new(RemoteArchive(remote));
     store.set_archive_reader(Arc::<RemoteArchive>::downgrade(&archive));
-    assert!(log.delete_segments(file.last_height).unwrap() > 0);
+    assert!(log.delete_segments(1..=file.last_height).unwrap() > 0);
     archive
 }
 

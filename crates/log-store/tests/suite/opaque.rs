@@ -129,10 +129,10 @@ fn opaque_lane_may_delete_all_but_its_last_segment_without_a_snapshot() {
     let (store, mut model) = (open_store(&MemoryDisk::new(0)), LaneModel::new(LANE));
     extend_opaque_lane(&store, &mut model, 40);
     let log = store.open_lane(LANE);
-    let height = log.find_deletable_height(model.get_height());
+    let height = *log.find_deletable_heights(1..=model.get_height()).unwrap().end();
     assert!(0 < height && height < log.get_sealed_height(), "deletable height {height}");
     log.set_indexed(true);
-    assert_eq!(log.find_deletable_height(model.get_height()), 0);
+    assert_eq!(log.find_deletable_heights(1..=model.get_height()), None);
 }
 
 /// The node has written it while it validated the lane.

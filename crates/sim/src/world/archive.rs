@@ -7,7 +7,7 @@ use veract_archive::{
     Archive, ArchiveRecord, ArchiveStatus, DrainRequest, EncodedFile, FileId, FragmentId, Holders,
     StartedVersion, Version, get_failure_tolerance,
 };
-use veract_log_store::{Disk, MemoryDisk, StoreError};
+use veract_log_store::{Disk, HeightSet, MemoryDisk, StoreError};
 use veract_protocol::{HashedBlock, Height, LaneId, MILLISECOND, NodeId, Record, decode};
 
 use super::{World, archive_deletion::READ_TIMEOUT};
@@ -19,10 +19,10 @@ pub struct ArchiveHistory {
     pub complete_versions: BTreeMap<FileId, Version>,
     /// The versions that were complete earlier.
     pub replaced_versions: Vec<Version>,
-    /// Each node's deleted height of each lane, as of its last deletion.
-    pub(super) deleted_heights: BTreeMap<(NodeId, LaneId), Height>,
-    /// The highest of those that a deletion has ever reached in each lane.
-    pub(super) max_deleted_heights: BTreeMap<LaneId, Height>,
+    /// Each node's deleted heights of each lane, as of its last deletion.
+    pub(super) deleted_heights: BTreeMap<(NodeId, LaneId), HeightSet>,
+    /// The heights of each lane that some node has ever deleted.
+    pub(super) all_deleted_heights: BTreeMap<LaneId, HeightSet>,
     /// Each node's deleted height of each lane, as of its last base.
     pub(super) base_heights: BTreeMap<(NodeId, LaneId), Height>,
     block_count: usize,
@@ -106,7 +106,18 @@ impl World {
     fn check_archive_record(&mut self, block: &HashedBlock, record: ArchiveRecord) {
         let proof = match record {
             ArchiveRecord::Complete(proof) => proof,
-            ArchiveRecord::Start(version) => {
+            ArchiveRecord::Abandon { lane, start_hash } => {
+                let ArchiveHistory { open_versions, complete_versions, .. } = &mut self.archive;
+                let is_incomplete =
+                    |id: &FileId| id.lane == lane && !complete_versions.contains_key(id);
+                let first = open_versions.iter().find(|(id, _)| is_incomplete(id));
+                if first.is_some_and(|(_, started)| started.start_hash == start_hash) {
+                    open_versions.retain(|id, _| !is_incomplete(id));
+                    self.add_count("sim_abandonments", 1);
+                }
+                return;
+            }
+            ArchiveRecord::Start(version) | ArchiveRecord::StartAfterGap(version) => {
                 let history = &mut self.archive;
                 let open = history.open_versions.get(&version.id()).map(|open| &open.version);
                 // Successive leaders may both start a file, with the boundaries that they have selected.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_log_store::{StoreError, StoreImage};
+use veract_log_store::{HeightSet, LaneLog, StoreError, StoreImage};
 use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, SECOND};
 
 use super::World;
@@ -14,13 +14,27 @@ pub(super) const READ_TIMEOUT: u64 = 120 * SECOND;
 impl World {
     /// Returns 0 while the node is down.
     pub fn get_deleted_height(&self, node: NodeId, lane: LaneId) -> Height {
-        let store = self.nodes[&node].process.as_ref().and_then(|process| process.store.as_ref());
-        store.map_or(0, |store| store.open_lane(lane).get_deleted_height())
+        self.open_lane_log(node, lane).map_or(0, |log| log.get_deleted_height())
+    }
+
+    /// Returns none while the node is down.
+    pub fn get_deleted_heights(&self, node: NodeId, lane: LaneId) -> HeightSet {
+        self.open_lane_log(node, lane).map(|log| log.get_deleted_heights()).unwrap_or_default()
+    }
+
+    /// Returns `None` while the node is down.
+    pub fn open_lane_log(&self, node: NodeId, lane: LaneId) -> Option<LaneLog> {
+        Some(self.nodes[&node].process.as_ref()?.store.as_ref()?.open_lane(lane))
     }
 
     /// Applies to the nodes that start from now on.
     pub fn set_archive_delay(&mut self, delay: Option<u64>) {
         self.layout.archive.as_mut().expect("the layout has an archive").delay = delay;
+    }
+
+    /// Applies to the nodes that start from now on.
+    pub fn set_min_archive_tier_size(&mut self, node_count: usize) {
+        self.layout.archive.as_mut().expect("the layout has an archive").min_tier_size = node_count;
     }
 
     pub fn open_image(&self, node: NodeId) -> StoreImage {
@@ -39,12 +53,11 @@ impl World {
         let sets =
             &registry.get_replica_sets(LaneId::CUTS)[membership.saturating_sub(1)..=membership];
         for lane in registry.parameters().lanes() {
-            let last_height = self.get_deleted_height(node, lane);
-            let mut height =
-                self.archive.deleted_heights.insert((node, lane), last_height).unwrap_or(0) + 1;
-            let max_height = self.archive.max_deleted_heights.entry(lane).or_default();
-            *max_height = last_height.max(*max_height);
-            while height <= last_height {
+            let mut unchecked = self.get_deleted_heights(node, lane);
+            self.archive.all_deleted_heights.entry(lane).or_default().extend(unchecked.clone());
+            let previous = self.archive.deleted_heights.insert((node, lane), unchecked.clone());
+            previous.into_iter().flatten().for_each(|heights| unchecked.remove(heights));
+            while let Some(height) = unchecked.first().map(|heights| *heights.start()) {
                 let versions =
                     self.archive.complete_versions.values().chain(&self.archive.replaced_versions);
                 let mut versions = versions.filter(|version| {
@@ -68,7 +81,7 @@ impl World {
                         "P1: node {node} has deleted block {height} of lane {lane}, which some majority cannot reconstruct"
                     )
                 };
-                height = version.file.last_height + 1;
+                unchecked.remove(height..=version.file.last_height);
             }
         }
     }
@@ -78,11 +91,14 @@ impl World {
         self.check_empty_disk(node);
         for lane in self.oracle.registry().parameters().lanes() {
             let height = self.get_deleted_height(node, lane);
-            self.archive.deleted_heights.insert((node, lane), height);
+            self.archive.deleted_heights.insert((node, lane), self.get_deleted_heights(node, lane));
             self.archive.base_heights.insert((node, lane), height);
-            let mut files = self.archive.complete_versions.values().map(|version| version.file);
+            let files = self.archive.complete_versions.values().map(|version| version.file);
+            let files = files.filter(|file| file.lane == lane);
+            let archived =
+                HeightSet::from_iter(files.map(|file| file.first_height..=file.last_height));
             assert!(
-                height == 0 || files.any(|file| file.lane == lane && file.last_height >= height),
+                height == 0 || archived.gaps(&(1..=height)).next().is_none(),
                 "P1: the base of node {node} skips block {height} of lane {lane}, which is not archived"
             );
         }
@@ -100,12 +116,14 @@ impl World {
     pub(super) fn check_discard(&mut self, node: NodeId) {
         self.check_empty_disk(node);
         for lane in self.oracle.registry().parameters().lanes() {
-            let height = self.get_deleted_height(node, lane);
-            self.archive.deleted_heights.insert((node, lane), height);
+            let mut heights = self.get_deleted_heights(node, lane);
+            self.archive.deleted_heights.insert((node, lane), heights.clone());
+            heights.remove(0..=self.archive.base_heights.get(&(node, lane)).copied().unwrap_or(0));
+            let deleted = self.archive.all_deleted_heights.get(&lane).cloned();
+            deleted.into_iter().flatten().for_each(|deleted| heights.remove(deleted));
             assert!(
-                height <= self.archive.max_deleted_heights.get(&lane).copied().unwrap_or(0)
-                    || self.archive.base_heights.get(&(node, lane)) == Some(&height),
-                "P1: node {node} has discarded block {height} of lane {lane}, which no node has deleted"
+                heights.is_empty(),
+                "P1: node {node} has discarded blocks {heights:?} of lane {lane}, which no node has deleted"
             );
         }
     }
@@ -142,10 +160,10 @@ impl World {
         lane: LaneId,
         height: &mut Height,
     ) -> Result<(), StoreError> {
-        while *height <= self.get_deleted_height(node, lane) {
-            let store =
-                self.nodes[&node].process.as_ref().and_then(|process| process.store.as_ref());
-            let log = store.expect("a node with deleted blocks runs").open_lane(lane);
+        let deleted_heights = self.get_deleted_heights(node, lane);
+        while let Some(heights) = deleted_heights.iter().find(|heights| *heights.end() >= *height) {
+            let log = self.open_lane_log(node, lane).expect("a node with deleted blocks runs");
+            *height = (*height).max(*heights.start());
             for bytes in log.read_block_run(*height..=Height::MAX, 16 << 10)? {
                 let block = &self.oracle.get_lane_blocks(lane)[*height as usize - 1];
                 assert!(

@@ -94,7 +94,7 @@ impl World {
         for block in self.oracle.list_blocks().rev() {
             let (lane, height) = (block.metadata.lane, block.height());
             for id in self.oracle.registry().get_replicas(lane) {
-                if height <= self.get_deleted_height(*id, lane) {
+                if self.get_deleted_heights(*id, lane).contains(&height) {
                     continue;
                 }
                 let process = self.nodes[id].process.as_ref();

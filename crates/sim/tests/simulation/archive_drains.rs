@@ -16,7 +16,7 @@ fn is_removed(world: &World, node: NodeId) -> bool {
     world.oracle.registry().get_node(node).unwrap().status == NodeStatus::Removed
 }
 
-fn drain_nodes(world: &mut World, nodes: &[NodeId]) {
+pub fn drain_nodes(world: &mut World, nodes: &[NodeId]) {
     for node in nodes {
         world.change_membership(MembershipChange::Drain(*node));
         world.wait_until("the drain", 5 * SECOND, |world| world.client.is_idle());
@@ -24,7 +24,7 @@ fn drain_nodes(world: &mut World, nodes: &[NodeId]) {
 }
 
 /// Whether `checker` lets the drained nodes go, with one spare fragment.
-fn allows_drain(world: &World, checker: NodeId) -> bool {
+pub fn allows_drain(world: &World, checker: NodeId) -> bool {
     let sets = world.oracle.registry().get_replica_sets(LaneId::CUTS);
     let staying_nodes = sets.last().unwrap().clone();
     let request = DrainRequest { staying_nodes, spare_count: 1, set_count: sets.len() };

@@ -8,11 +8,9 @@ mod latency;
 
 use veract_packets::{Request, Response};
 use veract_protocol::{MILLISECOND, NodeRole, SECOND, ShardId};
-use veract_sim::{CascadeLoad, DiskDamage, Fault, Layout, World};
+use veract_sim::{CascadeLoad, Fault, Layout, World};
 
-use crate::{
-    archive::archive_files, archive_deletion::create_simulation_after_deletion, support::Simulation,
-};
+use crate::support::Simulation;
 
 #[test]
 fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
@@ -22,21 +20,6 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
     assert!(simulation.is_assigned_within(10 * SECOND));
     simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
-}
-
-#[test]
-fn deletion_continues_after_an_accepted_loss() {
-    let (mut simulation, nodes) = create_simulation_after_deletion(1, 5);
-    let (world, lane) = (&mut simulation.world, simulation.lane);
-    for node in &nodes[1..] {
-        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
-    }
-    world.inject_fault(Fault::Kill(nodes[..1].to_vec()), SECOND);
-    world.start_fault(Fault::GateOverride(nodes.clone()));
-    assert!(simulation.is_assigned_within(45 * SECOND));
-    archive_files(&mut simulation, 4);
-    simulation.world.run_for(10 * SECOND);
-    expect_failure!(assert!(simulation.world.get_deleted_height(nodes[0], lane) > 0));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_archive::{Archive, Catalog};
-use veract_log_store::{LaneLog, LogBase, SkippedBlocks};
+use veract_log_store::{ArchiveDisk, LaneLog, LogBase, SkippedBlocks};
 use veract_protocol::{Certificate, Error, LaneHead, LaneId, Result, decode, encode, ensure};
 use veract_replication::BaseOffer;
 
@@ -42,8 +42,9 @@ pub fn offer_base(
     if status.spare_fragment_count.is_none_or(|count| count < 0) {
         return BaseOffer::Pending;
     }
+    let disk = archive.get_disk();
     BaseOffer::Available(Box::new(move || {
-        let base = read_base(&cuts_log, &logs, &catalog, certificate);
+        let base = read_base(&cuts_log, &logs, (&catalog, &disk), certificate);
         let base = base.inspect_err(|error| tracing::debug!(%error, "the base cannot be read yet"));
         Some(encode(&base.ok()?))
     }))
@@ -53,19 +54,23 @@ pub fn offer_base(
 fn read_base(
     cuts: &LaneLog,
     logs: &[LaneLog],
-    catalog: &Catalog,
+    (catalog, disk): (&Catalog, &ArchiveDisk),
     certificate: Arc<Certificate>,
 ) -> Result<Base> {
     let (block, cut) = read_last_cut(cuts, certificate.vote.height)?
         .filter(|(block, _)| block.height() > 1)
         .ok_or_else(|| Error::Unavailable("no cut follows a file of the archive".to_owned()))?;
     let read_lane = |(head, log): (&LaneHead, &LaneLog)| {
-        let height = head.height.min(catalog.get_lane(head.lane).complete_height + 1);
-        (height > 1).then(|| log.read_base(height..=height, SkippedBlocks::Archived)).transpose()
+        let archived_height = catalog.find_gapless_height(disk, head.lane);
+        let archived_height =
+            archived_height.map_err(|error| Error::Unavailable(error.to_string()))?;
+        let height = head.height.min(archived_height + 1);
+        let base = (height > 1).then(|| log.read_base(height..=height, SkippedBlocks::Archived));
+        base.transpose().map_err(convert_store_error)
     };
     // Each lane requests its chunks of the archive, also if an earlier one has failed.
     let lanes = Vec::from_iter(cut.heads.iter().zip(logs).map(read_lane));
-    let lanes = lanes.into_iter().collect::<Result<_, _>>().map_err(convert_store_error)?;
+    let lanes = lanes.into_iter().collect::<Result<_>>()?;
     let cuts = cuts.read_base(block.height()..=certificate.vote.height, SkippedBlocks::Backfilled);
     Ok(Base { certificate, cuts: cuts.map_err(convert_store_error)?, lanes })
 }

@@ -1,5 +1,6 @@
-//! Deletes the first segments of a lane. The caller has checked that the archive replaces them.
+//! Deletes segments of a lane. The caller has checked that the archive replaces them.
 
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -13,51 +14,84 @@ use crate::lane::proofs::StoredTree;
 use crate::lane::tree::{count_nodes, get_peaks, locate_node};
 
 impl LaneLog {
-    /// Returns the end of the last segment that [`Self::delete_segments`] would delete for `height`,
-    /// or the deleted height. A start replays the blocks after its snapshot, so those stay. Does no I/O.
-    pub fn find_deletable_height(&self, height: Height) -> Height {
-        let (manifest, first_number) = (self.get_manifest(), self.count_deleted_segments());
+    /// Returns the heights of the segments that [`Self::delete_segments`] would delete for `heights`.
+    /// Does no I/O.
+    pub fn find_deletable_heights(
+        &self,
+        heights: RangeInclusive<Height>,
+    ) -> Option<RangeInclusive<Height>> {
+        Some(self.get_manifest().get_range_heights(self.find_deletable_segments(heights)?))
+    }
+
+    /// Durably deletes further adjacent segments that lie within `heights`, and returns their number.
+    /// Complete versions of the archive must hold all blocks at `heights`. Blocking.
+    pub fn delete_segments(&self, heights: RangeInclusive<Height>) -> Result<u32> {
+        let mut removed_count = self.0.archived.removed_count.lock();
+        self.remove_deleted_files(&mut removed_count, u32::MAX)?;
+        let Some(numbers) = self.find_deletable_segments(heights) else { return Ok(0) };
+        let (files, prefix) = (&self.0.shared.files, self.extend_prefix(numbers.clone())?);
+        // The record is durable, and readers know it, before any file is gone.
+        prefix.write(files, self.0.id)?;
+        let maintenance_guard = self.0.maintenance.lock();
+        let mut damaged_segments = self.0.damaged_segments.lock();
+        damaged_segments.retain(|number, _| !numbers.contains(number));
+        (*self.0.archived.prefix.write(), *removed_count) = (Arc::new(prefix), numbers.start);
+        drop((damaged_segments, maintenance_guard));
+        self.remove_deleted_files(&mut removed_count, numbers.end)?;
+        Ok(numbers.len() as u32)
+    }
+
+    /// Returns the first adjacent segments within `heights` that may be deleted. It passes over accepted
+    /// losses, and ends at other damage. A start replays the blocks after its snapshot, so those stay.
+    fn find_deletable_segments(&self, heights: RangeInclusive<Height>) -> Option<Range<u32>> {
+        let (prefix, manifest) = (self.get_archived_prefix(), self.get_manifest());
         // A start without a usable snapshot reads the last committed block, which after damage to the
         // write-ahead log is the last sealed one. The archive's catalog may follow only from later cuts.
-        let mut height = height.min(manifest.get_last_height().saturating_sub(1));
+        let mut height = (*heights.end()).min(manifest.get_last_height().saturating_sub(1));
         if self.is_indexed() {
             height = height.min(self.0.archived.snapshot_height.load(Ordering::Relaxed));
         }
-        let page_end = (first_number + 1).next_multiple_of(SEGMENTS_PER_PAGE);
-        let damaged = self.0.damaged_segments.lock().keys().next().copied();
-        let end_number =
-            manifest.find_segment(height + 1).min(page_end).min(damaged.unwrap_or(u32::MAX));
-        end_number
-            .max(first_number)
-            .checked_sub(1)
-            .map_or(0, |last| *manifest.get_heights(last).end())
+        let end_number = manifest.find_segment(height + 1);
+        let mut first_number = match *heights.start() {
+            0 | 1 => 0,
+            first_height => manifest.find_segment(first_height - 1) + 1,
+        };
+        // The record needs the peaks after a segment, and a backup rebuilds it from those before.
+        let is_kept = |number| {
+            let (first_height, last_height) = manifest.get_heights(number).into_inner();
+            let lost_peak =
+                self.find_lost_peak(first_height - 1).or(self.find_lost_peak(last_height));
+            self.is_segment_lost(number) || lost_peak.is_some()
+        };
+        first_number = prefix.skip_deleted(first_number);
+        while first_number < end_number && is_kept(first_number) {
+            first_number = prefix.skip_deleted(first_number + 1);
+        }
+        let end_number = end_number.min((first_number + 1).next_multiple_of(SEGMENTS_PER_PAGE));
+        let is_deletable = |number: &u32| {
+            let is_damaged = self.0.damaged_segments.lock().contains_key(number);
+            !(is_damaged || prefix.is_deleted(*number) || is_kept(*number))
+        };
+        let last_number = (first_number..end_number).take_while(is_deletable).last()?;
+        Some(first_number..last_number + 1)
     }
 
-    /// Durably deletes further segments that end at or below `height`, and returns their number.
-    /// Complete versions of the archive must hold all blocks up to `height`. Blocking.
-    pub fn delete_segments(&self, height: Height) -> Result<u32> {
-        let mut removed_count = self.0.archived.removed_count.lock();
-        let (files, previous) = (&self.0.shared.files, self.get_archived_prefix());
-        let last_height = self.find_deletable_height(height);
-        if last_height > previous.last_height {
-            let prefix = self.extend_prefix(&previous, last_height, *removed_count)?;
-            // The record is durable, and readers know it, before any file is gone.
-            prefix.write(files, self.0.id)?;
-            let _maintenance_guard = self.0.maintenance.lock();
-            let mut damaged_segments = self.0.damaged_segments.lock();
-            damaged_segments.retain(|number, _| *number >= prefix.segment_count);
-            *self.0.archived.prefix.write() = Arc::new(prefix);
-        }
+    /// Removes the files of the deleted segments from `removed_count` on. Those from `end_number` on have none.
+    fn remove_deleted_files(&self, removed_count: &mut u32, end_number: u32) -> Result<()> {
+        let (files, prefix) = (&self.0.shared.files, self.get_archived_prefix());
         self.close_stale_segments();
-        while *removed_count < self.count_deleted_segments() {
-            let name = get_segment_name(self.0.id, *removed_count);
-            let file = files.disk.open_file(&name);
-            files.disk.remove_file(&name)?;
+        while *removed_count < end_number.min(prefix.segment_count) {
+            if prefix.is_deleted(*removed_count) {
+                let name = get_segment_name(self.0.id, *removed_count);
+                let file = files.disk.open_file(&name);
+                files.disk.remove_file(&name)?;
+                file.into_iter().for_each(|file| files.add_removed_file(file));
+                files.removed.free_space(files)?;
+            }
             *removed_count += 1;
-            file.into_iter().for_each(|file| files.add_removed_file(file));
-            files.removed.free_space(files)?;
         }
-        Ok(self.count_deleted_segments() - previous.segment_count)
+        *removed_count = prefix.segment_count;
+        Ok(())
     }
 
     /// Reads the record of the deleted segments. It precedes every other read of the lane.
@@ -77,8 +111,11 @@ impl LaneLog {
     pub(in crate::lane) fn read_last_hashes(&self, last_height: Height) -> Result<Vec<Hash>> {
         let (prefix, manifest) = (self.get_archived_prefix(), self.get_manifest());
         let hash_count = self.0.shared.options.archived_hash_count;
+        let mut lost_ranges = self.list_lost_ranges().into_iter();
+        let lost_heights = lost_ranges.rfind(|heights| *heights.start() <= last_height);
         let first_height = (last_height.saturating_sub(hash_count))
             .max(prefix.last_height - prefix.block_hashes.len() as Height)
+            .max(lost_heights.map_or(0, |heights| *heights.end()))
             + 1;
         let mut hashes = Vec::new();
         while let height = first_height + hashes.len() as Height
@@ -106,27 +143,27 @@ impl LaneLog {
         Ok(hashes)
     }
 
-    /// Saves the upper nodes of the segments up to `last_height`, and returns the record that deletes them.
-    fn extend_prefix(
-        &self,
-        previous: &ArchivedPrefix,
-        last_height: Height,
-        removed_count: u32,
-    ) -> Result<ArchivedPrefix> {
+    /// Saves the upper nodes of the segments `numbers`, and returns the record that deletes them.
+    fn extend_prefix(&self, numbers: Range<u32>) -> Result<ArchivedPrefix> {
         let (files, lane, manifest) = (&self.0.shared.files, self.0.id, self.get_manifest());
-        let segment_count = manifest.find_segment(last_height) + 1;
+        let mut prefix = ArchivedPrefix::clone(&self.get_archived_prefix());
+        if numbers.end > prefix.segment_count {
+            let last_height = *manifest.get_heights(numbers.end - 1).end();
+            prefix.kept_segments.insert(prefix.segment_count..numbers.end);
+            prefix = ArchivedPrefix {
+                segment_count: numbers.end,
+                last_height,
+                source_id: manifest.get_source_id(numbers.end - 1),
+                peaks: get_peaks(&StoredTree(self), last_height)?,
+                block_hashes: self.read_last_hashes(last_height)?,
+                ..prefix
+            };
+        }
+        prefix.kept_segments.remove(numbers.clone());
+        prefix.removed_count = numbers.start;
 
-        let mut upper_nodes = UpperNodes::read(files, lane, previous.segment_count)?;
-        let mut prefix = ArchivedPrefix {
-            segment_count,
-            last_height,
-            source_id: manifest.get_source_id(segment_count - 1),
-            removed_count,
-            peaks: get_peaks(&StoredTree(self), last_height)?,
-            block_hashes: self.read_last_hashes(last_height)?,
-            deleted_bytes: previous.deleted_bytes,
-        };
-        for number in previous.segment_count..segment_count {
+        let mut upper_nodes = UpperNodes::read(files, lane, numbers.start)?;
+        for number in numbers.clone() {
             let (first_height, end_height) = manifest.get_heights(number).into_inner();
             let nodes = upper_nodes.segments.entry(manifest.get_source_id(number)).or_default();
             self.read_segment(number, |segment| {
@@ -146,7 +183,7 @@ impl LaneLog {
                 ignore_unreadable(file.and_then(|file| file.get_length()))?.unwrap_or(0);
         }
 
-        upper_nodes.write(files, lane, previous.segment_count)?;
+        upper_nodes.write(files, lane, numbers.start)?;
         Ok(prefix)
     }
 }

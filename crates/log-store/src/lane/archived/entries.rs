@@ -2,7 +2,7 @@
 //! own directory the entries.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use veract_protocol::{Entry, Height, ProcessId, Slot};
@@ -41,12 +41,12 @@ struct ArchiveScan<'a, 'b> {
 }
 
 impl LaneLog {
-    /// Visits the rows of `process` in the first `segment_count` segments, which are deleted. Returns
+    /// Visits the rows of `process` in the segments `numbers`, which are deleted. Returns
     /// whether later slots may follow; it may stop early after at least one. Blocking.
     pub(in crate::lane) fn visit_archived_rows(
         &self,
         runs: &[Arc<Run>],
-        segment_count: u32,
+        numbers: Range<u32>,
         (process, slots): (ProcessId, &RangeInclusive<Slot>),
         prefetch_count: usize,
         visit: &mut VisitRow,
@@ -61,11 +61,13 @@ impl LaneLog {
             found_slot: 0,
         };
         let mut continues = true;
-        'runs: for run in runs.iter().take_while(|run| run.sources.start < segment_count) {
+        'runs: for run in runs.iter().filter(|run| run.has_source_in(&numbers)) {
             for row in self.check_index(run.scan_prefix(PROCESS_TABLE, &key, &process.0))? {
                 let row = SlotRangeRow::decode(&self.check_index(row)?);
-                if row.segment_number >= segment_count {
+                if row.segment_number >= numbers.end {
                     break 'runs;
+                } else if row.segment_number < numbers.start {
+                    continue;
                 }
                 let row_slots =
                     row.get_first_slot().max(*slots.start())..=row.last_slot.min(*slots.end());

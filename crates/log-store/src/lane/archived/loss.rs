@@ -26,7 +26,8 @@ impl LaneLog {
         let mut removed_count = self.0.archived.removed_count.lock();
         let _maintenance_guard = self.0.maintenance.lock();
         let (prefix, manifest) = (self.get_archived_prefix(), self.get_manifest());
-        let (mut losses, numbers) = (self.build_loss_record(), 0..prefix.segment_count);
+        let numbers = prefix.list_deleted_ranges().into_iter().flatten();
+        let mut losses = self.build_loss_record();
         for number in numbers.clone() {
             losses.segments.insert(manifest.get_source_id(number));
             losses.nodes.extend(self.read_boundary_nodes(number)?);

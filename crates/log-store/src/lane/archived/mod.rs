@@ -1,5 +1,5 @@
-//! The first segments of a lane, once the archive has replaced them. The manifest and the index keep
-//! naming them, and a read of one goes by height to the archive's files.
+//! The segments of a lane that the archive has replaced. The manifest and the index keep naming them,
+//! and a read of one goes by height to the archive's files. They are a prefix, except around accepted losses.
 
 mod blocks;
 mod deletion;
@@ -15,7 +15,7 @@ use parking_lot::{Mutex, RwLock};
 use veract_protocol::Height;
 
 pub(crate) use self::prefix::ArchivedPrefix;
-use super::LaneLog;
+use super::{HeightSet, LaneLog};
 use crate::archive_reader::OpenArchiveFile;
 use crate::error::{Result, StoreError};
 use crate::segment::IndexedBlock;
@@ -23,7 +23,7 @@ use crate::segment::IndexedBlock;
 #[derive(Default)]
 pub(super) struct ArchivedState {
     pub prefix: RwLock<Arc<ArchivedPrefix>>,
-    /// The segments below this number have no file. Its lock is held by whoever deletes segments.
+    /// The deleted segments below this number have no file. Its lock is held by whoever deletes segments.
     pub removed_count: Mutex<u32>,
     /// The height of the snapshot that a start would load, or 0 if that is unknown.
     pub snapshot_height: AtomicU64,
@@ -36,7 +36,14 @@ pub(super) struct ArchivedState {
 }
 
 impl LaneLog {
-    /// Returns the height up to which the segments are deleted. Does no I/O.
+    /// Returns the heights of the deleted segments. Does no I/O.
+    pub fn get_deleted_heights(&self) -> HeightSet {
+        let (ranges, manifest) =
+            (self.get_archived_prefix().list_deleted_ranges(), self.get_manifest());
+        ranges.into_iter().map(|numbers| manifest.get_range_heights(numbers)).collect()
+    }
+
+    /// Returns the last of [`Self::get_deleted_heights`], or 0. Does no I/O.
     pub fn get_deleted_height(&self) -> Height {
         self.get_archived_prefix().last_height
     }
@@ -51,8 +58,12 @@ impl LaneLog {
         self.0.archived.prefix.read().clone()
     }
 
-    pub(crate) fn count_deleted_segments(&self) -> u32 {
-        self.0.archived.prefix.read().segment_count
+    pub(crate) fn count_deleted_segments(&self) -> usize {
+        self.0.archived.prefix.read().count_deleted()
+    }
+
+    pub(super) fn is_segment_deleted(&self, number: u32) -> bool {
+        self.0.archived.prefix.read().is_deleted(number)
     }
 
     /// Returns the error of a read that succeeds once the archive has fetched its bytes.

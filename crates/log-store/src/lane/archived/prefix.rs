@@ -1,18 +1,22 @@
 //! The record of a lane's deleted segments, and the few Merkle nodes that a node keeps of them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rangemap::RangeSet;
 use veract_protocol::merkle::NodeSource;
 use veract_protocol::{Hash, Height, LaneId};
 
-use crate::error::Result;
+use crate::error::{Result, StoreError};
 use crate::files::{Files, Format};
 use crate::index::SourceId;
 use crate::lane::manifest::{Manifest, get_lane_path};
 use crate::lane::tree::ResidentTree;
 
 const PREFIX_FORMAT: Format = Format { magic: *b"VRCT-DEL", version: 1 };
+/// A record with kept segments, whose ranges follow the fields of version 1.
+const GAPPED_PREFIX_FORMAT: Format = Format { version: 2, ..PREFIX_FORMAT };
 const UPPER_NODES_FORMAT: Format = Format { magic: *b"VRCT-UPN", version: 1 };
 /// Without this record every deleted segment would be fetched again, so it is stored twice.
 const COPY_NAMES: [&str; 2] = ["deleted-segments", "deleted-segments-copy"];
@@ -21,6 +25,7 @@ pub(super) const SEGMENTS_PER_PAGE: u32 = 128;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ArchivedPrefix {
+    /// The number after the last deleted segment.
     pub segment_count: u32,
     pub last_height: Height,
     /// That of the last deleted segment. A lane that has lost its manifest seals other segments.
@@ -32,6 +37,10 @@ pub(crate) struct ArchivedPrefix {
     pub(super) peaks: Vec<Hash>,
     /// Those of the last blocks up to `last_height`, so that the check of a premise does not either.
     pub(super) block_hashes: Vec<Hash>,
+    /// The segments below `segment_count` that are not deleted: accepted losses, and those with a
+    /// block that the archive lacks.
+    #[borsh(skip)]
+    pub(super) kept_segments: RangeSet<u32>,
 }
 
 impl ArchivedPrefix {
@@ -46,7 +55,28 @@ impl ArchivedPrefix {
             deleted_bytes: manifest.stored_bytes,
             peaks,
             block_hashes,
+            kept_segments: RangeSet::new(),
         }
+    }
+
+    pub fn is_deleted(&self, number: u32) -> bool {
+        number < self.segment_count && !self.kept_segments.contains(&number)
+    }
+
+    /// Returns the numbers of the deleted segments, in rising order.
+    pub fn list_deleted_ranges(&self) -> Vec<Range<u32>> {
+        self.kept_segments.gaps(&(0..self.segment_count)).collect()
+    }
+
+    /// It rises with every record, so it orders the copies.
+    pub fn count_deleted(&self) -> usize {
+        self.list_deleted_ranges().iter().map(Range::len).sum()
+    }
+
+    /// Returns the first segment from `number` on that is not deleted.
+    pub fn skip_deleted(&self, number: u32) -> u32 {
+        let kept = self.kept_segments.iter().find(|numbers| numbers.end > number);
+        kept.map_or(self.segment_count, |numbers| numbers.start).max(number)
     }
 
     /// Returns the latest intact copy that belongs to `manifest`, or an empty prefix.
@@ -57,22 +87,38 @@ impl ArchivedPrefix {
         };
         let mut copies = Vec::new();
         for name in COPY_NAMES {
-            copies.extend(
-                files.read_value(&get_lane_path(lane, name), PREFIX_FORMAT)?.filter(is_current),
-            );
+            copies.extend(Self::read_copy(files, &get_lane_path(lane, name))?.filter(is_current));
         }
-        Ok(copies.into_iter().max_by_key(|copy| copy.segment_count).unwrap_or_default())
+        Ok(copies.into_iter().max_by_key(Self::count_deleted).unwrap_or_default())
     }
 
-    /// Returns the number of deleted segments of a store that may be running.
-    pub fn read_count(files: &Files, lane: LaneId) -> Result<u32> {
-        Ok(Self::read(files, lane, &Manifest::read(files, lane)?)?.segment_count)
+    /// Like [`Self::read`], for a store that may be running.
+    pub fn read_latest(files: &Files, lane: LaneId) -> Result<Self> {
+        Self::read(files, lane, &Manifest::read(files, lane)?)
+    }
+
+    fn read_copy(files: &Files, name: &str) -> Result<Option<Self>> {
+        let bytes = files.read_bytes(name)?;
+        match files.parse_envelope(name, PREFIX_FORMAT, &bytes) {
+            Err(StoreError::UnsupportedVersion { .. }) => {
+                let copy = files.parse_envelope(name, GAPPED_PREFIX_FORMAT, &bytes)?;
+                Ok(copy.map(|(prefix, kept): (Self, Vec<Range<u32>>)| Self {
+                    kept_segments: RangeSet::from_iter(kept),
+                    ..prefix
+                }))
+            }
+            result => result,
+        }
     }
 
     pub(in crate::lane) fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
-        COPY_NAMES
-            .iter()
-            .try_for_each(|name| files.write_value(&get_lane_path(lane, name), PREFIX_FORMAT, self))
+        let kept = Vec::from_iter(self.kept_segments.iter().cloned());
+        COPY_NAMES.map(|name| get_lane_path(lane, name)).iter().try_for_each(|name| {
+            match kept.is_empty() {
+                true => files.write_value(name, PREFIX_FORMAT, self),
+                false => files.write_value(name, GAPPED_PREFIX_FORMAT, (self, &kept)),
+            }
+        })
     }
 
     pub(super) fn remove(files: &Files, lane: LaneId) -> Result<()> {
@@ -84,9 +130,8 @@ impl ArchivedPrefix {
     /// Rewrites the copies if one is unreadable or earlier.
     pub(super) fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
         let is_intact = |name: &&str| {
-            let copy =
-                files.bypass_cache().read_value::<Self>(&get_lane_path(lane, name), PREFIX_FORMAT);
-            matches!(copy, Ok(Some(copy)) if copy.segment_count >= self.segment_count)
+            let copy = Self::read_copy(&files.bypass_cache(), &get_lane_path(lane, name));
+            matches!(copy, Ok(Some(copy)) if copy.count_deleted() >= self.count_deleted())
         };
         if self.segment_count == 0 || COPY_NAMES.iter().all(is_intact) {
             Ok(())

@@ -1,0 +1,169 @@
+//! The archive, deletions, refills and drains go on after an accepted loss.
+
+use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
+use veract_sim::{DiskDamage, Fault, Layout, World};
+
+use crate::{
+    archive::{archive_files, send_messages_until},
+    archive_deletion::{create_simulation, create_simulation_after_deletion},
+    archive_drains::{allows_drain, drain_nodes},
+    support::Simulation,
+};
+
+/// Returns a network that goes on after it has lost all disks but one, and with them its archive.
+fn lose_archive(seed: u64, storage_count: usize) -> (Simulation, Vec<NodeId>) {
+    let (mut simulation, nodes) = create_simulation_after_deletion(seed, storage_count);
+    let world = &mut simulation.world;
+    for node in &nodes[1..] {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), SECOND);
+    }
+    world.inject_fault(Fault::Kill(nodes[..1].to_vec()), SECOND);
+    let consent = world.start_fault(Fault::GateOverride(nodes.clone()));
+    assert!(simulation.is_assigned_within(45 * SECOND));
+    simulation.world.end_fault(consent);
+    (simulation, nodes)
+}
+
+/// Returns a network whose archive has just been enabled, with about ten segments in the process's lane.
+fn enable_archive_late(seed: u64) -> (Simulation, Vec<NodeId>) {
+    let mut layout = Layout::default().with_deletion(SECOND);
+    layout.archive.as_mut().unwrap().min_tier_size = usize::MAX;
+    let mut simulation = Simulation::with_layout(seed, layout);
+    let process = simulation.process;
+    send_messages_until(&mut simulation, |world| world.oracle.get_last_slot(process) > 300);
+    simulation.world.run_for(5 * SECOND);
+    simulation.world.set_min_archive_tier_size(3);
+    let nodes = simulation.world.list_nodes(NodeRole::Storage);
+    (simulation, nodes)
+}
+
+fn lose_segment(simulation: &mut Simulation, nodes: &[NodeId], number: u32) {
+    let (world, LaneId(lane)) = (&mut simulation.world, simulation.lane);
+    world.inject_fault(Fault::Kill(nodes.to_vec()), SECOND);
+    for node in nodes {
+        world.remove_file(*node, &format!("lane-{lane}/segments/{number:010}.segment"));
+    }
+    let consent = world.start_fault(Fault::GateOverride(nodes.to_vec()));
+    assert!(simulation.is_assigned_within(45 * SECOND));
+    simulation.world.end_fault(consent);
+}
+
+/// Returns once each of `nodes` has deleted a block that the lane does not have yet.
+fn delete_new_blocks(simulation: &mut Simulation, nodes: &[NodeId]) {
+    let lane = simulation.lane;
+    archive_files(simulation, 2);
+    let height = simulation.world.oracle.get_lane_blocks(lane).len() as Height + 1;
+    send_messages_until(simulation, |world| {
+        nodes.iter().all(|node| world.get_deleted_heights(*node, lane).contains(&height))
+    });
+}
+
+/// Replaces each disk in turn, and requires that its node then has every block that was readable.
+fn assert_refills_lose_nothing(simulation: &mut Simulation, nodes: &[NodeId]) {
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let list_lost =
+        |world: &World, node| world.open_lane_log(node, lane).unwrap().get_damaged_ranges();
+    world.run_for(5 * SECOND);
+    let expected = Vec::from_iter(list_lost(world, nodes[0]).into_iter().flatten());
+    assert!(!expected.is_empty(), "the scenario has no loss");
+    for node in nodes {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), MILLISECOND);
+        world.run_for(10 * MILLISECOND);
+        world.wait_until("the refill", 120 * SECOND, |world| {
+            let status = world.get_archive_status(*node);
+            world.is_node_ready(*node) && status.is_ready && !status.is_refilling
+        });
+    }
+    delete_new_blocks(simulation, nodes);
+    let world = &mut simulation.world;
+    world.read_deleted_blocks(nodes);
+    for node in nodes {
+        let (log, deleted) =
+            (world.open_lane_log(*node, lane).unwrap(), world.get_deleted_heights(*node, lane));
+        for height in deleted.gaps(&(1..=log.get_committed_height())).flatten() {
+            let block = &world.oracle.get_lane_blocks(lane)[height as usize - 1];
+            assert!(
+                expected.contains(&height)
+                    || log.read_block_bytes(height).as_ref() == Ok(block.bytes()),
+                "P1: node {node} has lost block {height}"
+            );
+        }
+    }
+}
+
+#[test]
+fn deletion_continues_after_an_accepted_loss() {
+    let (mut simulation, nodes) = lose_archive(1, 5);
+    delete_new_blocks(&mut simulation, &nodes);
+    assert_refills_lose_nothing(&mut simulation, &nodes);
+}
+
+#[test]
+fn archive_continues_after_a_segment_that_was_lost_before_it_was_archived() {
+    let (mut simulation, nodes) = enable_archive_late(2);
+    lose_segment(&mut simulation, &nodes, 3);
+    delete_new_blocks(&mut simulation, &nodes);
+    let deleted = simulation.world.get_deleted_heights(nodes[0], simulation.lane);
+    assert!(deleted.contains(&1) && deleted.len() == 2, "{deleted:?}");
+    assert_refills_lose_nothing(&mut simulation, &nodes);
+}
+
+#[test]
+fn file_whose_blocks_are_lost_before_its_completion_holds_up_no_later_one() {
+    let (mut simulation, nodes) = enable_archive_late(3);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    world.wait_until("a start", 60 * SECOND, |world| {
+        world.archive.open_versions.keys().any(|id| id.lane == lane)
+    });
+    lose_segment(&mut simulation, &nodes, 0);
+    delete_new_blocks(&mut simulation, &nodes);
+    assert!(simulation.world.get_count("sim_abandonments") > 0);
+    assert_refills_lose_nothing(&mut simulation, &nodes);
+}
+
+#[test]
+fn lost_files_keep_no_later_one_from_being_encoded_again_for_a_drain() {
+    let (mut simulation, nodes) = lose_archive(4, 7);
+    delete_new_blocks(&mut simulation, &nodes);
+    let world = &mut simulation.world;
+    drain_nodes(world, &nodes[3..]);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+    nodes[3..]
+        .iter()
+        .for_each(|node| _ = world.start_fault(Fault::DiskDamage(*node, DiskDamage::Empty)));
+    world.read_deleted_blocks(&nodes[..3]);
+}
+
+#[test]
+fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drain() {
+    let mut simulation = create_simulation(23, 7, SECOND);
+    let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
+    delete_new_blocks(&mut simulation, &nodes);
+    simulation.heal_and_verify();
+    let world = &mut simulation.world;
+    // A restart empties the read caches. Each pack starts with the lane's first file.
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    for node in &nodes {
+        world.damage_first_byte(*node, &format!("archive/lane-{}/00000000-0.pack", lane.0));
+    }
+    world.run_for(5 * SECOND);
+    nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
+    world.run_for(60 * SECOND);
+    let second = world
+        .archive
+        .complete_versions
+        .values()
+        .find(|version| version.id().lane == lane && version.number == 1);
+    let (file, id) = second.map(|version| (version.file, version.id())).unwrap();
+    for node in &nodes {
+        assert!(world.open_lane_log(*node, lane).unwrap().is_block_lost(file.first_height));
+        assert!(
+            world.get_deleted_height(*node, lane) > file.last_height,
+            "no later block is deleted again"
+        );
+    }
+    drain_nodes(world, &nodes[3..]);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+    assert_eq!(world.archive.complete_versions[&id].layout.data_count, 1);
+}
