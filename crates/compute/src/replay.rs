@@ -268,7 +268,8 @@ impl Replay {
         let process = self.snapshot.state.id();
         let restore_limit = self.collector.slots.first().map_or(slot, |first| first - 1);
         if mem::take(&mut self.uses_local_states) {
-            self.restore_local_state(io, restore_limit, prefetch_slot, permit).await?;
+            let result = self.restore_local_state(io, restore_limit, prefetch_slot, permit).await;
+            self.skip_loss_after_error(io, result, restore_limit, prefetch_slot, permit).await?;
         }
         let mut should_search = restore_limit > self.get_buffered_slot() + MAX_DIRECT_REPLAY_SLOTS;
         let initial_bytes = self.snapshot.state.resident_bytes();
@@ -285,25 +286,21 @@ impl Replay {
             );
             let is_cancelled = self.is_cancelled.as_ref().is_some_and(|flag| flag.load(Relaxed));
             ensure!(!is_cancelled, Unavailable, "the reader of process {process} has disconnected");
-            if mem::take(&mut should_search)
+            let result = if mem::take(&mut should_search)
                 && next_slot <= restore_limit
                 && self.next_search <= io.now()
             {
-                self.restore_checkpoint(io, next_slot..=restore_limit, prefetch_slot, permit)
-                    .await?;
+                self.restore_checkpoint(io, next_slot..=restore_limit, prefetch_slot, permit).await
             } else if self.entries.is_empty() {
-                self.entries = storage::read_entries_to_hash(
-                    io,
-                    self.kind,
-                    process,
-                    next_slot..=prefetch_slot,
-                    self.prefetch_hash,
-                )
-                .await?
-                .into();
+                let (slots, last_hash) = (next_slot..=prefetch_slot, self.prefetch_hash);
+                let entries =
+                    storage::read_entries_to_hash(io, self.kind, process, slots, last_hash);
+                entries.await.map(|entries| self.entries = entries.into())
             } else {
                 should_search = self.apply_entries(io, slot, permit).await?;
-            }
+                continue;
+            };
+            self.skip_loss_after_error(io, result, restore_limit, prefetch_slot, permit).await?;
         }
         Ok(())
     }
@@ -415,6 +412,28 @@ impl Replay {
             self.next_search = next_search;
         }
         Ok(())
+    }
+
+    /// Returns `result`, unless that is an error and `snapshot` can move past lost slots, to a
+    /// checkpoint at or before `last_slot`.
+    async fn skip_loss_after_error(
+        &mut self,
+        io: &Io,
+        result: Result<()>,
+        last_slot: Slot,
+        prefetch_slot: Slot,
+        permit: &mut ReplayPermit,
+    ) -> Result<()> {
+        let (process, slot) = (self.snapshot.state.id(), self.snapshot.slot());
+        if result.is_err()
+            && !permit.is_refused
+            && slot < last_slot
+            && let Ok(Some(start)) =
+                checkpoint::find_start_after_loss(io, process, slot + 1..=last_slot).await
+        {
+            self.restore_checkpoint(io, slot + 1..=start, prefetch_slot, permit).await?;
+        }
+        if self.snapshot.slot() > slot { Ok(()) } else { result }
     }
 
     fn skip_to_local_state(&mut self, LocalState { state, ancestry }: LocalState) {

@@ -99,11 +99,10 @@ fn only_start_of_the_slots_after_an_accepted_loss_outlives_a_retirement() {
     assert_eq!(report["state_root"], expected_root);
     assert!(report["start_slot"].as_u64() < Some(44), "{report}");
 
-    // A known issue: compute units do not find that checkpoint.
+    // The log is so short that a unit looks for that checkpoint only after a read has failed.
     run_json(path, "cluster up --dir . --timeout 90");
-    let mut read_state = user.build_command(&format!("state {process} --slot 45 --timeout 2"));
-    let output = read_state.output().unwrap();
-    expect_failure!(assert!(output.status.success()));
+    let state = user.run_lines(&format!("state {process} --slot 45 --timeout 90")).remove(0);
+    assert_eq!(state["state_root"], expected_root);
 }
 
 #[test]

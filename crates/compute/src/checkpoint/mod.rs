@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use futures::{channel::oneshot, future::Shared};
 pub use publish::{CheckpointCounted, publish_checkpoint};
-pub use restore::restore_latest;
+pub use restore::{find_start_after_loss, restore_latest};
 use veract_packets::{Request, Response};
 use veract_protocol::{CountedCheckpoint, NodeId, Parent, ProcessId, Result, SECOND};
 use veract_state_machine::TaskKind;

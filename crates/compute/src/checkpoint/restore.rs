@@ -93,6 +93,32 @@ pub async fn restore_latest(
     Ok(search)
 }
 
+/// If storage has lost an entry of `process` from the first of `slots` on, returns the last of `slots` up
+/// to which holders keep every checkpoint. A false answer costs one search, which verifies what it finds.
+pub async fn find_start_after_loss(
+    io: &Io,
+    process: ProcessId,
+    slots: RangeInclusive<Slot>,
+) -> Result<Option<Slot>> {
+    // One attempt, because an outage of storage also leads here.
+    let (replica, request) =
+        (storage::select_replica(io, io.lane)?, Request::FindLostSlot(process));
+    let response =
+        storage::request_from_node(io, io.lane, replica, request, storage::REQUEST_TIMEOUT).await?;
+    let lost_slot = unpack_response!(response, Response::Slots(slots) => slots)?.pop().flatten();
+    let last_slot = *slots.end();
+    let Some(lost_slot) = lost_slot.filter(|slot| slot >= slots.start()) else { return Ok(None) };
+    if lost_slot >= last_slot {
+        return Ok(Some(last_slot));
+    }
+    let request = Request::ListCheckpoints { process, first_slot: lost_slot + 1, last_slot };
+    let response = storage::request_from_replicas(io, io.lane, request).await?;
+    let found = unpack_response!(response, Response::Checkpoints(found) => found)?;
+    let registry = io.registry();
+    let first = found.iter().find(|counted| !registry.is_revoked(counted));
+    Ok(Some(first.map_or(last_slot, |counted| counted.checkpoint.slot.min(last_slot))))
+}
+
 /// Returns the state of `counted` and the holders that were not found to lack any of its objects.
 /// `log_hash` is that of the certified log at the checkpoint's slot. It asks none of `failed_holders`,
 /// and adds those that it gives up, so that one search waits for an unreachable holder only once.
