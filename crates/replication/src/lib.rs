@@ -73,6 +73,11 @@ pub trait Application {
         outline: LaneOutline,
     ) -> Result<()>;
 
+    /// Whether `lane` has an accepted loss after its snapshot, so that only an outline can give it a state.
+    fn needs_snapshot(&self, _lane: LaneId) -> bool {
+        false
+    }
+
     /// On the leader, returns a base that ends at `certificate`, which is its last.
     fn offer_base(&self, _registry: &Registry, _certificate: Arc<Certificate>) -> BaseOffer {
         BaseOffer::Absent

@@ -231,6 +231,13 @@ impl LaneStateMachine {
         result.and(self.replay_log().or_else(|error| if is_opaque { Ok(()) } else { Err(error) }))
     }
 
+    /// Whether an accepted loss has stopped the replay. Does no I/O.
+    pub fn needs_snapshot(&self) -> bool {
+        let is_later =
+            |heights: &std::ops::RangeInclusive<Height>| *heights.end() > self.last_height();
+        !self.is_opaque() && !self.can_append() && self.log.list_lost_ranges().iter().any(is_later)
+    }
+
     /// Starts again from the stored snapshot, if that is intact. [`Self::replay_log`] comes next. Blocking.
     pub fn reopen(&mut self, registry: &Registry, node: NodeId, is_opaque: bool) -> Result<()> {
         let open = if is_opaque { Self::open_opaque } else { Self::open };

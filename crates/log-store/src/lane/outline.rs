@@ -95,7 +95,7 @@ impl LaneLog {
         0
     }
 
-    /// Durably extends the log to the end of the valid `outline`, unless it has that block. It keeps
+    /// Durably extends the log to the end of the valid `outline`, and takes its snapshot. It keeps
     /// all blocks that the two share, since it may have the only copy. No other thread may append or
     /// truncate meanwhile. Blocking.
     pub fn install_outline(&self, outline: LaneOutline) -> Result<()> {
@@ -103,7 +103,8 @@ impl LaneLog {
         let (lane, files) = (self.0.id, &self.0.shared.files);
         let (shared_height, height) = (self.find_shared_height(&outline), outline.get_height());
         if shared_height == height {
-            return Ok(());
+            self.set_committed_height(height);
+            return self.write_outline_snapshot(&outline);
         }
         if shared_height < self.get_committed_height() {
             return Err(StoreError::RepairMismatch { lane, heights: shared_height + 1..=height });
@@ -114,8 +115,8 @@ impl LaneLog {
             self.seal_segment()?;
         }
 
-        let LaneOutline { mut manifest, are_lost, retained_nodes, snapshot, rows } = outline;
-        let added = manifest.segments.iter().copied().zip(are_lost);
+        let mut manifest = outline.manifest.clone();
+        let added = manifest.segments.iter().copied().zip(outline.are_lost.iter().copied());
         let (added, are_lost): (Vec<_>, Vec<_>) =
             added.filter(|(segment, _)| segment.last_height > shared_height).unzip();
         let own_manifest = self.get_manifest();
@@ -129,17 +130,12 @@ impl LaneLog {
             );
             losses.segments.extend(is_lost.then(|| manifest.get_source_id(number)));
         }
-        losses.nodes.extend(retained_nodes);
+        losses.nodes.extend(&outline.retained_nodes);
         losses.nodes.extend(list_peak_positions(height).zip(manifest.peaks.clone()));
 
         // The manifest is the commit point. Until then, a start ignores the other two files.
         losses.write(files, lane)?;
-        if let Some(bytes) = snapshot {
-            let root = manifest.segments[manifest.segments.len() - 1].root;
-            let mut writer = RowFileWriter::new(self);
-            rows.iter().try_for_each(|row| writer.append_row(row))?;
-            self.write_snapshot_file(height, root, bytes, &writer.commit()?)?;
-        }
+        self.write_outline_snapshot(&outline)?;
         self.0.shared.wal.sync()?;
         manifest.write(files, lane)?;
         *self.0.retained_nodes.lock() = losses.nodes.clone();
@@ -148,5 +144,15 @@ impl LaneLog {
         self.0.damaged_segments.lock().append(&mut damages);
         tracing::warn!(%lane, shared_height, height, "continuing after an accepted loss of blocks");
         Ok(())
+    }
+
+    /// The caller holds `snapshot_lock`.
+    fn write_outline_snapshot(&self, outline: &LaneOutline) -> Result<()> {
+        let LaneOutline { manifest, snapshot, rows, .. } = outline;
+        let Some(bytes) = snapshot else { return Ok(()) };
+        let root = manifest.segments[manifest.segments.len() - 1].root;
+        let mut writer = RowFileWriter::new(self);
+        rows.iter().try_for_each(|row| writer.append_row(row))?;
+        self.write_snapshot_file(outline.get_height(), root, bytes, &writer.commit()?)
     }
 }

@@ -1,7 +1,8 @@
 //! Refills a replica across blocks whose loss was accepted, like Raft's transfer of a snapshot.
 //!
 //! The follower installs the leader's [`LaneOutline`]. It then lacks segments, so it closes its gate
-//! until the repair has fetched those that still exist.
+//! until the repair has fetched those that still exist. A follower that has the outline's blocks, and
+//! cannot replay them, takes only its snapshot.
 
 use std::collections::BTreeMap;
 
@@ -109,7 +110,7 @@ impl Replica {
             OutlineBody::Offer(horizons) => {
                 let is_due = self.clock.uptime >= self.outline_transfer.request_at;
                 let needs_outline = |(lane, height): &(LaneId, Height)| {
-                    is_due && self.is_committed_below(context, *lane, *height)
+                    is_due && self.needs_outline(context, application, *lane, *height)
                 };
                 if let Some((lane, _)) = horizons.into_iter().find(needs_outline) {
                     self.request_outline_part(context, from, lane);
@@ -136,9 +137,16 @@ impl Replica {
         self.send_outline_part(context, requester, lane, 0);
     }
 
-    fn is_committed_below<C>(&self, context: &Context<C>, lane: LaneId, height: Height) -> bool {
+    fn needs_outline<C>(
+        &self,
+        context: &Context<C>,
+        application: &impl Application,
+        lane: LaneId,
+        height: Height,
+    ) -> bool {
         self.list_repaired_lanes(&context.registry).any(|other| other == lane)
-            && self.store.open_lane(lane).get_committed_height() < height
+            && (self.store.open_lane(lane).get_committed_height() < height
+                || application.needs_snapshot(lane))
     }
 
     fn handle_outline_request<C: From<Completion>>(
@@ -204,7 +212,7 @@ impl Replica {
         let OutlineDescription { lane, height, byte_count, .. } = description;
         let is_needed = match lane {
             BASE_LANE => self.awaits_base(),
-            _ => self.is_committed_below(context, lane, height),
+            _ => self.needs_outline(context, application, lane, height),
         };
         let download = &mut self.outline_transfer.download;
         download.take_if(|(other, _)| *other != description || !is_needed);
@@ -238,8 +246,13 @@ impl Replica {
         let (outline, log) = (decode::<LaneOutline>(bytes)?, self.store.open_lane(lane));
         ensure!(outline.is_valid(), Malformed, "it is inconsistent");
         let shared_height = log.find_shared_height(&outline);
-        ensure!(shared_height < outline.get_height(), Inadmissible, "the log has its last block");
-        if shared_height < log.get_committed_height() {
+        let has_blocks = shared_height == outline.get_height();
+        ensure!(
+            !has_blocks || application.needs_snapshot(lane),
+            Inadmissible,
+            "the log has its last block"
+        );
+        if !has_blocks && shared_height < log.get_committed_height() {
             self.diverged_height.get_or_insert(shared_height + 1);
         }
         ensure!(self.diverged_height.is_none(), Inadmissible, "it contradicts a committed block");

@@ -39,6 +39,11 @@ fn checkpoints_outlast_collections_and_the_replacement_of_each_disk() {
 
 /// Returns a network that goes on after every node has lost a segment of the process's lane.
 fn create_simulation_after_loss(seed: u64, layout: Layout) -> Simulation {
+    lose_segment(seed, layout, 0)
+}
+
+/// Like [`create_simulation_after_loss`], and the first `stale_count` nodes also lose the lane's snapshot.
+fn lose_segment(seed: u64, layout: Layout, stale_count: usize) -> Simulation {
     // A lane needs a snapshot after its lost blocks, and no archive may repair them.
     let mut layout = layout.with_archive();
     layout.archive.as_mut().unwrap().min_tier_size = usize::MAX;
@@ -53,6 +58,9 @@ fn create_simulation_after_loss(seed: u64, layout: Layout) -> Simulation {
     world.inject_fault(Fault::Kill(nodes.clone()), SECOND);
     for node in &nodes {
         world.remove_file(*node, &format!("lane-{lane}/segments/0000000005.segment"));
+    }
+    for node in &nodes[..stale_count] {
+        world.remove_file(*node, &format!("lane-{lane}/snapshot"));
     }
     world.start_fault(Fault::GateOverride(nodes));
     assert!(simulation.is_assigned_within(45 * SECOND));
@@ -76,4 +84,20 @@ fn lane_with_an_accepted_loss_outlasts_the_disks_of_its_validators_and_standbys(
         simulation.world.start_fault(Fault::DiskDamage(node, DiskDamage::Empty));
     }
     assert!(simulation.is_assigned_within(45 * SECOND), "progress: no node has the lane's state");
+}
+
+#[test]
+fn node_without_a_snapshot_after_an_accepted_loss_takes_that_of_its_leader() {
+    let mut replicated = Layout::default();
+    replicated.parameters.replication_factor = Some(5);
+    for layout in [Layout::default(), replicated] {
+        let mut simulation = lose_segment(4, layout, 2);
+        let nodes = simulation.world.list_nodes(NodeRole::Storage);
+        simulation.world.wait_until("the snapshots", 30 * SECOND, |world| {
+            nodes.iter().all(|node| world.is_node_ready(*node))
+        });
+        // Every majority now has both of them.
+        simulation.world.start_fault(Fault::Kill(nodes[3..].to_vec()));
+        assert!(simulation.is_assigned_within(45 * SECOND), "progress: the lane has no state");
+    }
 }

@@ -86,6 +86,11 @@ impl Application for Lanes {
         self.cuts.log.reload(&self.lanes);
         result
     }
+
+    fn needs_snapshot(&self, lane: LaneId) -> bool {
+        let lane = self.lanes.get(usize::from(lane.0)).filter(|lane| !lane.can_append());
+        lane.is_some_and(|lane| lane.shared.state_machine.read().needs_snapshot())
+    }
 }
 
 pub struct CutMachine {

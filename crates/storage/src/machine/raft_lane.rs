@@ -43,6 +43,10 @@ impl Application for Lane {
     ) -> Result<()> {
         self.shared.state_machine.write().install_outline(registry, self.shared.node_id, outline)
     }
+
+    fn needs_snapshot(&self, _: LaneId) -> bool {
+        self.shared.state_machine.read().needs_snapshot()
+    }
 }
 
 pub struct RaftLaneMachine {
