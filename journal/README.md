@@ -107,6 +107,8 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [standbys](decisions/standbys.md): Standbys keep a lane's state, for the loss of most of its validators.
 - [bases](decisions/bases.md): An empty node starts from a base instead of replaying the history.
 - [admission-on-disk](decisions/admission-on-disk.md): Idle processes and channels are rows in sorted files, with memory as a cache.
+- [descriptor-pool](decisions/descriptor-pool.md): The store reopens its immutable files by name, within a share of the open-file limit.
+- [archive-gaps](decisions/archive-gaps.md): The archive and the deleted segments may have gaps around accepted losses.
 - [deletion-models](decisions/deletion-models.md): Models and loss tests of freed checkpoints, row files, standbys and bases.
 - [channels-never-freed](decisions/channels-never-freed.md): What a channel cost in memory before rows moved to disk.
 - [object-collection](decisions/object-collection.md): When checkpoint objects are freed.

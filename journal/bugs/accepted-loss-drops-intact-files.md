@@ -8,6 +8,6 @@
 
 **Fix.** The repair goes on to the next range after a failure. A node with an accepted loss in a data lane confirms no full copy.
 
-**Limit.** A segment that begins in a lost file stays lost whole, and the intact file with its other blocks cannot be encoded again.
+**Limit.** A segment that begins in a lost file stays lost whole. The intact file with its other blocks could not be encoded again, which is [fixed](drain-waits-after-accepted-loss.md).
 
 **Test.** `accepted_loss_of_one_file_leaves_the_others_checked_and_repaired`.

@@ -45,7 +45,7 @@ One run each, on a busy machine.
 
 ## Open
 
-- After an accepted loss, a compute unit may not use a kept checkpoint: it looks for none in a log of up to 256 slots, and its doubling step back can pass over the only one. `verify` finds it.
+- After an accepted loss, a compute unit could miss a kept checkpoint, which is [fixed](../bugs/unit-misses-checkpoint-after-loss.md).
 - After an accepted loss, only a lane's validators and standbys had its admission state, which is [fixed](../bugs/lane-state-on-few-nodes-after-loss.md). `restore` does not combine one backup's blocks with another's snapshot.
 - A replay across an upgrade needs the old module. The collector did not know whether the control lane had lost it, which is [fixed](../bugs/collection-frees-start-after-lost-module.md).
-- Nodes still delete no segment after an accepted loss. Deletion and the archive's files both cover a prefix of a lane, so continuing needs gaps in both formats, and no simple rule was found.
+- Nodes deleted no segment after an accepted loss, which is [fixed](archive-gaps.md).

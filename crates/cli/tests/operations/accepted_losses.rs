@@ -103,6 +103,10 @@ fn only_start_of_the_slots_after_an_accepted_loss_outlives_a_retirement() {
     run_json(path, "cluster up --dir . --timeout 90");
     let state = user.run_lines(&format!("state {process} --slot 45 --timeout 90")).remove(0);
     assert_eq!(state["state_root"], expected_root);
+
+    // A known issue: an audit cannot pass the lost blocks.
+    let output = user.build_command("audit").output().unwrap();
+    expect_failure!(assert!(output.status.success()));
 }
 
 #[test]

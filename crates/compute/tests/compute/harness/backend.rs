@@ -267,7 +267,7 @@ impl Backend {
             Request::SubmitCheckpoint(signed) => {
                 Response::IsCounted(self.count_checkpoint(&signed))
             }
-            Request::FindLostSlot(_) => Ok(Response::Slots(vec![None])),
+            Request::FindLostSlot(_) => Response::Slots(vec![None]),
             request => panic!("a compute unit sent {request:?}"),
         }
     }
