@@ -107,6 +107,7 @@ fn main() {
         "sim_client_messages",
         "storage_slow_scheduler_moves",
         "storage_poor_lane_leaders",
+        "storage_stalling_leader_moves",
         "storage_block_fetches",
     ] {
         println!("  {name}: {}", world.get_count(name));

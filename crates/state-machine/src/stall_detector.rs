@@ -68,21 +68,21 @@ impl StallDetector {
 
     /// Whether the role should move along with another, which has paid for the pause.
     pub fn is_move_useful(&self) -> bool {
-        self.has_reached(MOVE_THRESHOLD / 2)
+        self.has_reached(MOVE_THRESHOLD / 2) && !self.is_on_hold()
     }
 
     pub fn is_move_due(&self) -> bool {
-        self.has_reached(MOVE_THRESHOLD)
+        self.has_reached(MOVE_THRESHOLD) && !self.is_on_hold()
     }
 
     /// Whether the role should not even wait for another role of its node to move first.
     pub fn is_move_overdue(&self) -> bool {
-        self.has_reached(MAX_SUM)
+        self.has_reached(MAX_SUM) && !self.is_on_hold()
     }
 
-    /// Returns the history for a successor that takes the role now.
+    /// Returns the history for a successor that takes the role now, for whatever reason.
     pub fn build_history(&self) -> StallHistory {
-        match self.is_move_useful() {
+        match self.has_reached(MOVE_THRESHOLD / 2) {
             true => StallHistory {
                 move_count: self.history.move_count.saturating_add(1),
                 predecessor_latency: self.latency,
@@ -92,7 +92,7 @@ impl StallDetector {
     }
 
     fn has_reached(&self, sum: u64) -> bool {
-        self.sum >= sum && is_stalling(self.latency, self.reference) && !self.is_on_hold()
+        self.sum >= sum && is_stalling(self.latency, self.reference)
     }
 
     fn get_min_tenure(&self) -> u64 {

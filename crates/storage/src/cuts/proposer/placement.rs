@@ -64,7 +64,7 @@ struct LaneHistory {
     selected_at: Uptime,
     /// The weighted time for which the leader's service has been poor.
     poor_time: u64,
-    /// The previous leader, if it lost the lane for poor service.
+    /// The previous leader, if it lost the lane for poor service or for stalls.
     displaced_leader: Option<NodeId>,
     /// Active after a move that did not help.
     ineffective_moves: Exclusion,
@@ -197,6 +197,23 @@ impl Placement {
         (self.histories[index].selected_at, self.histories[index].poor_time) = (now, 0);
         self.histories[index].outage.restart_timeout();
         self.stalls.begin_tenure(now, index);
+    }
+
+    /// Records the lanes that leave a stalling node in a move from the `current` to the `next` leaders.
+    /// A successor that then serves poorly shows that the lane is the cause, as after any other move.
+    pub fn record_stall_moves(
+        &mut self,
+        context: &mut Context,
+        replica: &Replica,
+        (current, next): (&[LeaderInstance], &[LeaderInstance]),
+    ) {
+        for (index, (old, new)) in current.iter().zip(next).enumerate() {
+            if old.node != new.node
+                && self.stalls.report_move(context, replica, index, (old.node, new.node))
+            {
+                self.histories[index].displaced_leader = Some(old.node);
+            }
+        }
     }
 
     pub fn record_abandoned_move(&mut self, now: Uptime) {

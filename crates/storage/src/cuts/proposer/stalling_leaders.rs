@@ -2,7 +2,7 @@
 //!
 //! Such a move is optional: it voids no block, excludes no node, and needs a far better successor.
 
-use veract_protocol::{LeaderInstance, NodeId};
+use veract_protocol::NodeId;
 use veract_replication::Replica;
 use veract_state_machine::StallDetector;
 
@@ -63,28 +63,28 @@ impl StallingLeaders {
         if is_suitable { StallRank::Suitable } else { StallRank::Unsuitable }
     }
 
-    /// Logs the lanes that leave a stalling node in a move from the `current` to the `next` leaders.
-    pub fn report_moves(
+    /// Returns whether stalls are a reason why the lane with `index` passes from `leader` to `successor`,
+    /// and logs that.
+    pub fn report_move(
         &self,
         context: &mut Context,
         replica: &Replica,
-        (current, next): (&[LeaderInstance], &[LeaderInstance]),
-    ) {
-        for (lane, ((old, new), detector)) in
-            current.iter().zip(next).zip(&self.detectors).enumerate()
-        {
-            if old.node != new.node && detector.is_move_useful() {
-                tracing::info!(
-                    lane,
-                    leader = %old.node,
-                    wakeup_latency = detector.latency,
-                    reference = detector.reference,
-                    successor = %new.node,
-                    successor_peak = replica.get_wakeup_report(new.node).peak,
-                    "a lane leaves a leader that stalls"
-                );
-                context.count("storage_stalling_leader_moves", 1);
-            }
+        index: usize,
+        (leader, successor): (NodeId, NodeId),
+    ) -> bool {
+        let detector = &self.detectors[index];
+        if detector.is_move_useful() {
+            tracing::info!(
+                lane = index,
+                %leader,
+                wakeup_latency = detector.latency,
+                reference = detector.reference,
+                %successor,
+                successor_peak = replica.get_wakeup_report(successor).peak,
+                "a lane leaves a leader that stalls"
+            );
+            context.count("storage_stalling_leader_moves", 1);
         }
+        detector.is_move_useful()
     }
 }

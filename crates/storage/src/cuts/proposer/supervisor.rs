@@ -332,7 +332,7 @@ impl Supervisor {
             )
         {
             tracing::info!(?reason, "stopping the lane leaders for a planned move");
-            self.placement.stalls.report_moves(context, replica, (&current, &leaders));
+            self.placement.record_stall_moves(context, replica, (&current, &leaders));
             let timeout = STOP_TIMEOUT + 2 * replica.get_commit_latency();
             // The stop would wait behind the same queue as the last instruction, and all lanes with it.
             let moved = self.monitors.iter().zip(&leaders).filter(|(old, new)| old.leader != **new);
