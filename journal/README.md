@@ -124,6 +124,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [registry-offers](decisions/registry-offers.md): How a node with an old registry learns of peers that it refuses.
 - [scheduler-handovers](decisions/scheduler-handovers.md): What a hand-over between schedulers costs.
 - [slow-schedulers](decisions/slow-schedulers.md): A slow scheduler is replaced, not only a silent one.
+- [stalling-nodes](decisions/stalling-nodes.md): Nodes measure their wait for a core, and roles leave the storage nodes that stall.
 - [stalling-workers](decisions/stalling-workers.md): Work leaves schedulers and compute units whose hosts stall.
 - [hand-overs](decisions/hand-overs.md): How committee seats pass between units.
 - [substitutes](decisions/substitutes.md): The pause when substitutes take over a committee's seats.

@@ -122,7 +122,7 @@ Of the 200 machines, 4% lost over half of their CPU time. Their round trips had 
 | | 71 / 256; with another seed 72 / 208 | All three | 69 / 258; 68 / 197 |
 
 Only the first remedy stays; the commit "Add a model of stalling machines, and switches that avoid them" has the others. **The leader remains the limit:** every cut waits for it.
-The likely reason that it did not move is that it must exceed the limit for 2 s without a break. The next attempt should average over seconds, and move only if that voids nothing.
+The likely reason that it did not move is that it must exceed the limit for 2 s without a break. The next attempt should average over seconds, and move only if that voids nothing. [It does](stalling-nodes.md).
 
 ## Not built
 
