@@ -60,6 +60,11 @@ impl DeliveryRule {
     }
 }
 
+/// Whether `body` is a spawn or a control message, which a rule may hold.
+pub(super) fn is_restricted(body: &Body) -> bool {
+    (body.spawn().is_some() || body.is_control()) && body.deferral().is_none()
+}
+
 /// Returns equal keys for the messages that every policy treats alike.
 pub(super) fn build_rule_key(body: &Body) -> Vec<u8> {
     match body.action() {

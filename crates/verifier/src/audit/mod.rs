@@ -12,6 +12,7 @@ mod partition;
 mod policy_history;
 mod report;
 mod settlement;
+mod summaries;
 mod usage;
 
 use std::thread;
@@ -101,7 +102,10 @@ impl Verifier<'_> {
         let confirmation = self.source.confirm_registry_version();
         let registry = self.refresh_registry_to(*confirmation.as_ref().unwrap_or(&0))?;
         let mut partitions: Vec<_> = (0..self.thread_count * PARTITIONS_PER_THREAD)
-            .map(|_| Partition::new(registry.clone()))
+            .map(|_| Partition {
+                summaries: Some(Default::default()),
+                ..Partition::new(registry.clone())
+            })
             .collect();
         let mut report = AuditReport::default();
         let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);

@@ -13,6 +13,8 @@ use veract_vm::{Applied, HostError, Process};
 use super::{
     AuditReport, Promise, UncompilableModule, Violation,
     backlog::{Queue, RunawaySlots, Traffic, estimate_slot_bytes, is_late},
+    delivery_rule::is_restricted,
+    summaries::{MIN_UNMATCHED_COUNT, Summaries},
 };
 use crate::{
     Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
@@ -194,6 +196,8 @@ pub(super) struct Partition {
     /// The owners of sources whose states are not in `processes`.
     pub evicted_owners: HashMap<ProcessId, Option<PublicKey>>,
     pub limits: SlotLimits,
+    /// `None` if `unmatched` has every message.
+    pub summaries: Option<Summaries>,
 }
 
 impl Partition {
@@ -211,6 +215,7 @@ impl Partition {
             runaway_slots: RunawaySlots::default(),
             evicted_owners: HashMap::default(),
             limits: SlotLimits::default(),
+            summaries: None,
         }
     }
 
@@ -263,6 +268,7 @@ impl Partition {
         match item {
             WorkItem::Execute(entry) => self.execute_entry(verifier, entry),
             WorkItem::MatchDelivery(entry, &Delivery { source, source_slot, target, .. }) => {
+                self.expand_outboxes(verifier, source, source_slot)?;
                 let (timestamp, side) = (entry.timestamp, Side::Scheduled { slot: entry.slot });
                 let unmatched = Unmatched { source, source_slot, target, timestamp, side };
                 self.match_message(entry.message_id(), unmatched);
@@ -304,7 +310,9 @@ impl Partition {
                 self.traffic.add_delivery(queue, due_time, entry.timestamp);
             }
         }
-        let Some(applied) = apply_if_compilable(
+        let may_summarize = self.summaries.is_some() && self.unmatched.len() >= MIN_UNMATCHED_COUNT;
+        let previous_state = may_summarize.then(|| audited.state.fork());
+        let Some(mut applied) = apply_if_compilable(
             verifier,
             &mut audited.state,
             entry,
@@ -331,26 +339,23 @@ impl Partition {
             let checkpoint_bytes = if pays_checkpoint { audited.state.resident_bytes() } else { 0 };
             self.traffic.add_slot(queue, entry.timestamp, slot_bytes + checkpoint_bytes as u64);
         }
-        for (message_id, delivery) in &applied.deliveries {
-            let body = &delivery.body;
-            if (body.spawn().is_some() || body.is_control()) && body.deferral().is_none() {
-                self.restricted_bodies.insert(*message_id, Body::new(body.action().clone(), ""));
-            }
-        }
         self.report.slot_count += 1;
-        for (target, message_id) in applied.result.outbox {
-            self.match_message(
-                message_id,
-                Unmatched {
-                    source,
-                    source_slot,
-                    target,
-                    timestamp: entry.timestamp,
-                    side: Side::Sent,
-                },
-            );
+        if let Some(state) = previous_state {
+            self.summarize_outbox(state, &mut applied.deliveries);
         }
+        self.add_outbox(entry.timestamp, &applied.deliveries);
         Ok(violation)
+    }
+
+    /// Matches the messages that a slot with `timestamp` has sent.
+    pub fn add_outbox(&mut self, timestamp: Timestamp, outbox: &[(MessageId, Delivery)]) {
+        for &(message_id, Delivery { source, source_slot, target, ref body, .. }) in outbox {
+            if is_restricted(body) {
+                self.restricted_bodies.insert(message_id, Body::new(body.action().clone(), ""));
+            }
+            let sent = Unmatched { source, source_slot, target, timestamp, side: Side::Sent };
+            self.match_message(message_id, sent);
+        }
     }
 
     /// Replay yields an id once, since it covers the channel sequence number. A correction that repeats

@@ -145,6 +145,9 @@ impl Partition {
             });
             let is_blocked =
                 stalled_slots.get(&target.shard()).is_some_and(|slot| *slot < source_slot);
+            let summaries = self.summaries.as_mut();
+            let omitted_count =
+                summaries.and_then(|found| found.omitted_counts.remove(&message_id)).unwrap_or(0);
             match side {
                 Side::Scheduled { .. } if message_ids.contains(&message_id) => {
                     self.report.delivery_count += 1
@@ -162,7 +165,7 @@ impl Partition {
                     self.report_unmatched_slot(deadlines.verifier, (target, slot), cause)?;
                 }
                 Side::Sent if !has_expired && (is_held || is_overdue) => {
-                    self.report.held_count += 1
+                    self.report.held_count += 1 + omitted_count
                 }
                 Side::Sent
                     if has_expired
@@ -173,6 +176,7 @@ impl Partition {
                                 .is_none()) =>
                 {
                     stalled_slots.entry(target.shard()).or_insert(source_slot);
+                    self.report.violation_count += omitted_count;
                     let cause = format!(
                         "missing delivery: message {message_id} has no slot at process {target}"
                     );
@@ -183,7 +187,7 @@ impl Partition {
                         cause,
                     ));
                 }
-                Side::Sent => self.report.in_flight_count += 1,
+                Side::Sent => self.report.in_flight_count += 1 + omitted_count,
             }
         }
         Ok(bodies)

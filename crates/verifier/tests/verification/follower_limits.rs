@@ -1,12 +1,14 @@
-//! The time and memory that a process can take from the follower, and the backlogs that continue it.
+//! The time and memory that a process can take from the follower and the audit, and the backlogs that continue it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use veract_examples::STRESS;
-use veract_protocol::policy::{OwnerLimits, PolicyAction};
-use veract_protocol::{Message, ProcessId, ShardId, Status};
-use veract_verifier::{AuditStore, Follower, FollowerOptions, StoreChange, StoreError, Suspect};
+use veract_protocol::policy::{OwnerLimits, PolicyAction, Scope};
+use veract_protocol::{Message, ProcessId, SECOND, ShardId, Status};
+use veract_verifier::{
+    AuditOptions, AuditStore, Follower, FollowerOptions, StoreChange, StoreError, Suspect,
+};
 
 use crate::follower::{
     MemoryStore, OPTIONS, WITHOUT_MEMORY, forge_payload, open_follower, poll_after,
@@ -298,4 +300,45 @@ fn late_checkpoints_wait_in_the_store_and_processes_take_turns() {
     poll_after(&mut network, &mut follower, 0);
     let follower = restart_follower(&network, &store, follower);
     assert_eq!((follower.get_progress().late_checkpoint_count, follower.suspects.count()), (0, 1));
+}
+
+/// The audit keeps one message of each of the last three slots, and replays them again for a delivery.
+#[test]
+fn audit_judges_every_message_of_summarized_outboxes() {
+    const SENT_COUNT: u64 = 7 * 4096;
+    let (mut network, processes) = build_broadcasts(1, 7);
+    let run_audit = |network: &Network, source: &_| {
+        let options = AuditOptions::new(network.chain.time);
+        let report = network.open_verifier(source).audit(&options, &|_| Ok(()));
+        report.map(|report| {
+            [
+                report.delivery_count,
+                report.in_flight_count,
+                report.held_count,
+                report.violation_count,
+            ]
+        })
+    };
+    let count_messages = |network: &Network| run_audit(network, &network.build_source()).unwrap();
+    assert_eq!(count_messages(&network), [0, SENT_COUNT, 0, 0]);
+    let scope = Scope::Process(processes[0]);
+    network.chain.change_policy("client", PolicyAction::Pause(scope)).unwrap();
+    assert_eq!(count_messages(&network), [0, 0, SENT_COUNT, 0]);
+
+    for _ in 0..5 * 4096 / 256 + 1 {
+        let messages = network.outbox.drain(..256).map(Message::Delivery).collect();
+        network.chain.append_messages(messages);
+    }
+    let delivered_count = 5 * 4096 + 256;
+    let remaining_count = SENT_COUNT - delivered_count;
+    assert_eq!(count_messages(&network), [delivered_count, 0, remaining_count, 0]);
+    let mut source = network.build_source();
+    source.remove_process_log(processes[0]);
+    assert!(run_audit(&network, &source).is_err(), "no outbox was summarized");
+
+    network.chain.append_messages(vec![forge_payload(&network.outbox[0])]);
+    assert_eq!(count_messages(&network), [delivered_count, 0, remaining_count, 1]);
+    network.chain.change_policy("client", PolicyAction::Resume(scope)).unwrap();
+    network.chain.time += 3_600 * SECOND;
+    assert_eq!(count_messages(&network), [delivered_count, 0, 0, remaining_count + 1]);
 }
