@@ -23,7 +23,10 @@ Development builds at optimization level 2, on a shared 32-core host with a load
 | --- | --- | --- | --- |
 | 2,500 held broadcasts | No conviction for 40 s or more, 5 GiB | 0.4 s, 84 MiB | 0.4 s, 80 MiB (21,291 of 25,000 messages got slots) |
 | 163,840 slots of 1.9 million fuel | No conviction for 46 s or more | 0.4 s | 0.6 s, 489 MiB |
-| 32 states of 64 MiB, budget 128 MiB | 4.4 GiB | 521 MiB | 541 MiB, under a limit of 1.5 GiB |
+| 32 states of 64 MiB, budget 128 MiB | 4.4 GiB | 521 MiB | 706 MiB, and no slot skipped |
+
+A catch-up of 700,000 slots of the market took 7.0, 7.1, 11.0, 17.2 and 13.0 s before, and 9.1, 8.0, 15.2, 11.0 and 11.1 s after, in alternating runs. The CPU times were 9.7, 9.6, 12.2, 15.3 and 11.9 s, and 10.7, 9.9, 13.5, 10.2 and 11.9 s.
+The load hides any difference below about 20%. One pair on the TypeScript market took 10.0 s before, and 7.0 s after.
 
 ## Failures and wrong guesses
 
@@ -35,4 +38,6 @@ Development builds at optimization level 2, on a shared 32-core host with a load
 ## Left
 
 - Fuel that is spread over very many processes cannot be told from a large market. Each slot below 2 million fuel then runs in its round.
+- With a budget of 128 MiB and an `RLIMIT_DATA` of 1.5 GiB it no longer aborts, but skipped 20 of 64 slots at a peak of 431 MiB. That limit counts what jemalloc's four arenas have ever mapped. With one arena it skipped none, but that
+  option applies only at the program's start.
 - Each further owner has its own window, so many keys can fill the store with held messages. They do not stay in memory.
