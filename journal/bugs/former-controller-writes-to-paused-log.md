@@ -19,4 +19,6 @@ cannot rebuild it. A former controller's command in a pause ends at its timeout,
 
 **Limit.** A former controller stays exempt if a snapshot of version 3 lists it, or if its transfer took part in such an overtaking.
 Neither is fixed. Version 3 does not record where a key's control ended, and only execution shows whether an overtaken transfer succeeds. A wrong guess would lock the real controller out of a paused process.
+A second analysis found no fix either. The histories A, B and A, B, A have the same snapshot of version 3, and different controllers. Deriving the state in another way would also make replicas
+disagree on a snapshot, depending on where each began its replay. A lower rate for a doubtful key would only slow its writes, and was not built. The administrator's `policy revoke` stops such a key.
 The expected failures are `former_controller_in_a_snapshot_of_version_3_cannot_write_to_a_paused_log` and `key_whose_transfer_was_overtaken_in_a_pause_is_no_longer_named`.
