@@ -128,15 +128,16 @@ impl<'a> CheckpointCopier<'a> {
         }
         self.outcome.take();
         self.unavailable_sources.take();
-        let (client, runtime, mut next) = (self.client, Handle::current(), Some(first));
-        while let Some(first) = next.filter(|process| process.shard() == shard) {
-            let page = runtime.block_on(client.request_process_page(first, None))?;
-            for processes in page.processes.chunks(MAX_CONCURRENT_LISTINGS) {
+        let (client, runtime, mut after) = (self.client, Handle::current(), first);
+        while let page = runtime.block_on(client.list_checkpointed_processes(after))?
+            && let Some(last) = page.last()
+        {
+            for processes in page.chunks(MAX_CONCURRENT_LISTINGS) {
                 let listings = (processes.iter())
-                    .map(|(process, _)| fetch_listing(client, *process, (1, Slot::MAX)));
+                    .map(|process| fetch_listing(client, *process, (1, Slot::MAX)));
                 let listings = runtime.block_on(join_all(listings));
                 self.prefetch_objects(&Vec::from_iter(listings.iter().flatten()))?;
-                for ((process, _), listing) in processes.iter().zip(listings) {
+                for (process, listing) in processes.iter().zip(listings) {
                     // One process must not hold up the copies of the others.
                     let Ok(mut listing) = listing else {
                         self.record_uncertainty();
@@ -159,7 +160,7 @@ impl<'a> CheckpointCopier<'a> {
                 }
                 self.prefetched.clear();
             }
-            next = page.next;
+            after = *last;
         }
         Ok(self.outcome.get())
     }

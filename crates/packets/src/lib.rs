@@ -495,6 +495,9 @@ pub enum Request {
     /// To the control lane's leader, with the encoded updates of an abandoned history from genesis on.
     /// `Registered`, once the registry has that history's revocations.
     RepeatRevocations(Bytes),
+    /// `ProcessIds`, ascending: a prefix of the processes with a checkpoint that follow `after` in its
+    /// shard. It is empty only if there are none. A replica that lacks `minimum` refuses.
+    ListCheckpointedProcesses { after: ProcessId, minimum: LanePrefix },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -555,4 +558,7 @@ pub enum Response {
         height: Height,
         committed_height: Height,
     },
+    ProcessIds(
+        #[borsh(deserialize_with = "deserialize_list::<PROCESS_PAGE_SIZE, _>")] Vec<ProcessId>,
+    ),
 }

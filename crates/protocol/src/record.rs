@@ -91,6 +91,11 @@ impl RecordKey {
         Self::from_parts(&[&[3], &process.0, &slot.to_be_bytes(), &height.to_be_bytes()])
     }
 
+    /// Returns the process of a key from [`Self::for_checkpoint`].
+    pub fn get_checkpoint_process(&self) -> ProcessId {
+        ProcessId(*self.0[1..].first_chunk().expect("a key is longer than a process id"))
+    }
+
     pub fn for_archive(height: Height) -> Self {
         Self::from_parts(&[&[4], &height.to_be_bytes()])
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use veract_log_store::{LaneLog, StoreError};
-use veract_packets::EntryRange;
+use veract_packets::{EntryRange, PROCESS_PAGE_SIZE};
 use veract_protocol::{
     Assignment, BlockRange, Bytes, CertifiedCheckpoint, CertifiedGrant, CountedCheckpoint, Cursor,
     Entry, Error, Feed, FeedBlock, Hash, HashedBlock, HashedEntry, Height, LaneCertificate,
@@ -298,6 +298,18 @@ impl Reader {
                 return Ok(checkpoints);
             }
         }
+    }
+
+    /// Returns the processes of the next page of checkpoint records after those of `after`, in its shard.
+    /// Uncertified records count too, because an empty page ends a listing.
+    pub fn list_checkpointed_processes(&self, after: ProcessId) -> Result<Vec<ProcessId>> {
+        let build_last_key = |process| RecordKey::for_checkpoint(process, Slot::MAX, Height::MAX);
+        let last = ProcessId::new(after.shard(), Hash([u8::MAX; _]));
+        let keys = build_last_key(after)..=build_last_key(last);
+        let rows = self.log.find_records(keys, PROCESS_PAGE_SIZE).map_err(convert_store_error)?;
+        let mut processes = Vec::from_iter(rows.iter().map(|row| row.0.get_checkpoint_process()));
+        processes.dedup();
+        Ok(processes)
     }
 
     /// Returns every checkpoint at `slot` of `process`, whose log ends at `last_slot`, or at least

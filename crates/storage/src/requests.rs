@@ -199,6 +199,12 @@ pub fn plan_request(
                 reader.list_checkpoints(process, first_slot..=last_slot).map(Response::Checkpoints)
             })
         }
+        Request::ListCheckpointedProcesses { after, minimum } => {
+            state.read(0, |state_machine| require_prefix(&registry, state_machine, minimum))?;
+            read_response(move |reader| {
+                reader.list_checkpointed_processes(after).map(Response::ProcessIds)
+            })
+        }
         Request::FindCheckpoint { process, slot } => read_response(move |reader| {
             Ok(Response::Checkpoints(Vec::from_iter(
                 reader.find_checkpoint(&registry, process, slot, false)?,

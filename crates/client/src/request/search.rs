@@ -127,6 +127,24 @@ impl Requester {
         Ok(code.module == Some(module) && !code.is_retired)
     }
 
+    /// Returns the next processes with a checkpoint after `after` in its shard, ascending; none after the last.
+    pub async fn list_checkpointed_processes(&self, after: ProcessId) -> Result<Vec<ProcessId>> {
+        let lane = self.resolve_process_lane(after).await?;
+        let minimum = self.confirm_height(lane).await?.prefix();
+        let verify = |_: &Registry, response| {
+            let processes = expect_response!(response, ProcessIds)?;
+            ensure!(
+                processes.iter().all(|id| *id > after && id.shard() == after.shard())
+                    && processes.is_sorted_by(|left, right| left < right),
+                Malformed,
+                "processes are not an ascending page after {after}"
+            );
+            Ok(processes)
+        };
+        let request = Request::ListCheckpointedProcesses { after, minimum };
+        self.request_leader_first(lane, request, verify).await
+    }
+
     /// Returns a page of the processes of the shard of `first`, or of those with `owner`, from `first` on.
     pub async fn request_process_page(
         &self,

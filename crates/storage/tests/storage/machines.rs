@@ -33,6 +33,7 @@ fn list_reads(process: ProcessId) -> Vec<Request> {
         Request::ReadBlocks { first_height, last_height },
         Request::FindSlots(Vec::new()),
         Request::ListCheckpoints { process, first_slot, last_slot },
+        Request::ListCheckpointedProcesses { after: process, minimum: Default::default() },
         Request::FindCheckpoint { process, slot: 1 },
         Request::GetCursors { unit: NodeId(1), after_height: 0 },
     ]
@@ -316,6 +317,7 @@ fn tip_omits_a_block_that_no_cut_covers_and_reads_need_their_minimum() {
             Request::ListProcesses { count: 10, minimum },
             Request::FindProcesses { first: process, owner: None, minimum },
             Request::GetHeadAfter(process, minimum),
+            Request::ListCheckpointedProcesses { after: process, minimum },
         ] {
             match harness.fetch_response(CLIENT, request) {
                 Ok(_) => assert!(is_served, "{minimum:?}"),
@@ -367,4 +369,38 @@ fn tip_and_report_wait_for_the_certificate_of_a_cut_in_the_log() {
             if tip.prefix.height == height + 1 && report.statement.last_slot == 2),
         "{responses:?}"
     );
+}
+
+#[test]
+fn pages_of_checkpointed_processes_have_each_of_one_shard_once() {
+    let parameters = Parameters { lane_count: 1, shard_count: 2, ..Parameters::default() };
+    let mut network = TestNetwork::from_genesis(testing::build_genesis(parameters, 1, 3, 1));
+    let module = network.upload_module(b"module");
+    let spawns = [0, 0, 0, 0, 1]
+        .map(|shard| network.sign_spawn(&derive_key("client"), ShardId(shard), module, b""));
+    let mut processes = spawns.each_ref().map(|spawn| spawn.target);
+    processes.sort_unstable();
+    network.append_messages(spawns.map(Message::from).to_vec());
+    for (process, count) in processes.into_iter().zip([2, 0, PROCESS_PAGE_SIZE + 1, 1, 1]) {
+        let (log_hash, state_root) = (Hash::ZERO, Hash::ZERO);
+        let checkpoint = Checkpoint { process, slot: 1, log_hash, state_root, parent: None };
+        let counted = CountedCheckpoint { checkpoint, registry_version: 0, signatures: Vec::new() };
+        for _ in 0..count {
+            network.append_block(LANE, vec![Record::Checkpoint(counted.clone())]);
+        }
+    }
+    let mut harness = Harness::new(&mut network, LANE);
+    for (after, expected) in [
+        (ProcessId::new(ShardId(0), Hash::ZERO), vec![processes[0], processes[2]]),
+        (processes[2], vec![processes[3]]),
+        (processes[3], Vec::new()),
+        (ProcessId::new(ShardId(1), Hash::ZERO), vec![processes[4]]),
+    ] {
+        let request = Request::ListCheckpointedProcesses { after, minimum: Default::default() };
+        let response = harness.fetch_response(CLIENT, request);
+        assert!(
+            matches!(&response, Ok(Response::ProcessIds(ids)) if *ids == expected),
+            "after {after}: {response:?}"
+        );
+    }
 }
