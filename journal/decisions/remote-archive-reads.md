@@ -48,8 +48,11 @@ Both sides still counted a large lookup as several misses, which `ac546cfc` has 
 
 **Prefetching a long log's older states in windows of 64**, not committed: a backup took 69 s instead of 82 s while the host's load fell to a third.
 
+**Requesting a segment's second file while its first is fetched**, not committed: it changed no time of 25 cold pages in the simulator's three regions. Its segments are smaller than its files, so real ones may still gain.
+
 ## What remains
 
+- Requesting the anchor's block and proof beside the entries saves one round trip, and is not committed yet. In the simulator, nine cold pages of 8 slots took 470 to 610 ms instead of 610 to 750 ms, and 16 of one slot a mean of 273 ms instead of 340 ms.
 - A page of a deleted log takes 0.5 s at the median and up to 3 s: its footer, directory, postings, entries and anchor follow each other. Eight readers get 10 to 14 MB/s.
 - The copier waits for the slowest of each 64 listings, and `backup` takes the shards in turn. That is most of its 82 s, for 7,300 processes.
 - Beyond 1,024 objects per level of those 64 processes, each older checkpoint takes its own round trips again.
