@@ -128,7 +128,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [stalling-workers](decisions/stalling-workers.md): Work leaves schedulers and compute units whose hosts stall.
 - [hand-overs](decisions/hand-overs.md): How committee seats pass between units.
 - [substitutes](decisions/substitutes.md): The pause when substitutes take over a committee's seats.
-- [committee-loss](decisions/committee-loss.md): How many substitutes a committee gets at once.
+- [committee-loss](decisions/committee-loss.md): How many substitutes a committee gets at once, and how fast units join shards under load.
 - [recovery](decisions/recovery.md): How backlogs drain after an outage.
 - [local-states](decisions/local-states.md): Compute units keep states on disk, as a cache that cannot cause a false statement.
 - [restarts-with-local-states](decisions/restarts-with-local-states.md): Restarts, waves of loads and old results with those states.

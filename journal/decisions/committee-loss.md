@@ -1,4 +1,4 @@
-# How many substitutes a committee gets at once
+# The loss and return of two members of a busy committee
 
 ## Problem
 
@@ -22,7 +22,7 @@ The price is that more committees work with exactly two members for 5 s.
 
 A first version also minimized the change for a committee that had lost all three members, which an existing test refused. Such a committee would wait for the slower of two loads at each hop, so it gets three substitutes as before.
 
-## Result: still missed
+## Result of that choice: still missed
 
 `bench market --rate 175000 --fault kill-committee --fault-at 38 --fault-duration 8 --duration 66` at `1f671c87`, one audited run on 32 cores, whose host withheld 28 core-seconds. The worst second was **14.8 s during the loss and 19.5 s after the return**.
 An earlier build had 33 and 31 s at that rate. Other changes lie between the two, so this change's own gain is not isolated.
@@ -30,3 +30,51 @@ An earlier build had 33 and 31 s at that rate. Other changes lie between the two
 The units executed 200,000 to 420,000 slots a second during the loss, against 520,000 before, while they replayed up to 450,000. A second and a third wave of replays followed, which by their times are the other unit's planned suspension and the
 loads of the returning units: 15,000 to 19,000 a second, of about 30 slots each. So the loads cost more than the lost capacity, and each lane's thread shares them with its live shards.
 Not tried: postponing a planned change while a lane is behind, and states that substitutes copy from the surviving members instead of replaying them.
+
+## Second round: what the counters showed
+
+The targets were a worst second of 3 s, and a normal p99 within 10 s of the return. All runs are `bench market --rate 175000 --fault kill-committee --fault-at 12 --fault-duration 8` on 32 virtual cores,
+with every node's counters read once a second. Unless a row says otherwise it is one unaudited run, with temporary switches, and the same variant differs by seconds between runs, because each has another placement.
+
+Before the fault a unit's lane thread is 57 to 60% busy with 52,000 slots a second, the nodes use 22 cores, and the p99 is 230 ms. The busiest surviving lane then has up to 15 shards instead of 12,
+so its limit is about 78% before any load. The fault costs at least 0.75 s of detection and 0.2 s of recovery, and that backlog drains with the remaining fifth of one thread.
+
+| Cause | Measurement | Change |
+| --- | --- | --- |
+| **Speculation switched itself on under the overload.** It pauses above 80,000 entries a second in a lane, and resumes below 60,000. The fault took the rate from 87,000 to below that, and the saturated units never brought it back. | Speculated slots rose from 0 to 100,000-260,000 a second, and stayed there for 30 s. A slot took 20 to 24 µs of a lane's thread instead of 11. | A unit reports saturation in its subscription, which halves both limits for 2 s. |
+| **A busy process bore the whole overload.** Each ready process got one slice per rotation, whatever its backlog. | The p99 fell by exactly 1 s per second, so those bids all ended together, while assignments took under 100 ms and no load was pending. The cause is inferred from that and the code. | A process gets a further slice for each 32 other ready processes of its owner. |
+| **Units loaded shards that nobody waited for**: substitutes in committees that still had two members, the planned suspension after 5 s, and the restarted unit, all 24 shards at once. | Without the planned suspension and the preloads the p99 was normal 6 s after the loss. The restart of one unit then took it to 9.6 s. | Only shards that lack a threshold start at once. The others, and all preloads, wait for spare time. |
+| **A recovery scanned from the failed member's cursor**, up to 4,096 blocks back, one page at a time. Storage decodes and hashes all shards' entries for that. | At 30,000 messages/s on a slower machine, the return scanned 5,700 and 6,600 blocks in single seconds, and hashing was 43% of the read threads' time. | A lagging cursor counts only if it can outvote more work than its scan costs. A scan has four concurrent parts. |
+| A takeover added 256 pending work items per flush. | Three shards of one lane were recovered 1.1 s after the registry's change, and 0.5 s with 2,048. | 2,048 |
+
+### Each change's gain
+
+The worst second's p99 in s, for bids sent until the return and in the 24 s after it.
+
+| Variant | Seed | Loss | Return |
+| --- | --- | --- | --- |
+| Before, `06452b5b` | 0; 4 | 32; 27 | 31; 26 |
+| Before, without the planned suspension | 1; 5 | 27; 30 | 25; 29 |
+| Before, without it and without a return | 3 | 11.4 | |
+| Deferred joins and short scans, without any measure of spare time | 0; 1 | 29; 13.2 | 30; 11.2 |
+| **All but the 2,048** | 1; 2 | 4.3; 3.5 | 2.9; 1.0 |
+| The same without the longer turns | 1 | 5.6 | 8.9 |
+| The same without the report of saturation | 1 | 4.4 | 9.5 |
+| All, and also 1,024 loads of new cascades and 128 concurrent replays | 1; 2; 4 | 3.1; 3.3; 4.4 | 2.7; 2.8; 1.1 |
+| All but the 2,048, while the host withheld 199 core-seconds | 0 | 33 | 35 |
+
+The first three rows had a sampler that took more than a core, which probably made them worse. The scans' own gain was not isolated. The last row shows how little slack there is: with a tenth of the CPU time gone, three units do not carry this rate.
+The two larger limits on loads were not kept: 128 replays could take 2 GiB per lane, and the limit of 128 new cascades was chosen for a restart of every node, which these runs did not have.
+
+### Wrong guesses
+
+- **The loads cost more than the lost capacity**, as written above. Pending loads were gone 2 s after the change, and the p99 stayed at 10 s.
+- **Joining in steps would be enough.** It changed little while speculation stayed on and the hot process starved.
+- The first version checked the members with the registry that a restarted unit had cached. That named the suspended unit, so 10 of its shards seemed to lack a threshold.
+
+### Not built
+
+- Copying states from members: two colluders could then make an honest unit attest a false result, and get it convicted.
+- Taking a closed connection as a failure, which would save about 0.5 s of the 0.75.
+- Letting a suspended unit wait for saturated substitutes, as a restarted member does. On separate machines its return is what relieves them.
+- A deferral without a timeout. It would let three units carry this rate through a long outage, but a runaway could then keep a restarted unit unready for ever.

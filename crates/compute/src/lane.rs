@@ -19,6 +19,7 @@ use crate::{
     cursor::{CursorAppended, CursorWriter, PeerMonitor, Recovery},
     delivery::{Piggyback, Poll, ResultSender},
     execution::Executor,
+    join_queue::JoinQueue,
     preload::Preloader,
     reads::{FinishedRead, Reads},
     site::SiteMonitor,
@@ -43,14 +44,13 @@ pub struct LaneUnit {
     /// The shards in recovery, with the value of `join_count` when each was joined.
     recovering: BTreeMap<ShardId, u64>,
     join_count: u64,
-    /// Whether the next recovery is the first, and its committee memberships are from the registry of the node's start.
-    is_registry_cached: bool,
     /// Whether any lane of this node has compared its registry with that of another site.
     has_asked_other_site: Arc<AtomicBool>,
     /// Finished recoveries whose pending work items the executor takes over in steps.
     recoveries: VecDeque<(u64, Recovery)>,
     /// The joined shards whose recovery waits for the site's storage.
     unstarted: Vec<ShardId>,
+    join_queue: JoinQueue,
     site: SiteMonitor,
     standby: Standby,
     preloader: Preloader,
@@ -94,10 +94,10 @@ impl LaneUnit {
             registry_version: None,
             recovering: BTreeMap::new(),
             join_count: 0,
-            is_registry_cached,
             has_asked_other_site,
             recoveries: VecDeque::new(),
             unstarted: Vec::new(),
+            join_queue: JoinQueue::new(is_registry_cached),
             site: SiteMonitor::default(),
             standby: Standby::new(io.identity.node_id),
             preloader: Preloader::default(),
@@ -145,6 +145,10 @@ impl LaneUnit {
                 (Request::ListStates { shards, first_index }, Peer::Node(_)) => {
                     let response = self.list_states(&context.registry, &shards, first_index);
                     context.send_response(from, id, response);
+                }
+                (Request::ListShards, Peer::Node(_)) => {
+                    let response = self.list_shards(context);
+                    context.send_response(from, id, Ok(response))
                 }
                 (request, _) => self.reads.handle_request(context, from, id, request),
             },
@@ -230,6 +234,7 @@ impl LaneUnit {
             renewal.and(self.monitor.as_ref().map(|monitor| monitor.next_check)),
             self.tasks.get_deadline(),
             self.standby.get_deadline(),
+            self.join_queue.get_deadline(),
             self.executor.outbox.get_deadline(),
             self.executor.get_eviction_deadline(),
             self.executor.writer.get_deadline(),
@@ -246,12 +251,14 @@ impl LaneUnit {
         let unready_reason = (self.registry_version.is_none().then(|| "starting".to_owned()))
             .or_else(|| self.io.find_engine_failure())
             .or_else(|| self.subscription.get_unready_reason())
+            .or_else(|| Some(format!("waiting to join shard {}", self.join_queue.shards().next()?)))
             .or_else(|| {
                 (load_count > 0).then(|| format!("loading {load_count} recovered processes"))
             });
         let mut gauges = self.executor.list_gauges();
         gauges.extend(self.reads.list_gauges());
         gauges.push(("compute_standby_shards", self.standby.shards().count() as u64));
+        gauges.push(("compute_deferred_shards", self.join_queue.shards().count() as u64));
         gauges.push(("compute_preload_hints", self.preloader.count_hints() as u64));
         let feed_height = self.subscription.heights().map(|(_, height)| height).min();
         gauges.extend(feed_height.map(|height| ("compute_feed_height", height)));
@@ -288,13 +295,17 @@ impl LaneUnit {
         log.forks.drain(..).for_each(|fork| self.reads.cache_fork(fork));
         self.results.flush(context, &mut self.executor.outbox);
         self.reads.start_reads(context, &self.executor, &self.subscription);
+        self.join_due_shards(context);
         self.start_recovery(context);
         self.subscription.flush(context);
         self.executor.outbox.start_polls(context.now);
         self.continue_recovery(context);
         self.leave_expired_shard(context);
         // A unit on standby is prepared only once it has no loads.
-        if self.preloader.is_idle() && self.standby.shards().next().is_none() {
+        if self.preloader.is_idle()
+            && self.may_preload(context)
+            && self.standby.shards().next().is_none()
+        {
             self.warm_up.flush(&self.io, &mut self.executor);
         }
         self.executor.start_loads();
@@ -307,7 +318,7 @@ impl LaneUnit {
             self.io.start_task(|io| monitor.check_peers(io, self.cursors.entry_heights.clone()));
         }
         self.poll_tasks(context);
-        self.preloader.flush(&self.io, &self.executor);
+        self.preloader.flush(&self.io, &self.executor, self.may_preload(context));
     }
 
     fn poll_tasks(&mut self, context: &mut Context) {
@@ -334,7 +345,10 @@ impl LaneUnit {
                         self.subscription.handle_gap_read(feed, &mut sink)
                     })
                 })
-                .or_else(|event| event.dispatch(|recovery| self.recoveries.push_back(recovery)))
+                .or_else(|event| event.dispatch(|recovery| self.add_recovery(recovery)))
+                .or_else(|event| {
+                    event.dispatch(|check| self.join_queue.handle_check(context.now, check))
+                })
                 .or_else(|event| {
                     event.dispatch(|event| self.preloader.handle_event(&mut self.executor, event))
                 })

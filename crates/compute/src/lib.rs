@@ -8,6 +8,7 @@ mod committee_memberships;
 mod cursor;
 mod delivery;
 mod execution;
+mod join_queue;
 mod lane;
 mod local_states;
 mod log_tails;

@@ -106,8 +106,8 @@ impl Preloader {
         }
     }
 
-    pub fn flush(&mut self, io: &Io, executor: &Executor) {
-        if self.is_running {
+    pub fn flush(&mut self, io: &Io, executor: &Executor, may_preload: bool) {
+        if self.is_running || !may_preload {
             return;
         }
         if self.failure_count >= MAX_FAILURE_COUNT || !executor.has_preload_capacity() {

@@ -232,7 +232,8 @@ impl Subscription {
         let after_height =
             self.heights().map(|(_, height)| height).fold(self.expected_height, Height::max);
         let shards = if self.is_paused { Vec::new() } else { self.list_shards() };
-        context.send(target, Packet::Subscribe { shards, after_height });
+        let is_saturated = context.is_saturated();
+        context.send(target, Packet::Subscribe { shards, after_height, is_saturated });
     }
 
     /// Reads the missing blocks of the lagging shards that are least behind, if there are any.

@@ -143,6 +143,8 @@ pub enum Packet {
     Subscribe {
         shards: Vec<ShardId>,
         after_height: Height,
+        /// Whether the unit's thread for this lane has no time to spare for speculation.
+        is_saturated: bool,
     },
     /// Lane leader to subscriber: the entries of `shards` in a block that is not certified yet.
     TentativeBlock {
@@ -498,6 +500,8 @@ pub enum Request {
     /// `ProcessIds`, ascending: a prefix of the processes with a checkpoint that follow `after` in its
     /// shard. It is empty only if there are none. A replica that lacks `minimum` refuses.
     ListCheckpointedProcesses { after: ProcessId, minimum: LanePrefix },
+    /// `Shards`: how a compute unit serves its committee memberships in the lane. Only from compute units.
+    ListShards,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -561,4 +565,13 @@ pub enum Response {
     ProcessIds(
         #[borsh(deserialize_with = "deserialize_list::<PROCESS_PAGE_SIZE, _>")] Vec<ProcessId>,
     ),
+    Shards {
+        /// The unit has recovered these, and none of their messages is being ignored.
+        #[borsh(deserialize_with = "deserialize_list::<65_536, _>")]
+        active: Vec<ShardId>,
+        /// The unit does not follow these yet, because their other members are active.
+        #[borsh(deserialize_with = "deserialize_list::<65_536, _>")]
+        deferred: Vec<ShardId>,
+        is_saturated: bool,
+    },
 }

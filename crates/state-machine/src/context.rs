@@ -88,6 +88,10 @@ pub enum Effect<C> {
     Halt(String),
 }
 
+/// Limits of [`Context::utilization_percent`].
+const SATURATED_PERCENT: u8 = 90;
+const SPARE_TIME_PERCENT: u8 = 75;
+
 /// The inputs and outputs of calls to a machine whose completion type is `C`.
 pub struct Context<C> {
     /// For timeouts.
@@ -97,6 +101,8 @@ pub struct Context<C> {
     /// The microseconds for which a runnable thread of this node has recently waited for a core, on
     /// average. See [`WakeupMeter`](crate::WakeupMeter).
     pub wakeup_latency: u32,
+    /// The part of the recent time that this machine has spent in its calls. It is 0 in the simulator.
+    pub utilization_percent: u8,
     pub registry: Arc<Registry>,
     /// The host performs these in order.
     pub effects: Vec<Effect<C>>,
@@ -104,7 +110,24 @@ pub struct Context<C> {
 
 impl<C> Context<C> {
     pub fn new(now: Instant, wall_time: Timestamp, registry: Arc<Registry>) -> Self {
-        Self { now, wall_time, wakeup_latency: 0, registry, effects: Vec::new() }
+        Self {
+            now,
+            wall_time,
+            wakeup_latency: 0,
+            utilization_percent: 0,
+            registry,
+            effects: Vec::new(),
+        }
+    }
+
+    /// Whether the machine is so busy that a backlog would hardly shrink.
+    pub fn is_saturated(&self) -> bool {
+        self.utilization_percent >= SATURATED_PERCENT
+    }
+
+    /// Whether the machine has time for work that nobody waits for.
+    pub fn has_spare_time(&self) -> bool {
+        self.utilization_percent < SPARE_TIME_PERCENT
     }
 
     pub fn send(&mut self, to: Address, packet: Packet) {

@@ -71,7 +71,7 @@ pub enum LeaderInput {
     SnapshotProgress { grant: Hash, part_count: u32 },
     Propose(Proposal),
     ForgedProposal(ProposalHeader),
-    Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height },
+    Subscribe { unit: NodeId, shards: Vec<ShardId>, after_height: Height, is_saturated: bool },
     ReleaseGrant { scheduler: NodeId, grant: Hash },
     EscalateMessages(Vec<(MessageId, Result<Message>)>),
     EscalateDeliveries(Attested<Message>, Vec<Hash>),
@@ -187,12 +187,13 @@ impl LeaderInput {
                     result => result.map(|()| Self::Propose(Arc::unwrap_or_clone(proposal)))?,
                 }
             }
-            (Packet::Subscribe { shards, after_height }, _) => {
+            (Packet::Subscribe { shards, after_height, is_saturated }, _) => {
                 check_shards(registry, lane, &shards)?;
                 Self::Subscribe {
                     unit: peer.require_role(registry, NodeRole::Compute)?,
                     shards,
                     after_height,
+                    is_saturated,
                 }
             }
             (Packet::ReleaseGrant(grant), Peer::Node(scheduler)) => {

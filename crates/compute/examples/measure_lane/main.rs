@@ -128,7 +128,7 @@ impl Host {
             Request::PollChannels(queries) => queries,
             Request::FindSlots(spawns) => return Response::Slots(vec![Some(1); spawns.len()]),
             Request::AppendCursor(_) => return Response::Done,
-            Request::ListStates { .. } => return Response::Done,
+            Request::ListStates { .. } | Request::ListShards => return Response::Done,
             Request::SubmitCheckpoint(_) => return Response::IsCounted(true),
             request => return self.backend.answer_request(lane, request),
         };

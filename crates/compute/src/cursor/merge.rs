@@ -9,6 +9,10 @@ use super::format::{PendingWork, ShardCursor};
 /// A cursor that is further than this below the threshold height is ignored. A closer one can
 /// outvote false pending work, at the cost of scanning the blocks in between.
 const MAX_CURSOR_LAG: Height = 4_096;
+/// The replay of this many slots costs about as much as the scan of one block of a busy lane.
+const SLOTS_PER_SCANNED_BLOCK: u64 = 64;
+/// The load of a process counts as the replay of this many slots.
+const SLOTS_PER_LOAD: u64 = 16;
 
 /// The cursors of one committee for one shard, extended by the entries above their heights.
 pub struct CursorMerge {
@@ -25,6 +29,28 @@ impl CursorMerge {
         let lowest_height = cursors[threshold - 1].height.saturating_sub(MAX_CURSOR_LAG);
         cursors.retain(|cursor| cursor.height >= lowest_height);
         Self { threshold, cursors }
+    }
+
+    /// Drops the cursors below the threshold's height whose scan would cost more than the work that they
+    /// could outvote. That of a failed member falls behind, so its scan would grow with the outage.
+    pub fn drop_lagging_cursors(&mut self, get_head_slot: impl Fn(ProcessId) -> Slot) {
+        let highest = &self.cursors[..self.threshold];
+        let mut disputed_slot_count = 0_u64;
+        for (process, claim) in highest.iter().flat_map(|cursor| &cursor.pending_work_items) {
+            let is_agreed =
+                highest.iter().all(|cursor| cursor.pending_work_items.get(process) == Some(claim));
+            let slot_count = match claim {
+                _ if is_agreed => 0,
+                PendingWork::Replay(slot) => {
+                    SLOTS_PER_LOAD.saturating_add(get_head_slot(*process).saturating_sub(*slot))
+                }
+                PendingWork::Wake(_) => SLOTS_PER_LOAD,
+            };
+            disputed_slot_count = disputed_slot_count.saturating_add(slot_count);
+        }
+        let max_lag = disputed_slot_count / SLOTS_PER_SCANNED_BLOCK;
+        let lowest_height = highest[self.threshold - 1].height.saturating_sub(max_lag);
+        self.cursors.retain(|cursor| cursor.height >= lowest_height);
     }
 
     /// [`CursorMerge::add_entry`] needs every entry of the shard above this height.

@@ -7,7 +7,7 @@ use veract_protocol::{Height, LaneId, NodeId, RegistryVersion, Result, SECOND, S
 use veract_state_machine::{Address, Instant};
 
 use super::{format::CursorReader, recovery::fetch_cursors};
-use crate::{storage, tasks::Io};
+use crate::{join_queue::fetch_shards, storage, tasks::Io};
 
 /// Time that a member has to log a cursor that covers an entry.
 const PROGRESS_TIMEOUT: u64 = 20 * SECOND;
@@ -62,7 +62,15 @@ impl PeerMonitor {
                 reader = fetch_cursors(io, unit, reader).await?;
                 reader.discard_pending_work_items();
             }
-            reports.extend(list_lagging_shards(&reader).into_iter().map(|shard| (shard, unit)));
+            let mut lagging = list_lagging_shards(&reader);
+            // Trusting this costs nothing: a dishonest member can log cursors without attesting.
+            if !lagging.is_empty()
+                && unit != io.identity.node_id
+                && let Ok(shards) = fetch_shards(io, unit, storage::REQUEST_TIMEOUT).await
+            {
+                lagging.retain(|shard| !shards.deferred.contains(shard));
+            }
+            reports.extend(lagging.into_iter().map(|shard| (shard, unit)));
             self.readers.insert(unit, reader);
         }
         // If this unit's own cursor is missing too, the lane or the replica is at fault.

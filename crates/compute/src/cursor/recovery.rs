@@ -1,12 +1,17 @@
 //! Finds the unfinished work of shards that this unit starts to serve.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
+use parking_lot::Mutex;
 use veract_packets::{PROCESS_PAGE_SIZE, Request, Response};
 use veract_protocol::{
-    Committee, Error, Hash, Height, NodeId, ProcessId, Registry, Result, ShardId, Slot, ensure,
-    limits::MAX_BATCH_ITEMS,
+    Committee, Error, Feed, Hash, Height, NodeId, ProcessId, Registry, Result, ShardId, Slot,
+    ensure, limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::TaskKind;
 
@@ -23,6 +28,9 @@ use crate::{
 const COMMITTEE_HISTORY_LENGTH: usize = 8;
 /// The cost of one record's signature check, counted against `MAX_CURSOR_BYTES`.
 const RECORD_OVERHEAD_BYTES: usize = 64 << 10;
+/// A scan reads this many parts of its blocks concurrently, unless they would be shorter than `MIN_PART_BLOCKS`.
+const SCAN_PART_COUNT: Height = 4;
+const MIN_PART_BLOCKS: Height = 16;
 
 /// A process's last slot, and its log hash if a verified feed has shown it.
 type KnownHead = (Slot, Option<Hash>);
@@ -37,6 +45,29 @@ pub struct Recovery {
     pub own_cursors: UnitCursors,
 }
 
+/// What the cursors and the blocks above them say about the shards.
+struct Scan {
+    merges: BTreeMap<ShardId, CursorMerge>,
+    head_slots: BTreeMap<ProcessId, KnownHead>,
+}
+
+impl Scan {
+    /// Adds the entries of `feed` up to `last_height`. Feeds may arrive in any order.
+    fn add_feed(&mut self, feed: &Feed, last_height: Height) {
+        for block in feed.blocks.iter().take_while(|block| block.height() <= last_height) {
+            for entry in &block.entries {
+                let head = self.head_slots.entry(entry.process()).or_default();
+                if entry.slot >= head.0 {
+                    *head = (entry.slot, Some(entry.log_hash()));
+                }
+                if let Some(merge) = self.merges.get_mut(&entry.process().shard()) {
+                    merge.add_entry(block.height(), entry.process(), entry.slot);
+                }
+            }
+        }
+    }
+}
+
 /// Recovers the ascending `shards`, retrying until storage answers.
 pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
     // A replica that turns out to lag has also served old cursors, so both steps are repeated.
@@ -48,62 +79,76 @@ pub async fn recover_shards(io: &Io, shards: &[ShardId]) -> Recovery {
             fetch_head_slots(io, &Vec::from_iter(listed), required_height.unwrap_or(0)).await?;
         Ok((merges, own_cursors, heads))
     };
-    let (mut merges, own_cursors, (mut head_slots, mut height)) =
+    let (merges, own_cursors, (head_slots, mut height)) =
         retry_until_success(io, fetch_start).await;
-    let mut scanned_height = merges.values().map(CursorMerge::get_start_height).min().unwrap_or(0);
-    io.count("compute_recovery_scanned_blocks", height - scanned_height);
-    while scanned_height < height {
-        let read_feed = || async move {
-            let replica = storage::select_replica(io, io.lane)?;
-            match storage::read_feed(
-                io,
-                io.lane,
-                replica,
-                shards.to_vec(),
-                scanned_height + 1..=height,
-            )
-            .await
-            {
-                Err(Error::NotFound(_)) => Ok(None),
-                feed => feed.map(Some),
+    let mut scan = Scan { merges, head_slots };
+    let drop_lagging_cursors = move |_: &Io| {
+        let Scan { merges, head_slots } = &mut scan;
+        for merge in merges.values_mut() {
+            merge.drop_lagging_cursors(|process| head_slots[&process].0);
+        }
+        scan
+    };
+    let scan = io.run_on_worker(TaskKind::Compute, drop_lagging_cursors).await;
+    let mut start_height =
+        scan.merges.values().map(CursorMerge::get_start_height).min().unwrap_or(0);
+    io.count("compute_recovery_scanned_blocks", height - start_height);
+    let scan = Arc::new(Mutex::new(scan));
+    while !scan_blocks(io, shards, start_height..height, &scan).await {
+        // Any process may have entries in the lost blocks, so none of its slots counts as done.
+        tracing::warn!(lane = %io.lane, start_height, "blocks are lost; executing every process again");
+        let heads;
+        (heads, start_height, height) =
+            retry_until_success(io, || fetch_all_heads(io, shards, height)).await;
+        let Scan { merges, head_slots } = &mut *scan.lock();
+        for (process, slot) in heads {
+            head_slots.insert(process, (slot, None));
+            if let Some(merge) = merges.get_mut(&process.shard()) {
+                merge.add_entry(Height::MAX, process, 1);
             }
-        };
-        let Some(feed) = retry_until_success(io, read_feed).await else {
-            // Any process may have entries in the lost blocks, so none of its slots counts as done.
-            tracing::warn!(lane = %io.lane, scanned_height, "blocks are lost; executing every process again");
-            let heads;
-            (heads, scanned_height, height) =
-                retry_until_success(io, || fetch_all_heads(io, shards, height)).await;
-            for (process, slot) in heads {
-                head_slots.insert(process, (slot, None));
-                if let Some(merge) = merges.get_mut(&process.shard()) {
-                    merge.add_entry(Height::MAX, process, 1);
-                }
-            }
-            continue;
-        };
-        scanned_height = feed.last_height();
-        let scan_feed = move |_: &Io| {
-            for block in &feed.blocks {
-                for entry in &block.entries {
-                    head_slots.insert(entry.process(), (entry.slot, Some(entry.log_hash())));
-                    if let Some(merge) = merges.get_mut(&entry.process().shard()) {
-                        merge.add_entry(block.header.metadata.height, entry.process(), entry.slot);
-                    }
-                }
-            }
-            (merges, head_slots)
-        };
-        (merges, head_slots) = io.run_on_worker(TaskKind::Compute, scan_feed).await;
+        }
     }
     let decide_pending_work_items = move |_: &Io| {
+        let Scan { merges, head_slots } = &*scan.lock();
         let pending_work_items = merges.values().flat_map(CursorMerge::decide_pending_work_items);
         pending_work_items
             .map(|(process, pending_work)| (process, pending_work, head_slots[&process]))
             .collect()
     };
     let pending_work_items = io.run_on_worker(TaskKind::Compute, decide_pending_work_items).await;
-    Recovery { height: scanned_height, pending_work_items, own_cursors }
+    Recovery { height, pending_work_items, own_cursors }
+}
+
+/// Adds the entries above `heights.start` and up to `heights.end` to `scan`, and returns false if blocks
+/// are lost. Storage hashes whole blocks, so one read at a time would be little faster than a busy lane.
+async fn scan_blocks(
+    io: &Io,
+    shards: &[ShardId],
+    heights: Range<Height>,
+    scan: &Arc<Mutex<Scan>>,
+) -> bool {
+    let part_length = (heights.end - heights.start).div_ceil(SCAN_PART_COUNT).max(MIN_PART_BLOCKS);
+    let scan_part = |mut scanned_height: Height| async move {
+        let last_height = heights.end.min(scanned_height + part_length);
+        while scanned_height < last_height {
+            let read_feed = || async move {
+                let (replica, heights) =
+                    (storage::select_replica(io, io.lane)?, scanned_height + 1..=last_height);
+                match storage::read_feed(io, io.lane, replica, shards.to_vec(), heights).await {
+                    Err(Error::NotFound(_)) => Ok(None),
+                    feed => feed.map(Some),
+                }
+            };
+            let Some(feed) = retry_until_success(io, read_feed).await else { return false };
+            scanned_height = feed.last_height();
+            let scan = scan.clone();
+            let add_feed = move |_: &Io| scan.lock().add_feed(&feed, last_height);
+            io.run_on_worker(TaskKind::Compute, add_feed).await;
+        }
+        true
+    };
+    let parts = (heights.start..heights.end).step_by(part_length as usize).map(scan_part);
+    join_all(parts).await.into_iter().all(|is_scanned| is_scanned)
 }
 
 async fn retry_until_success<T, F: Future<Output = Result<T>>>(

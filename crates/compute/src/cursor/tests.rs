@@ -69,6 +69,19 @@ fn one_cursor_forces_neither_a_replay_nor_a_long_scan() {
 }
 
 #[test]
+fn cursor_of_a_failed_member_is_scanned_only_if_it_can_outvote_more_work() {
+    let get_start_height = |claim| {
+        let cursors =
+            vec![build_cursor(1_000, None), build_cursor(3_000, None), build_cursor(3_100, claim)];
+        let mut merge = CursorMerge::new(cursors, 2);
+        merge.drop_lagging_cursors(|_| 1_000_000);
+        merge.get_start_height()
+    };
+    let claims = [None, Some(Wake(7)), Some(Replay(999_000)), Some(Replay(1))];
+    assert_eq!(claims.map(get_start_height), [3_000, 3_000, 3_000, 1_000]);
+}
+
+#[test]
 fn fewer_cursors_than_the_threshold_replay_everything() {
     assert_eq!(merge_cursors(vec![build_cursor(50, None)], &[5, 12]), Some(Replay(1)));
 }

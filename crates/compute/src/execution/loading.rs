@@ -118,6 +118,11 @@ impl Executor {
         self.loader.count_loads()
     }
 
+    /// Whether one prefetch can take all loads, so that optional ones would delay no message much.
+    pub fn has_few_loads(&self) -> bool {
+        self.loader.count_loads() <= MAX_LOADS_PER_REQUEST
+    }
+
     pub fn has_pending_loads(&self) -> bool {
         self.loader.count_loads() > 0
     }

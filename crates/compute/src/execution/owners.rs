@@ -14,6 +14,9 @@ use crate::replay_gate::OwnerGate;
 const MAX_UNCONFIRMED_BYTES: usize = 8 << 20;
 /// The same limit while the lane uses more than half of its delivery budget.
 const MAX_UNCONFIRMED_BYTES_UNDER_PRESSURE: usize = 64 << 10;
+/// A process with a backlog gets one more slice in a row for each this many other ready processes of its
+/// owner, about the slots of a slice. With one slice per rotation, a busy process would bear all of an overload.
+const READY_PROCESSES_PER_EXTRA_SLICE: usize = 32;
 
 #[derive(Default)]
 struct Owner {
@@ -24,6 +27,8 @@ struct Owner {
     unconfirmed_bytes: usize,
     /// The owner is in `rotation` or `throttled` exactly while this is not empty.
     ready: VecDeque<ProcessKey>,
+    /// The process that left `ready` last, and how often it may still return to the front.
+    current: (ProcessKey, usize),
     replay_gate: OwnerGate,
 }
 
@@ -170,11 +175,16 @@ impl Owners {
     }
 
     pub fn push_ready(&mut self, key: OwnerKey, process: ProcessKey) {
-        let ready = &mut self.owners[key].ready;
+        let Owner { ready, current, .. } = &mut self.owners[key];
         if ready.is_empty() {
             self.rotation.push_back(key);
         }
-        ready.push_back(process);
+        if current.0 == process && current.1 > 0 && !ready.is_empty() {
+            current.1 -= 1;
+            ready.push_front(process);
+        } else {
+            ready.push_back(process);
+        }
     }
 
     /// Whether [`Owners::pop_ready`] has anything to examine.
@@ -199,16 +209,45 @@ impl Owners {
                 self.throttled.push(key);
                 continue;
             }
-            let ready = &mut self.owners[key].ready;
+            let Owner { ready, current, .. } = &mut self.owners[key];
             if ready.len() > 1 {
                 self.rotation.push_back(key);
             }
-            return ready.pop_front();
+            let process = ready.pop_front()?;
+            if current.0 != process {
+                *current = (process, ready.len() / READY_PROCESSES_PER_EXTRA_SLICE);
+            }
+            return Some(process);
         }
         None
     }
 
     fn is_over_budget(&self) -> bool {
         self.unconfirmed_bytes > self.unconfirmed_budget
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the slices in a row of a process whose backlog never ends, before `other_count` others.
+    fn count_consecutive_slices(other_count: usize) -> usize {
+        let (mut owners, mut keys) = (Owners::new(), SlotMap::<ProcessKey, ()>::with_key());
+        owners.unconfirmed_budget = usize::MAX;
+        let busy = keys.insert(());
+        owners.push_ready(owners.unknown, busy);
+        (0..other_count).for_each(|_| owners.push_ready(owners.unknown, keys.insert(())));
+        let mut slice_count = 0;
+        while owners.pop_ready() == Some(busy) {
+            owners.push_ready(owners.unknown, busy);
+            slice_count += 1;
+        }
+        slice_count
+    }
+
+    #[test]
+    fn turn_of_a_busy_process_grows_with_the_ready_processes_of_its_owner() {
+        assert_eq!([1, 31, 3_200].map(count_consecutive_slices), [1, 1, 101]);
     }
 }

@@ -18,12 +18,9 @@ use crate::{
     storage,
 };
 
-/// Taking over more pending work items in one flush would delay the lane's other shards.
-const PENDING_WORK_ITEMS_PER_FLUSH: usize = 256;
-
-/// A unit joins the shards of its new committee memberships in up to this many steps, one per request. The first messages of a
-/// shard all need loads, which share the lane's thread with the committee memberships that the unit has.
-const PREPARATION_STEP_COUNT: usize = 8;
+/// Taking over more pending work items in one flush would delay the lane's other shards. With fewer, a
+/// stalled shard would wait for many flushes of a busy lane.
+const PENDING_WORK_ITEMS_PER_FLUSH: usize = 2_048;
 
 impl LaneUnit {
     /// Adapts the followed shards and the budget to `registry`, if its version is new.
@@ -36,8 +33,10 @@ impl LaneUnit {
         self.executor.outbox.apply_registry(now, registry);
         let (followed, served) =
             (self.subscription.list_shards(), list_served_shards(registry, unit, self.io.lane));
+        let deferred = Vec::from_iter(self.join_queue.shards());
         let is_new_committee_membership = |shard: &ShardId| {
-            followed.binary_search(shard).is_err() || self.standby.has_shard(*shard)
+            (followed.binary_search(shard).is_err() && deferred.binary_search(shard).is_err())
+                || self.standby.has_shard(*shard)
         };
         let new_committee_memberships: Vec<_> =
             served.iter().copied().filter(is_new_committee_membership).collect();
@@ -77,7 +76,9 @@ impl LaneUnit {
         lost_nodes.into_iter().for_each(|node| self.tasks.handle_disconnect(Peer::Node(node)));
         self.executor.outbox.follow_lane_sites(now, registry);
         self.executor.resend_forks(now, &new_committee_memberships);
-        self.join_shards(served);
+        let is_unfollowed = |shard: &ShardId| followed.binary_search(shard).is_err();
+        let unfollowed = Vec::from_iter(served.into_iter().filter(is_unfollowed));
+        self.join_queue.set_shards(&self.io, &unfollowed);
         self.update_budget(registry);
         self.executor.apply_policy(registry);
     }
@@ -97,10 +98,13 @@ impl LaneUnit {
             lane_shards.filter(|shard| shards.binary_search(shard).is_ok()).collect();
         // If it still has the committee membership, its registry is behind the leader's, which asks again.
         shards.retain(|shard| !registry.get_committee(*shard).contains(&self.io.identity.node_id));
-        let is_idle = self.preloader.count_hints() == 0;
-        let join_limit = if is_idle { shards.len().div_ceil(PREPARATION_STEP_COUNT) } else { 0 };
+        let (shard_count, is_idle) = (shards.len(), self.is_idle_for_join(context));
         let (mut shards, unfollowed): (Vec<_>, Vec<_>) =
             shards.into_iter().partition(|shard| self.standby.has_shard(*shard));
+        let join_limit = match unfollowed.is_empty() {
+            true => 0,
+            false => self.join_queue.take_standby_step(context.now, is_idle, shard_count),
+        };
         shards.extend(unfollowed.into_iter().take(join_limit));
         shards.iter().for_each(|shard| self.standby.renew_lease(context.now, *shard, false));
         self.join_shards(shards.clone());
@@ -140,6 +144,44 @@ impl LaneUnit {
             registry.parameters().get_shards(self.io.lane).count(),
         )?;
         Ok(self.executor.list_states(shards, first_index))
+    }
+
+    pub(super) fn list_shards(&self, context: &Context) -> Response {
+        let sources = self.executor.outbox.iterate_ignored_sources();
+        let stalled = BTreeSet::from_iter(sources.map(|(process, _)| process.shard()));
+        let recovered = self.subscription.heights().map(|(shard, _)| shard);
+        let active =
+            recovered.filter(|shard| !(self.standby.has_shard(*shard) || stalled.contains(shard)));
+        Response::Shards {
+            active: active.collect(),
+            deferred: self.join_queue.shards().collect(),
+            is_saturated: context.is_saturated(),
+        }
+    }
+
+    /// Starts to follow the deferred shards that a threshold needs, or else the next step of them.
+    pub(super) fn join_due_shards(&mut self, context: &Context) {
+        if self.join_queue.shards().next().is_some() {
+            let is_idle = self.is_idle_for_join(context);
+            let shards = self.join_queue.take_due_shards(&self.io, context.now, is_idle);
+            self.join_shards(shards);
+        }
+    }
+
+    fn is_idle_for_join(&self, context: &Context) -> bool {
+        self.recovering.is_empty() && self.preloader.is_idle() && self.may_preload(context)
+    }
+
+    /// Whether loads that no message waits for would delay none.
+    pub(super) fn may_preload(&self, context: &Context) -> bool {
+        context.has_spare_time()
+            && self.executor.has_few_loads()
+            && !self.join_queue.has_saturated_member()
+    }
+
+    pub(super) fn add_recovery(&mut self, (number, recovery): (u64, Recovery)) {
+        self.join_queue.record_recovery(recovery.pending_work_items.len());
+        self.recoveries.push_back((number, recovery));
     }
 
     pub(super) fn leave_expired_shard(&mut self, context: &Context) {
@@ -221,17 +263,15 @@ impl LaneUnit {
         self.join_count += 1;
         let number = self.join_count;
         self.recovering.extend(shards.iter().map(|shard| (*shard, number)));
-        let mut is_registry_cached = std::mem::take(&mut self.is_registry_cached);
         let has_asked_other_site = self.has_asked_other_site.clone();
         self.io.start_task(async move |io| {
             // A unit may learn of its site, and of its committee memberships there, from a lagging
-            // replica, and even during the wait.
-            while let has_site = io.registry().get_site(io.identity.node_id).is_some()
-                && (std::mem::take(&mut is_registry_cached)
-                    || (has_site && !has_asked_other_site.load(Relaxed)))
+            // replica, and even during the wait of its first check of the members.
+            if io.registry().get_site(io.identity.node_id).is_some()
+                && !has_asked_other_site.load(Relaxed)
             {
                 storage::wait_for_registry(&io).await;
-                has_asked_other_site.fetch_or(has_site, Relaxed);
+                has_asked_other_site.store(true, Relaxed);
             }
             let (registry, unit) = (io.registry(), io.identity.node_id);
             let is_followed = |shard: &ShardId| {

@@ -8,6 +8,7 @@ mod early_load;
 mod fairness;
 mod growth;
 mod harness;
+mod joins;
 mod known_issues;
 mod local_states;
 mod modules;

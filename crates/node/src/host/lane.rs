@@ -17,6 +17,7 @@ use super::batch_writer::BatchWriter;
 use super::event_loop::{MAX_INLINE_TIME, is_loop_thread};
 use super::inbox::{Event, Inbox, InboxCapacity, Queue};
 use super::round_statistics::RoundStatistics;
+use super::utilization::UtilizationMeter;
 use super::{Host, read_wall_clock, spawn_thread};
 
 /// Threads other than the event loop have no standby, so they run only rounds that average at most
@@ -63,6 +64,7 @@ struct Runner<M: Machine> {
     events: Inbox<M>,
     counters: BTreeMap<&'static str, u64>,
     statistics: RoundStatistics,
+    utilization: UtilizationMeter,
 }
 
 type ScheduleGuard<'a, R> = MutexGuard<'a, Schedule<<R as Role>::Machine>>;
@@ -188,8 +190,8 @@ impl<R: Role> Lane<R> {
     fn create_machine(&self) -> veract_protocol::Result<()> {
         let registry = self.host.get_registry();
         let machine = self.host.role.create_machine(self.id, &registry, rand::random())?;
-        let (events, (counters, statistics)) = (Inbox::new(), Default::default());
-        *self.runner.lock() = Some(Runner { machine, events, counters, statistics });
+        let (events, (counters, statistics, utilization)) = (Inbox::new(), Default::default());
+        *self.runner.lock() = Some(Runner { machine, events, counters, statistics, utilization });
         Ok(())
     }
 
@@ -227,10 +229,12 @@ impl<R: Role> Lane<R> {
             let start_time = self.host.read_clock();
             let mut context = Context::new(start_time, read_wall_clock(), registry);
             context.wakeup_latency = self.host.stall_meter.get_wakeup_latency();
+            context.utilization_percent = runner.utilization.measure_percent(start_time);
             runner.handle_events(&mut context, || self.host.read_clock());
             self.perform_effects(context.effects, &mut runner.counters);
             let round_time = self.host.read_clock() - start_time;
             runner.statistics.end_round(self.id, round_time);
+            runner.utilization.record_round(round_time);
             (runner.get_deadline(), round_time)
         });
         schedule.is_running = false;

@@ -13,6 +13,7 @@ mod pool;
 mod round_statistics;
 mod stalls;
 mod timer;
+mod utilization;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

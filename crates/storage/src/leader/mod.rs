@@ -286,7 +286,8 @@ impl Leader {
                     self.grants.record_false_proposal(header.grant, header.scheduler);
                 }
             }
-            LeaderInput::Subscribe { unit, shards, after_height } => {
+            LeaderInput::Subscribe { unit, shards, after_height, is_saturated } => {
+                self.subscriptions.record_saturation(context.now, is_saturated);
                 self.subscriptions.renew_subscription(context, reader, unit, shards, after_height)
             }
             LeaderInput::ReleaseGrant { scheduler, grant } => {

@@ -20,6 +20,11 @@ const CERTIFICATE_INTERVAL_PER_ENTRY: u64 = 250;
 /// Entries per second in one lane above which speculation pauses. It costs the compute units CPU
 /// time, which at such rates delays a cascade more than a commit does (journal/decisions/cpu-per-message.md).
 const MAX_SPECULATIVE_ENTRY_RATE: u64 = 80_000;
+/// The same while a unit is saturated. It then limits the rate, which would otherwise never rise to the
+/// pause that frees it (journal/decisions/committee-loss.md). One unit cannot pause a less busy lane.
+const MAX_SATURATED_ENTRY_RATE: u64 = MAX_SPECULATIVE_ENTRY_RATE / 2;
+/// The time for which a unit's report of saturation counts.
+const SATURATION_VALIDITY: u64 = 2 * SECOND;
 const ENTRY_RATE_PERIOD: u64 = 100 * MILLISECOND;
 
 /// Decides from the lane's entry rate whether speculation pauses.
@@ -28,6 +33,7 @@ struct EntryRateMeter {
     period_start: Instant,
     entry_count: u64,
     is_above_limit: bool,
+    saturated_until: Instant,
 }
 
 impl EntryRateMeter {
@@ -35,9 +41,13 @@ impl EntryRateMeter {
     fn record_entries(&mut self, now: Instant, entry_count: usize) {
         let elapsed = now - self.period_start;
         if elapsed >= ENTRY_RATE_PERIOD {
-            let limit = MAX_SPECULATIVE_ENTRY_RATE / 4 * if self.is_above_limit { 3 } else { 4 };
+            let max_rate = match now < self.saturated_until {
+                true => MAX_SATURATED_ENTRY_RATE,
+                false => MAX_SPECULATIVE_ENTRY_RATE,
+            };
+            let limit = max_rate / 4 * if self.is_above_limit { 3 } else { 4 };
             let is_above_limit = self.entry_count * SECOND / elapsed > limit;
-            *self = Self { period_start: now, entry_count: 0, is_above_limit };
+            *self = Self { period_start: now, entry_count: 0, is_above_limit, ..*self };
         }
         self.entry_count += entry_count as u64;
     }
@@ -97,6 +107,12 @@ impl Subscriptions {
         };
         subscription.send_feed(context, reader, unit);
         self.subscriptions.insert(unit, subscription);
+    }
+
+    pub fn record_saturation(&mut self, now: Instant, is_saturated: bool) {
+        if is_saturated {
+            self.entry_rate.saturated_until = now + SATURATION_VALIDITY;
+        }
     }
 
     pub fn remove_subscription(&mut self, unit: NodeId) {
@@ -204,6 +220,21 @@ mod tests {
                     .record_entries(now, (MAX_SPECULATIVE_ENTRY_RATE * percent / 100_000) as usize);
             }
             assert_eq!(meter.is_above_limit, expected, "at {percent}% of the limit");
+        }
+    }
+
+    #[test]
+    fn saturated_unit_pauses_the_speculation_of_a_busy_lane_only() {
+        let (mut subscriptions, mut now) = (Subscriptions::default(), 0);
+        let phases = [(70, false, false), (70, true, true), (70, false, false), (45, true, false)];
+        for (percent, is_saturated, expected) in phases {
+            for _ in 0..2 * SATURATION_VALIDITY / MILLISECOND {
+                now += MILLISECOND;
+                subscriptions.record_saturation(now, is_saturated);
+                let entry_count = MAX_SPECULATIVE_ENTRY_RATE * percent / 100_000;
+                subscriptions.entry_rate.record_entries(now, entry_count as usize);
+            }
+            assert_eq!(subscriptions.entry_rate.is_above_limit, expected, "at {percent}%");
         }
     }
 }

@@ -172,7 +172,9 @@ fn no_block_is_executed_early_while_a_large_one_is_uncertified() {
         let mut harness = Harness::new(&mut network, LANE);
         let unit = Peer::Node(network.registry.get_committee(process.shard())[0]);
         let (shards, after_height) = (vec![process.shard()], network.get_height(LANE));
-        harness.send_packet(unit, Packet::Subscribe { shards, after_height }).unwrap();
+        harness
+            .send_packet(unit, Packet::Subscribe { shards, after_height, is_saturated: false })
+            .unwrap();
         harness.paused_machines.insert(LaneId::CUTS);
         for payload in [vec![0; payload_bytes], Vec::new()] {
             let message = network.sign_message(&derive_key("client"), process, &payload);

@@ -43,6 +43,8 @@ pub struct Harness {
     pub is_state_store_hung: bool,
     /// Whether no live execution ends that has left the machine's thread.
     pub is_execution_hung: bool,
+    /// That of every machine.
+    pub utilization_percent: u8,
     options: ComputeOptions,
     pub vm: Arc<Vm>,
     machines: BTreeMap<MachineId, (ComputeMachine, Vec<Input>)>,
@@ -76,6 +78,7 @@ impl Harness {
             state_stores: BTreeMap::new(),
             is_state_store_hung: false,
             is_execution_hung: false,
+            utilization_percent: 0,
             options,
             vm: Arc::new(Vm::new(&parameters).unwrap()),
             machines: BTreeMap::new(),
@@ -245,6 +248,7 @@ impl Harness {
         let (registry, mut effects) = (Arc::new(self.registry().clone()), Vec::new());
         for (id, (machine, inputs)) in &mut self.machines {
             let mut context = Context::new(self.now, self.backend.network.time, registry.clone());
+            context.utilization_percent = self.utilization_percent;
             let mut is_flush_due = !inputs.is_empty();
             for input in inputs.drain(..) {
                 match input {
