@@ -149,6 +149,20 @@ fn shard_in_use_stays_with_an_idle_successor_after_the_stalls() {
     assert_eq!(network.get_holder(), home);
 }
 
+#[test]
+fn new_lane_leader_returns_no_shard_to_a_stalling_home() {
+    let mut network = Network::new(build_sparse_layout());
+    let (home, lane) = (network.get_home(), network.world.oracle.registry().get_lane(SHARD));
+    network.start_stalls(&[home], SHORT_STALLS);
+    // The home's exclusion, which the replicas know, ends meanwhile.
+    network.world.run_for(20 * SECOND);
+    let leader = network.world.find_leader(lane).unwrap();
+    network.world.start_fault(Fault::Kill(vec![leader]));
+    network.world.run_for(10 * SECOND);
+    assert_ne!(network.world.find_leader(lane).unwrap(), leader);
+    assert_eq!(network.count_moves(), 1);
+}
+
 /// As on one busy machine.
 #[test]
 fn nothing_moves_while_all_nodes_stall_alike() {

@@ -303,10 +303,17 @@ impl GrantManager {
             {
                 standby_homes.insert(home);
             }
+            // A new leader has no score of the home yet.
+            let is_worse = |home: NodeId, holder: NodeId| {
+                self.service.list_faster_successors(context.now, home).contains(&holder)
+            };
             let target = available_home
                 .filter(|home| {
                     holder.is_none_or(|holder| {
-                        holder == *home || is_closer(home, holder) && !can_keep(*home, holder)
+                        holder == *home
+                            || is_closer(home, holder)
+                                && !can_keep(*home, holder)
+                                && !is_worse(*home, holder)
                     })
                 })
                 .or(holder.filter(|holder| !self.service.is_on_trial(*holder)))
