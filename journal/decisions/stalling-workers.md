@@ -19,10 +19,11 @@ network has no further packet.
 | --- | --- |
 | Compared with what? | The best successor that answers, is in the same site, and is at most 3 ms farther. On one busy machine all are alike, and nothing moves. |
 | Who succeeds? | One beside which the holder is stalling; then an idle one; then the one with the least latency. |
-| When does a shard return? | Not while the home stalls. From a successor without another shard, only when it has no traffic, or after 5 minutes. |
+| When does a shard return? | Not while the home stalls, also under a new lane leader. From a successor without another shard, only when it has no traffic, or after 5 minutes. |
 | And if commits are late? | Reports count unless they were late for over half of that second. A move waits for a commit. |
 | A hot scheduler? | It needs twice the latency, because its own threads compete for its cores. |
 | A scheduler that lies? | A high report only costs it its shards. A low one can attract a shard, and the leader's own measurements still judge it. |
+| Is a displaced home ready? | Yes, if the leader tells it that only speed keeps its shards away. It would otherwise block rolling restarts for as long as its host stalls. |
 
 The variants were replayed on recordings of a 4 ms sleep's lateness, by second, on the 100 workers' machines of one run at full size: 70 s,
 40 shards, eight idle successors per lane, ten random placements. The replay has no feedback from a move to the lateness.
@@ -58,16 +59,21 @@ Simulator, 500 messages/s, seed 1; p99 in ms, which is normally 18. The stalls l
 
 | Stalling | Until the move: short; long stalls | The second of the move | Afterwards |
 | --- | --- | --- | --- |
-| One scheduler | 33 to 52; 86 to 102 | Up to 102, in the third or fourth | 18 |
-| It, and three of its four idle successors | 39 to 51 | 102 | 19, after one move |
+| One scheduler | 39 to 50; 90 to 93 | Up to 108, in the second to fourth | 17 to 19 |
+| It, and three of its four idle successors | 46 to 54 | 95 | 18, after one move |
 | One unit | 18; 18 | No move | 18 |
-| Two members of a committee | 28 to 38; 56 to 67 | Up to 79, in the fifth or sixth | 19 |
+| Two members of a committee | 26 to 38; 56 to 67 | Up to 79, in the fifth or sixth | 18 to 19 |
 
 Stalls that visit all workers for 1 s each moved nothing in 60 s. Stalls that jump to the current holder and members every 3 or 8 s caused
-2 or 4 moves of the shard, and two suspensions. The standard cluster on a machine with a load average near 200 moved nothing in 60 s.
+2 or 4 moves of the shard, and two suspensions.
+
+In a first version the reports blocked returns and chose successors, but by mistake raised no score. Those two patterns still moved, about as soon, so
+the heartbeats' gaps already show them. **The reports' own gain is finer stalls,** such as 7 of 14 ms with a wakeup latency of 1.3 ms, which moved nothing
+in 15 s before. Real hosts are of that kind.
 
 ## What stands in the way
 
 - A committee whose three members all stall looks like a busy one, and stays.
 - A lane with fewer than eight holders moves one of them per 14 s.
+- A new lane leader does not know the 5 minutes, and returns a shard to a home that is calm at that moment.
 - A suspended unit makes the status `degraded`, and holds up a rolling restart of the units.

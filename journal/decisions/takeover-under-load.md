@@ -98,6 +98,21 @@ The commit "Prefer idle substitutes, and yield after each proposal, behind switc
 With a cascade window of 16,384 in schedulers and clients, `bench replay --slots 600000` wrote its log in 8.9, 7.2 and 6.4 s, against 10.6, 7.2 and 7.2.
 The first pair had stolen time. That is between no gain and 12%, and the target needs 50%, so the window stays.
 
+## A later attempt at repeated takeovers
+
+A scheduler that stays displaced only because its substitute is faster is now [ready](stalling-workers.md). The repeats remain.
+
+In `forced_takeover_above_the_successors_capacity_does_not_repeat` no grant timed out: an escalation replaced the successor 3.6 s after its grant, and it had
+made no proposal for the last 1.6 s. **Wrong guess:** it read only old resends, and so seemed cut off from the units. With a probe by which it could
+name the units that it hears, the run had the same replacement and 2,060 slots instead of 2,048, and five takeovers in 20 s. The probe was dropped.
+
+A packet costs that successor 12.5 ms, so by arithmetic the leader's statuses, receipts and forwarded escalations alone saturate their connection. It then
+misses the 3 s for an escalated message, which is a promise, and the leader cannot tell that from censorship. Longer deadlines for consecutive holders
+would break that promise. What remains untried is to forward fewer escalations at a time, and to slow the units' resends.
+
+A tester also saw a grant end 13 times in 6 minutes without a fault, at 20 million slots. `bench replay` on six loaded cores moved no shard in the 120 s
+whose logs were read, with under 2 million slots, so that cause is unknown.
+
 ## What still stands in the way
 
 | Limit | Evidence | Untried |

@@ -81,8 +81,8 @@ fn page_of_a_deleted_log_takes_at_most_two_round_trips_across_regions() {
 }
 
 /// Kills the home of the only shard under `message_rate`, while the other schedulers have slow cores.
-/// Returns the number of takeovers in the next 6 s, without the planned moves from a slow scheduler.
-fn count_forced_takeovers(message_rate: u64) -> u64 {
+/// Returns the number of takeovers in the next `duration`, without the planned moves from a slow scheduler.
+fn count_forced_takeovers(message_rate: u64, duration: u64) -> u64 {
     let mut layout = Layout { compute_count: 3, ..Layout::create_busy_tier(3, 1, 60_000) };
     layout.parameters.shard_count = 1;
     let world = &mut World::new(1, layout);
@@ -95,7 +95,7 @@ fn count_forced_takeovers(message_rate: u64) -> u64 {
     load.run_load(world, message_rate, SECOND);
     let first_count = world.oracle.count_requested_grants();
     world.start_fault(Fault::Kill(vec![home]));
-    load.run_load(world, message_rate, 6 * SECOND);
+    load.run_load(world, message_rate, duration);
     let escalation_count = world.get_count("storage_schedulers_replaced_by_escalation");
     println!(
         "{message_rate}/s: {} slots, {escalation_count} escalations",
@@ -107,8 +107,9 @@ fn count_forced_takeovers(message_rate: u64) -> u64 {
 
 #[test]
 fn forced_takeover_above_the_successors_capacity_does_not_repeat() {
-    assert_eq!(count_forced_takeovers(30), 1);
-    let takeover_count = count_forced_takeovers(1_000);
+    assert_eq!(count_forced_takeovers(30, 6 * SECOND), 1);
+    // A repeat takes about 4 s, and the first can follow a planned move.
+    let takeover_count = count_forced_takeovers(1_000, 20 * SECOND);
     assert!(takeover_count > 0);
     expect_failure!(assert_eq!(takeover_count, 1));
 }
