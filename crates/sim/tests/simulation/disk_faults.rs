@@ -38,7 +38,9 @@ impl Simulation {
 
     #[track_caller]
     fn assert_has_no_duties(&mut self, node: NodeId) {
-        for lane in self.world.oracle.registry().parameters().lanes() {
+        let registry = self.world.oracle.registry();
+        let lanes = registry.parameters().lanes();
+        for lane in lanes.filter(|lane| registry.get_replicas(*lane).contains(&node)) {
             assert_eq!(self.world.get_gauge(node, lane, "replication_is_leader"), Some(0));
         }
         let status = self.request_status(node);
