@@ -19,7 +19,7 @@ network has no further packet.
 | --- | --- |
 | Compared with what? | The best successor that answers, is in the same site, and is at most 3 ms farther. On one busy machine all are alike, and nothing moves. |
 | Who succeeds? | One beside which the holder is stalling; then an idle one; then the one with the least latency. |
-| When does a shard return? | Not while the home stalls, also under a new lane leader. From a successor without another shard, only when it has no traffic, or after 5 minutes. |
+| When does a shard return? | Not while the home stalls, also under a new lane leader. From a successor without another shard, only when it has no traffic, or after 5 minutes. At full size a new lane leader returned one, which left again 9 s later, so the home now tells it. |
 | And if commits are late? | Reports count unless they were late for over half of that second. A move waits for a commit. |
 | A hot scheduler? | It needs twice the latency, because its own threads compete for its cores. |
 | A scheduler that lies? | A high report only costs it its shards. A low one can attract a shard, and the leader's own measurements still judge it. |
@@ -71,9 +71,21 @@ In a first version the reports blocked returns and chose successors, but by mist
 the heartbeats' gaps already show them. **The reports' own gain is finer stalls,** such as 7 of 14 ms with a wakeup latency of 1.3 ms, which moved nothing
 in 15 s before. Real hosts are of that kind.
 
+On real processes, `bench market` ran at 10,000 or 5,000 messages/s without fsyncs, with unoptimized builds, on ten cores of a machine with a load average
+above 100. The normal p99 varied from 77 to 302 ms between runs, so these only show that nothing large remains. Each figure is one run's p99 from 5 s on, over that before.
+
+| Stalling | 5 storage nodes: short; long stalls | 11 storage nodes |
+| --- | --- | --- |
+| A scheduler | 0.95; 1.21 | 1.20; 1.64, and then 1.14, 0.77 and 1.07 with one move each, after 2.6 to 3.1 s |
+| A unit | 0.72; 1.26 | 1.08; 1.15 |
+
+The run with 1.64 rose only 10 s after the stalls began, and its logs were not kept. The earlier rule also had 0.9 to 1.2 in two such runs, which end
+before its return to the home.
+
+One run at full size and 60,000 messages/s, with the changes to storage nodes too, had 4 moves in 60 s instead of 18 in 100 s. Each cost about 250 ms in its second.
+
 ## What stands in the way
 
 - A committee whose three members all stall looks like a busy one, and stays.
 - A lane with fewer than eight holders moves one of them per 14 s.
-- A new lane leader does not know the 5 minutes, and returns a shard to a home that is calm at that moment.
 - A suspended unit makes the status `degraded`, and holds up a rolling restart of the units.

@@ -250,7 +250,7 @@ pub enum Packet {
         requested_at: Option<u64>,
     },
     /// Lane leader to a home scheduler, after each heartbeat: its shards stay with a substitute only
-    /// because that is faster.
+    /// because that is faster. The home repeats it to the next leader.
     Standby,
 }
 

@@ -585,6 +585,9 @@ impl LaneScheduler {
         for sequencer in &mut self.sequencers {
             sequencer.pipeline.resend_proposals(context, leader, previous_leader != Some(leader));
         }
+        if self.standby_until.is_some() && previous_leader != Some(leader) {
+            context.send(leader, Packet::Standby);
+        }
         self.tracker.record_height(context.now, status.height);
         self.status = Some((status, context.now));
     }
@@ -595,7 +598,9 @@ impl LaneScheduler {
         self.home_shards = shards
             .filter(|shard| context.registry.get_home(*shard) == Some(self.identity.node_id))
             .collect();
-        self.standby_until.take_if(|end| now >= *end);
+        // It outlasts the search for a new leader.
+        let status_time = self.status.as_ref().map_or(0, |(_, received_at)| *received_at);
+        self.standby_until.take_if(|end| status_time >= *end);
         let site = context.registry.get_site(self.identity.node_id);
         self.is_lane_elsewhere =
             context.registry.get_lane_site(self.lane).is_some_and(|other| Some(other) != site);

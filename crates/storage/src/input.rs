@@ -66,6 +66,7 @@ pub enum LaneInput {
 pub enum LeaderInput {
     Heartbeat { node: NodeId, registry_version: RegistryVersion, epochs: Vec<Height> },
     WakeupLatency { node: NodeId, latency: u32, requested_at: Option<u64> },
+    Standby(NodeId),
     GrantRequest { scheduler: NodeId, nonce: u128, shards: Vec<ShardId> },
     RequestPage { grant: Hash, shard: ShardId, end: PageKey, max_count: u32 },
     SnapshotProgress { grant: Hash, part_count: u32 },
@@ -168,6 +169,9 @@ impl LeaderInput {
             }
             (Packet::WakeupLatency { latency, requested_at }, Peer::Node(node)) => {
                 Self::WakeupLatency { node, latency, requested_at }
+            }
+            (Packet::Standby, _) => {
+                Self::Standby(peer.require_role(registry, NodeRole::Scheduler)?)
             }
             (Packet::GrantRequest { nonce, shards }, _) => Self::GrantRequest {
                 scheduler: peer.require_role(registry, NodeRole::Scheduler)?,

@@ -144,6 +144,10 @@ fn shard_in_use_stays_with_an_idle_successor_after_the_stalls() {
     network.end_stalls(faults);
     network.load.run_load(&mut network.world, 100, 20 * SECOND);
     assert_eq!(network.count_moves(), 1);
+    let leader = network.world.find_leader(network.world.oracle.registry().get_lane(SHARD));
+    network.world.start_fault(Fault::Kill(vec![leader.unwrap()]));
+    network.load.run_load(&mut network.world, 100, 6 * SECOND);
+    assert_eq!(network.count_moves(), 1, "the lane's new leader has returned the shard");
     assert!(network.world.is_node_ready(home));
     network.world.run_for(3 * SECOND);
     assert_eq!(network.get_holder(), home);
@@ -275,7 +279,7 @@ fn substitute_of_a_stalling_member_is_one_without_stalls() {
 /// Its own work makes each member wait for a core.
 #[test]
 fn committee_whose_members_all_wait_for_cores_stays() {
-    let mut network = Network::new(build_sparse_layout());
+    let mut network = Network::new(Layout { compute_count: 16, ..build_sparse_layout() });
     network.start_stalls(&network.get_committee(), SHORT_STALLS);
     network.run_load(10 * SECOND);
     assert_eq!(network.count_suspensions(), 0);

@@ -256,6 +256,7 @@ impl Leader {
             LeaderInput::WakeupLatency { node, latency, requested_at } => {
                 self.grants.service.wakeups.record_report(context.now, node, latency, requested_at)
             }
+            LeaderInput::Standby(home) => self.grants.service.inherit_failure(context.now, home),
             LeaderInput::GrantRequest { scheduler, nonce, shards } => {
                 if self.grants.accept_request(self.clock.uptime(), scheduler, &shards) {
                     // If the queue is full, the offer expires and is repeated.

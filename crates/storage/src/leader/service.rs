@@ -153,6 +153,14 @@ impl ServiceMonitor {
         service.was_slow_at_failure = service.is_slow || service.had_stalls;
     }
 
+    /// Records the word of `home` that a former leader has kept its shards with a faster substitute.
+    pub fn inherit_failure(&mut self, now: Instant, home: NodeId) {
+        let service = self.schedulers.entry(home).or_default();
+        if service.failed_at.is_none() {
+            (service.failed_at, service.was_slow_at_failure) = (Some(now), true);
+        }
+    }
+
     /// Whether `home` has recently lost its shards by a trial or a timeout, and they are busy under their
     /// `holder`. If `home` failed again, the next successor would have to load them under a backlog.
     /// A slow host often relapses, so after that any traffic counts: each move delays it.
