@@ -101,6 +101,7 @@ impl Node {
             identity: self.identity.clone(),
             registry: self.registry.clone(),
             thread_count: self.resources.thread_count,
+            has_hop_loops: self.resources.has_hop_loops,
             limits: self.resources.transport_limits.clone(),
             client_runtime: self.client_runtime.clone(),
         };

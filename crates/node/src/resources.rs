@@ -15,6 +15,10 @@ const CORE_OVERSUBSCRIPTION: usize = 4;
 const OPEN_FILE_LIMITS: [u64; 2] = [1 << 20, 10_240];
 /// A quarter of it must suffice for the runtimes, the write-ahead log and the connections to other nodes.
 const MIN_OPEN_FILE_LIMIT: usize = 512;
+/// With fewer threads per pool, hop loops would wait for the cores of the main loop and the workers.
+const MIN_HOP_LOOP_THREAD_COUNT: usize = 8;
+/// Their runtimes and timers take about 50 descriptors.
+const MIN_HOP_LOOP_OPEN_FILE_LIMIT: usize = 2 * MIN_OPEN_FILE_LIMIT;
 /// Compute units, assumed to be one in this many colocated nodes, share half of the memory.
 const ROLE_COUNT: usize = 3;
 const FALLBACK_MEMORY_BYTES: u64 = 8 << 30;
@@ -28,6 +32,7 @@ const MAX_DEFAULT_STATE_STORE_BYTES: u64 = 32 << 30;
 pub(crate) struct Resources {
     /// Threads in each CPU-bound pool: 10 for 14 nodes on 32 cores, 2 for 25 nodes on 8.
     pub thread_count: usize,
+    pub has_hop_loops: bool,
     pub compute_memory_bytes: usize,
     pub transport_limits: Limits,
     pub max_http_connections: usize,
@@ -60,6 +65,8 @@ impl Resources {
         let defaults = Limits::default();
         Ok(Self {
             thread_count,
+            has_hop_loops: thread_count >= MIN_HOP_LOOP_THREAD_COUNT
+                && open_file_limit >= MIN_HOP_LOOP_OPEN_FILE_LIMIT,
             compute_memory_bytes: match settings.compute_memory_mib {
                 Some(mebibytes) => (mebibytes.get() as usize) << 20,
                 None => query_memory_bytes() / 2 / node_count.div_ceil(ROLE_COUNT),

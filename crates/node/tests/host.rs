@@ -161,6 +161,10 @@ fn derive_key(index: u8) -> SecretKey {
 
 impl Fixture {
     fn start() -> Self {
+        Self::start_with(false)
+    }
+
+    fn start_with(has_hop_loops: bool) -> Self {
         let roles =
             [NodeRole::Storage, NodeRole::Scheduler].into_iter().chain([NodeRole::Compute; 3]);
         let nodes = roles.zip(0..).map(|(role, index)| NodeDescriptor {
@@ -182,6 +186,7 @@ impl Fixture {
             },
             registry: Registry::new(genesis).unwrap().into(),
             thread_count: 1,
+            has_hop_loops,
             limits: Limits::default(),
             client_runtime: Handle::current(),
         };
@@ -259,7 +264,11 @@ impl Connection {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn no_wakeup_is_lost_between_connections_tasks_and_timers() {
-    let fixture = Fixture::start();
+    check_wakeups(Fixture::start()).await;
+    check_wakeups(Fixture::start_with(true)).await;
+}
+
+async fn check_wakeups(fixture: Fixture) {
     let mut tasks = tokio::task::JoinSet::new();
     for (node_index, command, expected) in [
         (None, "count", "0"),
@@ -433,6 +442,24 @@ async fn rounds_that_block_the_event_loop_delay_no_packet_or_timer_of_another_la
     assert_eq!(fixture.connect(Some(2)).await.run_command(2, "timer").await, "fired");
     fixture.release_blocked_work();
     node.wait_for_reply(2, "thread", "event-loop").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rounds_and_timers_follow_a_scheduler_to_its_hop_loop_which_has_a_standby() {
+    let fixture = Fixture::start_with(true);
+    let (mut scheduler, mut unit) =
+        (fixture.connect(Some(1)).await, fixture.connect(Some(2)).await);
+    for command in ["thread", "thread after timer"] {
+        unit.wait_for_reply(0, command, "event-loop").await;
+        scheduler.wait_for_reply(0, command, "hop-loop-2").await;
+    }
+    // The loop of the last reply takes this command if its round has not ended yet.
+    scheduler.send_command(0, "block at once");
+    fixture.wait_until_blocked().await;
+    assert_eq!(scheduler.run_command(1, "timer").await, "fired");
+    unit.wait_for_reply(1, "thread", "event-loop").await;
+    fixture.release_blocked_work();
+    scheduler.wait_for_reply(0, "thread", "hop-loop-2").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

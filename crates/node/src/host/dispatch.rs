@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use veract_packets::{Envelope, Packet};
 use veract_protocol::limits::MAX_FRAME_BYTES;
@@ -33,6 +34,10 @@ impl<R: Role> Handler for Dispatcher<R> {
         let registry = self.0.get_registry();
         let node = registry.get_node(id).ok().filter(|node| node.can_connect())?;
         Some(Contact { address: node.address.clone(), key: node.public_key })
+    }
+
+    fn find_runtime(&self, node: NodeId) -> Option<Handle> {
+        self.0.event_loops.find_hop_runtime(self.0.get_registry().get_node(node).ok()?)
     }
 
     fn handle_frames(

@@ -1,4 +1,4 @@
-//! The thread that reads all connections to nodes, and then runs the rounds that are due.
+//! A thread that reads connections to nodes, and then runs the rounds that are due.
 //!
 //! Waking a thread costs as much as a short round, so this one does all short work
 //! (journal/decisions/event-loop.md). Three rules keep other work from delaying it:
@@ -20,6 +20,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use veract_protocol::LaneId;
 use veract_state_machine::{Instant, Role};
 
+use super::event_loops::MAIN_LOOP_INDEX;
 use super::timer::Timer;
 use super::{Host, spawn_thread};
 
@@ -31,7 +32,9 @@ const MAX_INLINE_BYTES: usize = 32 << 10;
 const TAKEOVER_TIME: u64 = 8 * MAX_INLINE_TIME;
 
 thread_local! {
-    /// When this thread began to read connections. Only the loop's two threads have a value.
+    /// The index of the loop to which this thread belongs.
+    static LOOP_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
+    /// When this thread began to read connections. Only a loop's two threads have a value.
     static READS_STARTED_AT: Cell<Option<std::time::Instant>> = const { Cell::new(None) };
 }
 
@@ -39,8 +42,12 @@ fn record_start_of_reads() {
     READS_STARTED_AT.set(Some(std::time::Instant::now()));
 }
 
+pub(super) fn get_loop_index() -> Option<usize> {
+    LOOP_INDEX.get()
+}
+
 pub(super) fn is_loop_thread() -> bool {
-    READS_STARTED_AT.get().is_some()
+    get_loop_index().is_some()
 }
 
 /// Whether the calling thread should itself prepare frames of `byte_count` bytes.
@@ -53,7 +60,6 @@ pub(super) fn has_time_for_frames(byte_count: usize) -> bool {
 pub(super) struct EventLoop {
     /// It has no thread. Whichever thread is inside `block_on` polls the connections.
     runtime: Runtime,
-    worker_runtime: Runtime,
     /// Only polls `takeover_timer`.
     standby_runtime: Runtime,
     timer: Timer,
@@ -72,17 +78,12 @@ struct State {
 }
 
 impl EventLoop {
-    pub fn new(worker_count: usize) -> io::Result<Self> {
+    pub fn new() -> io::Result<Self> {
         let runtime = Builder::new_current_thread()
             .on_thread_unpark(record_start_of_reads)
             .enable_all()
             .build()?;
         let standby_runtime = Builder::new_current_thread().enable_all().build()?;
-        let worker_runtime = Builder::new_multi_thread()
-            .worker_threads(worker_count)
-            .thread_name("node-io")
-            .enable_all()
-            .build()?;
         let create_timer = |runtime: &Runtime| {
             let _runtime_guard = runtime.enter();
             Timer::new()
@@ -94,18 +95,15 @@ impl EventLoop {
             waker: None,
             is_running_rounds: false,
         });
-        Ok(Self { runtime, worker_runtime, standby_runtime, timer, takeover_timer, state })
+        Ok(Self { runtime, standby_runtime, timer, takeover_timer, state })
     }
 
     pub fn get_runtime(&self) -> Handle {
         self.runtime.handle().clone()
     }
 
-    pub fn get_worker_runtime(&self) -> Handle {
-        self.worker_runtime.handle().clone()
-    }
-
-    /// Makes the loop look at `lane` at `due_time`, instead of at any earlier call's.
+    /// Makes the loop look at `lane` at `due_time`, instead of at any earlier call's. No thread of
+    /// another loop may call it.
     pub fn set_due_time(&self, lane: LaneId, due_time: Instant, now: Instant) {
         let mut state = self.state.lock();
         state.due_times.insert(lane, due_time);
@@ -189,15 +187,25 @@ impl State {
 }
 
 impl<R: Role> Host<R> {
-    /// Starts the loop's two threads, which run until the process exits.
-    pub(super) fn start_event_loop(self: &Arc<Self>) {
-        let (loop_host, standby_host) = (self.clone(), self.clone());
-        spawn_thread("event-loop".to_owned(), move || loop_host.run_event_loop());
-        spawn_thread("standby".to_owned(), move || standby_host.run_standby());
+    /// Starts the two threads of the loop with `index`, which run until the process exits.
+    pub(super) fn start_event_loop(self: &Arc<Self>, index: usize) {
+        let start_thread = |name: String, run: fn(&Arc<Self>, &EventLoop)| {
+            let host = self.clone();
+            spawn_thread(name, move || {
+                LOOP_INDEX.set(Some(index));
+                run(&host, &host.event_loops[index])
+            });
+        };
+        let name = match index {
+            MAIN_LOOP_INDEX => "event-loop".to_owned(),
+            _ => format!("hop-loop-{index}"),
+        };
+        start_thread(name, Self::run_event_loop);
+        start_thread("standby".to_owned(), Self::run_standby);
     }
 
-    fn run_event_loop(self: &Arc<Self>) {
-        let (event_loop, mut takeover_time) = (&self.event_loop, 0);
+    fn run_event_loop(self: &Arc<Self>, event_loop: &EventLoop) {
+        let mut takeover_time = 0;
         loop {
             let ids = event_loop.wait_for_due_lanes(false, || self.read_clock());
             let lanes = ids.into_iter().map(|id| self.get_or_start_lane(id));
@@ -227,12 +235,12 @@ impl<R: Role> Host<R> {
     }
 
     /// It runs no round, so no machine can block it.
-    fn run_standby(self: &Arc<Self>) {
-        let EventLoop { standby_runtime, takeover_timer, .. } = &self.event_loop;
+    fn run_standby(self: &Arc<Self>, event_loop: &EventLoop) {
+        let EventLoop { standby_runtime, takeover_timer, .. } = event_loop;
         loop {
             standby_runtime.block_on(poll_fn(|context| takeover_timer.poll_expiry(context)));
-            while self.event_loop.state.lock().is_running_rounds {
-                for id in self.event_loop.wait_for_due_lanes(true, || self.read_clock()) {
+            while event_loop.state.lock().is_running_rounds {
+                for id in event_loop.wait_for_due_lanes(true, || self.read_clock()) {
                     self.get_or_start_lane(id).wake_thread();
                 }
             }

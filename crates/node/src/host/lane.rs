@@ -14,7 +14,8 @@ use veract_protocol::{LaneId, compute_moving_average};
 use veract_state_machine::{Context, Instant, Machine, MachineStatus, Role};
 
 use super::batch_writer::BatchWriter;
-use super::event_loop::{MAX_INLINE_TIME, is_loop_thread};
+use super::event_loop::{MAX_INLINE_TIME, get_loop_index, is_loop_thread};
+use super::event_loops::MAIN_LOOP_INDEX;
 use super::inbox::{Event, Inbox, InboxCapacity, Queue};
 use super::round_statistics::RoundStatistics;
 use super::utilization::UtilizationMeter;
@@ -45,8 +46,10 @@ struct Schedule<M: Machine> {
     is_running: bool,
     /// When the machine next needs a flush; `Instant::MAX` for never.
     deadline: Instant,
-    /// Whether the lane's thread waits for `deadline`. Otherwise the event loop does.
+    /// Whether the lane's thread waits for `deadline`. Otherwise the loop with `loop_index` does.
     is_thread_responsible: bool,
+    /// The loop that has last had an event or a round for the machine. No other has its due time.
+    loop_index: usize,
     /// Exponential moving average, in microseconds.
     average_round_time: u64,
 }
@@ -77,6 +80,7 @@ impl<R: Role> Lane<R> {
             is_running: true,
             deadline: 0,
             is_thread_responsible: true,
+            loop_index: MAIN_LOOP_INDEX,
             average_round_time: 0,
         });
         let (capacity, (batch_writer, wakeup, runner)) = (InboxCapacity::new(), Default::default());
@@ -124,7 +128,7 @@ impl<R: Role> Lane<R> {
     /// Runs the round for which the event loop has woken, unless another thread has done so.
     pub fn run_due_round(self: &Arc<Self>) {
         let mut schedule = self.schedule.lock();
-        self.host.event_loop.clear_due_time(self.id);
+        self.host.event_loops[schedule.loop_index].clear_due_time(self.id);
         if schedule.is_running {
             return;
         }
@@ -137,7 +141,7 @@ impl<R: Role> Lane<R> {
     /// Passes the round for which the event loop has woken to the lane's thread.
     pub fn wake_thread(&self) {
         let schedule = self.schedule.lock();
-        self.host.event_loop.clear_due_time(self.id);
+        self.host.event_loops[schedule.loop_index].clear_due_time(self.id);
         if !schedule.is_running {
             self.assign_next_round(schedule, false);
         }
@@ -154,13 +158,17 @@ impl<R: Role> Lane<R> {
         }
         schedule.is_thread_responsible = !is_for_loop;
         if is_for_loop {
-            self.host.event_loop.set_due_time(
+            if let Some(index) = get_loop_index().filter(|index| *index != schedule.loop_index) {
+                self.host.event_loops[schedule.loop_index].clear_due_time(self.id);
+                schedule.loop_index = index;
+            }
+            self.host.event_loops[schedule.loop_index].set_due_time(
                 self.id,
                 schedule.get_due_time(),
                 self.host.read_clock(),
             );
         } else {
-            self.host.event_loop.clear_due_time(self.id);
+            self.host.event_loops[schedule.loop_index].clear_due_time(self.id);
             drop(schedule);
             self.wakeup.notify_one();
         }
@@ -206,7 +214,7 @@ impl<R: Role> Lane<R> {
                 self.run_round(&mut schedule);
             } else if schedule.average_round_time <= MAX_INLINE_TIME {
                 schedule.is_thread_responsible = false;
-                self.host.event_loop.set_due_time(self.id, due_time, now);
+                self.host.event_loops[schedule.loop_index].set_due_time(self.id, due_time, now);
             } else {
                 self.wakeup.wait_for(&mut schedule, Duration::from_micros(due_time - now));
             }

@@ -1,4 +1,4 @@
-//! Hosts any [`Role`]: one machine per lane, an event loop, worker pools, and the node's connections.
+//! Hosts any [`Role`]: one machine per lane, event loops, worker pools, and the node's connections.
 
 mod batch_writer;
 mod certificate_queries;
@@ -6,6 +6,7 @@ mod client_filter;
 mod dispatch;
 mod effects;
 mod event_loop;
+mod event_loops;
 mod inbox;
 mod lane;
 mod monitoring_requests;
@@ -31,7 +32,7 @@ use veract_transport::{Endpoint, EndpointOptions, EndpointStatistics, Limits};
 
 pub(crate) use self::certificate_queries::CertificateQuerier;
 use self::dispatch::Dispatcher;
-use self::event_loop::EventLoop;
+use self::event_loops::{EventLoops, MAIN_LOOP_INDEX};
 use self::inbox::{Event, Queue};
 use self::lane::Lane;
 use self::pool::Pools;
@@ -43,6 +44,8 @@ pub struct HostOptions {
     pub registry: Arc<Registry>,
     /// Threads in each CPU-bound pool.
     pub thread_count: usize,
+    /// Whether further event loops read the connections that carry a cascade's hops.
+    pub has_hop_loops: bool,
     pub limits: Limits,
     /// Runs connections of clients.
     pub client_runtime: Handle,
@@ -55,7 +58,7 @@ pub struct Host<R: Role> {
     /// Only a later one replaces it.
     registry: watch::Sender<Arc<Registry>>,
     lanes: RwLock<BTreeMap<LaneId, Arc<Lane<R>>>>,
-    event_loop: EventLoop,
+    event_loops: EventLoops,
     pools: Pools,
     stall_meter: StallMeter,
     /// Set by `new`. The endpoint's handler refers back to the host.
@@ -87,13 +90,16 @@ pub(crate) struct Snapshot {
 impl<R: Role> Host<R> {
     /// Creates a host. The caller makes [`Self::endpoint`] listen, then calls [`Self::start_lanes`].
     pub fn new(role: R, options: HostOptions) -> std::io::Result<Arc<Self>> {
-        let HostOptions { identity, registry, thread_count, limits, client_runtime } = options;
+        let HostOptions { identity, registry, thread_count, has_hop_loops, limits, client_runtime } =
+            options;
+        let node = registry.get_node(identity.node_id).map_err(std::io::Error::other)?;
+        let event_loops = EventLoops::new(node.role, thread_count, has_hop_loops)?;
         let host = Arc::new(Self {
             role,
             node_id: identity.node_id,
             registry: watch::Sender::new(registry),
             lanes: RwLock::default(),
-            event_loop: EventLoop::new(thread_count)?,
+            event_loops,
             pools: Pools::new(thread_count),
             stall_meter: StallMeter::start(),
             endpoint: OnceLock::new(),
@@ -112,12 +118,12 @@ impl<R: Role> Host<R> {
             node,
             key,
             limits,
-            node_runtime: host.event_loop.get_runtime(),
-            worker_runtime: host.event_loop.get_worker_runtime(),
+            node_runtime: host.event_loops[MAIN_LOOP_INDEX].get_runtime(),
+            worker_runtime: host.event_loops.get_worker_runtime(),
             client_runtime,
         };
         host.endpoint.get_or_init(|| Endpoint::new(options, Arc::new(Dispatcher(host.clone()))));
-        host.start_event_loop();
+        (0..host.event_loops.count_loops()).for_each(|index| host.start_event_loop(index));
         Ok(host)
     }
 

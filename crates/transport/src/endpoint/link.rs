@@ -63,7 +63,7 @@ impl Link {
             requests: request_sender,
             history: Mutex::default(),
         });
-        let runtime = endpoint.node_runtime.clone();
+        let runtime = endpoint.select_runtime(peer);
         let task = LinkTask { endpoint, peer, link: link.clone(), nonce: 0, attempt_count: 0 };
         runtime.spawn(task.run(requests));
         link

@@ -44,7 +44,7 @@ impl Endpoint {
         handshake_slot: QuotaSlot,
     ) -> Result<(), TransportError> {
         let find_runtime =
-            |key: &PublicKey| self.handler.find_node(key).map(|_| self.node_runtime.clone());
+            |key: &PublicKey| self.handler.find_node(key).map(|node| self.select_runtime(node));
         let request = tokio::select! {
             request = self.acceptor.read_request(stream, find_runtime) => request?,
             () = handshake_slot.wait_for_eviction() => return Err(TransportError::Evicted),

@@ -45,6 +45,11 @@ pub trait Handler: Send + Sync + 'static {
     fn find_node(&self, key: &PublicKey) -> Option<NodeId>;
     /// Returns how to dial `node`, if it is registered.
     fn find_contact(&self, node: NodeId) -> Option<Contact>;
+    /// Returns the runtime that reads the connection to `node`, unless that is `node_runtime`. The
+    /// answer for a registered node must not change.
+    fn find_runtime(&self, _node: NodeId) -> Option<Handle> {
+        None
+    }
     /// Takes the frames of one read. The connection is not read until the future completes, which
     /// is the backpressure. An error closes the connection.
     fn handle_frames(
@@ -221,6 +226,10 @@ impl Endpoint {
         senders.iter().for_each(FrameSender::flush);
         self.counters.sent_frames.fetch_add(frame_count, Ordering::Relaxed);
         self.counters.sent_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    }
+
+    fn select_runtime(&self, node: NodeId) -> Handle {
+        self.handler.find_runtime(node).unwrap_or_else(|| self.node_runtime.clone())
     }
 
     /// Returns the bytes that wait in the send queue to `peer`.
