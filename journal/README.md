@@ -57,6 +57,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 ### Speed
 
 - [event-loop](decisions/event-loop.md): One thread per node reads every connection and runs the rounds.
+- [hop-latency](decisions/hop-latency.md): Further event loops for the connections of a hop; what slowed the return of a storage node.
 - [node-runtime](decisions/node-runtime.md): Which thread runs a state machine, to avoid wake-ups.
 - [cpu-per-message](decisions/cpu-per-message.md): The profiles of the message path, and each optimization's gain.
 - [batch-overhead](decisions/batch-overhead.md): Three quarters of the CPU time went to costs per batch.
