@@ -89,7 +89,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [bulk-traffic](decisions/bulk-traffic.md): Bulk traffic is paced, so that other owners keep their latency.
 - [owner-policy](decisions/owner-policy.md): Pauses, throttles and limits of owners, without fees.
 - [metering](decisions/metering.md): Who pays for failure replies, timers and floods.
-- [shared-runaways](decisions/shared-runaways.md): A throttle that may name the wrong owner must not block its users.
+- [shared-runaways](decisions/shared-runaways.md): A throttle applies in full, although it may name the wrong owner.
 - [memory](decisions/memory.md): Why memory grew under a lasting load.
 - [pauses](decisions/pauses.md): The causes of slow seconds in long runs.
 

@@ -1,4 +1,4 @@
-# A throttle that may name the wrong owner must not block its users
+# A throttle applies in full, although it may name the wrong owner
 
 ## Problem
 
@@ -16,17 +16,28 @@ So for each rule, it can build the loop in which it looks like the service. Thes
 | Whose process is younger | Spawns early. An old process's own loop would also be blamed on a new service that it calls. |
 | Both | Loses nothing, and an innocent service would always be throttled |
 
-## Decision
+## The attempt, in `ca2b3682`
 
-The harm is the wait of other users, so that is bounded instead. In a runaway of several owners, the slots before another cascade's message run at 1 MiB/s.
+The harm is the wait of other users, so that was bounded instead. In a runaway of several owners, the slots before another cascade's message ran at 1 MiB/s in each shard.
 
 | Choice | Reason |
 | --- | --- |
-| Only with several owners | An owner's own loop in a busy process would otherwise leave its throttle. Other owners could already answer a throttled cascade with 8.5 MiB/s, so a second key gains nothing new. |
+| Only with several owners | An owner's own loop in a busy process would otherwise leave its throttle. Other owners could already answer a throttled cascade with 8.5 MiB/s, so a second key seemed to gain nothing new. |
 | A rate, not a number of slots | The stranger could keep more requests in flight than any number. |
 | The control lane's leader tells the units | A unit does not know the owner of a source in another lane, and the service may have hops of its own. The registry's format stays. |
 
-In the compute unit's tests, another user's message takes 3 ms behind one request with an answer of 32,000 bytes, and 270 ms behind twelve; the first of ten took 917 ms.
+In the compute unit's tests, another user's message took 3 ms behind one request with an answer of 32,000 bytes, and 270 ms behind twelve; the first of ten took 917 ms.
+
+## Decision: the attempt is removed
+
+The manual guarantees that an owner's runaways share 256 KiB/s. Keys are free, so any owner could add a second one to its loop, keep a message waiting, and leave the throttle.
+The guess that this gained nothing was wrong: the guarantee is about the throttled owner's own bytes. Rewording it would have fixed nothing.
+
+| In the compute unit's tests, with four shards | With the attempt | Without it |
+| --- | --- | --- |
+| The throttled owner's rate over 10 s, while messages wait | 1,104,000 bytes/s | Within 256 KiB/s |
+| Longest wait of another user behind one request | 3 ms | 522 ms |
+| Behind twelve | 917 ms | 15.2 s |
 
 ## Timers whose first slot a unit has not seen
 
@@ -37,7 +48,10 @@ No delivery says that a timer began its cascade, and adding that would change th
 | Another owner sends in another lane | The timer's committee returns what exceeds the allowance. That counts for the sender's timers, as it does in the timer's lane. Their throttle holds the messages from the timer's process. | Holding every source of such a cascade: a service's own hops would be held for all its users. Asking for each cascade's first message: a new request, and a round trip for every user. |
 | The unit has restarted | A cascade that waited in the log for an owner with throttled timers is a timer's after 16 KiB. | Presuming that at once would hold the small cascades of clients. A registry record for each cascade would grow without a bound. |
 
+Without the attempt, a stranger's timers can block a service's users through the hold across lanes. After 100 timers that each draw 200,000 bytes, another user waits 268 s.
+With the timers in the service's shard, as the last release allowed, it waits 11 s. By the code, a lane forgets an idle cascade of an unthrottled owner's timer within 20 s, but never the held source.
+
 ## Open
 
-- The record can still name the service, and a stranger's timers can get a service's timers throttled.
+- The record can still name the service, and its other users then wait behind the throttled slots. A stranger's timers have the same effect.
 - Timers that reach the second owner through a further process are recorded, but not held.

@@ -6,9 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicBool};
 
 use veract_packets::{Packet, Request};
-use veract_protocol::{
-    HashedEntry, Height, LaneId, MILLISECOND, Premise, RegistryVersion, ShardId,
-};
+use veract_protocol::{HashedEntry, Height, MILLISECOND, Premise, RegistryVersion, ShardId};
 use veract_state_machine::{
     Address, ComputeCondition, Instant, LaneCondition, LatencyHistogram, MachineStatus, Peer,
     define_histogram,
@@ -157,9 +155,6 @@ impl LaneUnit {
                 if context.registry.get_committee(range.source.shard()).contains(&member) =>
             {
                 self.reads.handle_attestation_request(context.now, from, range)
-            }
-            (Packet::ReportUsage(readings), _) if from.lane == LaneId::CONTROL => {
-                self.executor.add_shared_runaways(readings)
             }
             (Packet::ReportUsage(readings), Peer::Node(unit)) => {
                 self.executor.handle_readings(context.now, &context.registry, unit, readings)

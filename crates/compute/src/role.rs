@@ -103,10 +103,7 @@ impl Machine for ComputeMachine {
             Packet::Pong => _ = from.peer.require_role(registry, NodeRole::Scheduler)?,
             // A response is used only if its sender got the request.
             Packet::Response { .. } if matches!(from.peer, Peer::Node(_)) => {}
-            Packet::RequestAttestations(_) => {
-                _ = from.peer.require_role(registry, NodeRole::Compute)?
-            }
-            Packet::ReportUsage(_) if from.lane != LaneId::CONTROL => {
+            Packet::RequestAttestations(_) | Packet::ReportUsage(_) => {
                 _ = from.peer.require_role(registry, NodeRole::Compute)?
             }
             _ => _ = from.peer.require_role(registry, NodeRole::Storage)?,

@@ -8,10 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use foldhash::HashSet;
 use veract_protocol::{
     HashedEntry, Message, ProcessId, PublicKey, Registry, ShardId, Timestamp,
-    policy::{
-        BULK_BYTES_PER_SECOND, Meter, MeterReading, Policy, Runaway, THROTTLED_BYTES_PER_SECOND,
-        TokenBucket,
-    },
+    policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_state_machine::Instant;
 use veract_vm::Applied;
@@ -20,7 +17,6 @@ use super::{
     Executor, ProcessKey,
     metering::Charges,
     record::{Activity, Hold, ProcessRecord, Quota, QuotaReleases},
-    slot_usage::find_source,
 };
 
 /// What a process pays for its release, in advance of what it sends. It bounds how many are released
@@ -247,44 +243,18 @@ impl Executor {
     }
 
     /// Exempts the slots before `entry` from yielding as bulk traffic, if `entry` is neither that nor the
-    /// owner's. The target of a flood would otherwise keep its other users waiting. Likewise, notes that
-    /// `entry` waits for the slots of any runaway before it.
+    /// owner's. The target of a flood would otherwise keep its other users waiting.
     pub(super) fn expedite_backlog(&mut self, key: ProcessKey, entry: &HashedEntry) {
         let record = &mut self.records[key];
-        let is_needed = self.meters.has_bulk_traffic() || self.meters.has_runaways();
-        let owner = is_needed.then(|| self.owners.get_public_key(record.owner));
+        let owner =
+            self.meters.has_bulk_traffic().then(|| self.owners.get_public_key(record.owner));
         let Some(owner) = owner.flatten() else { return };
-        if let Some(rules) = self.policy.find_owner(&owner)
-            && !rules.runaways.is_empty()
-            && !self.meters.is_runaway(owner, rules, entry)
-        {
-            record.awaited_slot = entry.slot;
-        }
         let is_own = match &entry.message {
             Message::Client(message) => message.sender == owner,
             message => message.source() == Some(record.id),
         };
-        if !is_own && self.meters.has_bulk_traffic() && !self.meters.is_bulk(owner, entry) {
+        if !is_own && !self.meters.is_bulk(owner, entry) {
             record.expedited_slot = entry.slot;
-        }
-    }
-
-    /// Notes that other owners send in the cascades of `readings`, as the control lane's leader has found.
-    pub fn add_shared_runaways(&mut self, readings: Vec<MeterReading>) {
-        for MeterReading { meter, .. } in readings {
-            if let Meter::SentBytes(Runaway::Cascade(cascade)) = meter
-                && self.meters.add_shared_cascade(cascade)
-            {
-                let waiting = self.quotas.0.values().flat_map(|queue| &queue.waiting);
-                for key in Vec::from_iter(waiting.map(|(.., key)| *key)) {
-                    if self.records.get(key).is_some_and(|record| {
-                        record.activity == Activity::Held(Hold::Quota(Quota::Runaways))
-                            && record.next_slot < record.awaited_slot
-                    }) {
-                        self.release_process(key);
-                    }
-                }
-            }
         }
     }
 
@@ -355,20 +325,16 @@ impl Executor {
     ) -> impl Iterator<Item = (PublicKey, Quota)> + use<> {
         let quotas = self.owners.get_public_key(record.owner).map(|owner| {
             let rules = self.policy.find_owner(&owner);
-            let is_runaway = rules.is_some_and(|rules| self.meters.is_runaway(owner, rules, entry));
-            // The owner may only answer another one's loop, which must not block its other users.
-            let is_awaited = is_runaway && entry.slot < record.awaited_slot && {
-                let cascade = entry.message.get_cascade(entry.message_id());
-                self.meters.is_shared(owner, cascade, find_source(entry))
-            };
             [
-                (Quota::Runaways, is_runaway && !is_awaited),
+                (
+                    Quota::Runaways,
+                    rules.is_some_and(|rules| self.meters.is_runaway(owner, rules, entry)),
+                ),
                 (Quota::Bytes, rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some())),
                 (
                     Quota::Bulk,
-                    is_awaited
-                        || (entry.slot > record.expedited_slot
-                            && self.meters.should_yield(now, owner, entry)),
+                    entry.slot > record.expedited_slot
+                        && self.meters.should_yield(now, owner, entry),
                 ),
             ]
             .map(|(quota, applies)| applies.then_some((owner, quota)))

@@ -69,8 +69,6 @@ struct Cost {
     /// For the quotas.
     byte_count: u64,
     spawn_count: u64,
-    /// Whether it is paced as bulk traffic instead, if its cascade is throttled.
-    is_awaited: bool,
 }
 
 pub type MeterKey = (PublicKey, Runaway, ShardId);
@@ -118,8 +116,6 @@ pub struct Meters {
     timer_cascades: [HashMap<CascadeId, TimerCascade>; 2],
     pub remote_timers: RemoteTimers,
     pub presumed_timers: PresumedTimers,
-    /// The throttled cascades in which several owners send, according to the control lane's leader.
-    shared_cascades: BTreeSet<CascadeId>,
     /// The owners whose processes are counted.
     counted_owners: BTreeSet<PublicKey>,
     /// The runaways of all owners.
@@ -138,15 +134,11 @@ impl Meters {
         self.has_news |= !(self.counted_owners.is_empty() && self.reported.is_empty());
         self.throttled_runaways =
             policy.owners().flat_map(|(_, rules)| rules.runaways.iter().copied()).collect();
-        self.shared_cascades.retain(|id| self.throttled_runaways.contains(&Runaway::Cascade(*id)));
         // A runaway whose throttle is lifted starts again from zero.
         for (key @ (owner, runaway, _), meter) in &mut self.sent {
             if policy.find_owner(owner).is_some_and(|rules| rules.runaways.contains(runaway)) {
                 meter.restart_count();
                 self.bulk.remove(key);
-            }
-            if is_throttled_cascade(&self.throttled_runaways, runaway) {
-                self.has_news |= self.reported.insert(*key);
             }
         }
     }
@@ -169,33 +161,11 @@ impl Meters {
         self.is_bulk(owner, entry) && self.contention.is_shared(now, &owner)
     }
 
-    pub fn has_runaways(&self) -> bool {
-        !self.throttled_runaways.is_empty()
-    }
-
     /// Whether `entry` belongs to a runaway that the `rules` of `owner` throttle.
     pub fn is_runaway(&self, owner: PublicKey, rules: &OwnerPolicy, entry: &HashedEntry) -> bool {
         let (cascade, is_from_timer) = self.classify_entry(entry);
-        let presumed = self.presumed_timers.classify_message(owner, cascade, find_source(entry));
-        is_throttled(rules, cascade, is_from_timer || presumed.is_some())
-    }
-
-    /// Whether other owners than `owner` send in the throttled `cascade` of a message from `source`.
-    pub fn is_shared(
-        &self,
-        owner: PublicKey,
-        cascade: CascadeId,
-        source: Option<ProcessId>,
-    ) -> bool {
-        self.shared_cascades.contains(&cascade)
-            || self.find_timer(&cascade).is_some_and(|timer| timer.owner != owner)
-            || self.presumed_timers.classify_message(owner, cascade, source) == Some(true)
-    }
-
-    /// Returns whether `cascade` is throttled, and was not known to be shared.
-    pub fn add_shared_cascade(&mut self, cascade: CascadeId) -> bool {
-        self.throttled_runaways.contains(&Runaway::Cascade(cascade))
-            && self.shared_cascades.insert(cascade)
+        let is_presumed = self.presumed_timers.includes_message(owner, cascade, find_source(entry));
+        is_throttled(rules, cascade, is_from_timer || is_presumed)
     }
 
     pub fn finish_report(&mut self) {
@@ -293,9 +263,7 @@ impl Meters {
         if meter.byte_count >= MIN_BULK_BYTES || meter.paced_until >= now + MIN_BULK_LEAD {
             self.bulk.insert(key);
         }
-        if meter.byte_count >= min_reported_bytes
-            || is_throttled_cascade(&self.throttled_runaways, &key.1)
-        {
+        if meter.byte_count >= min_reported_bytes {
             self.reported.insert(key);
             self.has_news = true;
         }
@@ -361,11 +329,6 @@ impl Meters {
     }
 }
 
-/// The meters of all owners in such a cascade are reported, so that the leader finds it if it is shared.
-fn is_throttled_cascade(throttled_runaways: &BTreeSet<Runaway>, runaway: &Runaway) -> bool {
-    *runaway != Runaway::Timers && throttled_runaways.contains(runaway)
-}
-
 fn is_throttled(rules: &OwnerPolicy, cascade: CascadeId, is_from_timer: bool) -> bool {
     rules.runaways.contains(&Runaway::Cascade(cascade))
         || (is_from_timer && rules.runaways.contains(&Runaway::Timers))
@@ -377,8 +340,7 @@ impl Executor {
         let record = &mut self.records[key];
         let (shard, releases) = (record.id.shard(), std::mem::take(&mut record.quota_releases));
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
-        let (process, awaited_slot, recovered_slot) =
-            (record.id, record.awaited_slot, record.recovered_slot);
+        let (process, recovered_slot) = (record.id, record.recovered_slot);
         let are_timers_throttled = has_throttled_timers(&self.policy, &owner);
         let mut charges = Charges::default();
         for slot in usage.slots {
@@ -401,8 +363,6 @@ impl Executor {
                 metered_bytes,
                 byte_count: slot.byte_count,
                 spawn_count: slot.spawn_count,
-                is_awaited: slot.slot < awaited_slot
-                    && meters.is_shared(owner, slot.cascade, slot.source),
             };
             self.meter_cost(now, (owner, runaway, shard), cost, &mut charges);
         }
@@ -423,8 +383,7 @@ impl Executor {
     ) {
         let (onset, metered_bytes, mut charges) =
             (Onset::default(), byte_count, Charges::default());
-        let cost =
-            Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0, is_awaited: false };
+        let cost = Cost { cascade, onset, metered_bytes, byte_count, spawn_count: 0 };
         self.meter_cost(now, key, cost, &mut charges);
         self.charge_quotas(now, (owner, shard), charges, Default::default());
     }
@@ -435,10 +394,7 @@ impl Executor {
             self.policy.has_restrictions().then(|| self.policy.find_owner(&owner)).flatten();
         if rules.is_some_and(|rules| is_throttled(rules, cost.cascade, runaway == Runaway::Timers))
         {
-            charges.is_bulk |= cost.is_awaited;
-            let charge =
-                if cost.is_awaited { &mut charges.bulk_bytes } else { &mut charges.runaway_bytes };
-            *charge += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
+            charges.runaway_bytes += cost.byte_count + cost.spawn_count * THROTTLED_SPAWN_BYTES;
             meters.add_throttled_bytes(key, cost.metered_bytes);
             return;
         }

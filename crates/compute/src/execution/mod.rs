@@ -40,7 +40,7 @@ use metering::Meters;
 use owner_lookup::OwnerLookup;
 use owners::Owners;
 use prefetch::PrefetchedLoad;
-use record::{Activity, Hold, ProcessRecord};
+use record::{Activity, Hold, ProcessRecord, Quota};
 pub use slice::{SliceEnd, SliceLimits, run_slice};
 use slotmap::SlotMap;
 use speculation::WaitingProcesses;
@@ -258,7 +258,9 @@ impl Executor {
         }
         if record.activity == Activity::Idle {
             self.schedule_process(key);
-        } else if record.is_hold_expedited() {
+        } else if record.activity == Activity::Held(Hold::Quota(Quota::Bulk))
+            && record.expedited_slot == record.head_slot
+        {
             self.release_process(key);
         } else if record.snapshot.is_none() {
             self.loader.promote_load(record.owner, key);

@@ -19,19 +19,13 @@ const MAX_RECOVERED_BYTES: u64 = 16 << 10;
 /// The most items of each kind that a lane keeps beyond a sweep.
 const MAX_ITEM_COUNT: usize = 1 << 16;
 
-struct Cascade {
-    /// What its owner may still send in it at full speed.
-    remaining_bytes: u64,
-    /// Whether the timer is another owner's.
-    is_shared: bool,
-}
-
 /// Each item has the time of its last use.
 type Items<K, V> = IndexMap<(PublicKey, K), (Instant, V), RandomState>;
 
 #[derive(Default)]
 pub struct PresumedTimers {
-    cascades: Items<CascadeId, Cascade>,
+    /// The bytes that the owner may still send in each at full speed.
+    cascades: Items<CascadeId, u64>,
     /// The processes of others whose timers have made an owner send more than its allowance.
     sources: Items<ProcessId, ()>,
 }
@@ -41,19 +35,15 @@ impl PresumedTimers {
         self.sources.insert((owner, source), (now, ()));
     }
 
-    /// If the message of `cascade` from `source` to a process of `owner` is presumed to be a timer's,
-    /// returns whether that timer is another owner's.
-    pub fn classify_message(
+    /// Whether the message of `cascade` from `source` to a process of `owner` is presumed to be a timer's.
+    pub fn includes_message(
         &self,
         owner: PublicKey,
         cascade: CascadeId,
         source: Option<ProcessId>,
-    ) -> Option<bool> {
-        if source.is_some_and(|source| self.sources.contains_key(&(owner, source))) {
-            return Some(true);
-        }
-        let (_, cascade) = self.cascades.get(&(owner, cascade))?;
-        (cascade.remaining_bytes == 0).then_some(cascade.is_shared)
+    ) -> bool {
+        source.is_some_and(|source| self.sources.contains_key(&(owner, source)))
+            || matches!(self.cascades.get(&(owner, cascade)), Some((_, 0)))
     }
 
     /// Records a slot of `owner`, whose timers are throttled. Returns whether it counts as their traffic.
@@ -67,18 +57,16 @@ impl PresumedTimers {
         let key = (owner, slot.cascade);
         if let Some((used_at, _)) = slot.source.and_then(|id| self.sources.get_mut(&(owner, id))) {
             *used_at = now;
-            self.cascades.insert(key, (now, Cascade { remaining_bytes: 0, is_shared: true }));
+            self.cascades.insert(key, (now, 0));
         } else if is_recovered {
             // A first slot that is no timer's is a client's.
             let remaining_bytes = slot.source.map_or(u64::MAX, |_| MAX_RECOVERED_BYTES);
-            self.cascades
-                .entry(key)
-                .or_insert((now, Cascade { remaining_bytes, is_shared: false }));
+            self.cascades.entry(key).or_insert((now, remaining_bytes));
         }
-        let Some((used_at, cascade)) = self.cascades.get_mut(&key) else { return false };
+        let Some((used_at, remaining_bytes)) = self.cascades.get_mut(&key) else { return false };
         *used_at = now;
-        cascade.remaining_bytes = cascade.remaining_bytes.saturating_sub(slot.byte_count);
-        cascade.remaining_bytes == 0
+        *remaining_bytes = remaining_bytes.saturating_sub(slot.byte_count);
+        *remaining_bytes == 0
     }
 
     /// Keeps the items that were used since `min_time`, and the latest ones of throttled timers.

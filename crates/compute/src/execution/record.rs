@@ -121,8 +121,6 @@ pub struct ProcessRecord {
     pub backlog_time: Instant,
     /// The slots up to this one do not yield as bulk traffic, because a third party waits for it.
     pub expedited_slot: Slot,
-    /// The last slot that waited behind those of a runaway of its owner, and belongs to none.
-    pub awaited_slot: Slot,
     /// The slots up to this one were in the log before this unit served the shard.
     pub recovered_slot: Slot,
     /// No output rule holds the slots up to this one, because a message of it is already scheduled.
@@ -153,15 +151,6 @@ pub struct ProcessRecord {
 }
 
 impl ProcessRecord {
-    /// Whether the entry at `head_slot` may end the wait for a quota.
-    pub fn is_hold_expedited(&self) -> bool {
-        match self.activity {
-            Activity::Held(Hold::Quota(Quota::Bulk)) => self.expedited_slot == self.head_slot,
-            Activity::Held(Hold::Quota(Quota::Runaways)) => self.awaited_slot == self.head_slot,
-            _ => false,
-        }
-    }
-
     /// Returns the record of a process without a backlog, whose state is not in memory.
     pub fn new(id: ProcessId, owner: OwnerKey, head_slot: Slot) -> Self {
         Self {
@@ -180,7 +169,6 @@ impl ProcessRecord {
             backlog_height: 0,
             backlog_time: 0,
             expedited_slot: 0,
-            awaited_slot: 0,
             recovered_slot: 0,
             scheduled_slot: 0,
             queue: VecDeque::new(),

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use veract_packets::Packet;
 use veract_protocol::{
-    policy::{OwnerLimits, PolicyAction, find_shared_meters, find_usage},
+    policy::{OwnerLimits, PolicyAction, find_usage},
     testing::derive_key,
     *,
 };
@@ -37,14 +37,6 @@ impl Harness {
                 }
             }
             let readings = latest.into_iter().map(|(key, reading)| (key.0, reading));
-            let readings = Vec::from_iter(readings);
-            let shared_meters = find_shared_meters(self.registry(), readings.clone());
-            for (unit, reading) in
-                readings.iter().filter(|item| shared_meters.contains(&item.1.meter))
-            {
-                let lane = self.registry().get_lane(reading.shard);
-                self.send_from_control_lane(*unit, lane, Packet::ReportUsage(vec![*reading]));
-            }
             for (owner, usage) in find_usage(self.registry(), readings) {
                 self.change_registry(RegistryChange::Usage(owner, usage));
             }

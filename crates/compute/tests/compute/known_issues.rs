@@ -8,13 +8,60 @@ use veract_compute::ComputeOptions;
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 
-use crate::harness::Harness;
+use crate::{harness::Harness, shared_runaways::start_request_loop};
 
 /// In a loop of two owners, the log does not show which one serves the other.
 #[test]
 fn loop_with_one_request_in_flight_is_recorded_for_its_caller() {
-    let (harness, _) = crate::shared_runaways::start_request_loop(1);
+    let (harness, _) = start_request_loop(1);
     expect_failure!(assert_eq!(harness.list_throttled_owners(), ["flooder"]));
+}
+
+/// Returns the longest time that one of ten client messages takes through `process`.
+fn measure_pass_through(harness: &mut Harness, process: ProcessId) -> u64 {
+    let receiver = harness.spawn_process("receiver", 3);
+    let measure_duration = |slot| {
+        harness.run_with_metering(SECOND);
+        harness.send_command(process, &format!("send {receiver} echo"));
+        harness.run_until(20 * SECOND, |harness| harness.get_head_slot(receiver) == slot)
+    };
+    (2..12).map(measure_duration).max().unwrap()
+}
+
+#[test]
+fn loop_of_a_stranger_does_not_block_the_other_users_of_its_service() {
+    for (request_count, max_duration) in [(1, 50 * MILLISECOND), (12, SECOND)] {
+        let (mut harness, service) = start_request_loop(request_count);
+        let duration = measure_pass_through(&mut harness, service);
+        expect_failure!(assert!(
+            duration < max_duration,
+            "{duration} us behind {request_count} requests"
+        ));
+
+        // Without waiting users, the throttle applies in full.
+        let initial_slot = harness.get_head_slot(service);
+        harness.run_with_metering(10 * SECOND);
+        let byte_count = (harness.get_head_slot(service) - initial_slot) * 32_000;
+        assert!(byte_count <= 3 * policy::THROTTLED_BYTES_PER_SECOND, "{byte_count} bytes");
+    }
+}
+
+#[test]
+fn timers_of_a_stranger_do_not_block_the_other_users_of_a_service() {
+    // The timers are in the service's shard, and then in another lane.
+    for shard in [1, 0] {
+        let mut harness = Harness::new();
+        let [ticker, service] = harness.spawn_pair([shard, 1], 1 << 20);
+        let receiver = harness.spawn_process("receiver", 3);
+        let build_command =
+            |index| format!("start-timers 1 {index}00000 send {service} send-bytes 200000 self;");
+        harness.send_command(ticker, &String::from_iter((1..=100).map(build_command)));
+        harness.run_with_metering(10 * SECOND);
+        harness.send_command(service, &format!("send {receiver} echo"));
+        let duration =
+            harness.run_until(600 * SECOND, |harness| harness.get_head_slot(receiver) == 2);
+        expect_failure!(assert!(duration < SECOND, "{duration} us with timers in shard {shard}"));
+    }
 }
 
 #[test]

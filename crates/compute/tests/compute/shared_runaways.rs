@@ -45,43 +45,21 @@ pub fn start_request_loop(request_count: usize) -> (Harness, ProcessId) {
     (harness, service)
 }
 
-/// Returns the longest time that one of ten client messages takes through `process`.
-fn measure_pass_through(harness: &mut Harness, process: ProcessId) -> u64 {
-    let receiver = harness.spawn_process("receiver", 3);
-    let measure_duration = |slot| {
-        harness.run_with_metering(SECOND);
-        harness.send_command(process, &format!("send {receiver} echo"));
-        harness.run_until(20 * SECOND, |harness| harness.get_head_slot(receiver) == slot)
-    };
-    (2..12).map(measure_duration).max().unwrap()
-}
-
 #[test]
-fn loop_of_a_stranger_does_not_block_the_other_users_of_its_service() {
-    for (request_count, max_duration) in [(1, 50 * MILLISECOND), (12, SECOND)] {
-        let (mut harness, service) = start_request_loop(request_count);
-        let duration = measure_pass_through(&mut harness, service);
-        assert!(duration < max_duration, "{duration} us behind {request_count} requests");
-
-        // Without waiting users, the throttle applies in full.
-        let initial_slot = harness.get_head_slot(service);
-        harness.run_with_metering(10 * SECOND);
-        let byte_count = (harness.get_head_slot(service) - initial_slot) * 32_000;
-        assert!(byte_count <= 3 * policy::THROTTLED_BYTES_PER_SECOND, "{byte_count} bytes");
-    }
-}
-
-#[test]
-fn waiting_messages_lift_a_shared_throttle_only_to_the_rate_of_bulk_traffic() {
+fn waiting_messages_do_not_lift_the_throttle_of_a_cascade_with_a_second_owner() {
     let (mut harness, service) = start_request_loop(12);
+    assert_eq!(harness.list_throttled_owners(), ["target"]);
     let initial_slot = harness.get_head_slot(service);
-    for _ in 0..400 {
+    for _ in 0..200 {
         harness.send_command(service, "echo");
-        harness.run_for(5 * MILLISECOND);
+        harness.run_with_metering(50 * MILLISECOND);
     }
-    let byte_count = (harness.get_head_slot(service) - initial_slot - 400) * 32_000;
-    let bulk_bytes = 2 * policy::BULK_BYTES_PER_SECOND;
-    assert!((bulk_bytes / 2..bulk_bytes * 5 / 4).contains(&byte_count), "{byte_count} bytes");
+    let bytes_per_second = (harness.get_head_slot(service) - initial_slot - 200) * 32_000 / 10;
+    assert!(bytes_per_second <= policy::THROTTLED_BYTES_PER_SECOND, "{bytes_per_second} bytes/s");
+
+    // The loop has not stopped.
+    let head_slot = harness.get_head_slot(service);
+    harness.run_until(30 * SECOND, |harness| harness.get_head_slot(service) > head_slot);
 }
 
 #[test]

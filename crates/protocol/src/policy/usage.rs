@@ -1,6 +1,6 @@
 //! What compute units measure about owners, and what the control lane records of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
@@ -127,18 +127,6 @@ pub fn find_usage(
         }
     }
     findings
-}
-
-/// Returns the meters of the cascades in which, by the latest `readings`, several owners have sent.
-pub fn find_shared_meters(
-    registry: &Registry,
-    readings: impl IntoIterator<Item = (NodeId, MeterReading)>,
-) -> BTreeSet<Meter> {
-    let is_of_cascade = |(_, reading): &(_, MeterReading)| {
-        matches!(reading.meter, Meter::SentBytes(Runaway::Cascade(_)))
-    };
-    let sums = sum_meters(registry, readings.into_iter().filter(is_of_cascade));
-    sums.into_iter().filter(|(_, sums)| sums.len() > 1).map(|(meter, _)| meter).collect()
 }
 
 /// Returns the bytes that `owner` may send in `runaway` as answers to the owners that began earlier.

@@ -328,16 +328,7 @@ impl Leader {
                 &lanes,
             ),
             LeaderInput::ReportUsage(unit, readings) => {
-                let shared_readings = self.usage.add_report(
-                    &context.registry,
-                    context.now,
-                    unit,
-                    from.lane,
-                    readings,
-                );
-                if !shared_readings.is_empty() {
-                    context.send(from, Packet::ReportUsage(shared_readings));
-                }
+                self.usage.add_report(&context.registry, context.now, unit, from.lane, readings)
             }
             LeaderInput::ReportPeer { reporter, shard, unit } => self.control.handle_report(
                 &context.registry,

@@ -291,14 +291,6 @@ impl Harness {
         self.machines.get_mut(&id).expect("the unit runs").1.push(input);
     }
 
-    /// Passes `packet` of the control lane's leader to `lane` of `unit`, if that runs.
-    pub fn send_from_control_lane(&mut self, unit: NodeId, lane: LaneId, packet: Packet) {
-        if self.machines.contains_key(&(unit, lane)) {
-            let from = Address::for_node(self.backend.get_leader(), LaneId::CONTROL);
-            self.push_input((unit, lane), Input::Packet(from, packet));
-        }
-    }
-
     fn push_feeds(&mut self) {
         for (id @ (_, lane), (shards, sent_height)) in &mut self.subscriptions {
             let feed =
