@@ -1,4 +1,4 @@
-# One flooding client delayed other owners
+# One flooding client delays other owners (open)
 
 **Found by** the developer of [the credits](../decisions/credits.md), in the simulator.
 
@@ -8,7 +8,7 @@
 
 **Wrong guess.** Holding the flooder at its own scheduler was thought to need a signal from every lane's leader. Its own late receipts suffice.
 
-**Fix.** While a scheduler's receipts are 100 ms late and several owners await them, and for a second more, an owner opens cascades at one and a half times its usual rate, or within its share of 128.
+**Attempt, `a6af772e`.** While a scheduler's receipts are 100 ms late and several owners await them, and for a second more, an owner opens cascades at one and a half times its usual rate, or within its share of 128.
 
 | Rule | p99 by second, ms |
 | --- | --- |
@@ -18,11 +18,13 @@
 | The same above the usual rate, which follows the admitted messages | 656, 411, 600, 862: the flood became the usual rate |
 | **That rate stays fixed during the congestion, which lasts a second longer** | 604, 323, 353, 392 |
 
-**Tests.** `flooding_client_delays_another_owner_by_less_than_a_second`, which was an expected failure, and `late_commits_hold_only_an_owner_whose_rate_has_surged_and_only_beside_others`.
+**Why it was removed.** An independent model tester ran two honest bursts of 80,000 messages while two of three storage nodes stalled for 200 of every 250 ms. They took 10.6 s without the hold.
+With it, 28% timed out after 30 s, in both runs. Lateness that the load does not cause renews the hold for ever, and the usual rates cannot rise meanwhile. That is worse than the flood's delay.
+Untried: lifting a hold that does not shorten the commits.
 
-**Cost.** An honest burst is held in the same way, unless its owner is alone at that scheduler. A new holder knows no usual rates.
+**Test.** `flooding_client_delays_another_owner_by_less_than_a_second`, an expected failure.
 
-## What stays open
+## What such a hold would leave open
 
 | Flood | Why no fix fits without a new feature |
 | --- | --- |

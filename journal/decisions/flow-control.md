@@ -30,8 +30,6 @@ queues and connections, and the limits that the [policy](owner-policy.md) sets f
 | Client: assignment latency | Yes | Yes | Yes |
 | **Totals: windows; pacers; estimators** | 5; 8; 7 | 8; 10; 6 | 9; 10; 5 |
 
-A later [hold of surging owners](../bugs/flood-delays-other-owners.md) is one more window and estimator.
-
 A scheduler now takes its one commit latency from the credit, for resends, the cascade window and the limit per cascade.
 
 ## Why the cascade window stays

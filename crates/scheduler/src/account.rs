@@ -72,12 +72,6 @@ impl CreditAccount {
         (self.credit.client_bytes..Credit::FULL.client_bytes).contains(&self.shares[1].total)
     }
 
-    /// Whether several owners have uncertified entries.
-    pub fn is_shared(&self) -> bool {
-        let mut owners = self.shares.iter().flat_map(|shares| shares.owners.keys());
-        owners.next().is_some_and(|first| owners.any(|owner| owner != first))
-    }
-
     pub fn has_delivery_capacity(&self, owner: &PublicKey) -> bool {
         self.shares[0].has_capacity(owner, self.credit.delivery_bytes.max(1))
     }

@@ -303,9 +303,6 @@ impl Sequencer {
         rejections: &mut Rejections,
     ) {
         self.pipeline.update_stall(context.now);
-        if self.pipeline.account.is_shared() {
-            window.record_contention();
-        }
         while self.get_deadline(window).is_some_and(|deadline| deadline <= context.now) {
             if let Some(pending) = self.build_proposal(context, identity, view, window, rejections)
             {

@@ -7,7 +7,6 @@
 mod limit;
 mod progress;
 mod shares;
-mod surges;
 #[cfg(test)]
 mod tests;
 
@@ -16,7 +15,6 @@ use limit::{Limit, MAX_LIMIT};
 use progress::Progress;
 pub use progress::Report;
 use shares::{OpenCounts, Origin};
-use surges::{SURGE_LIMIT, Surges};
 use veract_protocol::{CascadeId, MILLISECOND, PublicKey, SECOND, prefetch_value};
 use veract_state_machine::{Instant, Peer};
 
@@ -70,7 +68,6 @@ pub struct CascadeWindow {
     open: OpenCounts,
     /// From this many open cascades on, only flows below their share are served.
     limit: Limit,
-    surges: Surges,
     /// The longest time between two results of a cascade. It halves in about a second.
     longest_hop: u64,
     last_escalation: Instant,
@@ -93,9 +90,7 @@ impl CascadeWindow {
         sender: PublicKey,
         has_credit: bool,
     ) -> Option<Instant> {
-        let is_held = self.surges.is_held(&flow.owner)
-            && !self.open.is_below_share(flow, sender, SURGE_LIMIT);
-        let (limit, has_credit) = (self.limit.value(), has_credit && !is_held);
+        let limit = self.limit.value();
         if has_credit && self.open.total() < limit {
             return Some(0);
         }
@@ -124,7 +119,6 @@ impl CascadeWindow {
         self.cascades.entry(id).or_insert_with(|| {
             let origin = Origin::new(flow, sender, self.limit.value());
             self.open.add_cascade(&origin);
-            self.surges.add_cascade(flow.owner);
             Cascade {
                 origin,
                 opened_at: now,
@@ -133,11 +127,6 @@ impl CascadeWindow {
                 progress: Box::default(),
             }
         });
-    }
-
-    /// Notes that proposals for several owners await their receipts.
-    pub fn record_contention(&mut self) {
-        self.surges.is_contended = true;
     }
 
     /// Loads what [`Self::add_report`] reads in one short loop, whose cache misses overlap.
@@ -181,9 +170,7 @@ impl CascadeWindow {
     /// and `commit_latency` the time that a receipt takes when it meets no queue.
     pub fn run_timers(&mut self, now: Instant, storage_delay: u64, commit_latency: u64) {
         self.longest_hop = self.longest_hop.max(storage_delay).min(MAX_STALL_TIMEOUT / 2);
-        self.surges.update_congestion(now, storage_delay, commit_latency);
         if now >= self.last_scan + SCAN_INTERVAL {
-            self.surges.end_period();
             self.limit
                 .update_value(now - std::mem::replace(&mut self.last_scan, now), commit_latency);
             self.release_stalled(now);

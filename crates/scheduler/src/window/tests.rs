@@ -112,24 +112,6 @@ fn cascades_from_before_a_reduction_of_the_limit_keep_out_no_other_owner_flow_or
 }
 
 #[test]
-fn late_commits_hold_only_an_owner_whose_rate_has_surged_and_only_beside_others() {
-    for (is_contended, expected_count) in [(true, SURGE_LIMIT / 2), (false, 300)] {
-        let mut harness = Harness::default();
-        for _ in 0..300 {
-            let cascades = harness.offer_to_owner(CLIENT, 0, 200);
-            cascades.into_iter().for_each(|cascade| harness.report_result(cascade, &[0, 1], 0, 0));
-            harness.advance_time(SCAN_INTERVAL);
-        }
-        if is_contended {
-            harness.window.record_contention();
-        }
-        harness.window.run_timers(harness.now, 200 * MILLISECOND, 10 * MILLISECOND);
-        assert_eq!(harness.offer_to_owner(CLIENT, 0, 200).len(), 200);
-        assert_eq!(harness.offer_to_owner(CLIENT, 1, 300).len(), expected_count);
-    }
-}
-
-#[test]
 fn admission_continues_in_bounded_memory_without_any_result() {
     let mut harness = Harness::default();
     for round in 0..20 {

@@ -22,6 +22,12 @@ fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() 
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
 }
 
+#[test]
+fn flooding_client_delays_another_owner_by_less_than_a_second() {
+    let [_, latency_ms, _] = crate::flow_control::overload::run_flood();
+    expect_failure!(assert!(latency_ms < 1_000, "p99 is {latency_ms} ms"));
+}
+
 /// The state has 2.4 MB, which a new holder could load in 24 s. A waiting message is escalated.
 #[test]
 fn failover_of_a_large_shard_ends_on_links_of_100_kb_per_second() {

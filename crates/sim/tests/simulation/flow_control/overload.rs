@@ -72,7 +72,7 @@ fn lag_that_no_load_causes_holds_no_client_message() {
 
 /// The links carry about 2,000 messages/s in large proposals.
 /// Returns another owner's p99 in milliseconds before a flood, during it, and 2 s after it.
-fn run_flood() -> [u64; 3] {
+pub fn run_flood() -> [u64; 3] {
     const FLOODER: Peer = Peer::Client(9);
     const STEP: u64 = 100 * MILLISECOND;
     let mut layout = Layout { storage_count: 3, ..Layout::default() };
@@ -110,12 +110,6 @@ fn run_flood() -> [u64; 3] {
     println!("p99 by second: {:?} ms", load.list_p99_by_second(world, before.start..after.end));
     let during = before.end..recovery.start;
     [before, during, after].map(|period| load.get_percentile(world, period, 99))
-}
-
-#[test]
-fn flooding_client_delays_another_owner_by_less_than_a_second() {
-    let [_, latency_ms, _] = run_flood();
-    assert!(latency_ms < 1_000, "p99 is {latency_ms} ms");
 }
 
 #[test]
