@@ -76,4 +76,6 @@ The remedy needs three parts:
 2. Logs of at most 256 slots must look for checkpoints. They are replayed from slot 1 now.
 3. Restores in batches. Each takes about five round trips, and a lane runs 32 at a time, which across regions would be under 100 per second.
 
+None of them is built. A period of 30 minutes would also change nothing between the ages of 15 and 150 s that a benchmark compares. [Joining in steps](committee-loss.md) only keeps the replays that no threshold needs from delaying messages.
+
 The first loss on separate machines took 5.3 s with almost no history, so age is not the only cause. An untested suspect: one owner's new cascades have 128 loads under way, and each crosses regions.

@@ -66,6 +66,26 @@ The worst second's p99 in s, for bids sent until the return and in the 24 s afte
 The first three rows had a sampler that took more than a core, which probably made them worse. The scans' own gain was not isolated. The last row shows how little slack there is: with a tenth of the CPU time gone, three units do not carry this rate.
 The two larger limits on loads were not kept: 128 replays could take 2 GiB per lane, and the limit of 128 new cascades was chosen for a restart of every node, which these runs did not have.
 
+### Against the release: both targets missed
+
+`e4fe83b4` and `f107d0d2` alternately, with `--duration 40`, without the sampler. Every bid settled and every audit passed. Other changes lie between the two.
+
+| Seed | Build | Normal p99, ms | Worst second of the loss, s | After the return, s | Last second, s | Core-seconds that the host withheld |
+| --- | --- | --- | --- | --- | --- | --- |
+| 11 | `e4fe83b4` | 243 | 15.5 | 17.9 | 12.3 | 46 |
+| 11 | `f107d0d2` | 342 | **21.8** | **20.9** | 2.6 | 71 |
+| 12 | `e4fe83b4` | 219 | 15.3 | 16.8 | 5.9 | 4 |
+| 12 | `f107d0d2` | 203 | 3.4 | 1.4 | 0.56 | 0.4 |
+| 13 | `e4fe83b4` | 204 | 11.5 | 14.0 | 3.9 | 0.6 |
+| 13 | `f107d0d2` | 205 | 4.1 | 1.3 | 0.49 | 0.7 |
+
+- **The worst second** is the first. About 1 s of it is detection and recovery. The rest is the drain: the busiest lane's thread is at 100% for 2 to 4 s, and a cascade waits in it at several hops.
+- **The return** is not normal within 10 s, nor within 20. The two units replay 100,000 to 170,000 slots a second, and are not done after 24 s. That takes the nodes from 22 to about 25 virtual cores, and the surviving lanes from 80-90% to 90-100% busy.
+  Shorter logs to replay would remove it, which is the [missing checkpoint of a quiet process](archived-loads.md#what-remains).
+- **A disturbed host** still tips the surviving lanes over, as in the first pair, where the new build was the worse one. Both bad runs of the new code had such a host, but that cause was not isolated. Bids then wait 20 s and more for their assignments.
+
+The standard run and a restart of every node were not measured with this change alone. The latter now preloads only while the lane has spare time.
+
 ### Wrong guesses
 
 - **The loads cost more than the lost capacity**, as written above. Pending loads were gone 2 s after the change, and the p99 stayed at 10 s.
