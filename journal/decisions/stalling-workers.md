@@ -50,7 +50,8 @@ without stalls, by the search that it uses for failed units, and through the usu
 
 - A unit is compared with the median unit, and with the best member of its committee, which has the same work. So load marks none.
 - It needs twice the latency that moves a scheduler, for 3 s, because its substitute has to load the states.
-- It stays out for 60 s, doubling, and while it stalls. It returns at once if a committee needs it.
+- It stays out for 60 s, doubling, and while it stalls. It returns at once if a committee needs it. At first only an urgent change did that, and an
+  independent model tester found an outage of 30 s: with half of the workers silent the leader makes none, and the planned change withheld the unit.
 - At most a quarter of the units are out, and no lane or membership leaves its site for this.
 
 ## Measurements

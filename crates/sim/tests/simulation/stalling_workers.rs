@@ -285,17 +285,22 @@ fn committee_whose_members_all_wait_for_cores_stays() {
     assert_eq!(network.count_suspensions(), 0);
 }
 
+/// With one scheduler, half of the workers fail, so the control lane's leader makes no urgent change.
 #[test]
 fn unit_that_was_suspended_for_stalls_returns_at_once_if_others_fail() {
-    let mut network = Network::new(build_crowded_layout());
-    let stalling = network.get_committee()[..2].to_vec();
-    network.start_stalls(&stalling, LONG_STALLS);
-    network.run_load(8 * SECOND);
-    assert_eq!(network.count_suspensions(), 1);
-    let mut others = network.world.list_nodes(NodeRole::Compute);
-    others.retain(|id| !stalling.contains(id));
-    network.world.start_fault(Fault::Kill(others));
-    network.run_load(3 * SECOND);
-    let registry = network.world.oracle.registry();
-    assert!(stalling.iter().all(|id| registry.get_node(*id).unwrap().status == NodeStatus::Active));
+    for (scheduler_count, timeout) in [(3, 3 * SECOND), (1, 6 * SECOND)] {
+        let mut network = Network::new(Layout { scheduler_count, ..build_crowded_layout() });
+        let stalling = network.get_committee()[..2].to_vec();
+        network.start_stalls(&stalling, LONG_STALLS);
+        network.run_load(8 * SECOND);
+        assert_eq!(network.count_suspensions(), 1);
+        let mut others = network.world.list_nodes(NodeRole::Compute);
+        others.retain(|id| !stalling.contains(id));
+        network.world.start_fault(Fault::Kill(others));
+        network.run_load(timeout);
+        let registry = network.world.oracle.registry();
+        assert!(
+            stalling.iter().all(|id| registry.get_node(*id).unwrap().status == NodeStatus::Active)
+        );
+    }
 }

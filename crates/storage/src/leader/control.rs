@@ -343,7 +343,11 @@ impl ControlLeader {
         let is_stable =
             |id: &NodeId| self.nodes[id].working_at >= self.nodes[id].live_since + RESUMPTION_DELAY;
         let mut returned = self.list_returned_units(registry, now);
-        returned.retain(|id| !self.stalling_units.is_withheld(*id));
+        // A stalling member is better than a failed one.
+        let failed = self.list_failed_units(registry, now, STALL_TIMEOUT);
+        if failed.is_empty() || list_stalled_shards(registry, &failed).is_empty() {
+            returned.retain(|id| !self.stalling_units.is_withheld(*id));
+        }
         self.remove_lagging_sites(registry, now, &mut returned);
         if returned.iter().any(is_stable) {
             change.resumed = select_return_group(registry, returned);
