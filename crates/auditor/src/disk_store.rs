@@ -6,6 +6,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use fjall::config::PartitioningPolicy;
 use fjall::{AbstractTree, Database, Keyspace, KeyspaceCreateOptions, PersistMode};
 use parking_lot::RwLock;
 use veract_verifier::{AuditStore, StoreChange, StoreError};
@@ -61,12 +62,19 @@ fn convert_error(error: fjall::Error) -> StoreError {
     }
 }
 
+/// The cache rejects the whole index of a large table, and each lookup would then read and hash it again.
+fn build_keyspace_options() -> KeyspaceCreateOptions {
+    KeyspaceCreateOptions::default()
+        .index_block_partitioning_policy(PartitioningPolicy::all(true))
+        .filter_block_partitioning_policy(PartitioningPolicy::all(true))
+}
+
 fn open_engine(directory: &Path) -> Result<(Keyspace, Database), StoreError> {
     let open = || {
         // Of several workers, the first passes each compaction on, and spins while no other takes it.
         let builder = Database::builder(directory).cache_size(CACHE_BYTES).worker_threads(1);
         let database = builder.max_journaling_size(MAX_JOURNAL_BYTES).open()?;
-        Ok((database.keyspace("audit", KeyspaceCreateOptions::default)?, database))
+        Ok((database.keyspace("audit", build_keyspace_options)?, database))
     };
     let panic = || StoreError::Damaged("the engine has panicked".into());
     std::panic::catch_unwind(open).map_err(|_| panic())?.map_err(convert_error)
@@ -242,6 +250,31 @@ mod tests {
             store.scan_rows(&[2], &mut add_key).unwrap();
             assert_eq!(keys, [[2, number + 1]]);
         }
+    }
+
+    /// The keys have the length of a message's. The kernel counts the bytes that this thread reads.
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn lookup_in_a_large_table_reads_few_bytes() {
+        let build_key = |index: u32| {
+            let hash = hash_object(&index.to_le_bytes()).0;
+            [&index.to_be_bytes()[..], &hash, &hash[..29]].concat()
+        };
+        let count_read_bytes = || -> usize {
+            let counters = fs::read_to_string("/proc/thread-self/io").unwrap();
+            counters.split_whitespace().nth(1).unwrap().parse().unwrap()
+        };
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("store");
+        let mut rows = (0..600_000).map(|index| (build_key(index), Some(vec![1; 32])));
+        DiskStore::open(&path).unwrap().write_changes(&mut rows).unwrap();
+        let store = DiskStore::open(&path).unwrap();
+        let initial_bytes = count_read_bytes();
+        for index in 0..1000 {
+            assert_eq!(store.get_value(&build_key(index * 600)).unwrap(), Some(vec![1; 32]));
+        }
+        let bytes_per_lookup = (count_read_bytes() - initial_bytes) / 1000;
+        assert!(bytes_per_lookup < 16 << 10, "{bytes_per_lookup} bytes");
     }
 
     /// Writes `row_count` incompressible rows of 4 KiB, which replace those of the previous call.

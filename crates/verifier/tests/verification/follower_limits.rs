@@ -195,6 +195,28 @@ fn undelivered_messages_of_an_owner_are_bounded_and_do_not_hold_audited_time() {
 }
 
 #[test]
+fn paused_process_does_not_suspend_a_running_process_of_its_owner() {
+    let ((mut network, processes), store) = (build_broadcasts(2, 0), Arc::default());
+    let [paused, running] = processes[..] else { unreachable!() };
+    for _ in 0..10 {
+        run_stress_command(&mut network, paused, &format!("fanout 4096 {running} ignore"));
+    }
+    let mut follower = open_follower(&network, &store, OPTIONS);
+    poll_after(&mut network, &mut follower, 3);
+    network.chain.change_policy("client", PolicyAction::Pause(Scope::Process(paused))).unwrap();
+    for withheld_count in 1..=2 {
+        run_stress_command(&mut network, running, &format!("send {running} ignore"));
+        poll_after(&mut network, &mut follower, 3);
+        replay_slow_processes(&mut network, &mut follower);
+        // Only the last two slots of `paused` are suspended.
+        assert_eq!(network.results.len() as u64 - follower.get_progress().slot_count, 2);
+        let outcome = run_probe(&network, &network.build_source(), &mut follower);
+        assert_eq!(outcome.overdue_count, withheld_count);
+        follower = restart_follower(&network, &store, follower);
+    }
+}
+
+#[test]
 fn forged_message_from_behind_undelivered_ones_is_a_suspect_after_a_restart() {
     let ((mut network, processes), store) = (build_broadcasts(1, 14), Arc::default());
     let mut follower = open_follower(&network, &store, OPTIONS);

@@ -75,7 +75,7 @@ impl CachedPartition {
     /// Whether `backlog` of `process` waits for the delivery of its owner's earlier messages.
     fn is_suspended(&self, process: ProcessId, backlog: &Backlog) -> bool {
         !backlog.is_required()
-            && self.send_windows.get_allowance(self.partition.find_owner(process)) == 0
+            && self.send_windows.get_allowance(process, self.partition.find_owner(process)) == 0
     }
 
     fn list_runnable(&self) -> impl Iterator<Item = (&ProcessId, &Backlog)> {

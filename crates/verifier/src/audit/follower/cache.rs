@@ -82,7 +82,7 @@ impl CachedPartition {
         let (residents, resident_bytes, timers, samples, sampled_count) = Default::default();
         let (backlogs, suspects, skipped_slot_count, warnings) = Default::default();
         Self {
-            partition: Partition::new(registry),
+            partition: Partition::new(registry.clone()),
             residents,
             resident_bytes,
             timers,
@@ -91,7 +91,7 @@ impl CachedPartition {
             backlogs,
             deferred_processes: HashSet::default(),
             round_fuel: RoundFuel::default(),
-            send_windows: SendWindows::default(),
+            send_windows: SendWindows::new(registry),
             late_checkpoints: Vec::new(),
             suspects,
             skipped_slot_count,
@@ -205,7 +205,7 @@ impl CachedPartition {
             self.partition.processes.insert(process, AuditedProcess::new(state).into());
             self.record_slot(process);
         } else if !self.round_fuel.is_exhausted(process)
-            && self.send_windows.get_allowance(owner) > 0
+            && self.send_windows.get_allowance(process, owner) > 0
         {
             let initial_count = self.partition.unmatched.len();
             let credit = self.partition.limits.fuel_credit.get_or_insert(0);

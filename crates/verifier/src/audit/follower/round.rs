@@ -39,6 +39,7 @@ impl Follower {
                 items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
             }
             cached.partition.registry = registry.clone();
+            cached.send_windows.apply_policy(&registry);
             cached.partition.limits.max_growth_bytes =
                 compute_max_slot_growth(self.options.memory_budget);
             cached.round_fuel = RoundFuel::default();

@@ -5,10 +5,10 @@ use std::collections::hash_map::Entry;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use veract_protocol::{ProcessId, PublicKey, Slot};
+use veract_protocol::{ProcessId, PublicKey, Registry, Slot};
 
 /// With this many undelivered messages of one owner in one partition, its processes there are replayed
-/// only as far as a record in the lanes depends on them.
+/// only as far as a record in the lanes depends on them. Paused and running processes count separately.
 const MAX_UNDELIVERED_COUNT: usize = 32_768;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -19,20 +19,41 @@ pub(super) struct SendWindow {
     pub last_slot: Slot,
 }
 
-#[derive(Default)]
+/// An owner, and whether the process is paused.
+type CountKey = (Option<PublicKey>, bool);
+
+fn build_count_key(registry: &Registry, source: ProcessId, owner: Option<PublicKey>) -> CountKey {
+    (owner, registry.policy().is_paused(source, owner))
+}
+
 pub(super) struct SendWindows {
+    /// Its policy decides the keys of `owner_counts`.
+    registry: Registry,
     windows: HashMap<ProcessId, SendWindow>,
-    owner_counts: HashMap<Option<PublicKey>, usize>,
+    owner_counts: HashMap<CountKey, usize>,
 }
 
 impl SendWindows {
+    pub fn new(registry: Registry) -> Self {
+        Self { registry, windows: HashMap::default(), owner_counts: HashMap::default() }
+    }
+
+    /// Counts the messages again if `registry` has another version of the policy.
+    pub fn apply_policy(&mut self, registry: &Registry) {
+        if registry.policy().version() != self.registry.policy().version() {
+            let previous = std::mem::replace(self, Self::new(registry.clone()));
+            previous.list_windows().for_each(|(source, window)| self.add_messages(source, window));
+        }
+    }
+
     pub fn add_messages(&mut self, source: ProcessId, added: SendWindow) {
         if added.message_count > 0 {
             let window =
                 self.windows.entry(source).or_insert(SendWindow { message_count: 0, ..added });
             window.message_count += added.message_count;
             window.last_slot = window.last_slot.max(added.last_slot);
-            *self.owner_counts.entry(window.owner).or_default() += added.message_count;
+            let key = build_count_key(&self.registry, source, window.owner);
+            *self.owner_counts.entry(key).or_default() += added.message_count;
         }
     }
 
@@ -42,7 +63,8 @@ impl SendWindows {
         let window = occupied.get_mut();
         let count = if source_slot >= window.last_slot { window.message_count } else { 1 };
         window.message_count -= count;
-        if let Entry::Occupied(mut total) = self.owner_counts.entry(window.owner) {
+        let key = build_count_key(&self.registry, source, window.owner);
+        if let Entry::Occupied(mut total) = self.owner_counts.entry(key) {
             *total.get_mut() -= count;
             if *total.get() == 0 {
                 total.remove();
@@ -53,9 +75,10 @@ impl SendWindows {
         }
     }
 
-    /// Returns the further messages that the processes of `owner` may send.
-    pub fn get_allowance(&self, owner: Option<PublicKey>) -> usize {
-        MAX_UNDELIVERED_COUNT.saturating_sub(self.owner_counts.get(&owner).copied().unwrap_or(0))
+    /// Returns the further messages that `source` and the processes which count with it may send.
+    pub fn get_allowance(&self, source: ProcessId, owner: Option<PublicKey>) -> usize {
+        let key = build_count_key(&self.registry, source, owner);
+        MAX_UNDELIVERED_COUNT.saturating_sub(self.owner_counts.get(&key).copied().unwrap_or(0))
     }
 
     pub fn list_windows(&self) -> impl Iterator<Item = (ProcessId, SendWindow)> {

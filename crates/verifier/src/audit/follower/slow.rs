@@ -86,7 +86,7 @@ impl Follower {
             let reserved_count =
                 reserved_counts.entry((get_partition_index(process, PARTITION_COUNT), owner));
             let reserved_count = reserved_count.or_default();
-            let send_allowance = (cached.send_windows.get_allowance(owner))
+            let send_allowance = (cached.send_windows.get_allowance(process, owner))
                 .saturating_sub(*reserved_count)
                 .min(MAX_SENDS_PER_MESSAGE);
             *reserved_count += send_allowance;
@@ -98,7 +98,9 @@ impl Follower {
             let (mut partition, false_timers, outcome) =
                 (Partition::new(registry.clone()), Vec::new(), None);
             // Its owner was not known, and has no allowance.
-            if cached.send_windows.get_allowance(audited.owner) == 0 && required_slot < first_slot {
+            if cached.send_windows.get_allowance(process, audited.owner) == 0
+                && required_slot < first_slot
+            {
                 remaining_bytes = remaining_bytes.saturating_sub(byte_count);
                 match remaining_bytes {
                     0 => break,
