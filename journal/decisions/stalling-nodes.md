@@ -27,7 +27,7 @@ A node reports its own value. That only orders the nodes that all other rules ra
 | Rule | Reason | The test's result without it |
 | --- | --- | --- |
 | A role moves when the integral of the excess, at most 2 ms, reaches 4 ms·s. | A move has a fixed cost. Severe stalls reach the sum in 2 s, and 1.3 ms in 10 s. | |
-| The reference is the lower quartile of the other nodes' peaks, or of the other lane leaders' latencies. | Overload raises the latency of all leaders, and a shared machine that of all nodes. A median would move nothing when most leaders stall. | |
+| The reference is the lower quartile of the other nodes' peaks, or of the other leaders' latencies. | Overload raises the latency of all leaders, and a shared machine that of all nodes. A median would move nothing when most leaders stall. | |
 | A node's peak halves every 3 s. A successor needs a peak far below the holder's latency. | A machine that stalls now and then is no better. | |
 | Lanes that have half of the sum move along. | They share the pause. | |
 | After a move that has not helped, the role stays for 20 s, doubling. | The role's own work may be the cause. | |

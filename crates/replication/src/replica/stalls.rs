@@ -76,22 +76,22 @@ impl Replica {
     }
 
     /// On the leader, returns the latency that a role of `holder` can expect on another node: the lower
-    /// quartile of the others' peaks, or that of the other lane leaders, which shows the effect of the load.
+    /// quartile of the others' peaks, or that of the other leaders, which shows the effect of the load.
     pub fn compute_stall_reference(&self, holder: NodeId) -> u32 {
         let others = || self.list_wakeup_reports().filter(|(node, ..)| *node != holder);
-        let leaders = others().filter(|(_, leads_lane, _)| *leads_lane);
+        let leaders = others().filter(|(_, is_leader, _)| *is_leader);
         get_quantile(others().map(|(.., report)| report.peak), 4)
             .max(get_quantile(leaders.map(|(.., report)| report.latency), 4))
     }
 
-    /// Returns each responsive replica, whether it leads a lane, and its report.
+    /// On the leader, returns each responsive replica, whether it leads a lane or this log, and its report.
     fn list_wakeup_reports(&self) -> impl Iterator<Item = (NodeId, bool, WakeupReport)> {
         let own_id = self.identity.node_id;
         let peers = self.list_other_replicas().filter_map(|node| {
             let header = &self.get_responsive_peer(node)?.header;
             Some((node, header.other_roles.leads_lane, header.wakeups))
         });
-        peers.chain([(own_id, self.other_roles.leads_lane, self.get_wakeup_report(own_id))])
+        peers.chain([(own_id, true, self.get_wakeup_report(own_id))])
     }
 
     /// Call it on the leader, in each heartbeat interval.

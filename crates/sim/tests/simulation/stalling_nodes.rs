@@ -67,11 +67,11 @@ fn cut_leader_that_also_leads_a_lane_gives_up_both_within_five_seconds() {
 
 #[test]
 fn several_lanes_move_together_to_nodes_that_do_not_stall() {
-    let mut tier = Tier::start(9);
+    let mut tier = Tier::start(11);
     let leaders = list_leaders(&tier);
     let mut followers = tier.world.list_nodes(NodeRole::Storage);
     followers.retain(|node| !leaders.contains(node));
-    let stalling = [&leaders[..3], &followers[..1]].concat();
+    let stalling = [&leaders[..4], &followers[..1]].concat();
     start_stalls(&mut tier, stalling.clone());
     tier.assert_normal_after(5 * SECOND);
     assert!(list_leaders(&tier).iter().all(|node| !stalling.contains(node)));
