@@ -8,7 +8,7 @@ use veract_protocol::{Backoff, MILLISECOND, SECOND};
 use crate::{Instant, is_stalling, wakeup_meter::compute_stall_limit};
 
 /// The most that a latency counts above or below its limit, and the time in which that much moves a role.
-const MAX_EXCESS: u64 = 2 * MILLISECOND;
+const MAX_EXCESS: u64 = 3 * MILLISECOND / 4;
 const MIN_STALL_TIME: u64 = 2 * SECOND;
 const MOVE_THRESHOLD: u64 = MAX_EXCESS * MIN_STALL_TIME;
 const MAX_SUM: u64 = MOVE_THRESHOLD * 3 / 2;
@@ -120,7 +120,9 @@ mod tests {
 
     #[test]
     fn slight_stalls_must_last_longer_than_severe_ones() {
-        for (latency, expected) in [(900, &[][..]), (1_300, &[10]), (4_000, &[2]), (90_000, &[2])] {
+        for (latency, expected) in
+            [(900, &[][..]), (1_050, &[10]), (1_300, &[3]), (4_000, &[2]), (90_000, &[2])]
+        {
             let get_latency = |_, holder| if holder == 0 { latency } else { 200 };
             assert_eq!(list_move_times(get_latency), expected, "latency {latency}");
         }

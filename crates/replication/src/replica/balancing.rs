@@ -191,7 +191,7 @@ impl Replica {
             true => self.has_fewer_stalls(node, node_id) && u64::from(header.delay) <= max_delay,
             false => {
                 header.other_roles.is_empty()
-                    && !self.has_stalled(node)
+                    && !self.has_more_stalls(node, node_id)
                     && !self.stalls.detector.is_on_hold()
             }
         };

@@ -68,6 +68,14 @@ impl Replica {
         is_stalling(self.get_wakeup_report(node).peak, self.stalls.median_peak)
     }
 
+    /// On the leader, returns whether a role would be worse off on `successor` than on its `holder`.
+    /// The median alone does not show that when half of the replicas stall.
+    pub fn has_more_stalls(&self, successor: NodeId, holder: NodeId) -> bool {
+        let [successor_peak, holder_peak] =
+            [successor, holder].map(|node| self.get_wakeup_report(node).peak);
+        is_stalling(successor_peak, holder_peak) || self.has_stalled(successor)
+    }
+
     /// On the leader, returns whether `successor` would stall far less in a role than its `holder` does.
     pub fn has_fewer_stalls(&self, successor: NodeId, holder: NodeId) -> bool {
         let [successor_report, holder_report] =

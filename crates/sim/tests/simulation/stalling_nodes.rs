@@ -108,6 +108,24 @@ fn nothing_moves_when_all_nodes_or_all_leaders_stall() {
     }
 }
 
+/// The median then stalls too, so it does not show that a node is worse than a role's holder.
+#[test]
+fn no_role_moves_to_a_stalling_node_when_most_nodes_stall() {
+    for replication_factor in [None, Some(3)] {
+        let mut layout = Layout { storage_count: 3, ..Layout::create_standard_size() };
+        layout.parameters.replication_factor = replication_factor;
+        let mut tier = Tier::with_layout(layout);
+        let mut stalling = tier.world.list_nodes(NodeRole::Storage);
+        let expected = stalling.pop().unwrap();
+        start_stalls(&mut tier, stalling);
+        tier.world.run_for(10 * SECOND);
+        let moves = count_moves(&tier);
+        tier.world.run_for(20 * SECOND);
+        assert_eq!(count_moves(&tier), moves, "replication_factor {replication_factor:?}");
+        assert_eq!(tier.list_lane_leaders(), [expected; 4]);
+    }
+}
+
 #[test]
 fn short_bursts_of_stalls_move_nothing() {
     let mut tier = Tier::start(7);

@@ -55,10 +55,11 @@ impl StallingLeaders {
         leader: Option<NodeId>,
         node: NodeId,
     ) -> StallRank {
-        let is_suitable = match leader.filter(|_| self.detectors[index].is_move_useful()) {
-            Some(leader) if leader == node => return StallRank::Leaving,
-            Some(leader) => replica.has_fewer_stalls(node, leader),
-            None => leader == Some(node) || !replica.has_stalled(node),
+        let is_suitable = match (leader, self.detectors[index].is_move_useful()) {
+            (Some(leader), true) if leader == node => return StallRank::Leaving,
+            (Some(leader), true) => replica.has_fewer_stalls(node, leader),
+            (Some(leader), false) => leader == node || !replica.has_more_stalls(node, leader),
+            (None, _) => !replica.has_stalled(node),
         };
         if is_suitable { StallRank::Suitable } else { StallRank::Unsuitable }
     }
