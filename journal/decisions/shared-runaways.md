@@ -45,13 +45,13 @@ No delivery says that a timer began its cascade, and adding that would change th
 
 | Case | Now | Not chosen |
 | --- | --- | --- |
-| Another owner sends in another lane | The timer's committee returns what exceeds the allowance. That counts for the sender's timers, as it does in the timer's lane. Their throttle holds the messages from the timer's process. | Holding every source of such a cascade: a service's own hops would be held for all its users. Asking for each cascade's first message: a new request, and a round trip for every user. |
+| Another owner sends in another lane | The timer's committee returns what exceeds the allowance. That counts for the sender's timers, as it does in the timer's lane. That traffic is not held. | Holding every source of such a cascade: a service's own hops would be held for all its users. Asking for each cascade's first message: a new request, and a round trip for every user. |
 | The unit has restarted | A cascade that waited in the log for an owner with throttled timers is a timer's after 16 KiB. | Presuming that at once would hold the small cascades of clients. A registry record for each cascade would grow without a bound. |
 
-Without the attempt, a stranger's timers can block a service's users through the hold across lanes. After 100 timers that each draw 200,000 bytes, another user waits 268 s.
-With the timers in the service's shard, as the last release allowed, it waits 11 s. By the code, a lane forgets an idle cascade of an unthrottled owner's timer within 20 s, but never the held source.
+In `ca2b3682`, the throttle also held all messages from the timer's process. That is removed too, because a stranger's timers then blocked a service's users: after 100 timers that each drew 200,000 bytes, another user waited 268 s.
+With the timers in the service's shard, as the last release allowed, it waits 11 s. By the code, a lane forgets an idle cascade of an unthrottled owner's timer within 20 s, but it never forgot the held source.
 
 ## Open
 
 - The record can still name the service, and its other users then wait behind the throttled slots. A stranger's timers have the same effect.
-- Timers that reach the second owner through a further process are recorded, but not held.
+- Timers that reach a second owner in another lane are recorded, but not held.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use foldhash::HashMap;
 use veract_packets::{Packet, Request, Response};
 use veract_protocol::{
-    CascadeId, HashedEntry, LaneId, Message, ProcessId, PublicKey, Result, SECOND, ShardId,
+    CascadeId, HashedEntry, LaneId, Message, PublicKey, Result, SECOND, ShardId,
     limits::MAX_BATCH_ITEMS,
     policy::{
         ANSWER_FACTOR, BULK_BYTES_PER_SECOND, ContentionMeter, Meter, MeterReading, Onset,
@@ -21,7 +21,7 @@ use super::{
     ExecutionEvent, Executor, ProcessKey,
     presumed_timers::{PresumedTimers, has_throttled_timers},
     remote_timers::RemoteTimers,
-    slot_usage::{SliceUsage, SlotUsage, find_source},
+    slot_usage::{SliceUsage, SlotUsage},
 };
 use crate::{
     committee_memberships::list_served_shards,
@@ -95,7 +95,6 @@ impl SentBytes {
 pub struct TimerCascade {
     /// The owner of the timer.
     pub owner: PublicKey,
-    pub process: ProcessId,
     /// What other owners may still send in it before that counts as their own timer traffic.
     answer_bytes: u64,
     /// The number of sweeps at which it would have expired without a throttle, since its last slot.
@@ -164,7 +163,7 @@ impl Meters {
     /// Whether `entry` belongs to a runaway that the `rules` of `owner` throttle.
     pub fn is_runaway(&self, owner: PublicKey, rules: &OwnerPolicy, entry: &HashedEntry) -> bool {
         let (cascade, is_from_timer) = self.classify_entry(entry);
-        let is_presumed = self.presumed_timers.includes_message(owner, cascade, find_source(entry));
+        let is_presumed = self.presumed_timers.includes_cascade(owner, cascade);
         is_throttled(rules, cascade, is_from_timer || is_presumed)
     }
 
@@ -231,16 +230,11 @@ impl Meters {
         self.timer_cascades.iter().any(|cascades| cascades.contains_key(cascade))
     }
 
-    /// Returns the bytes of `slot`, in `process` of `owner`, that count as the traffic of its timers;
+    /// Returns the bytes of `slot`, in a process of `owner`, that count as the traffic of its timers;
     /// `None` unless a timer has started its cascade.
-    fn count_timer_bytes(
-        &mut self,
-        owner: PublicKey,
-        process: ProcessId,
-        slot: &SlotUsage,
-    ) -> Option<u64> {
+    fn count_timer_bytes(&mut self, owner: PublicKey, slot: &SlotUsage) -> Option<u64> {
         if slot.is_timer && !self.is_timer_cascade(&slot.cascade) {
-            let cascade = TimerCascade { owner, process, answer_bytes: 0, idle_sweep_count: 0 };
+            let cascade = TimerCascade { owner, answer_bytes: 0, idle_sweep_count: 0 };
             self.timer_cascades[0].insert(slot.cascade, cascade);
         }
         self.deduct_answers(owner, slot.cascade, slot.byte_count)
@@ -340,14 +334,14 @@ impl Executor {
         let record = &mut self.records[key];
         let (shard, releases) = (record.id.shard(), std::mem::take(&mut record.quota_releases));
         let Some(owner) = self.owners.get_public_key(record.owner) else { return };
-        let (process, recovered_slot) = (record.id, record.recovered_slot);
+        let recovered_slot = record.recovered_slot;
         let are_timers_throttled = has_throttled_timers(&self.policy, &owner);
         let mut charges = Charges::default();
         for slot in usage.slots {
             self.meters.has_news |= slot.is_spawn && self.meters.counted_owners.contains(&owner);
             charges.total_bytes += slot.byte_count;
             let meters = &mut self.meters;
-            let timer_bytes = meters.count_timer_bytes(owner, process, &slot).or_else(|| {
+            let timer_bytes = meters.count_timer_bytes(owner, &slot).or_else(|| {
                 let is_recovered = slot.slot <= recovered_slot;
                 (are_timers_throttled
                     && meters.presumed_timers.add_slot(now, owner, &slot, is_recovered))

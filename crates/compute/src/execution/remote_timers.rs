@@ -170,12 +170,12 @@ impl Executor {
                     if let Some(excess @ 1..) = self.meters.deduct_answers(owner, cascade, increase)
                     {
                         let total = self.meters.remote_timers.add_excess(key, excess);
-                        let meter = Meter::TimerExcess { cascade, process: timer.process };
+                        let meter = Meter::TimerExcess { cascade };
                         excess_readings
                             .push((shard, MeterReading { meter, value: total, total, ..reading }));
                     }
                 }
-                Meter::TimerExcess { cascade, process }
+                Meter::TimerExcess { cascade }
                     if registry.get_committee(cascade.shard()).contains(&unit) =>
                 {
                     // No committee can charge an owner for more than it has sent here.
@@ -187,7 +187,6 @@ impl Executor {
                         registry.get_threshold(cascade.shard()),
                     );
                     if increase > 0 {
-                        self.meters.presumed_timers.add_source(now, owner, process);
                         self.account_bytes(now, (owner, Runaway::Timers, shard), cascade, increase);
                     }
                 }

@@ -43,7 +43,7 @@ pub struct SliceUsage {
 }
 
 /// Returns the sender of `entry`, if that is a delivery.
-pub fn find_source(entry: &HashedEntry) -> Option<ProcessId> {
+fn find_source(entry: &HashedEntry) -> Option<ProcessId> {
     match &entry.message {
         Message::Delivery(delivery) => Some(delivery.source),
         _ => None,

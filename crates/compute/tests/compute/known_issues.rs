@@ -8,7 +8,10 @@ use veract_compute::ComputeOptions;
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 
-use crate::{harness::Harness, shared_runaways::start_request_loop};
+use crate::{
+    harness::Harness,
+    shared_runaways::{start_remote_timers, start_request_loop},
+};
 
 /// In a loop of two owners, the log does not show which one serves the other.
 #[test]
@@ -60,8 +63,22 @@ fn timers_of_a_stranger_do_not_block_the_other_users_of_a_service() {
         harness.send_command(service, &format!("send {receiver} echo"));
         let duration =
             harness.run_until(600 * SECOND, |harness| harness.get_head_slot(receiver) == 2);
-        expect_failure!(assert!(duration < SECOND, "{duration} us with timers in shard {shard}"));
+        if shard == 1 {
+            expect_failure!(assert!(duration < SECOND, "{duration} us"));
+        } else {
+            assert!(duration < SECOND, "{duration} us");
+        }
     }
+}
+
+#[test]
+fn timers_that_send_through_a_second_owner_in_another_lane_are_held() {
+    let mut harness = Harness::new();
+    let sender = start_remote_timers(&mut harness, 1, "send-bytes 200000 self");
+    harness.run_with_metering(15 * SECOND);
+    // It has the spawn, 100 requests and the messages of those that have run.
+    let executed_count = harness.get_head_slot(sender) - 101;
+    expect_failure!(assert!(executed_count <= 20, "{executed_count} of 100 requests have run"));
 }
 
 #[test]

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 
 use super::Policy;
-use crate::{CascadeId, NodeId, ProcessId, PublicKey, Registry, ShardId, Timestamp};
+use crate::{CascadeId, NodeId, PublicKey, Registry, ShardId, Timestamp};
 
 /// For each byte that one owner sends, other owners may send this many in answer without counting.
 pub const ANSWER_FACTOR: u64 = 16;
@@ -47,10 +47,9 @@ pub enum Meter {
     SentBytes(Runaway),
     Processes,
     /// Only between compute units: what the owner has sent beyond its allowance in `cascade`, which a
-    /// timer of another owner's `process` has started.
+    /// timer of another owner has started.
     TimerExcess {
         cascade: CascadeId,
-        process: ProcessId,
     },
 }
 
