@@ -44,7 +44,8 @@ fn take_token<'a>(text: &mut &'a [u8]) -> &'a [u8] {
 }
 
 fn starts_class(tokens: &[&[u8]]) -> bool {
-    let follows_name = |token: &[u8]| matches!(token, b"{" | b"<" | b"extends" | b"implements");
+    let follows_name =
+        |token: &[u8]| matches!(token, b"{" | b"<" | b"/" | b"extends" | b"implements");
     matches!(tokens, [b"class", first, second, ..]
         if follows_name(first) || (first.iter().all(is_word_byte) && follows_name(second)))
 }
@@ -55,6 +56,8 @@ fn list_constructs(mut text: &[u8]) -> Vec<&'static str> {
         (Vec::new(), BTreeSet::from([&b"Object"[..]]), BTreeSet::new());
     // `angle_depth` is present between a class's keyword and its body.
     let (mut brace_depth, mut angle_depth) = (0, None);
+    // A comment can hide where a header ends, so each later `extends` may belong to a class.
+    let mut has_header_comment = false;
     // The current token has index 3.
     let mut window = [&b""[..]; 8];
     window[4..].fill_with(|| take_token(&mut text));
@@ -84,10 +87,13 @@ fn list_constructs(mut text: &[u8]) -> Vec<&'static str> {
             [previous, b">", ..] if previous != b"=" => {
                 angle_depth = angle_depth.map(|depth| depth - 1);
             }
-            [_, b"extends", base, next, ..] if angle_depth == Some(0) => match next {
-                b"{" | b"<" | b"implements" => _ = base_names.insert(base),
-                _ => add_construct(BASE_CONSTRUCT),
-            },
+            [_, b"/", ..] => has_header_comment |= angle_depth.is_some(),
+            [_, b"extends", base, next, ..] if angle_depth == Some(0) || has_header_comment => {
+                match next {
+                    b"{" | b"<" | b"implements" => _ = base_names.insert(base),
+                    _ => add_construct(BASE_CONSTRUCT),
+                }
+            }
             [previous, _, name, ..] if starts_class(&window[3..]) => {
                 angle_depth = Some(0);
                 if brace_depth != 0 || matches!(previous, b">" | b"(" | b"," | b"new") {

@@ -28,7 +28,8 @@ function findSuffix(text: string, pattern: string): string {
   return index < 0 ? "" : text.slice(index + pattern.length);
 }
 
-const followsName = (token: string): boolean => ["{", "<", "extends", "implements"].includes(token);
+const followsName = (token: string): boolean =>
+  ["{", "<", "/", "extends", "implements"].includes(token);
 
 /** Returns the constructs that could hide state, in the order of their first tokens. */
 function listConstructs(text: string): string[] {
@@ -42,6 +43,8 @@ function listConstructs(text: string): string[] {
   let braceDepth = 0;
   /** It is defined between a class's keyword and its body. */
   let angleDepth: number | undefined;
+  /** A comment can hide where a header ends, so each later `extends` may belong to a class. */
+  let hasHeaderComment = false;
   for (const [index, token] of tokens.entries()) {
     const getToken = (offset: number): string => tokens[index + offset] ?? "";
     const isAt = (...expected: string[]): boolean =>
@@ -63,7 +66,8 @@ function listConstructs(text: string): string[] {
     } else if (token === "}") braceDepth--;
     else if (token === "<" && angleDepth !== undefined) angleDepth++;
     else if (token === ">" && previous !== "=" && angleDepth !== undefined) angleDepth--;
-    else if (token === "extends" && angleDepth === 0) {
+    else if (token === "/") hasHeaderComment ||= angleDepth !== undefined;
+    else if (token === "extends" && (angleDepth === 0 || hasHeaderComment)) {
       if (["{", "<", "implements"].includes(getToken(2))) baseNames.add(next);
       else constructs.add(BASE_CONSTRUCT);
     } else if (
