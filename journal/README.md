@@ -29,6 +29,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [Second independent review](measurements/second-review.md)
 - [Thirty minutes of load with faults](measurements/soak.md)
 - [Where the time goes at full size](measurements/time-at-full-size.md)
+- [Stalling machines at full size](measurements/stalls-at-full-size.md)
 - [The promises and the targets on separate machines](measurements/separate-machines.md)
 - [The targets on one machine, at `008e45d9` and `2298443d`](measurements/targets-on-one-machine.md)
 - [Weakened tests](measurements/weakened-tests.md)

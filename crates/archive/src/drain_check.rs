@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veract_protocol::{Height, LaneId, NodeId, SECOND};
+use veract_protocol::{Height, LaneId, NodeId, NodeRole, SECOND};
 use veract_state_machine::{Instant, TaskKind};
 
 use crate::{
@@ -41,7 +41,7 @@ struct Pass {
     /// When the current attempt began, or the next one may.
     attempt_at: Instant,
     query: Option<(FragmentQuery, Vec<Version>)>,
-    /// They have missed a query, and are asked again only once an attempt fails.
+    /// They have missed a query or had no report for it, and are asked again only once an attempt fails.
     silent_nodes: BTreeSet<NodeId>,
     /// The distinct sets of nodes on which the confirmed files rely.
     holder_sets: BTreeSet<(Layout, Vec<NodeId>)>,
@@ -279,6 +279,14 @@ impl DrainCheck {
         {
             return pass.fail_attempt(round.now, objection);
         }
+        // A node that is down may have fragments of a file that only seems lost.
+        let registered = round.registry.nodes().iter().filter(|node| node.can_connect());
+        pass.silent_nodes.extend(
+            registered
+                .filter(|node| asks_all && node.role == NodeRole::Storage)
+                .map(|node| node.id)
+                .filter(|node| !peers.is_responsive(*node)),
+        );
         for (node, report) in reports {
             pass.disk_epochs.entry(node).or_insert(report.disk_epoch);
         }

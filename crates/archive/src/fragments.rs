@@ -78,11 +78,16 @@ impl StoredFragment {
     ) -> std::io::Result<ProvenChunks> {
         let range = self.version.locate_chunks(&chunks).ok_or(ErrorKind::InvalidInput)?;
         let hashes = pack.read_range(self.offset, self.hash_bytes())?;
-        let hashes = hashes.as_chunks().0.iter().copied().map(Hash).collect();
+        let hashes = Vec::from_iter(hashes.as_chunks().0.iter().copied().map(Hash));
+        let stored_hashes = hashes[chunks.start as usize..chunks.end as usize].to_vec();
         let offset = self.offset + (self.hash_bytes() + range.start) as u64;
         let bytes = pack.read_range(offset, range.len())?.into();
         let proven = ProvenChunks::new(bytes, chunks.clone(), hashes, self.path.clone());
-        proven.verify(&self.version, self.index, chunks).ok_or(ErrorKind::InvalidData)?;
+        // The proof omits the stored hashes of `chunks`, but reads of the other chunks need them.
+        let computed_hashes = proven.verify(&self.version, self.index, chunks);
+        if computed_hashes != Some(stored_hashes) {
+            return Err(ErrorKind::InvalidData.into());
+        }
         Ok(proven)
     }
 }

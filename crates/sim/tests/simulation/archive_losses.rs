@@ -1,5 +1,6 @@
 //! The archive, deletions, refills and drains go on after an accepted loss.
 
+use veract_archive::FileId;
 use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout, World};
 
@@ -135,8 +136,9 @@ fn lost_files_keep_no_later_one_from_being_encoded_again_for_a_drain() {
     world.read_deleted_blocks(&nodes[..3]);
 }
 
-#[test]
-fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drain() {
+/// Returns a network of seven nodes that has accepted the loss of its lane's first file. The second one,
+/// which it also returns, is intact, but shares a segment with the first.
+fn lose_first_file() -> (Simulation, Vec<NodeId>, FileId) {
     let mut simulation = create_simulation(23, 7, SECOND);
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
     delete_new_blocks(&mut simulation, &nodes);
@@ -148,6 +150,9 @@ fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drai
         world.damage_first_byte(*node, &format!("archive/lane-{}/00000000-0.pack", lane.0));
     }
     world.run_for(5 * SECOND);
+    // That byte belongs to a stored hash, which a read of the whole fragment could do without.
+    let first = &world.archive.complete_versions[&FileId { lane, number: 0 }];
+    assert!(nodes.iter().all(|node| world.read_fragment(*node, first).is_none()));
     nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
     world.run_for(60 * SECOND);
     let second = world
@@ -163,7 +168,31 @@ fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drai
             "no later block is deleted again"
         );
     }
+    (simulation, nodes, id)
+}
+
+#[test]
+fn drain_exempts_no_file_whose_holders_are_down() {
+    let (mut simulation, nodes, _) = lose_first_file();
+    let world = &mut simulation.world;
+    drain_nodes(world, &nodes[2..]);
+    world.run_for(5 * SECOND);
+    world.start_fault(Fault::Kill(nodes[2..].to_vec()));
+    world.run_for(10 * SECOND);
+    for _ in 0..100 {
+        assert!(!allows_drain(world, nodes[0]));
+        world.run_for(200 * MILLISECOND);
+    }
+    assert_eq!(world.get_count("archive_drain_checked_files"), 0);
+}
+
+#[test]
+fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drain() {
+    let (mut simulation, nodes, id) = lose_first_file();
+    let world = &mut simulation.world;
     drain_nodes(world, &nodes[3..]);
     world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
-    assert_eq!(world.archive.complete_versions[&id].layout.data_count, 1);
+    let version = &world.archive.complete_versions[&id];
+    let fragments = nodes[..3].iter().filter_map(|node| world.read_fragment(*node, version));
+    assert!(fragments.count() > version.layout.data_count.into(), "no spare: {version:?}");
 }
