@@ -1,6 +1,6 @@
 # A drain waited for ever after an accepted loss of a file
 
-**Found by** a model fixer, from reading.
+**Found by** a model, from reading the code.
 
 **How it showed.** A drain that needed new versions of the intact files never ended.
 

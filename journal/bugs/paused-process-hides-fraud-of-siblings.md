@@ -7,6 +7,6 @@
 **Cause.** The auditor counted undelivered messages by owner and group, but a pause can hold one process. So the running process was suspended until the pause ended.
 
 **Fix.** Paused and running processes count separately, and a new policy counts the messages again. An owner can thus have twice the limit, and more by pausing further processes after they have sent; the excess waits in the store.
-A process that a throttle or a rule on spawns holds still counts with the running ones. That was left for lack of time, as was `audit`, which counted the withheld message as held and exited with 0; its cause is not traced.
+A process that a throttle or a rule on spawns holds still counts with the running ones. No fix was tried for that, nor for `audit`, which counted the withheld message as held and exited with 0; its cause is not traced.
 
 **Test.** `paused_process_does_not_suspend_a_running_process_of_its_owner`. On real nodes the conviction now took 0.5 to 1.0 s in three runs, on a loaded machine.

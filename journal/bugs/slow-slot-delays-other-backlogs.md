@@ -6,4 +6,4 @@
 
 **Cause.** The auditor runs one slow batch at a time, and `run_slow_batch` returns only when all its replays have ended. It checks `BATCH_DURATION` only between slots, so the idle threads serve no other backlog.
 
-**State.** No fix was tried, for lack of time, and it has no test. Each replay should return by itself, so that the next batch can start beside a running slot.
+**State.** No fix was tried, and it has no test. Each replay should return by itself, so that the next batch can start beside a running slot.

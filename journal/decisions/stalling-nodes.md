@@ -84,4 +84,4 @@ The wait of up to 32 s is the price of not following stalls that wander: a leade
   15 times in 47 s, and under cuts a healthy lane went to a stalling node for balance. A successor is now also compared with the role's holder.
 - **Only lane leaders showed the effect of the load.** With two lanes, two stalling hosts would have looked like an overload. The cut leader now counts too.
 - **Two rules had separate memories.** A lane that was slow on every node moved for stalls, and again for poor service. Each move now counts as an attempt for both.
-- **Eight more bytes in each header** broke a test whose links carry 250 kB/s: its p99 was 76 ms instead of 31 before its flood, and did not recover after it. The two values are now logarithms of one byte each. The test passes with that and with a change to the schedulers that landed meanwhile.
+- **Eight more bytes in each header** broke a test whose links carry 250 kB/s: its p99 was 76 ms instead of 31 before its flood, and did not recover after it. The two values are now logarithms of one byte each. The test passes with that and with a concurrent change to the schedulers.
