@@ -28,6 +28,27 @@ pub struct ArchiveHistory {
     block_count: usize,
 }
 
+impl ArchiveHistory {
+    /// Whether `version` holds the same blocks as its file's others, or is the next file of its lane.
+    /// Successive leaders may both start a file, with the boundaries that they have selected, and a
+    /// `Start` may follow the `Abandon` of the files that it continues.
+    fn accepts_start(&self, version: &Version, allows_gap: bool) -> bool {
+        let find_file = |number| {
+            let id = FileId { number, ..version.id() };
+            let open = self.open_versions.get(&id).map(|open| &open.version);
+            open.or(self.complete_versions.get(&id)).map(|version| version.file)
+        };
+        if let Some(file) = find_file(version.number) {
+            return file == version.file;
+        }
+        let previous_height = (version.number.checked_sub(1))
+            .map_or(Some(0), |number| find_file(number).map(|file| file.last_height));
+        let first_height = version.file.first_height;
+        previous_height
+            .is_some_and(|height| first_height == height + 1 || allows_gap && first_height > height)
+    }
+}
+
 impl World {
     pub fn get_archive(&self, node: NodeId) -> Option<&Arc<Archive>> {
         self.nodes[&node].process.as_ref().and(self.nodes[&node].archive.as_ref())
@@ -104,6 +125,7 @@ impl World {
     }
 
     fn check_archive_record(&mut self, block: &HashedBlock, record: ArchiveRecord) {
+        let allows_gap = matches!(record, ArchiveRecord::StartAfterGap(_));
         let proof = match record {
             ArchiveRecord::Complete(proof) => proof,
             ArchiveRecord::Abandon { lane, start_hash } => {
@@ -119,12 +141,7 @@ impl World {
             }
             ArchiveRecord::Start(version) | ArchiveRecord::StartAfterGap(version) => {
                 let history = &mut self.archive;
-                let open = history.open_versions.get(&version.id()).map(|open| &open.version);
-                // Successive leaders may both start a file, with the boundaries that they have selected.
-                if open
-                    .or(history.complete_versions.get(&version.id()))
-                    .is_none_or(|other| other.file == version.file)
-                {
+                if history.accepts_start(&version, allows_gap) {
                     let (start_height, start_hash) = (block.height(), block.hash());
                     history
                         .open_versions
