@@ -11,9 +11,28 @@ Four series, each on another 32-vCPU AMD EPYC virtual machine with real fsyncs. 
 that were never merged. Equal settings differ by 2 ms at p50 and 4 ms at p99 there, and by far more while the host withholds CPU time (**steal**, in seconds per run).
 A temporary trailer on each frame had its time of sending, and the host summed each packet's and each round's times by kind.
 
+## Result
+
+The fourth series: `aefc3b0d` and `51a0e897` alternately, without the auditor. The host was calm only from the second run of the new build on; brackets give the steal.
+Every bid settled and every audit passed. The row with early checks had none.
+
+| Figure | `aefc3b0d` | `51a0e897` | Result in the calm runs |
+| --- | --- | --- | --- |
+| `--duration 15`: p50 / p99, ms | 64 / 115 (87), 36.4 / 50.9 (6), 31.5 / 39.8 (1) | 42.6 / 62.4 (25), 34.8 / 53.5 (3), 33.5 / 41.7 (0) | **Missed** by 2 ms, in one pair |
+| Its µs per message | 319, 343, 348 | 251, 229, 218 | Met: 0.63 and 0.67 times |
+| The same with early checks | | 35.1 / 55.6 (6), 32.2 / 39.9 (0), 32.8 / 41.0 (0); 237, 219, 217 µs | |
+| The kill at 200,000/s, for 20 s: worst second, ms | 3,828 (43), 902 (15), 360 (0) | 2,021 (60), 400 (1), 478 (1) | Within the release's earlier 0.3 to 0.5 s, but **worse** than its calm run here |
+| The worst after the return | 3,828, 902, 354 | 2,021, 400, 349 | Equal within the noise |
+
+Neither row was measured with the auditor on this build. It costs the standard run about 3 ms at p99, and leaves the second row too little spare capacity.
+With 400,000 messages/s offered, the third series settled 223,000/s (12) on one loop and 237,000/s (4) with hop loops, early checks and 1 ms of rounds per iteration.
+
+**What stands in the way:** a hop is 2.9 ms of mostly serial work and trips, and a busy lane's pushes are 5 ms apart instead of the release's 3. Shorter intervals for proposals or pushes take 261 to 266 µs per message, beyond the target's 245.
+At 200,000/s the p99 before the fault is 0.20 s against 0.17, which was not traced. Nothing here shortens the commit on 100 storage nodes.
+
 ## Where the time goes
 
-Means in µs. Both columns are from the second series' host, except where marked, and the tracing itself costs a few percent.
+Means in µs. The tracing itself costs a few percent.
 
 | Phase of a hop | One loop† | Hop loops on storage | And on units, with early checks |
 | --- | --- | --- | --- |
@@ -42,7 +61,7 @@ scheduler's, and behind pushes and votes. A unit's two lanes shared one loop, an
 - **Hop loops.** A storage node reads its schedulers, and a unit its storage nodes, on five further event loops. A machine's rounds and timers move to the loop that last had an event for it, so
   nothing is handed over. Each loop has its own standby, which the prototype's plain reader threads lacked: a blocked round would have silenced another lane's heartbeats.
   A node with fewer than 8 threads per pool has none, so the 4-core machines of the full network are unchanged.
-- **A scheduler verifies while it waits,** in the last 1.2 ms before a proposal, and at least two signatures at a time.
+- **Early checks are not merged.** With them a scheduler verifies attestations in the last 1.2 ms before a proposal, at least two at a time. They change the simulator's timing, and its suite had not finished in time.
 - **A check of objects lists only processes with checkpoints.** See [below](#the-return).
 
 | Change by itself | p50 / p99, ms; µs per message (steal) | Its reference |
