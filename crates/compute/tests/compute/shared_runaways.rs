@@ -92,7 +92,10 @@ pub fn start_remote_timers(harness: &mut Harness, message_count: u64, command: &
 #[test]
 fn timers_that_send_through_a_second_owner_in_another_lane_are_recorded() {
     let mut harness = Harness::new();
-    let sender = start_remote_timers(&mut harness, 1, "send-bytes 200000 self");
+    let [ticker, sender] = harness.spawn_pair([0, 1], 1 << 20);
+    let build_command =
+        |index| format!("start-timers 1 {index}00000 send {sender} send-bytes 200000 self;");
+    harness.send_command(ticker, &String::from_iter((1..=30).map(build_command)));
     harness.run_with_metering(5 * SECOND);
     assert!(harness.get_head_slot(sender) > 10);
     assert_eq!(harness.list_throttled_owners(), ["target"]);

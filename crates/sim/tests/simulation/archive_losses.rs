@@ -195,4 +195,8 @@ fn intact_file_that_shares_a_segment_with_a_lost_one_is_encoded_again_for_a_drai
     let version = &world.archive.complete_versions[&id];
     let fragments = nodes[..3].iter().filter_map(|node| world.read_fragment(*node, version));
     assert!(fragments.count() > version.layout.data_count.into(), "no spare: {version:?}");
+    // The check can pass with the layout of a set between two drains.
+    world.wait_until("the last layout", 30 * SECOND, |world| {
+        world.archive.complete_versions[&id].layout.data_count == 1
+    });
 }
