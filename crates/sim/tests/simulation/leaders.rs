@@ -290,15 +290,18 @@ fn lane_that_is_slow_on_every_node_stops_moving() {
 
 #[test]
 fn raft_leaders_move_to_nodes_without_other_roles() {
-    let mut tier = Tier::start(8);
-    for lane in [LaneId::CUTS, LaneId::CONTROL].repeat(2) {
-        tier.world.inject_fault(Fault::Kill(vec![tier.get_leader(lane)]), SECOND);
-        tier.world.run_for(6 * SECOND);
-        let mut leaders = BTreeSet::from_iter(tier.list_lane_leaders());
-        leaders.extend([LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane)));
-        assert_eq!(leaders.len(), 6, "after the failure of the leader of lane {lane}");
+    // With six nodes, each node must have exactly one role.
+    for (storage_count, round_count) in [(8, 2), (6, 3)] {
+        let mut tier = Tier::start(storage_count);
+        for lane in [LaneId::CUTS, LaneId::CONTROL].repeat(round_count) {
+            tier.world.inject_fault(Fault::Kill(vec![tier.get_leader(lane)]), SECOND);
+            tier.world.run_for(6 * SECOND);
+            let mut leaders = BTreeSet::from_iter(tier.list_lane_leaders());
+            leaders.extend([LaneId::CUTS, LaneId::CONTROL].map(|lane| tier.get_leader(lane)));
+            assert_eq!(leaders.len(), 6, "after the failure of the leader of lane {lane}");
+        }
+        assert_eq!(tier.count_generations(), (0, 0));
     }
-    assert_eq!(tier.count_generations(), (0, 0));
 }
 
 #[test]

@@ -248,21 +248,27 @@ fn standbys_replace_four_or_five_validators_without_reading_the_history() {
 
 #[test]
 fn cut_leader_that_reaches_too_few_validators_of_a_lane_resigns() {
-    let mut simulation = Simulation::with_validators(build_layout());
-    let [cut_leader, control_leader] =
-        [LaneId::CUTS, LaneId::CONTROL].map(|lane| simulation.world.find_leader(lane).unwrap());
-    assert_ne!(cut_leader, control_leader);
-    let validators = simulation.list_validators().into_iter().filter(|node| *node != cut_leader);
-    simulation.world.start_fault(Fault::Partition {
-        sources: [Peer::Node(cut_leader)].into(),
-        targets: validators.take(4).map(Peer::Node).collect(),
-        is_symmetric: true,
-        kind: CutKind::Drop,
-    });
-    simulation.run_light_load(10 * SECOND);
-    for _ in 0..10 {
-        simulation.assign_command("echo", SECOND);
-        simulation.run_light_load(SECOND);
+    // With seed 1, the cut leader is a validator of the lane. With seed 2, it is not.
+    for seed in [1, 2] {
+        let mut simulation = Simulation::with_layout(seed, build_layout());
+        simulation.wait_for_validators(20 * SECOND);
+        simulation.world.counters.clear();
+        let [cut_leader, control_leader] =
+            [LaneId::CUTS, LaneId::CONTROL].map(|lane| simulation.world.find_leader(lane).unwrap());
+        assert_ne!(cut_leader, control_leader);
+        let validators =
+            simulation.list_validators().into_iter().filter(|node| *node != cut_leader);
+        simulation.world.start_fault(Fault::Partition {
+            sources: [Peer::Node(cut_leader)].into(),
+            targets: validators.take(4).map(Peer::Node).collect(),
+            is_symmetric: true,
+            kind: CutKind::Drop,
+        });
+        simulation.run_light_load(10 * SECOND);
+        for _ in 0..10 {
+            simulation.assign_command("echo", SECOND);
+            simulation.run_light_load(SECOND);
+        }
+        simulation.heal_and_verify();
     }
-    simulation.heal_and_verify();
 }

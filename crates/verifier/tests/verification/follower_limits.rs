@@ -218,20 +218,24 @@ fn paused_process_does_not_suspend_a_running_process_of_its_owner() {
 
 #[test]
 fn forged_message_from_behind_undelivered_ones_is_a_suspect_after_a_restart() {
-    let ((mut network, processes), store) = (build_broadcasts(1, 14), Arc::default());
-    let mut follower = open_follower(&network, &store, OPTIONS);
-    poll_after(&mut network, &mut follower, 3);
-    let forged = network.schedule_message(forge_payload(&network.outbox[11 * 4096]));
-    poll_after(&mut network, &mut follower, 3);
-    assert!(follower.get_progress().audited_time <= forged.timestamp);
-    let mut follower = restart_follower(&network, &store, follower);
-    replay_slow_processes(&mut network, &mut follower);
-    let suspects = Vec::from_iter(follower.suspects.select_due());
-    assert!(
-        matches!(suspects[..], [Suspect::Message { source, message_id, signers, .. }]
+    // With 24 slots, the forged message is more than two send windows behind the first one.
+    for slot_count in [14, 24] {
+        let ((mut network, processes), store) = (build_broadcasts(1, slot_count), Arc::default());
+        let mut follower = open_follower(&network, &store, OPTIONS);
+        poll_after(&mut network, &mut follower, 3);
+        let forged =
+            network.schedule_message(forge_payload(&network.outbox[(slot_count - 3) * 4096]));
+        poll_after(&mut network, &mut follower, 3);
+        assert!(follower.get_progress().audited_time <= forged.timestamp);
+        let mut follower = restart_follower(&network, &store, follower);
+        replay_slow_processes(&mut network, &mut follower);
+        let suspects = Vec::from_iter(follower.suspects.select_due());
+        assert!(
+            matches!(suspects[..], [Suspect::Message { source, message_id, signers, .. }]
             if (*source, *message_id, signers.len()) == (processes[0], forged.message_id(), 2)),
-        "{suspects:?}"
-    );
+            "{suspects:?}"
+        );
+    }
 }
 
 #[test]
