@@ -14,14 +14,14 @@ Those runs used development builds of the fixing commit on a loaded machine, and
 | 6 | [A local error counts as a lost fragment](../bugs/local-error-counts-as-lost-fragment.md) | Fixed; no script |
 | 7 | [A repair overtakes a spawn](../bugs/repair-overtakes-spawn.md) | Fixed |
 | 8 | [A collection exceeds the fuel](../bugs/javascript-collection-stops-process.md) | Fixed for new modules |
-| 9 | [An upgrade resets inherited state](../bugs/javascript-upgrade-resets-inherited-state.md) | Fixed; **open** for an old module that its controlling process upgrades |
+| 9 | [An upgrade resets inherited state](../bugs/javascript-upgrade-resets-inherited-state.md) | Fixed, also [for a controlling process](../bugs/javascript-controller-upgrade-loses-state.md); **open** for an old module that evades the scan of its source |
 | 10 | [An upgrade swaps bundled classes](../bugs/javascript-upgrade-exchanges-bundled-classes.md) | Fixed |
 | 11 | [A reply is misread after an upgrade to Rust](../bugs/javascript-reply-misread-after-upgrade-to-rust.md) | Fixed |
 | 12, K23 | [An unread rejection loses a refund](../bugs/javascript-unread-rejection-loses-refund.md) | Fixed for new modules; no script |
 | 13 | [Forked workers share keys](../bugs/forked-workers-share-keys.md) | Fixed |
 | 14 | [A thief keeps earlier owners](../bugs/thief-keeps-earlier-owners.md) | Fixed; adapted script |
 | 15 | [A stranger attaches to a key](../bugs/stranger-attaches-to-another-key.md) | Fixed; one adapted script |
-| 16, K7 | [A restore undoes a transfer](../bugs/restore-undoes-owner-transfer.md) | Fixed, with an adapted script; **open** if the only node with the record starts after the recovery |
+| 16, K7 | [A restore undoes a transfer](../bugs/restore-undoes-owner-transfer.md) | Fixed, with an adapted script. A node that starts after the recovery revokes the key again; **open** until it starts |
 | 17 | [A transfer omits processes](../bugs/transfer-omits-processes.md) | Fixed; adapted script |
 | 18 | [The auditor reports unread blocks](../bugs/auditor-reports-unread-blocks.md) | Fixed |
 | 19 | [A range ends at a stale head](../bugs/range-ends-at-stale-head.md) | Fixed. Twice the script killed the indexer after 120 s in the partition, for an unknown cause. |
@@ -37,17 +37,17 @@ Those runs used development builds of the fixing commit on a loaded machine, and
 | 30 | [An erased cast changes a value](../bugs/typescript-erased-cast-changes-value.md) | Fixed |
 | 31 | [A forged message runs unmarked](../bugs/forged-message-runs-unmarked-after-pause.md) | Fixed, except for kept messages of version 5 |
 | 32 | [The audit accepts a forged timer](../bugs/audit-accepts-forged-timer.md) | Fixed |
-| 33 | [The auditor misjudges held messages](../bugs/auditor-misjudges-held-messages.md) | Fixed; **open** for a message from before a limit |
+| 33 | [The auditor misjudges held messages](../bugs/auditor-misjudges-held-messages.md) | Fixed. A message from before a limit is reported only after the time that 34 MiB need at that rate. |
 | 34 | [Dispute commands succeed too early](../bugs/dispute-commands-report-success-too-early.md) | Fixed |
 | 35 | [An incremental backup calls a validator damaged](../bugs/incremental-backup-of-new-validator.md) | Fixed |
 | 36 | [The status reports a lost file in drains](../bugs/status-reports-lost-file-during-drains.md) | Fixed |
 | 37 | [The explorer's reports contradict their pages](../bugs/explorer-reports-contradict-their-pages.md) | Fixed; no script |
 | 38, 39 | [Added lanes wait at the gate](../bugs/added-lanes-waited-at-the-restart-gate.md) | Fixed |
 | 40, K45 | [A drain stalls a recovery](../bugs/drain-stalls-recovery.md) | Fixed |
-| 41 | One user stops the auditor | **Open**; expected failures |
-| 42 | The auditor exceeds its memory budget | **Open**; expected failure |
+| 41 | [One user stops the auditor](../bugs/one-user-stops-auditor.md) | Fixed; **open** for [a single slow slot](../bugs/slow-slot-delays-other-backlogs.md), without a test |
+| 42 | [The auditor exceeds its memory budget](../bugs/one-user-stops-auditor.md) | Fixed for resident memory, 706 MiB at ten times the size; **open** under an address-space cap, where it skips slots |
 | 43 | [An oversized proof blocks later ones](../bugs/oversized-proof-blocks-later-proofs.md) | Fixed |
-| 44 | The auditor's store after a failed compaction | **Open**; expected failure for the error's class only |
+| 44 | [The auditor's store after a failed compaction](../bugs/auditor-store-outlives-failed-compaction.md) | Fixed; unit tests only |
 | 45 | [A decoded feed stops at a missing module](../bugs/decoded-feed-stops-at-missing-module.md) | Fixed |
 | 46 | [Python's stream withholds outcomes](../bugs/python-stream-withholds-outcomes.md) | Fixed |
 | 47 | [Python's interpreter crashes](../bugs/python-interpreter-crashes.md) | Fixed |
@@ -60,10 +60,10 @@ Those runs used development builds of the fixing commit on a loaded machine, and
 | 53 | [A failover stalls a busy client](../bugs/failover-stalls-busy-client.md) | Fixed |
 | 54 | [Discarded calls keep memory](../bugs/discarded-calls-keep-memory.md) | Fixed; not run at ten times the size or under a cap |
 | 55 | [The auditor reports paced messages](../bugs/auditor-misjudges-held-messages.md) | Fixed |
-| 55 | The status accuses an honest unit | **Open**; expected failure |
+| 55 | [The status accuses an honest unit](../bugs/honest-unit-accused.md) | Fixed |
 | 56 | [Many shards stall a unit](../bugs/recovery-of-many-shards.md) | Fixed; three runs without a control |
-| 57 | Index files exhaust the descriptors | **Open**; expected failure |
-| 58 | A stalling lane leader keeps its lane | **Open**; no test |
+| 57 | [Index files exhaust the descriptors](../bugs/index-files-exhaust-descriptors.md) | Fixed. The script passed once, without fsyncs or a control, and the tenfold run did not finish. |
+| 58, K56 | [A stalling lane leader keeps its lane](../bugs/stalling-leader-slows-every-bid.md) | Fixed on one machine; [no proven gain at full size](stalls-at-full-size.md) |
 | K5 | [A lane's state is on few nodes after a loss](../bugs/lane-state-on-few-nodes-after-loss.md) | Fixed in the simulator |
 | K6 | Losses with a `replication_factor` | **Open**; [no safe fix](../decisions/restore-limits.md), argued on paper |
 | K11, K17 | [Missing marks](../bugs/forged-message-runs-unmarked-after-pause.md) | **Open**, except in the command line's feeds |
@@ -71,6 +71,18 @@ Those runs used development builds of the fixing commit on a loaded machine, and
 | K13, K14 | [A child's id precedes its spawn](../bugs/query-names-unspawned-child.md) | Fixed for queries; the rest is **open** |
 | K16 | An unchecked file exits with 0 | **Open**; the documented exit code |
 | K20 | [A drained node is ready](../bugs/drained-node-is-ready.md) | Fixed; the rest is **open** |
+| K30 | A stranger's loop throttles a service | **Open.** [An attempt](../decisions/shared-runaways.md) broke the promised rate of a throttle, and was removed. |
+| K31, K32 | [Keys block a pause](../bugs/free-keys-block-pause.md); [a former controller writes](../bugs/former-controller-writes-to-paused-log.md) | **Open**, except that an owner with a runaway can pause |
+| K33 | Timers evade their meter | Fixed after a restart. Across lanes they are recorded, but holding them blocked a service's users for 268 s and was removed: **open**. |
+| K34 | [A flood delays other owners](../bugs/flood-delays-other-owners.md) | **Open.** An attempt timed out honest bursts, and was removed. |
+| K36 | The auditor's queue of late checkpoints | Fixed; the rest is **open** |
+| K40 | [No deletion after an accepted loss](../bugs/no-deletion-after-accepted-loss.md) | Fixed |
+| K41 | [A unit misses the checkpoint after a loss](../bugs/unit-misses-checkpoint-after-loss.md) | Fixed for units; **open** for the auditor |
+| K42 | [Takeovers repeat](../decisions/takeover-under-load.md) | **Open**; a scheduler that is displaced as slow stays ready |
+| K48 | [Deleted files stay open](../bugs/index-files-exhaust-descriptors.md) | Fixed |
+| K52 | [An earlier snapshot waits after a loss](../bugs/earlier-snapshot-waits-after-loss.md) | Fixed in the simulator; the held slot is **open** |
+| K58 | [A busy committee's loss](../bugs/busy-committee-loss.md) | Improved; see [Speed](#speed) |
+| K59 | [The standard run's latency](../decisions/hop-latency.md) | Improved; see [Speed](#speed) |
 
 ## New finds
 
@@ -84,18 +96,18 @@ Five more then attacked the fixes, and found 23: five each for replicas, keys an
 | Core, operator | [An accepted loss blocks drains](../bugs/accepted-loss-blocks-drains.md) | Fixed |
 | Core | [A loss in the archive cannot be accepted](../bugs/archive-loss-cannot-be-accepted.md) | Fixed |
 | Clients | [Five kinds of JavaScript upgrade change values](../bugs/javascript-upgrade-changes-values-of-new-version.md) | Fixed |
-| Clients | [A gateway defeats the checks of control](../bugs/stale-code-defeats-checks.md) | Fixed; **open** for a transfer through a single gateway |
+| Clients | [A gateway defeats the checks of control](../bugs/stale-code-defeats-checks.md) | Fixed; `findProcesses` through one gateway stays unverified |
 | Clients | [A gateway aborts Node, or keeps a backfill from ending (two)](../bugs/gateway-stops-typescript-client.md) | Fixed |
 | Clients | [Waiting readers block a gateway](../bugs/waiting-readers-block-gateway.md) | Fixed for up to three backlogged processes |
 | Clients | [A transfer to a revoked key succeeds](../bugs/transfer-leaves-owner-without-rights.md) | Fixed |
 | Operator | [A restart after a replacement stops the tier](../bugs/restart-after-replacement-stops-tier.md) | Fixed |
 | Operator | [A restart waits for lost fragments](../bugs/archive-loss-cannot-be-accepted.md) | Fixed |
-| Operator | No alert while units cannot reach the schedulers | **Open**; no test |
-| Operator | One partitioned node raises an outage | **Open**; no test |
+| Operator | [No alert while units cannot reach the schedulers](../bugs/outage-judged-by-one-nodes-links.md) | Fixed |
+| Operator | [One partitioned node raises an outage](../bugs/outage-judged-by-one-nodes-links.md) | Fixed |
 | Operator | [A rotation stops the administrator's spawns](../bugs/transfer-leaves-owner-without-rights.md) | Fixed |
 | Operator | [An owner's pause does not end a failing load](../bugs/owner-pause-does-not-end-failing-load.md) | Fixed |
 | Operator | [A backup fails beside a replaced leader](../bugs/replaced-leader-kept-leading.md) | No longer shows |
-| Operator | A stale marker skips `add-lanes` | **Open**; no test |
+| Operator | [A stale marker skips `add-lanes`](../bugs/add-lanes-reports-another-hosts-addition.md) | Fixed; **open** if the opening itself was interrupted |
 | Replicas | [A stale replica defeats the checks of control](../bugs/stale-code-defeats-checks.md) | Fixed |
 | Replicas | Regression: a full tier refuses lists | Fixed; see [the decision](../decisions/confirmed-heights.md) |
 | Replicas | [Demoted nodes leave all lanes without a leader](../bugs/demoted-nodes-left-all-lanes-without-a-leader.md) | Fixed |
@@ -104,7 +116,7 @@ Five more then attacked the fixes, and found 23: five each for replicas, keys an
 | Keys | [Regression: Python's stream drops input](../bugs/python-stream-withholds-outcomes.md) | Fixed; **open** for one message of a closed stream |
 | Keys | [Regression: a repeated transfer undoes a later one](../bugs/thief-keeps-earlier-owners.md) | Fixed |
 | Keys | [A query outruns the execution](../bugs/query-names-unspawned-child.md) | Fixed |
-| Keys | One key's backlog delays another at a gateway | **Open**; [expected failure](../decisions/client-backlogs.md#open) |
+| Keys | [One key's backlog delays another at a gateway](../bugs/backlog-delays-other-keys.md) | Fixed |
 | Keys | Expired stored messages time out | Fixed; see [the decision](../decisions/client-backlogs.md) |
 | Archive | [An accepted loss drops or skips intact files (two)](../bugs/accepted-loss-drops-intact-files.md) | Fixed |
 | Archive | [A drain counts a damaged full copy](../bugs/drain-counts-damaged-full-copy.md) | Fixed in the commands; no tester has attacked it |
@@ -112,14 +124,46 @@ Five more then attacked the fixes, and found 23: five each for replicas, keys an
 | Archive | Regression: a small tier's dead node is not restarted | Fixed; no test |
 | JavaScript | Regressions: the collector leaks, or exceeds the fuel on text (two) | Fixed; see [the decision](../decisions/javascript-collector.md) |
 | JavaScript | [Minified private fields and numbered classes swap](../bugs/javascript-upgrade-exchanges-bundled-classes.md) | Fixed |
-| JavaScript | An old module loses state past the checks | Fixed in TypeScript; **open** for a controlling process, without a test |
+| JavaScript | An old module loses state past the checks | Fixed; see 9 |
 | JavaScript | [A full process of 16 pages cannot be upgraded](../bugs/javascript-process-cannot-be-upgraded.md) | **Open**; expected failure |
 | JavaScript | [Regression: a `TypeError` commits half a change](../bugs/javascript-unread-rejection-loses-refund.md) | Fixed |
 | Verdicts | [Regression: the auditor blames a backlog from before a limit](../bugs/auditor-misjudges-held-messages.md) | Fixed; its script was not repeated |
-| Verdicts | [A resumed process's messages count as missing](../bugs/auditor-misjudges-held-messages.md) | **Open**; expected failure |
+| Verdicts | [A resumed process's messages count as missing](../bugs/auditor-misjudges-held-messages.md) | Fixed |
 
 The fixers also found [a crash at a command's exit](../bugs/command-crashes-at-exit.md), [a catch-up from a leader](../bugs/catch-up-ended-at-a-leader.md) and
 [multiplied timeouts of the archive](../bugs/concurrent-archive-timeouts-multiply.md), and left the others that [the known issues](../../docs/known-issues.md) list.
+
+Three more testers attacked the moves, the deletion after accepted losses, and the auditor's, policy's and upgrades' limits, and found 11. The first checked five histories of 221,432 slots, with 57 faults during moves, and found no violation.
+No tester has attacked the fixes below. Only the auditor's were rerun with the finder's script.
+
+| Tester | Bug | State |
+| --- | --- | --- |
+| Moves | Regressions: lanes flap, or move onto a stalling node, when half of the replicas stall (two) | Fixed in the simulator; see [the decision](../decisions/stalling-nodes.md) |
+| Moves | Regression: a unit that was suspended for stalls stays out when it is needed | Fixed in the simulator; see [the decision](../decisions/stalling-workers.md) |
+| Deletion | [Lost data: a drain trusts silence after an accepted loss](../bugs/drain-after-accepted-loss-trusts-silence.md) | Fixed in the simulator |
+| Deletion | [Lost data: emptied nodes are ready without their fragments](../bugs/emptied-node-ready-after-accepted-loss.md) | **Open**; no test |
+| Limits | [Regression: a paused process hides its siblings' fraud](../bugs/paused-process-hides-fraud-of-siblings.md) | Fixed for pauses; **open** for throttles and in `audit`, without a test |
+| Limits | [A slow slot delays other convictions](../bugs/slow-slot-delays-other-backlogs.md) | **Open**; no test |
+| Limits | [The auditor rereads a table's index](../bugs/auditor-rereads-table-index.md) | Fixed for new stores |
+| Limits | [Lost state: a comment hides a base class](../bugs/javascript-controller-upgrade-loses-state.md) | Fixed |
+| Limits | [Regression: honest bursts time out](../bugs/flood-delays-other-owners.md) | The change was removed |
+| Limits | 1,000 processes overrun a byte limit once | **Open**; no test |
+
+One of four overload runs of the first tester failed its audit, and the reason was not kept. The fixers found [a storm of name lookups](../bugs/monitoring-resolves-every-host.md),
+[a damaged hash that passed the scrub](../bugs/damaged-chunk-hash-passes-scrub.md) and [a mistake of the simulator's oracle](../bugs/oracle-applied-start-after-abandonment.md).
+
+## Speed
+
+| Row | Control | Now | Target |
+| --- | --- | --- | --- |
+| [A storage node stalls](../decisions/stalling-nodes.md), at 8,000/s: worst ratio of the p99 | 4.6 | 1.38 | 1.5: met, before the last change and below the script's default rate |
+| [A scheduler or unit stalls](../decisions/stalling-workers.md) | 0.9 to 1.2 | 0.72 to 1.64 | Not proven: development builds on a loaded machine |
+| [1,000 nodes](stalls-at-full-size.md), 60,000/s: p99 | 392 to 548 ms | 391 to 438 ms | A third: **missed** |
+| The same, 300,000/s with the hot process; one run | 724 ms | 604 ms | 1 s: met |
+| [The standard run](../decisions/hop-latency.md) against `aefc3b0d`: p99; CPU time | 115, 51, 40 ms; 319 to 348 µs | 62, 54, 42 ms; 218 to 251 µs | p99 **missed** by 2 ms in the only calm pair, whose CPU time was 0.63 times |
+| A storage node's kill and return at 200,000/s, against `aefc3b0d`: worst second | 3.8, 0.9, 0.36 s | 2.0, 0.40, 0.48 s | Within 0.5 s on a calm host, but above the control in the only calm pair |
+| [A committee's loss](../decisions/committee-loss.md) at 175,000/s: worst second | 17.9, 16.8, 14.0 s | 21.8, 3.4, 4.1 s | 3 s, and normal within 10 s: **missed** |
+| A committee's loss at ten times the age (K55) | | Not attempted | **Missed** |
 
 ## Costs
 
@@ -140,7 +184,10 @@ These are from a loaded machine, and some compare a development build with a rel
 | JavaScript's upgrades | An empty one takes 39 instead of 24 million fuel. Each binary has 1.3 MB for the first engine. |
 | Python's stream with a signer | 1,100 to 1,301 messages/s instead of 1,419 to 2,270 |
 
-New versions: frames 7, messages between replicas 5, JavaScript's export and source section 2, refutations in bundles 2, the policy action `transfer_owner_v2`, and the host function `read_limits`.
+A restarted compute unit is ready later under load, by up to 80 s if it is saturated. A unit that is suspended for stalls makes the status `degraded`. Reads through the descriptor pool were not timed.
+
+New versions: frames 7, messages between replicas 5, JavaScript's export and source section 2, refutations in bundles 2, the policy action `transfer_owner_v2`, the host function `read_limits`,
+the entry mark `checked_export`, registry change 9, `deleted-segments` 2, and the archive records `StartAfterGap` and `Abandon`.
 The fixtures `v7` and `v7-archive` hold data of `e4fe83b4`.
 
 ## Changed tests
@@ -155,6 +202,11 @@ Testers who had not written them reviewed the changes, apart from the last few c
 | `reads_show_the_certified_state_while_a_block_gets_no_certificate`, `read_of_a_void_block_is_refused`, and the mock of a former leader | They follow the rule that a tip omits blocks which no cut covers. The mock is slightly easier. |
 | TypeScript's upgrade of a paused process that times out | It passes the module's bytes, because an upgrade by hash now downloads them, which its mock cannot forward. |
 | A test of the auditor under an owner's rule | It asserted the bug, and now requires the repair and the report. |
+| `loop_of_a_stranger…`, an expected failure | Its bound rose from 500 ms to 1 s. |
+| `only_start_of_the_slots_after_an_accepted_loss…` | Its timeout rose from 2 to 90 s when it stopped being an expected failure. |
+| `forced_takeover…`, an expected failure | It observes 20 s instead of 6. |
+| `expensive_process_delays_no_other…`; `assert_has_no_duties`; `state-transfer.test.ts` | They avoid equal signers; skip lanes that the node does not replicate; check the VM's scan instead of the client's. |
+| The new mutation `members-with-equal-load` | Removed, because no test catches it. |
 
 `burst_that_saturates_the_tier_starts_no_generation` fails with 1 of 16 other seeds, and `returning_nodes_fetch_from_no_leader_and_relay_nothing` with 1 of 8. So a change of timing can fail them.
 
@@ -170,4 +222,5 @@ reached 4,021 MiB instead of 2,076, which suggests a second copy of the state. T
 - The fixed archive has met no power loss, and no tester has tried its sites or drains after a restore.
 - No tester has attacked the fixes of 26, 29, 37, 39, 40, 43, 45, 47, 54 and 56, or the fixes of the testers' own finds beyond their scripts.
 - The earlier reproductions of disks and volumes passed on an intermediate build. Those of storage, operators and recoveries were not repeated.
-- The upgrade from `e4fe83b4` ran on its fixtures and on small networks, and not under load. Nothing ran on separate machines.
+- The upgrade from `e4fe83b4` ran on its fixtures and on small networks, and not under load. Separate machines ran only the benchmark.
+- Most bugs that the later testers and fixers left open have no expected failure. K47, K55, K60, K64 and K68 to K74 were not attempted, or not finished.
