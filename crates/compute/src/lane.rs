@@ -293,7 +293,7 @@ impl LaneUnit {
         self.join_due_shards(context);
         self.start_recovery(context);
         self.subscription.flush(context);
-        self.executor.outbox.start_polls(context.now);
+        self.executor.start_polls(context.now);
         self.continue_recovery(context);
         self.leave_expired_shard(context);
         // A unit on standby is prepared only once it has no loads.

@@ -431,6 +431,15 @@ impl Outbox {
         has_batches
     }
 
+    /// Makes the next poll of every open channel urgent.
+    pub fn request_urgent_polls(&mut self, now: Instant) {
+        for poller in &mut self.pollers {
+            if self.targets[poller.lanes.clone()].iter().any(|target| !target.channels.is_empty()) {
+                poller.schedule_poll(now, self.poll_interval, true);
+            }
+        }
+    }
+
     pub fn start_polls(&mut self, now: Instant) {
         if let [shared] = &self.pollers[..]
             && shared.lanes.len() > 1

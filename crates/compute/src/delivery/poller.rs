@@ -25,7 +25,8 @@ const MAX_POLL_INTERVAL: u64 = 2 * SECOND;
 const POLL_RATE_PER_STORAGE_NODE: u64 = 200;
 /// A poll of any number of lanes costs a storage node at most as much as this many polls of one.
 const MAX_POLL_COST: u64 = 4;
-/// Polls are this many times more frequent while a message waits for a window or a route.
+/// Polls are this many times more frequent while a message waits for a window or a route,
+/// or the lane's unconfirmed deliveries exceed their budget.
 const URGENT_POLL_FACTOR: u64 = 4;
 const POLL_TIMEOUT: Backoff = Backoff::new(250 * MILLISECOND, 2 * SECOND);
 /// Routes of this age, and of at least two poll intervals, are refreshed as soon as they are used.

@@ -296,6 +296,14 @@ impl Executor {
         self.owners.has_throttled() || self.quotas.has_waiting()
     }
 
+    /// Starts the due polls. They are urgent while only their confirmations let any process run.
+    pub fn start_polls(&mut self, now: Instant) {
+        if self.owners.is_over_budget() {
+            self.outbox.request_urgent_polls(now);
+        }
+        self.outbox.start_polls(now);
+    }
+
     /// Accounts for the deliveries that storage has confirmed: their sources, each with their size.
     pub fn confirm_deliveries(&mut self, confirmed: Vec<(ProcessKey, usize)>) {
         confirmed.iter().for_each(|(key, _)| self.prefetch_record(Some(*key)));

@@ -222,7 +222,8 @@ impl Owners {
         None
     }
 
-    fn is_over_budget(&self) -> bool {
+    /// Whether no process of the lane runs until deliveries are confirmed.
+    pub fn is_over_budget(&self) -> bool {
         self.unconfirmed_bytes > self.unconfirmed_budget
     }
 }

@@ -3,8 +3,8 @@
 pub mod overload;
 mod senders;
 
-use veract_protocol::{MILLISECOND, SECOND};
-use veract_sim::Layout;
+use veract_protocol::{LaneAddition, MILLISECOND, SECOND};
+use veract_sim::{CascadeLoad, Layout, World};
 
 use crate::support::Simulation;
 
@@ -49,5 +49,27 @@ fn channel_drains_a_burst_under_steady_load_while_another_owner_uses_its_lane() 
     }
     let [before, after] = [10..20, 70..80].map(|steps| *backlogs[steps].iter().max().unwrap());
     assert!(after <= before + MESSAGES_PER_INTERVAL, "backlog by step: {backlogs:?}");
+    world.heal_and_verify();
+}
+
+/// The added lanes lengthen the poll interval, and leave each lane a budget of two unconfirmed deliveries.
+#[test]
+fn lane_whose_unconfirmed_deliveries_exceed_their_budget_keeps_up_with_its_load() {
+    let mut layout =
+        Layout { compute_count: 7, compute_memory_bytes: 64 << 10, ..Layout::default() };
+    (layout.parameters.lane_count, layout.parameters.shard_count) = (1, 1);
+    let world = &mut World::new(1, layout.with_validators(3));
+    world.run_for(2 * SECOND);
+    world.add_lanes(LaneAddition {
+        lane_count: 6,
+        shards_per_lane: 3,
+        committee_size: 3,
+        committee_threshold: 2,
+    });
+    world.run_for(5 * SECOND);
+    let mut load = CascadeLoad::spawn_processes(world);
+    load.run_load(world, 50, 5 * SECOND);
+    let p99 = load.measure_p99(world, 50);
+    assert!(p99 < 1_000, "the p99 is {p99} ms");
     world.heal_and_verify();
 }

@@ -2,6 +2,7 @@
 
 use std::thread;
 
+use veract_protocol::SECOND;
 use veract_sim::{Counters, Layout, list_unreached_counters, run_pause_scenario, run_scenario};
 
 /// The index of each of [`Layout::list_variants`].
@@ -31,6 +32,26 @@ fn full_and_hung_disks_of_leaders_and_validators_break_no_promise() {
         run_scenario(seed, layout).counters.get("fault_hung_disk").copied().unwrap_or(0)
     };
     assert!((0..4).map(count_hung_disks).sum::<u64>() > 0);
+}
+
+/// Each of these has ended with a slow network.
+#[test]
+fn latency_is_normal_after_the_faults_of_earlier_failing_seeds() {
+    let build_deleting_layout = |seed| Layout::from_seed(seed).with_deletion(SECOND);
+    let cases = [
+        (119, build_deleting_layout(119).with_validators(3).list_variants()[EXTENDED].clone()),
+        (155, build_deleting_layout(155).list_variants()[BASE].clone()),
+        (2_010, Layout::from_seed(2_010).with_three_regions().list_variants()[BASE].clone()),
+        (2_068, Layout::from_seed(2_068).with_three_regions().list_variants()[BASE].clone()),
+        (20_063, build_layout(20_063, BASE)),
+    ];
+    thread::scope(|scope| {
+        for (seed, layout) in cases {
+            scope.spawn(move || {
+                assert_eq!(run_scenario(seed, layout).counters["sim_recoveries"], 1)
+            });
+        }
+    });
 }
 
 fn run_first_seeds(variant_index: usize) {
