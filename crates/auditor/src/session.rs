@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 use veract_client::{Client, NetworkSource};
 use veract_protocol::Registry;
 use veract_verifier::{
-    FollowError, Follower, Probe, ProbeOutcome, Resolution, Suspect, Undelivered, Verifier, Vm,
+    FollowError, Follower, Probe, ProbeOutcome, Resolution, SlowBatch, Suspect, Undelivered,
+    Verifier, Vm,
 };
 
 use crate::service::Service;
@@ -19,9 +20,31 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// More threads shorten a catch-up little, and each reads blocks ahead.
 const MAX_THREAD_COUNT: usize = 8;
 const MAX_INVESTIGATION_COUNT: usize = 8;
+/// Each batch but the last has only slots that are still running. This exceeds the number of long slots.
+const MAX_SLOW_BATCH_COUNT: usize = 20;
+/// How often a session that has failed checks whether its last batch has ended.
+const BATCH_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+type RunningBatch<'scope> = (SlowBatch, ScopedJoinHandle<'scope, SlowBatch>);
 
 fn join_task<T>(task: ScopedJoinHandle<T>) -> T {
     task.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Adopts the replays of `batches` that have ended, and removes the batches that have.
+fn apply_slow_batches(
+    verifier: &Verifier,
+    follower: &mut Follower,
+    batches: &mut Vec<RunningBatch>,
+) -> Result<(), FollowError> {
+    for (_, task) in batches.extract_if(.., |(_, task)| task.is_finished()) {
+        follower.apply_slow_batch(verifier, join_task(task))?;
+    }
+    batches.iter().try_for_each(|(batch, _)| follower.apply_slow_batch(verifier, batch.clone()))
+}
+
+fn has_open_batch(batches: &[RunningBatch]) -> bool {
+    batches.iter().any(|(batch, task)| !batch.is_overdue() && !task.is_finished())
 }
 
 impl Service<'_> {
@@ -40,7 +63,7 @@ impl Service<'_> {
         let verifier = &verifier;
         thread::scope(|scope| {
             let mut investigations = Vec::<(Suspect, ScopedJoinHandle<Resolution>)>::new();
-            let (mut slow_batch, mut probe, mut next_probe) = (None, None, Instant::now());
+            let (mut slow_batches, mut probe, mut next_probe) = (Vec::new(), None, Instant::now());
             let mut checkpoint_batch = None::<ScopedJoinHandle<_>>;
             loop {
                 let start_time = Instant::now();
@@ -60,20 +83,19 @@ impl Service<'_> {
                 if let Some(task) = probe.take_if(|task| is_last || task.is_finished()) {
                     follower.apply_probe(&mut join_task(task));
                 }
-                if let Some(task) = slow_batch
-                    .take_if(|task: &mut ScopedJoinHandle<_>| is_last || task.is_finished())
-                {
-                    follower.apply_slow_batch(verifier, join_task(task))?;
-                }
-                if slow_batch.is_none()
+                apply_slow_batches(verifier, follower, &mut slow_batches)?;
+                if !has_open_batch(&slow_batches)
+                    && slow_batches.len() < MAX_SLOW_BATCH_COUNT
                     && let Some(batch) = follower.plan_slow_batch(&registry)?
                 {
-                    match is_last {
-                        true => {
-                            follower.apply_slow_batch(verifier, verifier.run_slow_batch(batch))?
-                        }
-                        false => slow_batch = Some(scope.spawn(|| verifier.run_slow_batch(batch))),
+                    slow_batches
+                        .push((batch.clone(), scope.spawn(|| verifier.run_slow_batch(batch))));
+                }
+                if is_last {
+                    while has_open_batch(&slow_batches) {
+                        thread::sleep(BATCH_CHECK_INTERVAL);
                     }
+                    apply_slow_batches(verifier, follower, &mut slow_batches)?;
                 }
                 if checkpoint_batch.is_none()
                     && let Some(batch) = follower.plan_checkpoint_batch()?
@@ -102,7 +124,15 @@ impl Service<'_> {
                     follower.suspects.resolve_suspect(&registry, &suspect, resolution);
                 }
                 self.update_status(follower);
-                if outcome? {
+                let is_idle = match outcome {
+                    // The end of the session would wait for their slots.
+                    Err(error) if !slow_batches.is_empty() => {
+                        self.warn(format_args!("{error}; retrying"));
+                        true
+                    }
+                    outcome => outcome?,
+                };
+                if is_idle {
                     thread::sleep(POLL_INTERVAL.saturating_sub(start_time.elapsed()));
                 }
             }

@@ -1,8 +1,12 @@
 //! The global allocator. See journal/decisions/memory.md.
 
 use std::ffi::{CStr, CString, c_char, c_int, c_void};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::ptr::null_mut;
 use std::time::Duration;
+
+use rustix::process::{Resource, getrlimit};
 
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
@@ -38,6 +42,24 @@ unsafe extern "C" {
         new_value: *mut c_void,
         new_length: usize,
     ) -> c_int;
+}
+
+/// Under a limit on the data or the address space, runs the program again with an allocator that unmaps
+/// what it frees. Such a limit counts all that each arena has ever mapped, and the option applies only at
+/// the start. It returns if no restart is needed or possible. No other thread may have started.
+pub fn restart_under_mapping_limit() {
+    const OPTIONS_VARIABLE: &str = "_RJEM_MALLOC_CONF";
+    let has_limit =
+        [Resource::Data, Resource::As].into_iter().any(|kind| getrlimit(kind).current.is_some());
+    if has_limit
+        && std::env::var_os(OPTIONS_VARIABLE).is_none()
+        && let Ok(program) = std::env::current_exe()
+    {
+        let mut arguments = std::env::args_os();
+        let mut command = Command::new(program);
+        command.arg0(arguments.next().unwrap_or_default()).args(arguments);
+        _ = command.env(OPTIONS_VARIABLE, "retain:false").exec();
+    }
 }
 
 /// Returns unused memory to the operating system within `decay_time`.

@@ -47,6 +47,8 @@ pub struct MemorySource {
     pub invents_slots: bool,
     /// Bit `i` makes the `i`-th next call of [`DataSource::get_last_slot`] fail, as in a failover.
     pub head_failure_mask: AtomicU64,
+    /// A read of the log of each process waits for its lock, as if it were a slow slot.
+    pub log_locks: BTreeMap<ProcessId, parking_lot::Mutex<()>>,
     /// The storage nodes that sign denials.
     pub replicas: Vec<Identity>,
     /// Checkpoint objects by hash.
@@ -226,6 +228,7 @@ impl DataSource for MemorySource {
         last_slot: Slot,
         detail: LogDetail,
     ) -> Result<LogPage> {
+        drop(self.log_locks.get(&process).map(|lock| lock.lock()));
         let slots = first_slot..=last_slot.min(first_slot + PAGE_LENGTH as u64 - 1);
         let is_selected =
             |entry: &HashedEntry| entry.process() == process && slots.contains(&entry.slot);

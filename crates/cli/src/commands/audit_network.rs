@@ -47,6 +47,7 @@ pub fn run(
     proof_directory: Option<PathBuf>,
     options: &GlobalOptions,
 ) -> CommandResult {
+    crate::allocator::restart_under_mapping_limit();
     let network_file = options.find_network_file()?;
     let registry = veract_config::read_registry(&network_file)?;
     let (share, lane_count) =

@@ -5,12 +5,12 @@
 //! bytes since then need at the permitted rate. Later traffic extends that wait only if it precedes the
 //! end of a hold, during which it may have overtaken the message.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
-    Action, CascadeId, HashedEntry, Message, ProcessId, PublicKey, SECOND, ShardId, Slot,
+    Action, CascadeId, HashedEntry, Message, ProcessId, PublicKey, Registry, SECOND, ShardId, Slot,
     Timestamp,
     limits::{MAX_OUTBOX_BYTES, MAX_PAYLOAD_BYTES, MAX_SENDS_PER_MESSAGE},
     policy::{BULK_BYTES_PER_SECOND, Policy, Runaway, THROTTLED_BYTES_PER_SECOND},
@@ -39,7 +39,7 @@ pub(super) enum Queue {
 }
 
 impl Queue {
-    fn get_bytes_per_second(self, policy: &Policy, shard_count: u16) -> u64 {
+    pub fn get_bytes_per_second(self, policy: &Policy, shard_count: u16) -> u64 {
         let rate = match self {
             Self::Bulk(_) => Some(BULK_BYTES_PER_SECOND),
             Self::Limit(owner, _) => {
@@ -85,7 +85,7 @@ impl RunawaySlots {
         policy: &Policy,
         (process, owner): (ProcessId, Option<PublicKey>),
         slot: Slot,
-    ) -> impl Iterator<Item = Queue> + use<> {
+    ) -> impl Iterator<Item = Queue> + Clone + use<> {
         let queues = owner.map(|owner| {
             let rules = policy.has_restrictions().then(|| policy.find_owner(&owner)).flatten();
             let has_limit = rules.is_some_and(|rules| rules.limits.bytes_per_second.is_some());
@@ -98,6 +98,22 @@ impl RunawaySlots {
             ]
         });
         queues.into_iter().flatten().flatten()
+    }
+
+    /// Like [`Self::list_queues`], for the queues that the slot delays. One that a rule paces more slowly than
+    /// bulk traffic delays none of that.
+    pub fn list_delayed_queues(
+        &self,
+        registry: &Registry,
+        sender: (ProcessId, Option<PublicKey>),
+        slot: Slot,
+    ) -> impl Iterator<Item = Queue> + use<> {
+        let (policy, shard_count) = (registry.policy(), registry.parameters().shard_count);
+        let queues = self.list_queues(policy, sender, slot);
+        let is_slow =
+            |queue: Queue| queue.get_bytes_per_second(policy, shard_count) < BULK_BYTES_PER_SECOND;
+        let is_paced = queues.clone().any(is_slow);
+        queues.filter(move |queue| !is_paced || !matches!(queue, Queue::Bulk(_)))
     }
 }
 
@@ -133,10 +149,26 @@ impl Traffic {
         self.0.is_empty()
     }
 
-    pub fn add_slot(&mut self, queue: Queue, timestamp: Timestamp, byte_count: u64) {
-        if byte_count >= MIN_BULK_SLOT_BYTES || !matches!(queue, Queue::Bulk(_)) {
+    /// Returns whether the slot counts.
+    pub fn add_slot(&mut self, queue: Queue, timestamp: Timestamp, byte_count: u64) -> bool {
+        let is_counted = byte_count >= MIN_BULK_SLOT_BYTES || !matches!(queue, Queue::Bulk(_));
+        if is_counted {
             self.0.entry((queue, timestamp / SECOND)).or_default().byte_count += byte_count;
         }
+        is_counted
+    }
+
+    /// Returns the intervals of the queues in `byte_counts`, without those bytes.
+    pub fn subtract_bytes(&self, byte_counts: &BTreeMap<(Queue, u64), u64>) -> Self {
+        let queues = BTreeSet::from_iter(byte_counts.keys().map(|(queue, _)| *queue));
+        let intervals =
+            queues.into_iter().flat_map(|queue| self.0.range((queue, 0)..=(queue, u64::MAX)));
+        let subtract = |(key, interval): (&(Queue, u64), &Interval)| {
+            let byte_count =
+                interval.byte_count.saturating_sub(*byte_counts.get(key).unwrap_or(&0));
+            (*key, Interval { byte_count, ..*interval })
+        };
+        Self(intervals.map(subtract).collect())
     }
 
     /// Records that a message or timer which was due at `due_time` got its slot at `delivery_time`.
@@ -232,6 +264,11 @@ pub(super) struct Backlogs {
 }
 
 impl Backlogs {
+    /// Whether the interval `key` exists, and is too recent at `now` to be merged.
+    pub fn is_recent(&self, key: (Queue, u64), now: Timestamp) -> bool {
+        self.waits.get(&key).is_some_and(|wait| now.saturating_sub(wait.end) <= MERGE_AGE)
+    }
+
     /// Whether `queue` has counted a slot up to `timestamp` and is not delivering uncounted ones, or has a
     /// delivery from a later second.
     pub fn has_reached(&self, queue: Queue, timestamp: Timestamp) -> bool {

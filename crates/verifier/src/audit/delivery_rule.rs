@@ -1,9 +1,14 @@
 //! Decides whether the policy or a backlog may still hold a message or timer, for the audit and the follower.
 
-use veract_protocol::{Action, Body, ProcessId, PublicKey, Timestamp, encode, policy::Policy};
+use std::collections::BTreeMap;
+
+use veract_protocol::{
+    Action, Body, ProcessId, PublicKey, SECOND, Timestamp, encode, policy::Policy,
+};
 
 use super::{
-    backlog::{Backlogs, Queue, Wait},
+    backlog::{Backlogs, Queue, Traffic, Wait},
+    partition::Partition,
     policy_history::PolicyHistory,
 };
 
@@ -11,6 +16,18 @@ pub(super) struct DeliveryRule {
     pub now: Timestamp,
     pub history: PolicyHistory,
     pub backlogs: Backlogs,
+    /// The backlogs of the queues in `holds`, without the slots of held processes.
+    running_backlogs: Backlogs,
+    holds: BTreeMap<Queue, QueueHold>,
+}
+
+/// How the held processes of a queue may have delayed it before they left it.
+#[derive(Clone, Copy, Default)]
+struct QueueHold {
+    /// When the last of them left it.
+    start_time: Timestamp,
+    /// The microseconds for which the queue may then have paid for one slot.
+    slot_duration: u64,
 }
 
 /// A message or timer of `process` that has no slot.
@@ -25,6 +42,33 @@ pub(super) struct PendingOutput<'a> {
 }
 
 impl DeliveryRule {
+    /// `traffic` is that of `partitions`.
+    pub fn new<'a>(
+        (now, history): (Timestamp, PolicyHistory),
+        traffic: &Traffic,
+        partitions: impl Iterator<Item = &'a Partition>,
+        shard_count: u16,
+    ) -> Self {
+        let policy = history.get_current();
+        let (mut held_bytes, mut holds) = (BTreeMap::new(), BTreeMap::<_, QueueHold>::new());
+        for (process, slots) in partitions.flat_map(|partition| &partition.unreleased_slots.0) {
+            let mut start_time = None;
+            for (key @ (queue, _), charge) in slots.list_held_charges(policy, *process) {
+                *held_bytes.entry(key).or_default() += charge.byte_count;
+                let find_start =
+                    || history.find_hold_time(|policy| slots.is_held(policy, *process));
+                let hold = holds.entry(queue).or_default();
+                hold.start_time = hold.start_time.max(*start_time.get_or_insert_with(find_start));
+                let rate = queue.get_bytes_per_second(policy, shard_count);
+                hold.slot_duration = hold.slot_duration.max(charge.max_slot_bytes * SECOND / rate);
+            }
+        }
+        let backlogs = traffic.build_backlogs(policy, shard_count);
+        let running_backlogs =
+            traffic.subtract_bytes(&held_bytes).build_backlogs(policy, shard_count);
+        Self { now, history, backlogs, running_backlogs, holds }
+    }
+
     /// Whether nothing holds `output` now, and its process has had `timeout` to send it.
     pub fn has_expired(&self, output: &PendingOutput, timeout: u64) -> bool {
         let PendingOutput { process, owner, due_time, queues, bodies } = *output;
@@ -50,12 +94,18 @@ impl DeliveryRule {
         };
         // The slots that have overtaken it during a hold are paid for first.
         let release_time = self.history.find_release_time(is_held).max(due_time);
-        queues.iter().all(|queue| {
+        let has_waited = |queue: Queue, backlogs: &Backlogs, hold: QueueHold| {
             [due_time, release_time].into_iter().all(|last_time| {
-                let Wait { start, end } = self.backlogs.get_wait(*queue, due_time..=last_time);
-                let duration = (end - start).saturating_add(timeout);
-                self.history.has_been_released_for(duration, (start, self.now), is_held)
+                let Wait { start, end } = backlogs.get_wait(queue, due_time..=last_time);
+                let duration = (end - start + hold.slot_duration).saturating_add(timeout);
+                let times = (start.max(hold.start_time), self.now);
+                self.history.has_been_released_for(duration, times, is_held)
             })
+        };
+        queues.iter().all(|queue| {
+            has_waited(*queue, &self.backlogs, QueueHold::default())
+                || (self.holds.get(queue))
+                    .is_some_and(|hold| has_waited(*queue, &self.running_backlogs, *hold))
         })
     }
 }

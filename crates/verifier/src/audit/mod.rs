@@ -13,6 +13,7 @@ mod policy_history;
 mod report;
 mod settlement;
 mod summaries;
+mod unreleased;
 mod usage;
 
 use std::thread;
@@ -125,9 +126,9 @@ impl Verifier<'_> {
             for partition in &mut partitions {
                 traffic.merge_traffic(std::mem::take(&mut partition.traffic));
             }
-            let backlogs =
-                traffic.build_backlogs(registry.policy(), registry.parameters().shard_count);
-            let rule = DeliveryRule { now: options.now, history, backlogs };
+            let shard_count = registry.parameters().shard_count;
+            let rule =
+                DeliveryRule::new((options.now, history), &traffic, partitions.iter(), shard_count);
             let deadlines = Deadlines { verifier: self, options, rule };
             let finish_partition = |partition: &mut Partition| {
                 let initial_count = partition.report.violation_count;

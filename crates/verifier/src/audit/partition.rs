@@ -15,6 +15,7 @@ use super::{
     backlog::{Queue, RunawaySlots, Traffic, estimate_slot_bytes, is_late},
     delivery_rule::is_restricted,
     summaries::{MIN_UNMATCHED_COUNT, Summaries},
+    unreleased::UnreleasedSlots,
 };
 use crate::{
     Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
@@ -164,6 +165,14 @@ impl AuditedProcess {
     }
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum SlotLimit {
+    Fuel,
+    Growth,
+    Modules,
+    OutboxLength,
+}
+
 /// A slot that exceeds one of these fails with [`Error::Inconclusive`], and changes nothing.
 pub(super) struct SlotLimits {
     /// Each slot uses some up.
@@ -171,14 +180,30 @@ pub(super) struct SlotLimits {
     pub max_growth_bytes: usize,
     /// The bytes of the modules that may still be compiled. The last one may exceed them.
     pub module_credit: usize,
-    /// The cost of the last slot, which can exceed the credit that it has had.
+    pub max_outbox_length: Option<usize>,
+    /// The cost of the last slot, also if it has exceeded a limit. It can exceed the credit that it has had.
     pub last_cost: u64,
+    /// The last limit that a slot has exceeded.
+    pub exceeded_limit: SlotLimit,
 }
 
 impl Default for SlotLimits {
     fn default() -> Self {
-        let (max_growth_bytes, module_credit) = (usize::MAX, usize::MAX);
-        Self { fuel_credit: None, max_growth_bytes, module_credit, last_cost: 0 }
+        Self {
+            fuel_credit: None,
+            max_growth_bytes: usize::MAX,
+            module_credit: usize::MAX,
+            max_outbox_length: None,
+            last_cost: 0,
+            exceeded_limit: SlotLimit::Fuel,
+        }
+    }
+}
+
+impl SlotLimits {
+    fn reject_slot(&mut self, slot: Slot, limit: SlotLimit) -> Error {
+        self.exceeded_limit = limit;
+        build_inconclusive(format!("slot {slot} exceeds the limit {limit:?}"))
     }
 }
 
@@ -193,6 +218,7 @@ pub(super) struct Partition {
     pub restricted_bodies: HashMap<MessageId, Body>,
     pub traffic: Traffic,
     pub runaway_slots: RunawaySlots,
+    pub unreleased_slots: UnreleasedSlots,
     /// The owners of sources whose states are not in `processes`.
     pub evicted_owners: HashMap<ProcessId, Option<PublicKey>>,
     pub limits: SlotLimits,
@@ -213,6 +239,7 @@ impl Partition {
             restricted_bodies,
             traffic,
             runaway_slots: RunawaySlots::default(),
+            unreleased_slots: UnreleasedSlots::default(),
             evicted_owners: HashMap::default(),
             limits: SlotLimits::default(),
             summaries: None,
@@ -226,6 +253,12 @@ impl Partition {
     /// Estimates the memory of the unmatched messages, with the slack of their table.
     pub fn count_unmatched_bytes(&self) -> usize {
         self.unmatched.len() * 256
+    }
+
+    /// Forgets what the slots so far have sent.
+    pub fn discard_output(&mut self) {
+        self.unmatched.clear();
+        (self.traffic, self.restricted_bodies, self.unreleased_slots) = Default::default();
     }
 
     pub fn find_owner(&self, process: ProcessId) -> Option<PublicKey> {
@@ -248,7 +281,15 @@ impl Partition {
 
     pub fn apply_work(&mut self, verifier: &Verifier, items: Vec<WorkItem>) -> Result<()> {
         for item in items {
-            match (self.apply_item(verifier, item)?, item) {
+            let violation = match (self.apply_item(verifier, item), item) {
+                (Err(Error::Compilation(_)), WorkItem::Execute(entry)) => {
+                    self.processes.remove(&entry.process());
+                    self.unreplayed.insert(entry.process());
+                    continue;
+                }
+                (outcome, _) => outcome?,
+            };
+            match (violation, item) {
                 (Some(_), WorkItem::Execute(entry))
                     if self.is_forgotten_timer(verifier, entry)? => {}
                 (Some(Violation { cause, .. }), WorkItem::Execute(entry)) => {
@@ -304,26 +345,30 @@ impl Partition {
             && let due_time = timer.wake_time.max(set_time)
             && is_late(due_time, entry.timestamp)
         {
+            let sender = (source, audited.owner);
             for queue in
-                self.runaway_slots.list_queues(policy, (source, audited.owner), timer.source_slot)
+                self.runaway_slots.list_delayed_queues(&self.registry, sender, timer.source_slot)
             {
                 self.traffic.add_delivery(queue, due_time, entry.timestamp);
             }
         }
         let may_summarize = self.summaries.is_some() && self.unmatched.len() >= MIN_UNMATCHED_COUNT;
-        let previous_state = may_summarize.then(|| audited.state.fork());
-        let Some(mut applied) = apply_if_compilable(
+        let max_length = self.limits.max_outbox_length;
+        let mut previous_state =
+            (may_summarize || max_length.is_some()).then(|| audited.state.fork());
+        let mut applied = apply_within_limits(
             verifier,
             &mut audited.state,
             entry,
             &mut self.limits,
             &mut self.report,
-        )?
-        else {
-            self.processes.remove(&source);
-            self.unreplayed.insert(source);
-            return Ok(violation);
-        };
+        )?;
+        if max_length.is_some_and(|length| applied.deliveries.len() > length)
+            && let Some(state) = previous_state.take()
+        {
+            audited.state = state;
+            return Err(self.limits.reject_slot(source_slot, SlotLimit::OutboxLength));
+        }
         audited.last_leaf = applied.result.compute_leaf();
         audited.record_timer(entry);
         if applied.is_checkpoint_slot {
@@ -333,11 +378,18 @@ impl Partition {
         }
         let (sender, slot_bytes) = ((source, audited.owner), estimate_slot_bytes(entry, &applied));
         self.runaway_slots.add_slot(policy, sender, source_slot, applied.result.cascade);
-        for queue in self.runaway_slots.list_queues(policy, sender, source_slot) {
+        let mut charges = Vec::new();
+        for queue in self.runaway_slots.list_delayed_queues(&self.registry, sender, source_slot) {
             let pays_checkpoint =
                 applied.is_checkpoint_slot && matches!(queue, Queue::Runaways(..));
             let checkpoint_bytes = if pays_checkpoint { audited.state.resident_bytes() } else { 0 };
-            self.traffic.add_slot(queue, entry.timestamp, slot_bytes + checkpoint_bytes as u64);
+            let byte_count = slot_bytes + checkpoint_bytes as u64;
+            if self.traffic.add_slot(queue, entry.timestamp, byte_count) {
+                charges.push((queue, byte_count));
+            }
+        }
+        if let Some(owner) = audited.owner {
+            self.unreleased_slots.add_slot(policy, (entry, owner), &applied.deliveries, &charges);
         }
         self.report.slot_count += 1;
         if let Some(state) = previous_state {
@@ -386,6 +438,7 @@ impl Partition {
     fn account_delivery(&mut self, sent: Unmatched, delivery_time: Timestamp) {
         if is_late(sent.timestamp, delivery_time)
             || !self.traffic.is_empty()
+            || !self.unreleased_slots.0.is_empty()
             || self.registry.policy().has_restrictions()
         {
             let sender = (sent.source, self.find_owner(sent.source));
@@ -400,7 +453,8 @@ impl Partition {
         slot: Slot,
         (due_time, delivery_time): (Timestamp, Timestamp),
     ) {
-        for queue in self.runaway_slots.list_queues(self.registry.policy(), sender, slot) {
+        self.unreleased_slots.release_slots(self.registry.policy(), sender.0, slot);
+        for queue in self.runaway_slots.list_delayed_queues(&self.registry, sender, slot) {
             self.traffic.add_delivery(queue, due_time, delivery_time);
         }
     }
@@ -472,48 +526,59 @@ pub(super) fn report_false_message(
     Ok(())
 }
 
-/// Applies `entry`, or counts its process in `report` if it needs a module that cannot be compiled.
-fn apply_if_compilable(
+/// Applies `entry`. If it needs a module that cannot be compiled, this counts its process in `report`.
+fn apply_within_limits(
     verifier: &Verifier,
     state: &mut Process,
     entry: &HashedEntry,
-    SlotLimits { fuel_credit, max_growth_bytes, module_credit, last_cost }: &mut SlotLimits,
+    limits: &mut SlotLimits,
     report: &mut AuditReport,
-) -> Result<Option<Applied>> {
-    let build_error =
-        |limit| Err(build_inconclusive(format!("slot {} exceeds the {limit}", entry.slot)));
+) -> Result<Applied> {
     loop {
+        let SlotLimits { fuel_credit, max_growth_bytes, .. } = *limits;
         let fuel_budget = fuel_credit.unwrap_or(u64::MAX);
-        let hash = match verifier.vm.apply_with_limits(state, entry, fuel_budget, *max_growth_bytes)
-        {
-            Err(HostError::ModuleNotLoaded(hash)) => hash,
-            Err(HostError::BudgetExceeded | HostError::GrowthExceeded) => {
-                *fuel_credit = fuel_credit.and(Some(0));
-                return build_error("fuel credit or max_growth_bytes");
+        let (hash, failure) =
+            match verifier.vm.apply_with_limits(state, entry, fuel_budget, max_growth_bytes) {
+                Err(HostError::ModuleNotLoaded(hash)) => (hash, None),
+                Err(HostError::CompilationFailed { module, reason }) => (module, Some(reason)),
+                Err(error @ (HostError::BudgetExceeded | HostError::GrowthExceeded)) => {
+                    (limits.fuel_credit, limits.last_cost) =
+                        (fuel_credit.and(Some(0)), fuel_credit.unwrap_or(0));
+                    let is_fuel = matches!(error, HostError::BudgetExceeded);
+                    let limit = if is_fuel { SlotLimit::Fuel } else { SlotLimit::Growth };
+                    return Err(limits.reject_slot(entry.slot, limit));
+                }
+                result => {
+                    let (applied, cost) = result?;
+                    limits.fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
+                    limits.last_cost =
+                        cost + applied.deliveries.len() as u64 * FUEL_PER_SENT_MESSAGE;
+                    return Ok(applied);
+                }
+            };
+        let known_failure =
+            report.uncompilable_modules.get(&hash).map(|module| module.cause.clone());
+        let cause = match failure.or(known_failure) {
+            Some(cause) => cause,
+            None if limits.module_credit == 0 => {
+                limits.last_cost = 0;
+                return Err(limits.reject_slot(entry.slot, SlotLimit::Modules));
             }
-            result => {
-                let (applied, cost) = result?;
-                *fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
-                *last_cost = cost + applied.deliveries.len() as u64 * FUEL_PER_SENT_MESSAGE;
-                return Ok(Some(applied));
+            None => {
+                let bytes = verifier.fetch_blob(hash)?;
+                let byte_count = bytes.len().max(MIN_MODULE_BYTES);
+                limits.module_credit = limits.module_credit.saturating_sub(byte_count);
+                match verifier.vm.load_module(&bytes).map_err(Error::from) {
+                    Err(Error::Compilation(cause)) => cause,
+                    result => {
+                        result?;
+                        continue;
+                    }
+                }
             }
         };
-        if let Some(module) = report.uncompilable_modules.get_mut(&hash) {
-            module.process_count += 1;
-            return Ok(None);
-        }
-        if *module_credit == 0 {
-            return build_error("module credit");
-        }
-        let bytes = verifier.fetch_blob(hash)?;
-        *module_credit = module_credit.saturating_sub(bytes.len().max(MIN_MODULE_BYTES));
-        match verifier.vm.load_module(&bytes).map_err(Error::from) {
-            Err(Error::Compilation(cause)) => {
-                report
-                    .uncompilable_modules
-                    .insert(hash, UncompilableModule { cause, process_count: 0 });
-            }
-            result => _ = result?,
-        }
+        let module = UncompilableModule { cause: cause.clone(), process_count: 0 };
+        report.uncompilable_modules.entry(hash).or_insert(module).process_count += 1;
+        return Err(Error::Compilation(cause));
     }
 }

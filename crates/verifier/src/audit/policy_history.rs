@@ -66,6 +66,11 @@ impl PolicyHistory {
         released.last().map_or(Timestamp::MAX, |(time, _)| time.saturating_add(RELEASE_DELAY))
     }
 
+    /// Returns since when `is_held`, which is true now, has been true on all nodes.
+    pub fn find_hold_time(&self, is_held: impl Fn(&Policy) -> bool) -> Timestamp {
+        self.find_release_time(|policy| !is_held(policy))
+    }
+
     /// Whether `is_held` is false now, and has been for `duration` in all between `start` and `now`.
     pub fn has_been_released_for(
         &self,

@@ -406,3 +406,55 @@ fn message_behind_a_sibling_from_before_a_limit_is_held_for_a_bounded_time() {
     assert_eq!(case.audit_after(60), HELD);
     assert_eq!(case.audit_after(100_000), MISSING);
 }
+
+/// The sibling's slots would take over 100 s at the limit, but they are in no queue.
+#[test]
+fn paused_sibling_hides_no_withheld_message() {
+    let mut case = Case::new();
+    let sibling = case.network.spawn_process(0);
+    case.set_rate(Some(6_000));
+    for _ in 0..100 {
+        case.network.send_message(sibling, &[&case.target.0[..], &[255; 6_000]].concat());
+    }
+    case.deliver_next();
+    case.send_bytes(0);
+    assert_eq!(case.audit_after(50), (0, 100));
+    case.change_policy("client", PolicyAction::Pause(Scope::Process(sibling)));
+    // The message may have waited behind the sibling until now.
+    assert_eq!(case.audit_after(20), (0, 100));
+    assert_eq!(case.audit_after(15), (1, 99));
+}
+
+#[test]
+fn sibling_behind_a_held_spawn_hides_no_withheld_message() {
+    let mut case = Case::new();
+    let limits =
+        OwnerLimits { max_processes: Some(0), bytes_per_second: Some(6_000), ..Default::default() };
+    case.change_policy("administrator", PolicyAction::SetLimits(case.owner(), limits));
+    let network = &mut case.network;
+    network.vm.load_module(STRESS.bytes).unwrap();
+    let module = network.chain.upload_module(STRESS.bytes);
+    let spawn = network.chain.sign_spawn(&network.key, ShardId(0), module, b"");
+    let sibling = network.schedule_message(spawn.into()).process();
+    network.send_message(sibling, format!("spawn {module} 3").as_bytes());
+    for _ in 0..100 {
+        network.send_message(sibling, format!("fanout 20 {} x", case.target).as_bytes());
+    }
+    case.send_bytes(0);
+    assert_eq!(case.audit_after(35), (1, 2_001));
+}
+
+#[test]
+fn limited_backlog_in_another_shard_hides_no_withheld_message() {
+    let mut case = Case::new();
+    let sibling = case.network.spawn_process(2);
+    case.set_rate(Some(600));
+    for _ in 0..3 {
+        case.network.send_message(sibling, &[&case.target.0[..], &[255; 12_000]].concat());
+    }
+    case.send_bytes(0);
+    case.deliver_next();
+    case.advance_time(20);
+    case.deliver_next();
+    assert_eq!(case.audit_after(15), (1, 1));
+}

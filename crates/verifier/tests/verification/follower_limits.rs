@@ -49,7 +49,7 @@ impl AuditStore for MeasuringStore {
     }
 }
 
-fn spawn_stress_processes(network: &mut Network, process_count: usize) -> Vec<ProcessId> {
+pub fn spawn_stress_processes(network: &mut Network, process_count: usize) -> Vec<ProcessId> {
     network.records_checkpoints = false;
     network.vm.load_module(STRESS.bytes).unwrap();
     let module = network.chain.upload_module(STRESS.bytes);
@@ -60,7 +60,7 @@ fn spawn_stress_processes(network: &mut Network, process_count: usize) -> Vec<Pr
 }
 
 /// Returns the fuel that `command` has used.
-fn run_stress_command(network: &mut Network, process: ProcessId, command: &str) -> u64 {
+pub fn run_stress_command(network: &mut Network, process: ProcessId, command: &str) -> u64 {
     let slot = network.send_message(process, command.as_bytes()).slot;
     let outcome = &network.results[&(process, slot)].outcome;
     assert_eq!(outcome.status, Status::Success, "{command}");
@@ -147,7 +147,7 @@ fn burst_of_cheap_slots_takes_bounded_fuel_in_one_round() {
     assert!(fuel <= MAX_ROUND_FUEL, "{fuel} fuel");
 }
 
-fn restart_follower(
+pub fn restart_follower(
     network: &Network,
     store: &Arc<MemoryStore>,
     mut follower: Follower,

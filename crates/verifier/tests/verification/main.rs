@@ -15,6 +15,7 @@ mod false_slots;
 mod false_timers;
 mod file_vectors;
 mod follower;
+mod follower_isolation;
 mod follower_limits;
 mod known_issues;
 mod modules;

@@ -2,12 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::hash::BuildHasher;
+use std::sync::Weak;
+use std::time::Instant;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, fast::FixedState};
 use veract_protocol::{CountedCheckpoint, HashedEntry, Message, ProcessId, Slot, Timestamp};
 
-use super::{Follower, cache::CachedPartition, send_windows::SendWindow};
+use super::{
+    Follower,
+    cache::CachedPartition,
+    send_windows::{Allowance, SendWindow},
+};
+use crate::audit::partition::SlotLimit;
 
 /// What the lanes have shown of a process beyond its state.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -23,6 +30,15 @@ pub(super) struct Backlog {
     /// The last slot on which a delivery, a timer or a checkpoint depends. It is in [`SavedLimits`].
     #[borsh(skip)]
     pub required_slot: Slot,
+    /// What the slot after its state is known to exceed.
+    #[borsh(skip)]
+    pub exceeded_limit: Option<SlotLimit>,
+    /// The turns in a row that this host has failed, and when it gets the next.
+    #[borsh(skip)]
+    pub failures: Option<(u32, Instant)>,
+    /// Alive while a batch has it.
+    #[borsh(skip)]
+    pub turn: Weak<()>,
 }
 
 impl Backlog {
@@ -34,6 +50,9 @@ impl Backlog {
             checkpoints: Vec::new(),
             batch_number: 0,
             required_slot: 0,
+            exceeded_limit: None,
+            failures: None,
+            turn: Weak::new(),
         };
         backlog.append_entry(entry);
         backlog
@@ -72,14 +91,31 @@ pub(super) struct SavedLimits {
 }
 
 impl CachedPartition {
-    /// Whether `backlog` of `process` waits for the delivery of its owner's earlier messages.
+    /// Returns what `backlog` of `process` may send.
+    pub fn get_backlog_allowance(&self, process: ProcessId, backlog: &Backlog) -> Allowance {
+        let allowance = self.get_allowance(process);
+        match backlog.exceeded_limit {
+            Some(SlotLimit::OutboxLength) => Allowance { own_count: 0, ..allowance },
+            _ => allowance,
+        }
+    }
+
+    /// Whether `backlog` of `process` waits for the delivery of earlier messages.
     fn is_suspended(&self, process: ProcessId, backlog: &Backlog) -> bool {
         !backlog.is_required()
-            && self.send_windows.get_allowance(process, self.partition.find_owner(process)) == 0
+            && matches!(
+                self.get_backlog_allowance(process, backlog),
+                Allowance { shared_count: 0, own_count: 0 }
+            )
     }
 
     fn list_runnable(&self) -> impl Iterator<Item = (&ProcessId, &Backlog)> {
-        self.backlogs.iter().filter(|(process, backlog)| !self.is_suspended(**process, backlog))
+        let now = Instant::now();
+        self.backlogs.iter().filter(move |(process, backlog)| {
+            backlog.turn.strong_count() == 0
+                && backlog.failures.is_none_or(|(_, retry_time)| retry_time <= now)
+                && !self.is_suspended(**process, backlog)
+        })
     }
 }
 
@@ -88,7 +124,7 @@ impl Follower {
         self.partitions.iter().any(|cached| cached.list_runnable().next().is_some())
     }
 
-    /// Returns the processes with a backlog that is not suspended, in the order of their turns. The owners
+    /// Returns the processes with a backlog that can run, in the order of their turns. The owners
     /// alternate, as do the required and the other backlogs of each. Within those, the longest wait is first.
     pub(super) fn list_turns(&self) -> Vec<ProcessId> {
         let mut queues = HashMap::<_, Vec<_>>::default();
@@ -142,7 +178,8 @@ impl Follower {
             backlog.required_slot = *required_slots.get(process).unwrap_or(&backlog.last_slot);
         }
         for (source, window) in send_windows {
-            self.get_partition(source).send_windows.add_messages(source, window);
+            let CachedPartition { send_windows, partition, .. } = self.get_partition(source);
+            send_windows.add_messages(partition, source, window);
         }
     }
 }

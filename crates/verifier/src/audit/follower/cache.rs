@@ -13,13 +13,13 @@ use super::{
     FollowError,
     backlogs::Backlog,
     limits::{MemoryCredit, RoundFuel},
-    send_windows::{SendWindow, SendWindows},
+    send_windows::{Allowance, MAX_PROCESS_COUNT, SendWindow, SendWindows},
     store::{AuditStore, StoreError, Undelivered, build_state_key, decode_owner, decode_process},
     suspects::Suspect,
 };
 use crate::{
     Error, Verifier,
-    audit::partition::{AuditedProcess, Partition, WorkItem},
+    audit::partition::{AuditedProcess, Partition, SlotLimit, WorkItem},
     execution::create_empty_state,
 };
 
@@ -82,7 +82,7 @@ impl CachedPartition {
         let (residents, resident_bytes, timers, samples, sampled_count) = Default::default();
         let (backlogs, suspects, skipped_slot_count, warnings) = Default::default();
         Self {
-            partition: Partition::new(registry.clone()),
+            partition: Partition::new(registry),
             residents,
             resident_bytes,
             timers,
@@ -91,7 +91,7 @@ impl CachedPartition {
             backlogs,
             deferred_processes: HashSet::default(),
             round_fuel: RoundFuel::default(),
-            send_windows: SendWindows::new(registry),
+            send_windows: SendWindows::default(),
             late_checkpoints: Vec::new(),
             suspects,
             skipped_slot_count,
@@ -122,36 +122,21 @@ impl CachedPartition {
         let others = all_items.iter().filter(|item| !is_delivery(item));
         for &item in all_items.iter().filter(is_delivery).chain(others) {
             let process = item.process();
-            let outcome = match self.partition.unreplayed.contains(&process) {
-                true => Ok(()),
-                false => self.apply_item(verifier, store, item, !memory.is_exhausted()),
-            };
+            self.apply_item(verifier, store, item, !memory.is_exhausted())?;
             memory.charge_change(&mut charged_bytes, self.count_resident_bytes());
             if !is_delivery(&&item) && self.deferred_processes.contains(&process) {
                 items.push(item);
-            }
-            match outcome {
-                Err(FollowError::Network(error)) if !is_retryable(&error) => {
-                    self.skip_process(process, &error)
-                }
-                outcome => outcome?,
-            }
-            if self.partition.unreplayed.contains(&process) {
-                self.evict_process(process);
-                self.skipped_slot_count += u64::from(matches!(item, WorkItem::Execute(_)));
             }
         }
         Ok(())
     }
 
-    /// Ignores `process` until the next save.
-    pub fn skip_process(&mut self, process: ProcessId, cause: &Error) {
-        self.warnings.push(format!("process {process} is not replayed: {cause}"));
-        self.partition.unreplayed.insert(process);
-        let backlog = self.backlogs.remove(&process);
-        self.skipped_slot_count +=
-            backlog.map_or(0, |backlog| backlog.last_slot + 1 - backlog.first_slot);
-        self.evict_process(process);
+    pub fn get_allowance(&self, process: ProcessId) -> Allowance {
+        self.send_windows.get_allowance(
+            &self.partition,
+            process,
+            self.partition.find_owner(process),
+        )
     }
 
     fn apply_item(
@@ -189,7 +174,7 @@ impl CachedPartition {
         Ok(())
     }
 
-    /// Starts a backlog if `entry` exceeds a limit, or does not continue the saved state.
+    /// Starts a backlog if `entry` exceeds a limit, fails on this host, or does not continue the saved state.
     fn execute_entry(
         &mut self,
         verifier: &Verifier,
@@ -204,33 +189,63 @@ impl CachedPartition {
             let state = create_empty_state(&self.partition.registry, process);
             self.partition.processes.insert(process, AuditedProcess::new(state).into());
             self.record_slot(process);
-        } else if !self.round_fuel.is_exhausted(process)
-            && self.send_windows.get_allowance(process, owner) > 0
-        {
-            let initial_count = self.partition.unmatched.len();
-            let credit = self.partition.limits.fuel_credit.get_or_insert(0);
-            *credit = (*credit + FUEL_PER_SLOT).min(MAX_FUEL_CREDIT);
-            match (self.partition.apply_item(verifier, WorkItem::Execute(entry)), &entry.message) {
-                (Err(Error::Inconclusive(_)), _) => {}
-                (outcome, message) => {
-                    if let (Some(_), Message::Timer(timer)) = (outcome?, message) {
-                        self.suspects.push(Suspect::from_timer(entry.message_id(), timer));
-                    }
-                    self.round_fuel.charge_slot(process, self.partition.limits.last_cost);
-                    let message_count =
-                        self.partition.unmatched.len().saturating_sub(initial_count);
-                    let window = SendWindow { owner, message_count, last_slot: entry.slot };
-                    self.send_windows.add_messages(process, window);
-                    self.record_slot(process);
-                    return Ok(());
-                }
-            }
+        } else if !self.round_fuel.is_exhausted(process) {
+            return Ok(self.execute_within_limits(verifier, entry, owner)?);
         }
         self.start_backlog(entry);
         Ok(())
     }
 
-    fn start_backlog(&mut self, entry: &HashedEntry) {
+    fn execute_within_limits(
+        &mut self,
+        verifier: &Verifier,
+        entry: &HashedEntry,
+        owner: Option<PublicKey>,
+    ) -> Result<(), Error> {
+        let (process, partition) = (entry.process(), &mut self.partition);
+        let policy = partition.registry.policy();
+        if policy.has_restrictions() {
+            let cascade = entry.message.get_cascade(entry.message_id());
+            partition.runaway_slots.add_slot(policy, (process, owner), entry.slot, cascade);
+        }
+        let Allowance { shared_count, own_count } =
+            self.send_windows.get_allowance(partition, process, owner);
+        if shared_count + own_count == 0 {
+            self.start_backlog(entry);
+            return Ok(());
+        }
+        let (initial_count, limits) = (partition.unmatched.len(), &mut partition.limits);
+        let credit = (limits.fuel_credit.unwrap_or(0) + FUEL_PER_SLOT).min(MAX_FUEL_CREDIT);
+        let slot_credit = credit.min(self.round_fuel.get_max_slot_fuel(owner));
+        limits.fuel_credit = Some(slot_credit);
+        limits.max_outbox_length = (shared_count == 0).then_some(MAX_PROCESS_COUNT);
+        let outcome = partition.apply_item(verifier, WorkItem::Execute(entry));
+        let limits = &mut partition.limits;
+        limits.fuel_credit = limits.fuel_credit.map(|rest| rest + credit - slot_credit);
+        self.round_fuel.charge_slot(entry, owner, std::mem::take(&mut limits.last_cost));
+        match outcome {
+            Ok(violation) => {
+                if let (Some(_), Message::Timer(timer)) = (violation, &entry.message) {
+                    self.suspects.push(Suspect::from_timer(entry.message_id(), timer));
+                }
+                let message_count = partition.unmatched.len().saturating_sub(initial_count);
+                let window = SendWindow { owner, message_count, last_slot: entry.slot };
+                self.send_windows.add_messages(partition, process, window);
+                self.record_slot(process);
+            }
+            Err(error) if is_retryable(&error) => return Err(error),
+            Err(error) => {
+                let limit =
+                    matches!(error, Error::Inconclusive(_)).then_some(limits.exceeded_limit);
+                // Its turn has more fuel and memory.
+                self.start_backlog(entry).exceeded_limit =
+                    limit.filter(|limit| *limit == SlotLimit::OutboxLength);
+            }
+        }
+        Ok(())
+    }
+
+    fn start_backlog(&mut self, entry: &HashedEntry) -> &mut Backlog {
         let process = entry.process();
         // The owner decides the backlog's turn, and whether it is suspended.
         if let Some(spawn) = entry.message.spawn().filter(|_| entry.slot == 1) {
@@ -239,7 +254,7 @@ impl CachedPartition {
                 None => _ = self.partition.evicted_owners.insert(process, Some(spawn.owner)),
             }
         }
-        self.backlogs.insert(process, Backlog::new(entry));
+        self.backlogs.entry(process).insert_entry(Backlog::new(entry)).into_mut()
     }
 
     /// The process of `counted` must be resident.

@@ -14,6 +14,7 @@ use crate::audit::{
     delivery_rule::{DeliveryRule, PendingOutput, build_rule_key},
     partition::{Side, get_partition_index},
     policy_history::PolicyHistory,
+    unreleased::ProcessSlots,
 };
 
 /// A replaced policy is forgotten after this time.
@@ -44,6 +45,7 @@ pub(super) struct SavedHolds {
     /// Those of the sources of the unmatched messages.
     owners: BTreeMap<ProcessId, Option<PublicKey>>,
     runaway_slots: Vec<(ProcessId, Slot)>,
+    unreleased_slots: Vec<(ProcessId, ProcessSlots)>,
 }
 
 impl Follower {
@@ -108,17 +110,22 @@ impl Follower {
                 saved.owners.insert(sent.source, partition.find_owner(sent.source));
             }
             saved.runaway_slots.extend(partition.runaway_slots.0.clone());
+            saved.unreleased_slots.extend(partition.unreleased_slots.0.clone());
         }
         saved
     }
 
-    pub(super) fn import_holds(&mut self, SavedHolds { holds, owners, runaway_slots }: SavedHolds) {
+    pub(super) fn import_holds(&mut self, saved: SavedHolds) {
+        let SavedHolds { holds, owners, runaway_slots, unreleased_slots } = saved;
         self.holds = holds;
         for (process, owner) in owners.into_iter().filter(|(_, owner)| owner.is_some()) {
             self.get_partition(process).partition.evicted_owners.insert(process, owner);
         }
         for (process, slot) in runaway_slots {
             self.get_partition(process).partition.runaway_slots.0.insert(process, slot);
+        }
+        for (process, slots) in unreleased_slots {
+            self.get_partition(process).partition.unreleased_slots.0.insert(process, slots);
         }
     }
 
@@ -130,10 +137,20 @@ impl Follower {
         self.observe_policy(registry, now);
         self.collect_holds(&[]);
         let (read_time, traffic) = (self.get_progress().read_time, &mut self.holds.traffic);
-        let backlogs = traffic.build_backlogs(registry.policy(), registry.parameters().shard_count);
-        traffic.compact_intervals(&backlogs, read_time);
         let history = self.history.clone().expect("a policy has been observed");
-        DeliveryRule { now, history, backlogs }
+        let partitions = self.partitions.iter().map(|cached| &cached.partition);
+        let rule = DeliveryRule::new(
+            (now, history),
+            traffic,
+            partitions,
+            registry.parameters().shard_count,
+        );
+        traffic.compact_intervals(&rule.backlogs, read_time);
+        for cached in &mut self.partitions {
+            let slots = &mut cached.partition.unreleased_slots;
+            slots.retain_charges(|key| rule.backlogs.is_recent(key, read_time));
+        }
+        rule
     }
 
     fn list_queues(&self, policy: &Policy, item: &Undelivered) -> Vec<Queue> {

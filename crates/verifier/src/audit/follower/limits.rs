@@ -3,13 +3,18 @@
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
 use foldhash::HashMap;
-use veract_protocol::ProcessId;
+use veract_protocol::{HashedEntry, ProcessId, PublicKey, SECOND, Timestamp};
 
 /// The fuel that one process may spend in a round: about 20 ms.
 const PROCESS_FUEL: u64 = 100_000_000;
 /// The same once its partition has spent `CONTENDED_FUEL`. A backlog's turn costs about as much.
 const CONTENDED_PROCESS_FUEL: u64 = 10_000_000;
 const CONTENDED_FUEL: u64 = 3_000_000_000;
+/// An owner whose recent slots have spent this in a partition, like all owners at `CONTENDED_FUEL`, gets
+/// only the exempt fuel for further ones.
+const OWNER_FUEL: u64 = CONTENDED_FUEL / 2;
+/// Older slots belong to a catch-up, in which an honest owner exceeds any such limit.
+const MAX_RECENT_AGE: u64 = 10 * SECOND;
 /// This much of each slot does not count, since reading its entry takes as long.
 const EXEMPT_FUEL_PER_SLOT: u64 = 50_000;
 /// The bytes by which the slots of a round may load or grow states, and its further bytes for each entry.
@@ -28,16 +33,36 @@ pub(super) fn compute_max_slot_growth(memory_budget: usize) -> usize {
 /// The fuel that the processes of one partition have spent in the current round.
 #[derive(Default)]
 pub(super) struct RoundFuel {
+    /// That of the first recent slot.
+    min_timestamp: Timestamp,
     total_fuel: u64,
     process_fuel: HashMap<ProcessId, u64>,
+    recent_fuel: u64,
+    recent_owner_fuel: HashMap<Option<PublicKey>, u64>,
 }
 
 impl RoundFuel {
-    pub fn charge_slot(&mut self, process: ProcessId, fuel: u64) {
+    pub fn new(now: Timestamp) -> Self {
+        Self { min_timestamp: now.saturating_sub(MAX_RECENT_AGE), ..Self::default() }
+    }
+
+    pub fn charge_slot(&mut self, entry: &HashedEntry, owner: Option<PublicKey>, fuel: u64) {
         if let excess @ 1.. = fuel.saturating_sub(EXEMPT_FUEL_PER_SLOT) {
             self.total_fuel += excess;
-            *self.process_fuel.entry(process).or_default() += excess;
+            *self.process_fuel.entry(entry.process()).or_default() += excess;
+            if entry.timestamp >= self.min_timestamp {
+                self.recent_fuel += excess;
+                *self.recent_owner_fuel.entry(owner).or_default() += excess;
+            }
         }
+    }
+
+    /// Returns the fuel that a further slot of `owner` may spend.
+    pub fn get_max_slot_fuel(&self, owner: Option<PublicKey>) -> u64 {
+        let is_exhausted = self.recent_fuel >= CONTENDED_FUEL
+            || self.recent_fuel >= OWNER_FUEL
+                && self.recent_owner_fuel.get(&owner).is_some_and(|fuel| *fuel >= OWNER_FUEL);
+        if is_exhausted { EXEMPT_FUEL_PER_SLOT } else { u64::MAX }
     }
 
     pub fn is_exhausted(&self, process: ProcessId) -> bool {

@@ -14,7 +14,9 @@ mod probe;
 mod round;
 mod saving;
 mod send_windows;
+mod slot_permits;
 mod slow;
+mod slow_replay;
 mod store;
 mod suspects;
 
@@ -38,6 +40,7 @@ use self::{
     late_checkpoints::LateCheckpoints,
     position::Position,
     saving::PendingSave,
+    slot_permits::SlotPermits,
     store::{
         HOLDS_KEY, LIMITS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key,
         decode_value,
@@ -46,7 +49,7 @@ use self::{
 pub use self::{
     late_checkpoints::CheckpointBatch,
     probe::{Probe, ProbeOutcome},
-    slow::SlowBatch,
+    slow_replay::SlowBatch,
     store::{AuditStore, StoreChange, StoreError, Undelivered},
     suspects::{Resolution, Suspect, Suspects},
 };
@@ -125,6 +128,7 @@ pub struct Follower {
     partitions: Vec<CachedPartition>,
     holds: Holds,
     late_checkpoints: LateCheckpoints,
+    slot_permits: Arc<SlotPermits>,
     /// `None` before the first poll or probe.
     history: Option<PolicyHistory>,
     /// The signers of the unmatched deliveries that this follower has read.
@@ -192,6 +196,7 @@ impl Follower {
                 .collect(),
             holds: Holds::default(),
             late_checkpoints: LateCheckpoints::default(),
+            slot_permits: Arc::new(SlotPermits::new(options.memory_budget)),
             history: None,
             signers: HashMap::default(),
             delivered_keys: BTreeSet::new(),
@@ -321,7 +326,7 @@ impl Follower {
                         is_complete = false;
                     }
                 }
-                self.replay_round(verifier, &blocks, lanes)?;
+                self.replay_round(verifier, &blocks, lanes, now)?;
                 if is_complete
                     || self.suspects.count() > suspect_count
                     || start_time.elapsed() >= MAX_POLL_TIME_WITH_BACKLOG
@@ -367,7 +372,7 @@ impl Follower {
                     let Undelivered { owner, due_time, .. } = decode_value(&bytes)?;
                     partition.add_delivery((source, owner), source_slot, (due_time, timestamp));
                     self.delivered_keys.insert(key);
-                } else if !partition.unreplayed.contains(&source) {
+                } else {
                     suspects.push(Suspect::from_message(message_id, source, source_slot, target));
                 }
             }

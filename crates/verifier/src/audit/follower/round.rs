@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use veract_protocol::{HashedBlock, LaneId, LaneShare};
+use veract_protocol::{HashedBlock, LaneId, LaneShare, Timestamp};
 
 use super::{
     FollowError, Follower, PARTITION_COUNT,
@@ -31,6 +31,7 @@ impl Follower {
         verifier: &Verifier,
         mut blocks: &[HashedBlock],
         lanes: BTreeMap<LaneId, LanePosition>,
+        now: Timestamp,
     ) -> Result<(), FollowError> {
         let (registry, share) = (verifier.get_registry(), self.options.share);
         let mut work = distribute_work(blocks, PARTITION_COUNT);
@@ -38,11 +39,13 @@ impl Follower {
             if share != LaneShare::ALL {
                 items.retain(|item| share.contains(registry.get_lane(item.process().shard())));
             }
-            cached.partition.registry = registry.clone();
-            cached.send_windows.apply_policy(&registry);
+            let previous = std::mem::replace(&mut cached.partition.registry, registry.clone());
+            if previous.policy().version() != registry.policy().version() {
+                cached.send_windows.apply_policy(&cached.partition);
+            }
             cached.partition.limits.max_growth_bytes =
                 compute_max_slot_growth(self.options.memory_budget);
-            cached.round_fuel = RoundFuel::default();
+            cached.round_fuel = RoundFuel::new(now);
         }
         let entry_count =
             work.iter().flatten().filter(|item| matches!(item, WorkItem::Execute(_))).count();

@@ -48,7 +48,22 @@ impl Follower {
 
     pub(super) fn release_memory(&mut self, vm: &Vm) -> Result<(), StoreError> {
         self.save()?;
-        self.evict_states(vm);
+        self.evict_states(vm, self.options.memory_budget / 2);
+        Ok(())
+    }
+
+    /// Frees all states, modules and idle instances, after this host has lacked the memory for a slot.
+    pub(super) fn release_all_memory(&mut self, vm: &Vm) -> Result<(), StoreError> {
+        self.finish_background_save()?;
+        self.start_save();
+        self.finish_background_save()?;
+        // A failed save leaves the states dirty.
+        if !self.is_dirty {
+            self.evict_states(vm, 0);
+        }
+        std::mem::take(&mut self.loaded_modules)
+            .into_iter()
+            .for_each(|hash| vm.unload_module(hash));
         Ok(())
     }
 
@@ -123,8 +138,6 @@ impl Follower {
                 spilled.push((*message_id, source, key.clone()));
                 changes.insert(key, Some(value));
             }
-            // The cause may have passed.
-            cached.partition.unreplayed.clear();
         }
         let checkpoints = &self.late_checkpoints.unsaved;
         let checkpoint_keys = checkpoints.keys().cloned().collect();
@@ -184,12 +197,12 @@ impl Follower {
         Ok(())
     }
 
-    /// Drops the least recently used states down to half the budget. All of them must be saved.
-    fn evict_states(&mut self, vm: &Vm) {
+    /// Drops the least recently used states down to `max_bytes`. All of them must be saved.
+    fn evict_states(&mut self, vm: &Vm, max_bytes: usize) {
         let states = self.partitions.iter().flat_map(|cached| cached.partition.list_states());
         let mut ages = Vec::from_iter(states.map(|state| (state.timestamp(), state.id())));
         ages.sort_unstable();
-        let mut excess = self.count_resident_bytes().saturating_sub(self.options.memory_budget / 2);
+        let mut excess = self.count_resident_bytes().saturating_sub(max_bytes);
         for (_, process) in ages {
             if excess == 0 {
                 break;
