@@ -35,9 +35,26 @@ The load hides any difference below about 20%. One pair on the TypeScript market
 - The TypeScript market's catch-up took 16 s instead of 6, with 2,700 backlogs. The fuel limit was blamed first and raised, without effect. The cause was a limit of 1 MiB of modules, which its second module exceeded.
 - By reading, each new thread took the next of the VM's 64 pools of up to 64 MiB, and the auditor starts threads in every round. Threads now reuse the indices of ended ones.
 
+## Siblings
+
+One window per owner suspended processes that the units were running.
+
+| Option | Verdict |
+| --- | --- |
+| One more slot for every process without undelivered messages | 2,500 limited broadcasters then put 10 million rows in the store. |
+| Suspend only while the delivery rule may hold the slot | That rule lets any message wait behind its owner's draining bulk traffic, so a hidden outbox would stay hidden for minutes. |
+| Keep one message per channel, as `audit` does | The follower has no earlier state from which to expand the slot. |
+| **A window per owner, one per shard and throttle, and a small one per process** | Chosen. A slot under the last runs on a fork, and is discarded if it sends over 64 messages. That costs one slot per process. |
+
+A suspended slot is now one that the rule may hold too: it sends many messages, behind a backlog of its own queue.
+
+## Long slots
+
+The VM cannot interrupt a slot, and a thread for each would have no bound. So a slot first gets 500 million fuel, and runs again with a permit if that does not suffice. The slot after a long one asks for the permit first.
+A fixed share per owner would either waste threads for an honest one or let two keys take all, so each gets half of what is left.
+
 ## Left
 
-- Fuel that is spread over very many processes cannot be told from a large market. Each slot below 2 million fuel then runs in its round.
-- With a budget of 128 MiB and an `RLIMIT_DATA` of 1.5 GiB it no longer aborts, but skipped 20 of 64 slots at a peak of 431 MiB. That limit counts what jemalloc's four arenas have ever mapped. With one arena it skipped none, but that
-  option applies only at the program's start.
+- Fuel that is spread over very many processes cannot be told from a large market's catch-up. So only slots of the last 10 s have a bound, where an honest load that the auditor can follow stays far below it.
+- Sixteen long slots, of five or more keys, delay other long slots.
 - Each further owner has its own window, so many keys can fill the store with held messages. They do not stay in memory.
