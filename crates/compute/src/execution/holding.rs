@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashSet;
 use veract_protocol::{
-    HashedEntry, Message, ProcessId, PublicKey, Registry, ShardId, Timestamp,
+    HashedEntry, Message, ProcessId, PublicKey, Registry, SECOND, ShardId, Timestamp,
     policy::{BULK_BYTES_PER_SECOND, Policy, THROTTLED_BYTES_PER_SECOND, TokenBucket},
 };
 use veract_state_machine::Instant;
@@ -17,6 +17,7 @@ use super::{
     Executor, ProcessKey,
     metering::Charges,
     record::{Activity, Hold, ProcessRecord, Quota, QuotaReleases},
+    slot_usage::SliceUsage,
 };
 
 /// What a process pays for its release, in advance of what it sends. It bounds how many are released
@@ -27,6 +28,11 @@ const MAX_HELD_ENTRIES: usize = 64;
 /// Bulk traffic also waits while its owner has this much unconfirmed. At equal rates, a member that is
 /// ahead of the others would otherwise stay ahead, and retry everything that it sends.
 const MAX_BULK_UNCONFIRMED_BYTES: usize = 512 << 10;
+/// A worker's slot is discarded if its owner's byte limit needs more than this to pay its debt.
+const MAX_OVERDRAFT_TIME: u64 = SECOND;
+
+/// By [`Quota`].
+type PrepaidBytes = [u64; Quota::Bulk as usize + 1];
 
 /// One quota of one owner in one shard. Every member of the committee has the same.
 struct QuotaQueue {
@@ -34,6 +40,8 @@ struct QuotaQueue {
     /// By the timestamp of the next entry, so that the members release the same processes and
     /// their attestations meet.
     waiting: BTreeSet<(Timestamp, ProcessId, ProcessKey)>,
+    /// The size of each discarded slot, which its process pays for its next release.
+    discarded_bytes: BTreeMap<ProcessKey, u64>,
     /// Whether it waits for confirmations, and not for tokens.
     is_blocked: bool,
 }
@@ -44,7 +52,12 @@ impl QuotaQueue {
             Quota::Bulk => TokenBucket::for_bulk_traffic(),
             Quota::Runaways | Quota::Bytes => TokenBucket::default(),
         };
-        Self { bucket, waiting: BTreeSet::new(), is_blocked: false }
+        Self {
+            bucket,
+            waiting: BTreeSet::new(),
+            discarded_bytes: BTreeMap::new(),
+            is_blocked: false,
+        }
     }
 }
 
@@ -216,6 +229,41 @@ impl Executor {
         .then_some(Hold::Output)
     }
 
+    /// Holds the process if its owner's byte limit has run out while a worker executed its slot, and returns
+    /// whether it did. Its next release pays for that slot, so no slot is discarded twice.
+    pub(super) fn hold_if_overdrawn(
+        &mut self,
+        now: Instant,
+        key: ProcessKey,
+        executed: &[(HashedEntry, Applied, u64)],
+    ) -> bool {
+        let record = &self.records[key];
+        let ([(entry, applied, _)], Some(owner)) =
+            (executed, self.owners.get_public_key(record.owner))
+        else {
+            return false;
+        };
+        let queue = self.quotas.0.get_mut(&(owner, record.id.shard(), Quota::Bytes));
+        let Some(queue) = queue.filter(|queue| {
+            !queue.bucket.has_tokens(now + MAX_OVERDRAFT_TIME)
+                && !queue.discarded_bytes.contains_key(&key)
+        }) else {
+            return false;
+        };
+        let mut usage = SliceUsage::default();
+        usage.add_slot(entry, applied);
+        let byte_count = usage.slots.iter().map(|slot| slot.byte_count).sum();
+        if byte_count <= RELEASE_BYTES {
+            return false;
+        }
+        queue.discarded_bytes.insert(key, byte_count);
+        queue.waiting.insert((entry.timestamp, record.id, key));
+        // The worker has taken the entry from the queue.
+        self.records[key].queue.push_front(entry.clone());
+        self.hold_process(key, Hold::Quota(Quota::Bytes));
+        true
+    }
+
     /// Parks a process that is in no queue and has no task. Most of its backlog then waits in the log.
     pub(super) fn hold_process(&mut self, key: ProcessKey, hold: Hold) {
         // After an early load there may be nothing to hold, and the record keeps its timer.
@@ -261,7 +309,8 @@ impl Executor {
     /// Releases the processes whose quota has tokens again.
     pub fn release_due_processes(&mut self, now: Instant) {
         let mut released = indexmap::IndexSet::<_, foldhash::fast::RandomState>::default();
-        self.quotas.0.retain(|(owner, _, quota), QuotaQueue { bucket, waiting, is_blocked }| {
+        self.quotas.0.retain(|(owner, _, quota), queue| {
+            let QuotaQueue { bucket, waiting, discarded_bytes, is_blocked } = queue;
             *is_blocked = *quota == Quota::Bulk
                 && self.owners.get_unconfirmed_bytes(owner) > MAX_BULK_UNCONFIRMED_BYTES;
             while !*is_blocked
@@ -271,7 +320,10 @@ impl Executor {
                 // A process that was expedited has left this item behind, and may have added another.
                 let activity = self.records.get(key).map(|record| record.activity);
                 if activity == Some(Activity::Held(Hold::Quota(*quota))) && released.insert(key) {
-                    bucket.take_tokens(now, RELEASE_BYTES);
+                    bucket.take_tokens(
+                        now,
+                        discarded_bytes.get(&key).map_or(RELEASE_BYTES, |size| *size),
+                    );
                     self.records[key].quota_releases[*quota as usize] = true;
                 }
             }
@@ -282,20 +334,37 @@ impl Executor {
         }
     }
 
-    /// Charges the quotas of `owner` in `shard`. The slice has prepaid those in `releases`.
+    /// Returns what the `releases` of the process `key` have paid for the slice that has just ended.
+    pub(super) fn take_prepaid_bytes(
+        &mut self,
+        key: ProcessKey,
+        (owner, shard): (PublicKey, ShardId),
+        releases: QuotaReleases,
+    ) -> PrepaidBytes {
+        let mut prepaid = releases.map(|is_released| RELEASE_BYTES * u64::from(is_released));
+        if let Some(queue) = self.quotas.0.get_mut(&(owner, shard, Quota::Bytes))
+            && let Some(byte_count) = queue.discarded_bytes.remove(&key)
+            && releases[Quota::Bytes as usize]
+        {
+            prepaid[Quota::Bytes as usize] = byte_count;
+        }
+        prepaid
+    }
+
+    /// Charges the quotas of `owner` in `shard`.
     pub(super) fn charge_quotas(
         &mut self,
         now: Instant,
         (owner, shard): (PublicKey, ShardId),
         charges: Charges,
-        releases: QuotaReleases,
+        prepaid: PrepaidBytes,
     ) {
         for (quota, byte_count) in [
             (Quota::Runaways, charges.runaway_bytes),
             (Quota::Bytes, charges.total_bytes),
             (Quota::Bulk, charges.bulk_bytes),
         ] {
-            let prepaid_bytes = RELEASE_BYTES * u64::from(releases[quota as usize]);
+            let prepaid_bytes = prepaid[quota as usize];
             if byte_count > prepaid_bytes
                 && let Some(rate) = get_rate(&self.policy, owner, quota, self.shard_count)
             {

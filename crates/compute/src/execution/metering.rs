@@ -363,7 +363,8 @@ impl Executor {
         if !charges.is_bulk && charges.runaway_bytes == 0 {
             self.meters.contention.add_messages(now, owner, usage.slot_count);
         }
-        self.charge_quotas(now, (owner, shard), charges, releases);
+        let prepaid = self.take_prepaid_bytes(key, (owner, shard), releases);
+        self.charge_quotas(now, (owner, shard), charges, prepaid);
     }
 
     /// Adds `byte_count`, which `cascade` has caused outside its slots here, to the meter `key` and to

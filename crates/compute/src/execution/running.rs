@@ -231,6 +231,9 @@ impl Executor {
             }
             return self.hold_process(key, hold);
         }
+        if unexecuted.is_empty() && self.hold_if_overdrawn(now, key, &executed) {
+            return;
+        }
         let record = &mut self.records[key];
         record.snapshot.as_mut().expect("a waiting process is not evicted").state = state;
         unexecuted.into_iter().rev().for_each(|entry| record.queue.push_front(entry));

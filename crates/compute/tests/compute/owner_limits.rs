@@ -92,6 +92,27 @@ fn byte_limit_applies_before_each_slot_of_a_backlog() {
 }
 
 #[test]
+fn byte_limit_applies_to_slots_that_run_concurrently_on_workers() {
+    const PROCESS_COUNT: usize = 30;
+    let mut harness = Harness::new();
+    let target = harness.spawn_process("owner", 1);
+    let sources = [(); PROCESS_COUNT].map(|()| harness.spawn_process("owner", 0));
+    let limits = OwnerLimits { bytes_per_second: Some(4_000), ..Default::default() };
+    harness.change_policy("administrator", PolicyAction::SetLimits(get_owner(), limits));
+    harness.run_for(SECOND);
+    for source in sources {
+        harness.send_command(source, &format!("spin 200000; send-bytes 8000 {target}"));
+    }
+    harness.run_for(3 * SECOND);
+    // Each member may pass another slot first.
+    let message_count = harness.get_head_slot(target) - 1;
+    assert!((1..=4).contains(&message_count), "{message_count} messages in 3 s");
+    // The rate allows one message in 2.07 s, so no slot is paid for twice.
+    harness.run_until(60 * SECOND, |harness| harness.get_head_slot(target) > PROCESS_COUNT as u64);
+    harness.check_exactly_once();
+}
+
+#[test]
 fn spawn_that_ran_ahead_of_the_process_limit_is_held() {
     let mut harness = Harness::new();
     let process = harness.spawn_process("owner", 0);
