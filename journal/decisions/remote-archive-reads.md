@@ -40,6 +40,14 @@ Hedged fetches were no cause: without faults, 4 of 14,000 fetches were decoded.
 
 The warning was false because a message's age was taken from the clock, and its absence from the auditor's old position. A failed lookup counted as "no slot".
 
+A second round, on a machine with a load of over 100:
+
+| Change | Its gain |
+| --- | --- |
+| A page requests its anchor's block and proof beside its entries | Alone, in the simulator: a cold page of 8 slots takes 470 to 610 ms instead of 610 to 750 ms |
+| While the cache is not busy, a file's last 256 KiB come with its footer, its postings with its directory, and a segment's second file with its first | With the first change, eight pages in turn: 460 ms, four of 180 ms, and three cached ones. Not measured alone, nor on files of the real size |
+| `backup` copies the checkpoints of 16 shards at once, and repeats a failed shard alone | 256 empty shards at 200 ms: 12 s for the whole backup. Their round trips in turn are 51 s |
+
 ## What lost
 
 **Copies in the background** (`3d4c8d71`, removed by `28832efb`). A node whose fetches took 20 ms copied a file after 8 misses, two files at a
@@ -48,12 +56,11 @@ Both sides still counted a large lookup as several misses, which `ac546cfc` has 
 
 **Prefetching a long log's older states in windows of 64**, not committed: a backup took 69 s instead of 82 s while the host's load fell to a third.
 
-**Requesting a segment's second file while its first is fetched**, not committed: it changed no time of 25 cold pages in the simulator's three regions. Its segments are smaller than its files, so real ones may still gain.
+**Requesting a segment's second file while its first is fetched** changed no time of 25 cold pages in the simulator's three regions. Its segments are smaller than its files. Real ones are as large, so the second round keeps it.
 
 ## What remains
 
-- Requesting the anchor's block and proof beside the entries saves one round trip, and is not committed yet. In the simulator, nine cold pages of 8 slots took 470 to 610 ms instead of 610 to 750 ms, and 16 of one slot a mean of 273 ms instead of 340 ms.
-- A page of a deleted log takes 0.5 s at the median and up to 3 s: its footer, directory, postings, entries and anchor follow each other. Eight readers get 10 to 14 MB/s.
-- The copier waits for the slowest of each 64 listings, and `backup` takes the shards in turn. That is most of its 82 s, for 7,300 processes.
+- A cold page still takes three round trips: the file's footer, the postings, and the entries with their anchor. Before the second round it took 0.5 s at the median and up to 3 s, and eight readers got 10 to 14 MB/s.
+- The copier waits for the slowest of each 64 listings.
 - Beyond 1,024 objects per level of those 64 processes, each older checkpoint takes its own round trips again.
 - The refill of an emptied node across regions was not timed. It uses the same copier.

@@ -24,6 +24,8 @@ use crate::{local_copies::LocalCopies, version::Version};
 const READ_AHEAD_CHUNK_COUNT: u64 = 32;
 /// A file's footer precedes its last four bytes, so a read of those requests this many chunks.
 const FOOTER_CHUNK_COUNT: u64 = 4;
+/// Replaces that number unless the cache is busy. The process directory precedes the footer, and is read next.
+const TAIL_CHUNK_COUNT: u64 = 16;
 
 /// The cache is busy while requests exceed this fraction of it.
 const BUSY_DIVISOR: usize = 128;
@@ -304,6 +306,7 @@ impl ArchivedBytes for CachedFile {
         if let Some(copy) = self.copies.get_copy(&self.version) {
             return copy.is_readable();
         }
+        let tail_count = if self.is_cache_busy() { FOOTER_CHUNK_COUNT } else { TAIL_CHUNK_COUNT };
         let (numbers, state) = (self.locate_range(range), &mut *self.cache.state.lock());
         if self.request_chunks(state, numbers.clone()) {
             return true;
@@ -311,7 +314,7 @@ impl ArchivedBytes for CachedFile {
         let end_number = self.locate_range(0..u64::MAX).end;
         let is_resident = |number: u64| state.is_resident(&self.get_chunk_id(number));
         if numbers.end == end_number {
-            self.request_chunks(state, end_number.saturating_sub(FOOTER_CHUNK_COUNT)..end_number);
+            self.request_chunks(state, end_number.saturating_sub(tail_count)..end_number);
         } else if (numbers.start.saturating_sub(2)..numbers.start)
             .filter(|number| is_resident(*number))
             .count()

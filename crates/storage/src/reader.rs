@@ -93,6 +93,9 @@ impl Reader {
         } else {
             let max_bytes = self.reduce_limit(TARGET_BATCH_BYTES);
             let entries = self.log.read_entries(process, *slots.start(), *slots.end(), max_bytes);
+            if entries == Err(StoreError::Fetching) {
+                self.prefetch_anchor(process, &slots);
+            }
             page.entries = entries.map_err(convert_store_error)?;
         }
         let slot = page.entries.last().map_or(*slots.start(), |entry| entry.slot);
@@ -504,6 +507,19 @@ impl Reader {
     fn prefetch_blocks(&self, heights: impl Iterator<Item = Height>) {
         let heights = heights.take(PREFETCHED_BLOCK_COUNT);
         heights.for_each(|height| _ = self.log.read_block_bytes(height));
+    }
+
+    /// Has the block and the proof of the last of `slots` fetched beside a page's entries, if so few
+    /// slots probably fit one page.
+    fn prefetch_anchor(&self, process: ProcessId, slots: &RangeInclusive<Slot>) {
+        let last_slot = *slots.end();
+        if last_slot - slots.start() < MAX_BATCH_ITEMS as Slot
+            && let Ok(&[height]) =
+                self.log.find_heights(process, last_slot, last_slot, 1).as_deref()
+        {
+            _ = self.log.read_block_bytes(height);
+            _ = self.log.prove_blocks(height..=height, self.height());
+        }
     }
 
     fn limit_heights(

@@ -86,6 +86,19 @@ async fn new_disk_is_ready_after_far_fewer_round_trips_than_it_has_shards() {
     start_behind_proxy("shard_count = 256", ROUND_TRIP);
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn backup_takes_far_fewer_round_trips_than_it_has_shards() {
+    const ROUND_TRIP: Duration = Duration::from_millis(200);
+    let directory = start_behind_proxy("shard_count = 256", ROUND_TRIP);
+    let started_at = Instant::now();
+    let backup =
+        run_json(directory.path(), "backup --config nodes/storage-0/node.toml --out saved");
+    let duration = started_at.elapsed();
+    assert_eq!(backup["has_all_checkpoints"], true);
+    assert!(duration < 128 * ROUND_TRIP, "the backup has taken {duration:?}");
+    println!("the backup has taken {duration:?}");
+}
+
 #[test]
 fn refilling_node_is_not_ready_until_the_only_source_of_a_checkpoint_returns() {
     refill_while_only_source_is_down(|cluster, user, source| {

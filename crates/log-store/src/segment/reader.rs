@@ -121,6 +121,11 @@ impl Segment {
             ..offset.wrapping_add(indexes.end * POSTING_BYTES)
     }
 
+    /// Returns the stream offsets of all postings.
+    pub fn locate_all_postings(&self) -> Range<u32> {
+        self.footer.block_offsets[self.footer.block_offsets.len() - 1]..self.footer.nodes_offset
+    }
+
     /// Returns the stream offsets of the Merkle nodes within 64 KiB of the one at `node_index`.
     pub fn locate_nearby_nodes(&self, node_index: u64) -> Range<u32> {
         const DISTANCE_BYTES: u32 = 64 << 10;

@@ -72,3 +72,24 @@ fn checkpoints_are_listed_in_few_round_trips() {
     assert!(checkpoints.len() >= 8, "{} checkpoints", checkpoints.len());
     assert!(time <= 600 * MILLISECOND, "progress: the listing has taken {} ms", time / MILLISECOND);
 }
+
+/// The longest round trip is 140 ms.
+#[test]
+fn pages_of_deleted_logs_take_at_most_three_round_trips() {
+    let (mut simulation, processes) = create_processes_in(build_layout());
+    let mut read_page = |process| {
+        let request =
+            Request::ReadLog { process, first_slot: 1, last_slot: 8, with_provenance: false };
+        let (Response::Log(page), time) = time_request(&mut simulation, request) else {
+            panic!("expected a log page")
+        };
+        assert_eq!(page.entries.len(), 8);
+        time / MILLISECOND
+    };
+    let times = Vec::from_iter(processes.iter().step_by(16).map(|process| read_page(*process)));
+    println!("the pages have taken {times:?} ms");
+    assert!(
+        times.iter().all(|time| *time < 4 * 140),
+        "progress: the pages have taken {times:?} ms"
+    );
+}

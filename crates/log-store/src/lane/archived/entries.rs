@@ -22,6 +22,8 @@ const BUSY_FRAME_COUNT: usize = 96;
 const FRAMES_PER_FILE: usize = 16;
 /// The postings of one row that a call considers.
 const MAX_SLOT_COUNT: u64 = 16_384;
+/// A file's postings are requested beside its directory if they are no longer than this.
+const MAX_PREFETCHED_POSTING_BYTES: usize = 256 << 10;
 const TYPICAL_ENTRY_BYTES: u32 = 1 << 10;
 
 /// Gets the slots of a row that are in a range, and returns whether to continue.
@@ -119,7 +121,11 @@ impl LaneLog {
                 Err(StoreError::Fetching) => {
                     bytes.record_lookup_miss();
                     scan.has_missed = true;
-                    break;
+                    // The slots may be in the segment's next file.
+                    if !scan.may_prefetch() || bytes.is_cache_busy() {
+                        break;
+                    }
+                    height = bytes.file().last_height + 1;
                 }
                 result => return result,
             }
@@ -151,7 +157,13 @@ impl ArchiveScan<'_, '_> {
         slots: &RangeInclusive<Slot>,
         is_local: bool,
     ) -> io::Result<bool> {
-        for row in file.segment.find_process_rows(self.process)? {
+        let rows = file.segment.find_process_rows(self.process).inspect_err(|_| {
+            let postings = file.segment.locate_all_postings();
+            if postings.len() <= MAX_PREFETCHED_POSTING_BYTES && !file.bytes.is_cache_busy() {
+                file.request_stream(postings);
+            }
+        });
+        for row in rows? {
             let (first_slot, last_slot) =
                 (row.get_first_slot().max(*slots.start()), row.last_slot.min(*slots.end()));
             if first_slot > last_slot {
