@@ -10,6 +10,6 @@ A node that missed a query counted as a possible holder, but one that was alread
 
 **Fix.** Every storage node that does not respond counts as a possible holder.
 
-**Cost.** If dead nodes could complete a lost file, a drain waits until they are started on empty disks. Recording which files the operator has given up would avoid that, and needs a new format.
+**Cost.** Dead nodes then kept a drain waiting for a lost file. That has ended for the files that nodes now [record as given up](../decisions/loss-per-file.md).
 
-**Test.** `drain_exempts_no_file_whose_holders_are_down`.
+**Tests.** `drain_exempts_no_file_whose_holders_are_down` and `dead_nodes_keep_no_drain_waiting_for_a_file_that_was_given_up`.

@@ -29,5 +29,4 @@ It takes the redundancy of a file from the model of one file. Each of its eight 
 ## Left open
 
 - Up to a few files' worth of blocks stay in full copies at each loss.
-- Giving up one file still gives up all deleted segments of its lane, which the node rebuilds and deletes again.
-- A new version of a complete file that is open when that file is lost stays open. Four of those would take all jobs for new versions.
+- Giving up one file gave up all deleted segments of its lane, until losses became [per file](loss-per-file.md).

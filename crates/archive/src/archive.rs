@@ -1,6 +1,9 @@
 //! What a node's archive machine shares with its tasks and with the node's other machines.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use parking_lot::{Mutex, RwLock};
 use veract_log_store::{ArchiveDisk, ArchiveReader, ArchivedBytes, Store, StoreError};
@@ -18,7 +21,7 @@ use crate::{
     read_cache::{CachedFile, ReadCache, ReadLease},
     refill_marker,
     status::ArchiveStatus,
-    version::Version,
+    version::{FileId, Version},
 };
 
 const MAX_CACHED_VERSION_COUNT: usize = 4_096;
@@ -38,6 +41,8 @@ pub struct Archive {
     drain_verdict: Mutex<Option<DrainVerdict>>,
     pub(crate) read_cache: Arc<ReadCache>,
     pub(crate) local_copies: Arc<LocalCopies>,
+    /// The files of which this process's repair has found too few fragments.
+    pub(crate) unrepairable_files: Mutex<BTreeSet<FileId>>,
     /// The versions that reads have looked up, by lane and last height.
     versions: Mutex<BTreeMap<(LaneId, Height), Arc<Version>>>,
 }
@@ -62,6 +67,7 @@ impl Archive {
             drain_request: Mutex::default(),
             drain_verdict: Mutex::default(),
             read_cache,
+            unrepairable_files: Mutex::default(),
             versions,
         });
         let has_deleted_segments = !archive.list_deleted_heights().is_empty();
@@ -124,7 +130,7 @@ impl Archive {
         *self.drain_verdict.lock() = Some(verdict);
     }
 
-    /// Whether an operator has given up some of the blocks of `version`, and no repair has returned them. Does no I/O.
+    /// Whether a block of `version` is in a segment that an operator has given up. The file may be intact. Does no I/O.
     pub(crate) fn has_accepted_loss(&self, Version { file, .. }: &Version) -> bool {
         let ranges = self.store.open_lane(file.lane).list_lost_ranges();
         ranges
@@ -132,7 +138,19 @@ impl Archive {
             .any(|lost| *lost.start() <= file.last_height && file.first_height <= *lost.end())
     }
 
-    /// Makes the machine give up the deleted blocks of each lane with a file that it cannot reconstruct. Does no I/O.
+    /// Whether this node is ready without its fragment of `version`. Does no I/O.
+    pub(crate) fn is_fragment_exempt(&self, version: &Version) -> bool {
+        self.is_file_given_up(version)
+            || self.unrepairable_files.lock().contains(&version.id())
+                && self.has_accepted_loss(version)
+    }
+
+    /// Whether an operator has given up this very file, and some of its blocks are still missing. Does no I/O.
+    pub(crate) fn is_file_given_up(&self, Version { file, .. }: &Version) -> bool {
+        self.store.open_lane(file.lane).is_file_given_up(file)
+    }
+
+    /// Makes the machine give up the deleted blocks of each file that it cannot reconstruct. Does no I/O.
     pub fn accept_loss(&self) {
         let lanes = self.list_deleted_heights().into_keys();
         lanes.for_each(|lane| self.store.open_lane(lane).accept_archive_loss());

@@ -230,6 +230,9 @@ impl CatalogUpdate {
                 Ok(ArchiveRecord::Abandon { lane, start_hash }) => {
                     self.apply_abandonment(lane, start_hash)
                 }
+                Ok(ArchiveRecord::AbandonReplacement { id, start_hash }) => {
+                    self.drop_replacement(id, start_hash)
+                }
                 Ok(ArchiveRecord::Complete(proof)) => {
                     self.apply_completion(disk, registry, block, &proof)?
                 }
@@ -301,6 +304,14 @@ impl CatalogUpdate {
                 .retain(|id, _| id.lane != lane || id.number < files.file_count);
         }
         is_valid
+    }
+
+    /// Returns whether the file `id` is complete, and has an open version with `start_hash`.
+    fn drop_replacement(&mut self, id: FileId, start_hash: Hash) -> bool {
+        let started = self.catalog.open_versions.get(&id);
+        id.number < self.catalog.get_lane(id.lane).complete_count
+            && started.is_some_and(|started| started.start_hash == start_hash)
+            && self.catalog.open_versions.remove(&id).is_some()
     }
 
     /// Returns whether `proof` completes the latest version of its file.

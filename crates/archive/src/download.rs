@@ -32,6 +32,7 @@ pub enum Purpose {
     Read(u64),
     /// With the number of its request.
     LocalCopy(u64),
+    LossCheck,
 }
 
 /// The bytes of one fragment that have arrived from one node.
@@ -123,6 +124,11 @@ impl Download {
 
     pub fn has_succeeded(&self) -> bool {
         self.target.is_some() || self.parts.len() >= usize::from(self.version.layout.data_count)
+    }
+
+    /// Whether a majority responds, and each source of this failed download has answered.
+    pub fn is_loss_conclusive(&self, round: &Round, peers: &Peers) -> bool {
+        peers.has_majority(round) && !self.has_silent_source
     }
 
     /// Returns the whole target of a successful download. It may take the time to encode the file.

@@ -41,8 +41,10 @@ struct Pass {
     /// When the current attempt began, or the next one may.
     attempt_at: Instant,
     query: Option<(FragmentQuery, Vec<Version>)>,
-    /// They have missed a query or had no report for it, and are asked again only once an attempt fails.
+    /// They have missed a query, and are asked again only once an attempt fails.
     silent_nodes: BTreeSet<NodeId>,
+    /// They had no report when the last query was sent.
+    down_nodes: BTreeSet<NodeId>,
     /// The distinct sets of nodes on which the confirmed files rely.
     holder_sets: BTreeSet<(Layout, Vec<NodeId>)>,
     /// The `Report::disk_epoch` of each node at the first query that it got.
@@ -99,6 +101,7 @@ impl Pass {
             attempt_at: round.now,
             query,
             silent_nodes,
+            down_nodes: BTreeSet::new(),
             holder_sets,
             disk_epochs,
         };
@@ -134,7 +137,10 @@ impl Pass {
             let holders = Holders::from_registry(&round.registry, version.layout);
             let nodes = query.list_holders(&holders, version);
             let is_given_up = || {
-                let possible = nodes.iter().chain(&self.silent_nodes).copied();
+                // A node that is down may have fragments of a file that only seems lost.
+                let is_uncertain = !round.archive.is_file_given_up(version);
+                let down_nodes = self.down_nodes.iter().filter(|_| is_uncertain);
+                let possible = nodes.iter().chain(&self.silent_nodes).chain(down_nodes).copied();
                 holders.count_fragments(possible) < version.layout.data_count.into()
                     && round.archive.has_accepted_loss(version)
             };
@@ -279,14 +285,11 @@ impl DrainCheck {
         {
             return pass.fail_attempt(round.now, objection);
         }
-        // A node that is down may have fragments of a file that only seems lost.
         let registered = round.registry.nodes().iter().filter(|node| node.can_connect());
-        pass.silent_nodes.extend(
-            registered
-                .filter(|node| asks_all && node.role == NodeRole::Storage)
-                .map(|node| node.id)
-                .filter(|node| !peers.is_responsive(*node)),
-        );
+        pass.down_nodes = registered
+            .filter(|node| node.role == NodeRole::Storage && !peers.is_responsive(node.id))
+            .map(|node| node.id)
+            .collect();
         for (node, report) in reports {
             pass.disk_epochs.entry(node).or_insert(report.disk_epoch);
         }

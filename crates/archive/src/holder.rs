@@ -169,12 +169,13 @@ impl Holder {
             });
         }
         if self.repair.is_some_and(|(repaired, _)| repaired == id)
-            && peers.has_majority(round)
-            && !download.has_silent_source
-            && !self.lost_versions.contains(&download.version)
+            && download.is_loss_conclusive(round, peers)
         {
-            self.lost_versions.truncate(MAX_REPORTED_LOSSES - 1);
-            self.lost_versions.push_front(download.version);
+            round.archive.unrepairable_files.lock().insert(id.file);
+            if !self.lost_versions.contains(&download.version) {
+                self.lost_versions.truncate(MAX_REPORTED_LOSSES - 1);
+                self.lost_versions.push_front(download.version);
+            }
         }
         self.end_fetch(round, id, false);
     }
@@ -188,6 +189,9 @@ impl Holder {
 
     fn end_fetch(&mut self, round: &mut Round, id: FragmentId, is_durable: bool) {
         self.fetches.remove(&id);
+        if is_durable {
+            round.archive.unrepairable_files.lock().remove(&id.file);
+        }
         if let Some(open) = self.open.get_mut(&id.file).filter(|open| open.id == id) {
             let digest = open.started.compute_digest(ArchiveClaim::Stored(id.index));
             open.signature = is_durable.then(|| round.archive.identity.sign(digest));

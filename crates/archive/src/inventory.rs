@@ -76,7 +76,7 @@ fn check_page(
             stored.iter().any(|row| catalog.is_replaced_by(&row.version, &version));
         if index.is_some_and(|index| !stored_ids.contains(&FragmentId::new(&version, index))) {
             // Nothing waits for a file that is given up, but its repair is still tried.
-            counts.missing_count += u64::from(!archive.has_accepted_loss(&version));
+            counts.missing_count += u64::from(!archive.is_fragment_exempt(&version));
             check.lacks_deleted_file |=
                 deleted_heights.overlaps(&(version.file.first_height..=version.file.last_height));
             check.missing.push(version);

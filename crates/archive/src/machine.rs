@@ -166,6 +166,7 @@ impl ArchiveMachine {
         }
         self.server.start_reads(round);
         self.advance_downloads(round);
+        self.loss_check.advance(round);
         while self.fetcher.can_start_download() {
             self.advance_downloads(round);
         }
@@ -187,6 +188,9 @@ impl ArchiveMachine {
                     self.holder.finish_download(round, &self.peers, id, download)
                 }
                 Purpose::Verification => self.verifier.finish_download(round, download),
+                Purpose::LossCheck => {
+                    self.loss_check.finish_download(round, &self.peers, &download)
+                }
                 Purpose::Read(number) => self.fetcher.finish_download(round, number, download),
                 Purpose::LocalCopy(number) => self.fetcher.decode_copy(round, number, download),
             }
@@ -285,8 +289,8 @@ impl ArchiveMachine {
             (TaskResult::CopyWritten(Err(error)), _) => {
                 tracing::warn!(%error, "cannot write the local copy of a file of the archive")
             }
-            (TaskResult::SegmentRepaired(result), _) => {
-                self.segment_repair.finish_task(round, result)
+            (TaskResult::SegmentRepaired(result, next_height), _) => {
+                self.segment_repair.finish_task(round, result, next_height)
             }
             (TaskResult::DeletionPlanned(plan), _) => {
                 self.deletion.start_query(round, &self.peers, plan)
@@ -304,11 +308,17 @@ impl ArchiveMachine {
                 }
             }
             (TaskResult::RefillEnded(result), _) => self.refill.finish_refill(round, result),
-            (TaskResult::LossChecked(lane, result), _) => {
-                if self.loss_check.finish_task(round, &self.peers, lane, result) {
-                    self.inventory
-                        .mark_changed(round.catalog.list_pages().filter(|page| page.lane == lane));
-                }
+            (TaskResult::LossVersionFound(lane, version), _) => self.loss_check.start_download(
+                round,
+                (&self.peers, &mut self.downloads),
+                lane,
+                version,
+                self.follower.has_accepted_loss,
+            ),
+            (TaskResult::LossRecorded(lane, result), _) => {
+                self.loss_check.finish_task(round, lane, result);
+                self.inventory
+                    .mark_changed(round.catalog.list_pages().filter(|page| page.lane == lane));
             }
             (TaskResult::Suspended(task), _) => {
                 self.fetcher.add_waiter(LaneId::ARCHIVE, self.suspended_tasks.add_item(task))
@@ -347,7 +357,6 @@ impl ArchiveMachine {
         }
         self.drain_check.advance(round, &self.peers, is_current);
         self.segment_repair.start_task(round);
-        self.loss_check.advance(round);
         self.inventory.start_check(round);
         if is_current && round.replica.leader == Some(round.node_id()) {
             self.coordinator.get_or_insert_default().advance(round, &self.peers, &self.inventory);
@@ -401,7 +410,7 @@ impl ArchiveMachine {
     /// Whether this node has each fragment of the matching files for which an earlier process may have signed.
     fn has_open_fragments(&self, is_match: impl Fn(FileId) -> bool) -> bool {
         let is_needed =
-            |version: &Version| is_match(version.id()) && !self.archive.has_accepted_loss(version);
+            |version: &Version| is_match(version.id()) && !self.archive.is_fragment_exempt(version);
         let has_all = |height| !self.holder.list_missing_open_versions(height).any(is_needed);
         self.follower.gate_height.is_some_and(has_all)
     }

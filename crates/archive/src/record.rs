@@ -24,6 +24,11 @@ pub enum ArchiveRecord {
         lane: LaneId,
         start_hash: Hash,
     },
+    /// Drops the open version of the complete file `id`, if it has this `start_hash`.
+    AbandonReplacement {
+        id: FileId,
+        start_hash: Hash,
+    },
 }
 
 impl ArchiveRecord {

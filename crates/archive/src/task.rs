@@ -41,7 +41,8 @@ pub enum TaskResult {
     /// With the number of its request.
     CopyDecoded(u64, Bytes),
     CopyWritten(Result<()>),
-    SegmentRepaired(Result<()>),
+    /// With the height at which the next attempt starts if this one has failed.
+    SegmentRepaired(Result<()>, Height),
     DeletionPlanned(Result<Option<DeletionPlan>>),
     /// The next versions that the check of a drain asks for.
     DrainVersionsRead(Result<Vec<Version>>),
@@ -50,8 +51,9 @@ pub enum TaskResult {
     /// The number of segments that a refilling node has discarded.
     Discarded(Result<u32>),
     RefillEnded(Result<()>),
-    /// With the next height to check.
-    LossChecked(LaneId, Result<Height>),
+    /// The next version that the check after `accept-data-loss` reads.
+    LossVersionFound(LaneId, Result<Option<Version>>),
+    LossRecorded(LaneId, Result<()>),
     /// The task lacks bytes of the archive, and runs again once they are fetched.
     Suspended(ResumableTask),
 }

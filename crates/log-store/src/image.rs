@@ -61,8 +61,9 @@ impl StoreImage {
     /// Whether a running source has deleted segments that this image takes for present. Blocking.
     pub fn has_later_deletion(&self) -> Result<bool> {
         for lane in self.manifests.keys() {
-            let count = self.store.open_lane(*lane).count_deleted_segments();
-            if ArchivedPrefix::read_latest(&self.source, *lane)?.count_deleted() > count {
+            let log = self.store.open_lane(*lane);
+            let deleted = ArchivedPrefix::read_latest(&self.source, *lane)?.list_deleted_ranges();
+            if !deleted.into_iter().flatten().all(|number| log.is_segment_deleted(number)) {
                 return Ok(true);
             }
         }

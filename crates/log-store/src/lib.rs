@@ -42,8 +42,8 @@ pub use files::Format;
 pub use health::StoreHealth;
 pub use image::StoreImage;
 pub use lane::{
-    HeightSet, LaneLog, LaneOutline, LogBase, NodePosition, RowFileReceiver, RowFileWriter,
-    SkippedBlocks, StoredSnapshot,
+    ArchiveLoss, HeightSet, LaneLog, LaneOutline, LogBase, NodePosition, RowFileReceiver,
+    RowFileWriter, SkippedBlocks, StoredSnapshot,
 };
 pub use objects::{CollectionSummary, ObjectRepository, ObjectSet, OfflineObjects};
 pub use options::{OpenFileLimits, StoreOptions};

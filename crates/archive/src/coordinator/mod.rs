@@ -17,7 +17,7 @@ use crate::{
     message::SealRequest,
     peers::Peers,
     placement::{needs_new_version, select_layout},
-    record::{ArchiveClaim, ArchiveRecord},
+    record::{ArchiveClaim, ArchiveRecord, StartedVersion},
     round::{RETRY_INTERVAL, Round, STEP_TIMEOUT},
     task::TaskResult,
     version::{FileId, Layout, PageId, Version},
@@ -82,7 +82,7 @@ impl Coordinator {
 
     pub fn advance(&mut self, round: &mut Round, peers: &Peers, inventory: &Inventory) {
         self.follow_catalog(round);
-        self.abandon_lost_files(round);
+        self.abandon_lost_files(round, peers);
         let layout = self.select_layout(round, peers);
         self.workers.busy = self.jobs.values().flat_map(Job::list_workers).collect();
         self.jobs.retain(|_, job| job.advance(round, &mut self.workers, layout));
@@ -187,7 +187,8 @@ impl Coordinator {
     }
 
     /// A file that needs an accepted loss cannot be verified, and no later one is completed before it.
-    fn abandon_lost_files(&mut self, round: &mut Round) {
+    /// Nor can a new version of a lost file, which would keep its job for ever.
+    fn abandon_lost_files(&mut self, round: &mut Round, peers: &Peers) {
         if round.now < self.abandonment_due_at {
             return;
         }
@@ -202,6 +203,16 @@ impl Coordinator {
             {
                 let start_hash = started.start_hash;
                 round.propose(&ArchiveRecord::Abandon { lane, start_hash });
+            }
+        }
+        let catalog = round.catalog.clone();
+        for (&id, StartedVersion { version, start_hash, .. }) in &catalog.open_versions {
+            let mut losses = peers.reports().flat_map(|(_, report)| &report.lost_versions);
+            if id.number < catalog.get_lane(id.lane).complete_count
+                && round.archive.store.open_lane(id.lane).lacks_accepted_blocks(&version.file)
+                && (round.archive.is_file_given_up(version) || losses.any(|lost| lost.0 == id))
+            {
+                round.propose(&ArchiveRecord::AbandonReplacement { id, start_hash: *start_hash });
             }
         }
     }

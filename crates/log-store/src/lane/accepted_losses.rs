@@ -17,8 +17,10 @@ use crate::index::SourceId;
 
 const ACCEPTED_LOSSES_FORMAT: Format = Format { magic: *b"VRCT-LOS", version: 1 };
 const RETAINED_NODES_FORMAT: Format = Format { magic: *b"VRCT-NOD", version: 1 };
+const LOST_FILES_FORMAT: Format = Format { magic: *b"VRCT-LFI", version: 1 };
 const FILE_NAME: &str = "accepted-losses";
 const NODES_FILE_NAME: &str = "retained-nodes";
+const ROOTS_FILE_NAME: &str = "lost-archive-files";
 
 /// What a lane stores about its accepted losses.
 #[derive(Clone, Default, PartialEq)]
@@ -26,6 +28,8 @@ pub(super) struct LossRecord {
     pub segments: BTreeSet<SourceId>,
     /// Merkle nodes of those segments.
     pub nodes: BTreeMap<NodePosition, Hash>,
+    /// The roots of the archive's files that were given up. Those segments may hold blocks of other files too.
+    pub file_roots: BTreeSet<Hash>,
 }
 
 impl LossRecord {
@@ -33,11 +37,24 @@ impl LossRecord {
         let segments = files.read_value(&get_lane_path(lane, FILE_NAME), ACCEPTED_LOSSES_FORMAT)?;
         let nodes =
             files.read_value(&get_lane_path(lane, NODES_FILE_NAME), RETAINED_NODES_FORMAT)?;
-        Ok(Self { segments: segments.unwrap_or_default(), nodes: nodes.unwrap_or_default() })
+        let file_roots =
+            files.read_value(&get_lane_path(lane, ROOTS_FILE_NAME), LOST_FILES_FORMAT)?;
+        Ok(Self {
+            segments: segments.unwrap_or_default(),
+            nodes: nodes.unwrap_or_default(),
+            file_roots: file_roots.unwrap_or_default(),
+        })
     }
 
     pub fn write(&self, files: &Files, lane: LaneId) -> Result<()> {
-        let Self { segments, nodes } = self;
+        let Self { segments, nodes, file_roots } = self;
+        if !file_roots.is_empty() {
+            files.write_value(
+                &get_lane_path(lane, ROOTS_FILE_NAME),
+                LOST_FILES_FORMAT,
+                file_roots,
+            )?;
+        }
         files.write_value(&get_lane_path(lane, NODES_FILE_NAME), RETAINED_NODES_FORMAT, nodes)?;
         files.write_value(&get_lane_path(lane, FILE_NAME), ACCEPTED_LOSSES_FORMAT, segments)
     }
@@ -186,7 +203,8 @@ impl LaneLog {
     pub(super) fn build_loss_record(&self) -> LossRecord {
         let get_source_id = |number| self.get_manifest().get_source_id(number);
         let segments = self.list_lost_segments().into_iter().map(get_source_id).collect();
-        LossRecord { segments, nodes: self.0.retained_nodes.lock().clone() }
+        let file_roots = self.0.saved_losses.lock().file_roots.clone();
+        LossRecord { segments, nodes: self.0.retained_nodes.lock().clone(), file_roots }
     }
 
     fn list_lost_segments(&self) -> Vec<u32> {

@@ -22,7 +22,9 @@ pub(super) fn get_boundary_name(lane: LaneId, segment_number: u32) -> String {
 }
 
 /// Returns the nodes that the blocks at `heights` complete, and whose sibling has another block.
-fn list_boundary_positions(heights: RangeInclusive<Height>) -> impl Iterator<Item = NodePosition> {
+pub(super) fn list_boundary_positions(
+    heights: RangeInclusive<Height>,
+) -> impl Iterator<Item = NodePosition> {
     // The right siblings of the peaks before the first block, and of those peaks' ancestors.
     let earlier_count = heights.start() - 1;
     let levels = (0..u64::BITS - 1).filter(move |_| earlier_count > 0);

@@ -39,6 +39,7 @@ use veract_protocol::{Certificate, Hash, HashedBlock, Height, LaneId, Term};
 
 use self::accepted_losses::LossRecord;
 pub(crate) use self::accepted_losses::{has_accepted_loss, read_retained_node};
+pub use self::archived::ArchiveLoss;
 pub(crate) use self::archived::ArchivedPrefix;
 use self::archived::ArchivedState;
 pub use self::base::{LogBase, SkippedBlocks};

@@ -3,7 +3,7 @@
 //! The log takes a peer's list of segments, and the snapshot at their end. It then resembles one whose
 //! volume is lost, and [`LaneLog::repair`] fills the segments that still exist.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -26,6 +26,10 @@ pub struct LaneOutline {
     are_lost: Vec<bool>,
     /// Merkle nodes of the lost segments.
     retained_nodes: BTreeMap<NodePosition, Hash>,
+    /// The blocks of the lost segments that survive. They may exist nowhere else, so no follower is ready without them.
+    salvaged_blocks: Vec<Bytes>,
+    /// The roots of the archive's files that were given up.
+    lost_file_roots: BTreeSet<Hash>,
     /// The state after the last block.
     snapshot: Option<Bytes>,
     /// The rows that `snapshot` omits, in ascending order.
@@ -65,7 +69,18 @@ impl LaneLog {
         let rows = stored.iter().flat_map(|stored| stored.row_files.scan_rows(0, RowKey::MIN));
         let rows = (rows.collect::<Result<_, _>>()).map_err(StoreError::from_cause)?;
         let (are_lost, snapshot) = (are_lost.collect(), stored.map(|stored| stored.bytes));
-        Ok(Some(LaneOutline { are_lost, manifest, retained_nodes, snapshot, rows }))
+        let salvaged_blocks =
+            self.list_salvaged_blocks().iter().map(|block| block.bytes.clone()).collect();
+        let lost_file_roots = self.0.saved_losses.lock().file_roots.clone();
+        Ok(Some(LaneOutline {
+            are_lost,
+            manifest,
+            retained_nodes,
+            salvaged_blocks,
+            lost_file_roots,
+            snapshot,
+            rows,
+        }))
     }
 
     /// Returns the manifest of a log with the committed blocks up to `height`, all sealed. Blocking.
@@ -130,11 +145,13 @@ impl LaneLog {
             );
             losses.segments.extend(is_lost.then(|| manifest.get_source_id(number)));
         }
+        losses.file_roots.extend(&outline.lost_file_roots);
         losses.nodes.extend(&outline.retained_nodes);
         losses.nodes.extend(list_peak_positions(height).zip(manifest.peaks.clone()));
 
-        // The manifest is the commit point. Until then, a start ignores the other two files.
+        // The manifest is the commit point. Until then, a start ignores the other files.
         losses.write(files, lane)?;
+        self.extend_saved_salvage(outline.salvaged_blocks.iter().cloned())?;
         self.write_outline_snapshot(&outline)?;
         self.0.shared.wal.sync()?;
         manifest.write(files, lane)?;
@@ -143,7 +160,7 @@ impl LaneLog {
         self.0.state.write().extend_manifest(manifest);
         self.0.damaged_segments.lock().append(&mut damages);
         tracing::warn!(%lane, shared_height, height, "continuing after an accepted loss of blocks");
-        Ok(())
+        self.add_salvaged_blocks(outline.salvaged_blocks)
     }
 
     /// The caller holds `snapshot_lock`.

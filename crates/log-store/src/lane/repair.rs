@@ -21,7 +21,7 @@ use crate::segment::{IndexedBlock, Segment, SegmentBuilder};
 pub(super) struct SegmentDamage {
     /// Unreadable blocks without a replacement. Empty if only derived data is damaged, or if the page
     /// cache still has the blocks.
-    missing_heights: HeightSet,
+    pub missing_heights: HeightSet,
     pub replacements: BTreeMap<Height, Arc<IndexedBlock>>,
     /// From peers, for a segment that is or follows an accepted loss.
     pub spanning_nodes: BTreeMap<NodePosition, Hash>,
@@ -43,6 +43,11 @@ impl SegmentDamage {
 
     pub fn into_skipped(self) -> Self {
         Self { is_skipped: true, ..self }
+    }
+
+    pub fn insert_replacement(&mut self, block: Arc<IndexedBlock>) {
+        self.missing_heights.remove(block.height..=block.height);
+        self.replacements.insert(block.height, block);
     }
 
     /// Has the block at `height` fetched again.
@@ -258,9 +263,7 @@ impl LaneLog {
         }
         let replacement = Arc::new(IndexedBlock::new(block));
         let mut segments = self.0.damaged_segments.lock();
-        let damage = segments.entry(segment_number).or_default();
-        damage.missing_heights.remove(height..=height);
-        damage.replacements.insert(height, replacement);
+        segments.entry(segment_number).or_default().insert_replacement(replacement);
         Ok(())
     }
 

@@ -133,26 +133,49 @@ impl LaneLog {
     pub(super) fn save_salvage(&self) -> Result<()> {
         let blocks =
             Vec::from_iter(self.list_salvaged_blocks().iter().map(|block| block.bytes.clone()));
-        let (block_count, saved): (_, SavedSalvage) =
-            (blocks.len(), (blocks, self.list_salvaged_nodes()));
+        self.write_salvage((blocks, self.list_salvaged_nodes()))
+    }
+
+    fn write_salvage(&self, saved: SavedSalvage) -> Result<()> {
+        let block_count = saved.0.len();
         self.0.shared.files.write_value(&get_salvage_name(self.0.id), SALVAGE_FORMAT, saved)?;
         self.0.saved_salvage_count.store(block_count, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Peers supply the blocks of a damaged file again.
+    /// Saves `new_blocks` before the commit of the loss that they belong to.
+    pub(super) fn extend_saved_salvage(
+        &self,
+        new_blocks: impl Iterator<Item = Bytes>,
+    ) -> Result<()> {
+        let (mut blocks, nodes) = self.read_saved_salvage()?;
+        blocks.extend(new_blocks);
+        self.write_salvage((blocks, nodes))
+    }
+
     pub(super) fn load_salvage(&self) -> Result<()> {
-        let saved = self.0.shared.files.read_value(&get_salvage_name(self.0.id), SALVAGE_FORMAT)?;
-        let (blocks, nodes): SavedSalvage = saved.unwrap_or_default();
+        let (blocks, nodes) = self.read_saved_salvage()?;
         self.0.saved_salvage_count.store(blocks.len(), Ordering::Relaxed);
+        self.add_salvaged_blocks(blocks)?;
+        self.add_peer_nodes(nodes.into_iter());
+        Ok(())
+    }
+
+    /// Takes those of the encoded `blocks` that this log lacks.
+    pub(super) fn add_salvaged_blocks(&self, blocks: Vec<Bytes>) -> Result<()> {
         for bytes in blocks {
             let block = HashedBlock::decode(bytes).map_err(create_damage_error)?;
             if self.get_term(block.height()) == Some(block.metadata.term) {
                 self.add_replacement(&block)?;
             }
         }
-        self.add_peer_nodes(nodes.into_iter());
         Ok(())
+    }
+
+    /// Peers supply the blocks of a damaged file again.
+    fn read_saved_salvage(&self) -> Result<SavedSalvage> {
+        let saved = self.0.shared.files.read_value(&get_salvage_name(self.0.id), SALVAGE_FORMAT)?;
+        Ok(saved.unwrap_or_default())
     }
 
     /// Returns the Merkle nodes of lost segments that peers have supplied.
@@ -163,7 +186,7 @@ impl LaneLog {
     }
 
     /// Returns them in height order.
-    fn list_salvaged_blocks(&self) -> Vec<Arc<IndexedBlock>> {
+    pub(super) fn list_salvaged_blocks(&self) -> Vec<Arc<IndexedBlock>> {
         let segments = self.0.damaged_segments.lock();
         let losses = segments.values().filter(|damage| damage.is_loss_accepted);
         losses.flat_map(|damage| damage.replacements.values().cloned()).collect()

@@ -84,7 +84,7 @@ impl LaneLog {
     }
 
     /// Returns the peaks before the blocks at `heights`, and the committed right siblings above the last one.
-    fn list_edge_positions(
+    pub(super) fn list_edge_positions(
         &self,
         heights: RangeInclusive<Height>,
     ) -> impl Iterator<Item = NodePosition> + use<> {

@@ -279,7 +279,9 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
     let scenario = Scenario::new(9 << 10);
     let (store, log) = scenario.delete_segments();
     let (deleted_height, last_height) = (log.get_deleted_height(), log.get_last_height());
-    log.give_up_deleted_segments().unwrap();
+    let files = Vec::from_iter(scenario.archive.0.iter().map(|file| file.file));
+    log.give_up_deleted_segments(&mut ArchiveLoss::new(&files, None)).unwrap();
+    assert_eq!(log.get_deleted_height(), 0);
     let ranges = log.list_lost_ranges();
     assert_eq!([*ranges[0].start(), *ranges.last().unwrap().end()], [1, deleted_height]);
     drop((store, log));
@@ -293,6 +295,83 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
         log.repair_from_archive(0).unwrap();
     }
     scenario.model.assert_equal(&log);
+}
+
+#[test]
+fn lost_file_takes_no_other_block_from_the_log_its_backup_or_its_outline() {
+    let mut resumed_count = 0;
+    for (file_bytes, index) in [(9 << 10, 0), (9 << 10, 3), (9 << 10, 6), (30 << 10, 1)] {
+        let mut scenario = Scenario::new(file_bytes);
+        let deleted_heights = scenario.delete_segments().1.get_deleted_heights();
+        let mut files = scenario.archive.0.clone();
+        let lost_file = files.remove(index).file;
+        scenario.archive = MemoryArchive(files).into();
+        let lost_heights = lost_file.first_height..=lost_file.last_height;
+        assert_eq!(deleted_heights.gaps(&lost_heights).next(), None);
+        let assert_loss = |log: &LaneLog| {
+            let damaged = HeightSet::from_iter(log.get_damaged_ranges());
+            assert_eq!(damaged, HeightSet::from_iter([lost_heights.clone()]));
+            assert!(log.is_file_given_up(&lost_file));
+            assert!(!scenario.archive.0.iter().any(|other| log.is_file_given_up(&other.file)));
+            for block in &scenario.model.blocks {
+                if !lost_heights.contains(&block.height()) {
+                    assert_eq!(log.read_block_bytes(block.height()).as_ref(), Ok(block.bytes()));
+                }
+            }
+        };
+
+        let store = open_store(&scenario.disk);
+        let log = scenario.attach_archive(&store);
+        let loss = &mut ArchiveLoss::new(&[lost_file], None);
+        scenario.is_resident.store(false, Ordering::Relaxed);
+        let result = log.give_up_deleted_segments(loss);
+        scenario.is_resident.store(true, Ordering::Relaxed);
+        // A file whose ends are those of segments needs no read.
+        if result.is_err() {
+            assert_eq!((result, log.list_lost_ranges()), (Err(StoreError::Fetching), vec![]));
+            log.give_up_deleted_segments(loss).unwrap();
+            resumed_count += 1;
+        }
+        assert_loss(&log);
+        assert!(log.list_lost_ranges().iter().all(|heights| {
+            *heights.start() <= lost_file.last_height && lost_file.first_height <= *heights.end()
+        }));
+        drop((store, log));
+        scenario.disk.simulate_power_loss();
+        let store = open_store(&scenario.disk);
+        let log = scenario.attach_archive(&store);
+        assert_loss(&log);
+        for height in 1..=scenario.model.get_height() {
+            if !log.is_block_lost(height) {
+                let proof = log.prove_blocks(height..=height, scenario.model.get_height());
+                assert_eq!(proof, Ok(scenario.model.prove_block(height)));
+            }
+        }
+
+        let backup = MemoryDisk::new(2);
+        let mut fetch_blocks = |_, heights: std::ops::RangeInclusive<Height>| {
+            let read_block = |height| HashedBlock::decode(log.read_block_bytes(height).unwrap());
+            Ok(heights.map(|height| read_block(height).unwrap()).collect())
+        };
+        let (source, destination) = (Arc::new(scenario.disk.clone()), Arc::new(backup.clone()));
+        copy_store_with_optional_lanes(source, destination, NETWORK_ID, &[], &mut fetch_blocks)
+            .unwrap();
+        backup.remove_file(RESTORE_MARKER_NAME).unwrap();
+        assert_loss(&open_store(&backup).open_lane(LANE));
+
+        let (disk, outline) = (MemoryDisk::new(3), log.read_outline().unwrap().unwrap());
+        open_store(&disk).open_lane(LANE).install_outline(outline).unwrap();
+        disk.simulate_power_loss();
+        let store = open_store(&disk);
+        let follower = store.open_lane(LANE);
+        // Its gate waits only for these.
+        while let Some(heights) = follower.find_unaccepted_damage() {
+            let blocks = heights.map(|height| scenario.model.blocks[height as usize - 1].clone());
+            follower.repair(Vec::from_iter(blocks)).unwrap();
+        }
+        assert_loss(&follower);
+    }
+    assert!(resumed_count > 1);
 }
 
 #[test]

@@ -139,6 +139,16 @@ impl World {
                 }
                 return;
             }
+            ArchiveRecord::AbandonReplacement { id, start_hash } => {
+                let ArchiveHistory { open_versions, complete_versions, .. } = &mut self.archive;
+                let started =
+                    open_versions.get(&id).filter(|_| complete_versions.contains_key(&id));
+                if started.is_some_and(|started| started.start_hash == start_hash) {
+                    open_versions.remove(&id);
+                    self.add_count("sim_abandoned_replacements", 1);
+                }
+                return;
+            }
             ArchiveRecord::Start(version) | ArchiveRecord::StartAfterGap(version) => {
                 let history = &mut self.archive;
                 if history.accepts_start(&version, allows_gap) {

@@ -170,7 +170,7 @@ fn drained_nodes_that_run_keep_a_file_from_counting_as_lost() {
 }
 
 #[test]
-fn accepted_loss_of_one_file_leaves_the_others_checked_and_repaired() {
+fn accepted_loss_of_one_file_leaves_the_others_checked_and_readable() {
     let mut simulation = create_simulation(23, 7, SECOND);
     let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
     let pack_name = format!("archive/lane-{}/00000000-0.pack", lane.0);
@@ -189,13 +189,11 @@ fn accepted_loss_of_one_file_leaves_the_others_checked_and_repaired() {
     world.run_for(5 * SECOND);
     nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
     world.wait_until("the loss", 60 * SECOND, |world| {
-        nodes.iter().all(|node| world.get_deleted_height(*node, lane) == 0)
+        nodes.iter().all(|node| !world.get_deleted_heights(*node, lane).contains(&1))
     });
     drain_nodes(world, &nodes[6..]);
     world.run_for(5 * SECOND);
     world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
     assert!(world.get_count("archive_drain_checked_files") > 0, "drain: no file was checked");
-    world.wait_until("the repair of later files", 60 * SECOND, |world| {
-        world.get_count("archive_segment_repairs") >= 3 * nodes.len() as u64
-    });
+    world.read_deleted_blocks(&nodes[..6]);
 }

@@ -1,7 +1,8 @@
 //! The archive, deletions, refills and drains go on after an accepted loss.
 
 use veract_archive::FileId;
-use veract_protocol::{Height, LaneId, MILLISECOND, NodeId, NodeRole, SECOND};
+use veract_log_store::HeightSet;
+use veract_protocol::{Height, LaneId, MILLISECOND, MembershipChange, NodeId, NodeRole, SECOND};
 use veract_sim::{DiskDamage, Fault, Layout, World};
 
 use crate::{
@@ -39,10 +40,16 @@ fn enable_archive_late(seed: u64) -> (Simulation, Vec<NodeId>) {
 }
 
 fn lose_segment(simulation: &mut Simulation, nodes: &[NodeId], number: u32) {
+    lose_segments(simulation, nodes, number..number + 1);
+}
+
+fn lose_segments(simulation: &mut Simulation, nodes: &[NodeId], numbers: std::ops::Range<u32>) {
     let (world, LaneId(lane)) = (&mut simulation.world, simulation.lane);
     world.inject_fault(Fault::Kill(nodes.to_vec()), SECOND);
     for node in nodes {
-        world.remove_file(*node, &format!("lane-{lane}/segments/{number:010}.segment"));
+        for number in numbers.clone() {
+            world.remove_file(*node, &format!("lane-{lane}/segments/{number:010}.segment"));
+        }
     }
     let consent = world.start_fault(Fault::GateOverride(nodes.to_vec()));
     assert!(simulation.is_assigned_within(45 * SECOND));
@@ -136,6 +143,10 @@ fn lost_files_keep_no_later_one_from_being_encoded_again_for_a_drain() {
     world.read_deleted_blocks(&nodes[..3]);
 }
 
+fn list_missing_heights(world: &World, node: NodeId, lane: LaneId) -> HeightSet {
+    HeightSet::from_iter(world.open_lane_log(node, lane).unwrap().get_damaged_ranges())
+}
+
 /// Returns a network of seven nodes that has accepted the loss of its lane's first file. The second one,
 /// which it also returns, is intact, but shares a segment with the first.
 fn lose_first_file() -> (Simulation, Vec<NodeId>, FileId) {
@@ -151,10 +162,17 @@ fn lose_first_file() -> (Simulation, Vec<NodeId>, FileId) {
     }
     world.run_for(5 * SECOND);
     // That byte belongs to a stored hash, which a read of the whole fragment could do without.
-    let first = &world.archive.complete_versions[&FileId { lane, number: 0 }];
-    assert!(nodes.iter().all(|node| world.read_fragment(*node, first).is_none()));
+    let first = world.archive.complete_versions[&FileId { lane, number: 0 }].clone();
+    assert!(nodes.iter().all(|node| world.read_fragment(*node, &first).is_none()));
     nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
-    world.run_for(60 * SECOND);
+    let lost_heights = HeightSet::from_iter([first.file.first_height..=first.file.last_height]);
+    for _ in 0..600 {
+        world.run_for(100 * MILLISECOND);
+        for node in &nodes {
+            let missing = list_missing_heights(world, *node, lane);
+            assert!(missing.is_empty() || missing == lost_heights, "P1: {missing:?} is given up");
+        }
+    }
     let second = world
         .archive
         .complete_versions
@@ -165,7 +183,7 @@ fn lose_first_file() -> (Simulation, Vec<NodeId>, FileId) {
         assert!(world.open_lane_log(*node, lane).unwrap().is_block_lost(file.first_height));
         assert!(
             world.get_deleted_height(*node, lane) > file.last_height,
-            "no later block is deleted again"
+            "no later block stays deleted"
         );
     }
     (simulation, nodes, id)
@@ -173,7 +191,8 @@ fn lose_first_file() -> (Simulation, Vec<NodeId>, FileId) {
 
 #[test]
 fn drain_exempts_no_file_whose_holders_are_down() {
-    let (mut simulation, nodes, _) = lose_first_file();
+    // The operator has given up segments, and no file.
+    let (mut simulation, nodes) = lose_first_file_without_deletion();
     let world = &mut simulation.world;
     drain_nodes(world, &nodes[2..]);
     world.run_for(5 * SECOND);
@@ -184,6 +203,102 @@ fn drain_exempts_no_file_whose_holders_are_down() {
         world.run_for(200 * MILLISECOND);
     }
     assert_eq!(world.get_count("archive_drain_checked_files"), 0);
+}
+
+#[test]
+fn dead_nodes_keep_no_drain_waiting_for_a_file_that_was_given_up() {
+    let (mut simulation, nodes, _) = lose_first_file();
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let data_count = world.archive.complete_versions[&FileId { lane, number: 0 }].layout.data_count;
+    let dead_nodes = &nodes[nodes.len() - usize::from(data_count)..];
+    world.start_fault(Fault::Kill(dead_nodes.to_vec()));
+    world.run_for(10 * SECOND);
+    drain_nodes(world, dead_nodes);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+}
+
+#[test]
+fn emptied_node_is_ready_only_with_every_surviving_fragment_and_block() {
+    let (mut simulation, nodes, _) = lose_first_file();
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let lost_heights = list_missing_heights(world, nodes[0], lane);
+    for node in &nodes {
+        world.inject_fault(Fault::DiskDamage(*node, DiskDamage::Empty), MILLISECOND);
+        world.run_for(10 * MILLISECOND);
+        world.wait_until("the refill", 120 * SECOND, |world| {
+            let status = world.get_archive_status(*node);
+            world.is_node_ready(*node) && status.is_ready && !status.is_refilling
+        });
+        let missing = list_missing_heights(world, *node, lane);
+        assert!(
+            missing.iter().all(|heights| lost_heights.gaps(heights).next().is_none()),
+            "P1: node {node} lacks {missing:?}"
+        );
+        for (id, version) in &world.archive.complete_versions {
+            let is_lost = *id == FileId { lane, number: 0 };
+            assert!(is_lost || world.read_fragment(*node, version).is_some(), "P1: {id:?}");
+        }
+    }
+}
+
+/// Returns a network of seven nodes that deletes nothing, and has lost the first two segments of its lane and the
+/// fragments of its first file.
+fn lose_first_file_without_deletion() -> (Simulation, Vec<NodeId>) {
+    let mut simulation = create_simulation(23, 7, 3600 * SECOND);
+    let (nodes, lane) = (simulation.world.list_nodes(NodeRole::Storage), simulation.lane);
+    archive_files(&mut simulation, 8);
+    simulation.heal_and_verify();
+    for node in &nodes {
+        simulation
+            .world
+            .damage_first_byte(*node, &format!("archive/lane-{}/00000000-0.pack", lane.0));
+    }
+    lose_segments(&mut simulation, &nodes, 0..2);
+    (simulation, nodes)
+}
+
+#[test]
+fn nodes_with_an_accepted_loss_are_no_full_copies_for_a_drain() {
+    let (mut simulation, nodes) = lose_first_file_without_deletion();
+    let world = &mut simulation.world;
+    drain_nodes(world, &nodes[6..]);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+    assert_eq!(world.get_count("archive_deleted_segments"), 0);
+    assert!(world.get_count("archive_drain_checked_files") > 0, "drain: no file was checked");
+}
+
+#[test]
+fn lost_segment_gets_the_blocks_of_an_intact_file_behind_a_lost_one() {
+    let (mut simulation, nodes) = lose_first_file_without_deletion();
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let file = world.archive.complete_versions[&FileId { lane, number: 0 }].file;
+    assert!(world.open_lane_log(nodes[0], lane).unwrap().is_block_lost(file.last_height + 1));
+    world.wait_until("the repair of later files", 60 * SECOND, |world| {
+        nodes.iter().all(|node| {
+            list_missing_heights(world, *node, lane) == HeightSet::from_iter([1..=file.last_height])
+                && world.get_archive_status(*node).is_ready
+        })
+    });
+}
+
+#[test]
+fn open_version_of_a_file_that_is_then_lost_is_abandoned() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(5, 7);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let id = FileId { lane, number: 0 };
+    nodes[3..].iter().for_each(|node| world.change_membership(MembershipChange::Drain(*node)));
+    world.wait_until("a new version", 120 * SECOND, |world| {
+        world.archive.open_versions.contains_key(&id)
+    });
+    world.inject_fault(Fault::Kill(nodes.clone()), SECOND);
+    nodes.iter().for_each(|node| world.erase_archive(*node));
+    world.run_for(10 * SECOND);
+    assert!(world.archive.open_versions.contains_key(&id));
+    nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
+    world.wait_until("the abandonment", 120 * SECOND, |world| {
+        !world.archive.open_versions.contains_key(&id)
+    });
+    delete_new_blocks(&mut simulation, &nodes[..3]);
 }
 
 #[test]

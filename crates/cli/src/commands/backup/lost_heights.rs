@@ -2,10 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::RangeInclusive;
 
 use anyhow::anyhow;
 use veract_config::format_lane;
-use veract_log_store::{LaneLog, StoreImage};
+use veract_log_store::{HeightSet, LaneLog, StoreImage};
 use veract_protocol::{Height, LaneId};
 
 use crate::failure::{Classify, CommandResult, Failure};
@@ -28,14 +29,19 @@ pub fn check_snapshot(image: &StoreImage, lane: LaneId) -> CommandResult {
 #[derive(serde::Serialize)]
 pub struct LostHeights(BTreeMap<String, Vec<[Height; 2]>>);
 
+/// Returns the bounds of `ranges` up to `last_height`. Nodes seal at different heights, so only merged
+/// ranges are equal on all of them.
+fn merge_ranges(ranges: Vec<RangeInclusive<Height>>, last_height: Height) -> Vec<[Height; 2]> {
+    let ranges =
+        HeightSet::from_iter(ranges).into_iter().filter(|lost| *lost.start() <= last_height);
+    ranges.map(|lost| [*lost.start(), last_height.min(*lost.end())]).collect()
+}
+
 impl LostHeights {
     /// Takes each log with the height up to which it is copied.
     pub fn from_logs(logs: impl Iterator<Item = (LaneId, LaneLog, Height)>) -> Self {
         let list_ranges = |(lane, log, height): (LaneId, LaneLog, Height)| {
-            let ranges =
-                log.get_damaged_ranges().into_iter().filter(|lost| *lost.start() <= height);
-            let ranges =
-                Vec::from_iter(ranges.map(|lost| [*lost.start(), height.min(*lost.end())]));
+            let ranges = merge_ranges(log.get_damaged_ranges(), height);
             (!ranges.is_empty()).then(|| (format_lane(lane), ranges))
         };
         Self(logs.filter_map(list_ranges).collect())
@@ -59,5 +65,16 @@ impl fmt::Display for LostHeights {
              holds them: `veract backup --base` with it writes a backup that includes them.",
             ranges.join("; ")
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn adjacent_lost_ranges_are_merged() {
+        let ranges = vec![163..=167, 168..=181, 183..=190, 200..=210];
+        assert_eq!(merge_ranges(ranges, 185), [[163, 181], [183, 185]]);
     }
 }

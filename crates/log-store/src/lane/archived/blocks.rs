@@ -9,7 +9,7 @@ use veract_protocol::{Hash, HashedBlock, Height};
 use super::prefix::UpperNodes;
 use crate::error::{Result, StoreError, create_damage_error};
 use crate::lane::LaneLog;
-use crate::lane::tree::{count_nodes, locate_node};
+use crate::lane::tree::{count_nodes, list_spanning_positions, locate_node};
 use crate::segment::IndexedBlock;
 
 /// A read of many blocks requests this much at a time.
@@ -46,21 +46,25 @@ impl LaneLog {
         })
     }
 
-    /// Returns a node that a deleted segment has completed. Blocking.
-    pub(in crate::lane) fn read_archived_node(&self, level: u32, index: u64) -> Result<Hash> {
+    /// Returns a node that a deleted segment has completed, if this lane has kept a copy. Blocking.
+    pub(super) fn find_cached_node(&self, level: u32, index: u64) -> Option<Hash> {
         if let Some(node) = self.get_archived_prefix().get_node(level, index) {
-            return Ok(node);
+            return Some(node);
         }
         let ((height, node_number), manifest) = (locate_node(level, index), self.get_manifest());
         let number = manifest.find_segment(height);
         let heights = manifest.get_heights(number);
-        if level >= UpperNodes::get_min_level(heights.end() - heights.start() + 1)
-            && let Ok(page) = UpperNodes::read(&self.0.shared.files, self.0.id, number)
-            && let Some(nodes) = page.segments.get(&manifest.get_source_id(number))
-            && let Some(node) = nodes.get(&node_number)
-        {
-            return Ok(*node);
+        (level >= UpperNodes::get_min_level(heights.end() - heights.start() + 1)).then_some(())?;
+        let page = UpperNodes::read(&self.0.shared.files, self.0.id, number).ok()?;
+        page.segments.get(&manifest.get_source_id(number))?.get(&node_number).copied()
+    }
+
+    /// Returns a node that a block of the archive has completed. Blocking.
+    pub(in crate::lane) fn read_archived_node(&self, level: u32, index: u64) -> Result<Hash> {
+        if let Some(node) = self.find_cached_node(level, index) {
+            return Ok(node);
         }
+        let (height, node_number) = locate_node(level, index);
         self.read_archive_file(height, |file| {
             let first_node = count_nodes(file.bytes.file().first_height - 1);
             // A proof needs the node's neighbours next.
@@ -102,10 +106,20 @@ impl LaneLog {
     /// Replaces some of the first damaged blocks from `min_height` on by those of the archive, if it has them. Blocking.
     pub fn repair_from_archive(&self, min_height: Height) -> Result<()> {
         let mut ranges = self.get_damaged_ranges().into_iter();
-        let Some(heights) = ranges.find(|heights| *heights.start() >= min_height) else {
+        let Some(heights) = ranges.find(|heights| *heights.end() >= min_height) else {
             return Ok(());
         };
-        let blocks = HashedBlock::decode_all(self.read_archived_blocks(heights, usize::MAX)?);
-        self.repair(Vec::from_iter(blocks.map_err(create_damage_error)?.into_iter().map(Arc::new)))
+        let first_height = min_height.max(*heights.start());
+        let blocks = self.read_archived_blocks(first_height..=*heights.end(), usize::MAX)?;
+        if !self.list_lost_ranges().is_empty() {
+            // Beside an accepted loss these nodes cannot be computed.
+            let heights = first_height..=first_height + blocks.len() as Height - 1;
+            let read_node =
+                |(level, index)| Ok(((level, index), self.read_archived_node(level, index)?));
+            let nodes = list_spanning_positions(heights).map(read_node);
+            self.add_peer_nodes(nodes.collect::<Result<Vec<_>>>()?.into_iter());
+        }
+        let blocks = HashedBlock::decode_all(blocks).map_err(create_damage_error)?;
+        self.repair(Vec::from_iter(blocks.into_iter().map(Arc::new)))
     }
 }

@@ -14,6 +14,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use parking_lot::{Mutex, RwLock};
 use veract_protocol::Height;
 
+pub use self::loss::ArchiveLoss;
 pub(crate) use self::prefix::ArchivedPrefix;
 use super::{HeightSet, LaneLog};
 use crate::archive_reader::OpenArchiveFile;
@@ -45,7 +46,8 @@ impl LaneLog {
 
     /// Returns the last of [`Self::get_deleted_heights`], or 0. Does no I/O.
     pub fn get_deleted_height(&self) -> Height {
-        self.get_archived_prefix().last_height
+        let end_number = self.get_archived_prefix().find_deleted_end();
+        end_number.checked_sub(1).map_or(0, |last| *self.get_manifest().get_heights(last).end())
     }
 
     /// Returns how many reads have failed with [`StoreError::Fetching`]. A caller that sees only its own
@@ -58,11 +60,7 @@ impl LaneLog {
         self.0.archived.prefix.read().clone()
     }
 
-    pub(crate) fn count_deleted_segments(&self) -> usize {
-        self.0.archived.prefix.read().count_deleted()
-    }
-
-    pub(super) fn is_segment_deleted(&self, number: u32) -> bool {
+    pub(crate) fn is_segment_deleted(&self, number: u32) -> bool {
         self.0.archived.prefix.read().is_deleted(number)
     }
 

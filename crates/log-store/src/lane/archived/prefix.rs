@@ -25,10 +25,10 @@ pub(super) const SEGMENTS_PER_PAGE: u32 = 128;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ArchivedPrefix {
-    /// The number after the last deleted segment.
+    /// The number after the last segment that was ever deleted.
     pub segment_count: u32,
     pub last_height: Height,
-    /// That of the last deleted segment. A lane that has lost its manifest seals other segments.
+    /// That of the segment before `segment_count`. A lane that has lost its manifest seals other segments.
     pub(super) source_id: SourceId,
     /// The files of the segments from this number on may still exist.
     pub(super) removed_count: u32,
@@ -68,7 +68,13 @@ impl ArchivedPrefix {
         self.kept_segments.gaps(&(0..self.segment_count)).collect()
     }
 
-    /// It rises with every record, so it orders the copies.
+    /// Returns the number after the last deleted segment, or 0.
+    pub fn find_deleted_end(&self) -> u32 {
+        let kept = self.segment_count.checked_sub(1).and_then(|last| self.kept_segments.get(&last));
+        kept.map_or(self.segment_count, |numbers| numbers.start)
+    }
+
+    /// It orders the copies. So a deletion counts once the first copy has it, and a loss once both do.
     pub fn count_deleted(&self) -> usize {
         self.list_deleted_ranges().iter().map(Range::len).sum()
     }
@@ -121,17 +127,11 @@ impl ArchivedPrefix {
         })
     }
 
-    pub(super) fn remove(files: &Files, lane: LaneId) -> Result<()> {
-        Ok(COPY_NAMES
-            .iter()
-            .try_for_each(|name| files.disk.remove_file(&get_lane_path(lane, name)))?)
-    }
-
     /// Rewrites the copies if one is unreadable or earlier.
     pub(super) fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
         let is_intact = |name: &&str| {
             let copy = Self::read_copy(&files.bypass_cache(), &get_lane_path(lane, name));
-            matches!(copy, Ok(Some(copy)) if copy.count_deleted() >= self.count_deleted())
+            matches!(copy, Ok(Some(copy)) if copy.count_deleted() == self.count_deleted())
         };
         if self.segment_count == 0 || COPY_NAMES.iter().all(is_intact) {
             Ok(())
