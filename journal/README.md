@@ -111,6 +111,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [admission-on-disk](decisions/admission-on-disk.md): Idle processes and channels are rows in sorted files, with memory as a cache.
 - [descriptor-pool](decisions/descriptor-pool.md): The store reopens its immutable files by name, within a share of the open-file limit.
 - [archive-gaps](decisions/archive-gaps.md): The archive and the deleted segments may have gaps around accepted losses.
+- [loss-per-file](decisions/loss-per-file.md): An accepted loss gives up only the archive's files that are lost.
 - [deletion-models](decisions/deletion-models.md): Models and loss tests of freed checkpoints, row files, standbys and bases.
 - [channels-never-freed](decisions/channels-never-freed.md): What a channel cost in memory before rows moved to disk.
 - [object-collection](decisions/object-collection.md): When checkpoint objects are freed.
