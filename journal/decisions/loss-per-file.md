@@ -11,7 +11,7 @@ That [lost data](../bugs/emptied-node-ready-after-accepted-loss.md), and made [d
 | --- | --- | --- |
 | How to find the lost files | Read one block of each, as before | Rejected. The read cache, or the one data fragment with that block, can answer for a file that is lost. That was harmless while any one failure gave up all files. |
 | | Make the holders read whole fragments, as a drain does | Rejected: each of `n` nodes would make all others read their whole archive. |
-| | Fetch the first chunk of `k` fragments | Chosen. A pass takes one round trip per file, and all files wait out their 10 s together. |
+| | Fetch the first chunk of `k` fragments | Chosen. A pass takes one round trip per file, and all files wait out their 10 s together. At first a fragment with known damage in a later chunk answered too, and a run of real nodes then gave up nothing. |
 | The other blocks of a lost segment | Leave them to the later repair | Rejected: a backup in between would omit them, and that repair never read past a lost file within a segment. |
 | | Salvage them before the commit | Chosen, with the Merkle nodes for their proofs. The repair now also steps to the next file. |
 | Which files are exempt | Those that overlap a lost segment, as before | Rejected: that includes up to two intact neighbours per loss. |

@@ -187,7 +187,7 @@ impl Download {
             request_id: *last_request_id,
             fragment: FragmentId::new(&self.version, transfer.index),
             chunks: transfer.chunks.clone(),
-            accepts_unstored: self.purpose != Purpose::Verification,
+            accepts_unstored: !matches!(self.purpose, Purpose::Verification | Purpose::LossCheck),
         };
         round.send(transfer.node, &request);
         self.transfers.insert(*last_request_id, transfer);

@@ -207,6 +207,18 @@ impl FragmentStore {
         Ok(deleted_count)
     }
 
+    /// Like [`Self::read_chunks`], but also returns `None` if any other chunk of the fragment is known to be damaged.
+    pub(crate) fn read_intact_chunks(
+        &self,
+        id: FragmentId,
+        chunks: Range<u32>,
+    ) -> Result<Option<ProvenChunks>> {
+        let (chunks, rows) = (self.read_chunks(id, chunks)?, self.read_directory(id.file.page())?);
+        let is_intact = rows.iter().any(|row| row.id() == id && !row.is_damaged)
+            && !self.damaged.lock().contains(&id);
+        Ok(chunks.filter(|_| is_intact))
+    }
+
     /// Returns `None` if `chunks` of the fragment `id` are absent or damaged. Any other failure
     /// is an error. Blocking.
     pub fn read_chunks(&self, id: FragmentId, chunks: Range<u32>) -> Result<Option<ProvenChunks>> {

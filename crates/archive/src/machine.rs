@@ -218,7 +218,12 @@ impl ArchiveMachine {
                     }
                     None => self.server.queue_request(
                         from,
-                        PeerRequest::ReadChunks { request_id, fragment, chunks },
+                        PeerRequest::ReadChunks {
+                            request_id,
+                            fragment,
+                            chunks,
+                            needs_intact_fragment: !accepts_unstored,
+                        },
                     ),
                 }
             }

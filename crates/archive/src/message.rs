@@ -41,7 +41,7 @@ pub enum Body {
         claim: ArchiveClaim,
         signature: Signature,
     },
-    /// The reply is `Chunks`. Unless `accepts_unstored`, it comes from the receiver's disk.
+    /// The reply is `Chunks`. Unless `accepts_unstored`, it comes from the receiver's disk, and from a fragment without known damage.
     ReadChunks {
         request_id: u64,
         fragment: FragmentId,

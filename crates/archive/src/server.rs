@@ -19,16 +19,27 @@ const MAX_CONCURRENT_READS: usize = 4;
 const MAX_QUEUED_REQUESTS_PER_PEER: usize = 256;
 
 pub enum PeerRequest {
-    ReadChunks { request_id: u64, fragment: FragmentId, chunks: Range<u32> },
-    ListFragments { query_id: u64, versions: Vec<(FileId, Hash)> },
+    ReadChunks {
+        request_id: u64,
+        fragment: FragmentId,
+        chunks: Range<u32>,
+        needs_intact_fragment: bool,
+    },
+    ListFragments {
+        query_id: u64,
+        versions: Vec<(FileId, Hash)>,
+    },
 }
 
 impl PeerRequest {
     /// Also returns the file whose fragment could not be read. Blocking.
     fn build_answer(self, archive: &Archive, now: Instant) -> (Body, Option<FileId>) {
         match self {
-            Self::ReadChunks { request_id, fragment, chunks } => {
-                let result = archive.fragments.read_chunks(fragment, chunks);
+            Self::ReadChunks { request_id, fragment, chunks, needs_intact_fragment } => {
+                let result = match needs_intact_fragment {
+                    true => archive.fragments.read_intact_chunks(fragment, chunks),
+                    false => archive.fragments.read_chunks(fragment, chunks),
+                };
                 let absent_file = (!matches!(result, Ok(Some(_)))).then_some(fragment.file);
                 let answer = result.map(|chunks| Body::Chunks { request_id, chunks });
                 (answer.unwrap_or(Body::ReadFailed { request_id }), absent_file)

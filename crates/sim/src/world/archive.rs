@@ -71,9 +71,14 @@ impl World {
     }
 
     pub fn damage_first_byte(&mut self, node: NodeId, name: &str) {
+        self.damage_byte(node, name, 0);
+    }
+
+    pub fn damage_byte(&mut self, node: NodeId, name: &str, offset: u64) {
         let (disk, mut byte) = (self.get_damaged_disk(node), [0]);
         let file = disk.open_file(name).expect("the file exists");
-        let result = file.read_at(0, &mut byte).and_then(|()| file.write_at(0, &[!byte[0]]));
+        let result =
+            file.read_at(offset, &mut byte).and_then(|()| file.write_at(offset, &[!byte[0]]));
         result.and_then(|()| file.sync_data()).expect("the disk works");
     }
 

@@ -206,6 +206,28 @@ fn drain_exempts_no_file_whose_holders_are_down() {
 }
 
 #[test]
+fn file_with_damage_behind_its_first_chunks_is_given_up() {
+    let (mut simulation, nodes) = create_simulation_after_deletion(6, 7);
+    let (world, lane) = (&mut simulation.world, simulation.lane);
+    let first = world.archive.complete_versions[&FileId { lane, number: 0 }].clone();
+    assert!(first.chunk_count() > 2);
+    world.inject_fault(Fault::Kill(nodes.clone()), MILLISECOND);
+    for node in &nodes {
+        let offset = first.fragment_bytes() as u64 - 1;
+        world.damage_byte(*node, &format!("archive/lane-{}/00000000-0.pack", lane.0), offset);
+    }
+    world.run_for(5 * SECOND);
+    assert!(nodes.iter().all(|node| world.read_fragment(*node, &first).is_none()));
+    nodes.iter().for_each(|node| world.get_archive(*node).unwrap().accept_loss());
+    world.wait_until("the loss", 60 * SECOND, |world| {
+        nodes.iter().all(|node| {
+            world.open_lane_log(*node, lane).unwrap().is_file_given_up(&first.file)
+                && world.get_archive_status(*node).is_ready
+        })
+    });
+}
+
+#[test]
 fn dead_nodes_keep_no_drain_waiting_for_a_file_that_was_given_up() {
     let (mut simulation, nodes, _) = lose_first_file();
     let (world, lane) = (&mut simulation.world, simulation.lane);
