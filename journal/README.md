@@ -173,7 +173,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [self-retirement](decisions/self-retirement.md): A process can retire itself.
 - [javascript-collector](decisions/javascript-collector.md): A collection's work follows the process's fuel limit.
 - [javascript-names-and-old-exports](decisions/javascript-names-and-old-exports.md): How an upgrade identifies bundled classes, and treats an exporter that it cannot replace.
-- [javascript-export-check-in-the-vm](decisions/javascript-export-check-in-the-vm.md): Why the VM reads an old module's source before an upgrade.
+- [javascript-export-check-in-the-vm](decisions/javascript-export-check-in-the-vm.md): Why a migration compares an old module's heap, and no scan reads its source.
 - [javascript-engine](decisions/javascript-engine.md): How QuickJS fits the VM's stack, fuel and compiler.
 - [javascript-modules](decisions/javascript-modules.md): A JavaScript module is a snapshot of the engine, with its source.
 - [compute-tasks](decisions/compute-tasks.md): How a unit without I/O runs work of many steps.

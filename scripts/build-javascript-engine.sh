@@ -69,8 +69,8 @@ edited.directory = "vendor"'
     install -m 644 "$built" "$repository/$module"
     echo "$module: $(wc -c < "$built") bytes"
   elif cmp -s "$built" "$repository/$module"; then
-    (cd "$repository/sdk/javascript-guest/$name" && cargo fmt --check)
-    cargo clippy --quiet --locked -- -D warnings
+    (cd "$repository/sdk/javascript-guest/$name" && cargo fmt --all --check)
+    cargo clippy --quiet --locked --workspace -- -D warnings
   else
     echo "$module differs from its source: run scripts/build-javascript-engine.sh" >&2
     exit 1

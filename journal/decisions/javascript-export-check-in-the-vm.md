@@ -1,29 +1,39 @@
-# The VM reads an old module's source before an upgrade
+# The migration compares an old module's heap
 
 ## Problem
 
 The exporter of `e4fe83b4` omits the state of mixins, proxies and extended collections, and its export shows no trace of that. [Clients evaluated the old source](javascript-names-and-old-exports.md), and the migration checked the new program.
 A controlling process uses no client, so an independent model tester reset a total of 10 to 0 by upgrading to a plain class. Only the VM sees both modules for every sender.
 
+## First attempt: a scan of the source
+
+The VM scanned the old source for constructs such as `extends Map`, in Rust and in TypeScript. A tester defeated it with a comment, and `eval`, a computed name or a constructor that returns `new Map()` passed any version of it.
+It could not see [six unusual changes](../bugs/javascript-upgrade-undoes-unusual-changes.md) either, and refused harmless programs. Its way on, an upgrade to the old source, ran the old `migrate` a second time, which can throw or convert the state twice.
+Commit `49894756` has it.
+
 ## Options
 
-Only the chosen one was built, so the others have no numbers.
+Only the scan and the chosen one were built.
 
 | Option | Result |
 | --- | --- |
-| The migration refuses every old export that a process sends | It misses a message that a key signs by hand, and a new module of the old release. Every plain program with a controlling process breaks. |
-| Clients put a proof of their check into the payload | The same, and the log no longer has the user's payload. |
-| The migration evaluates the old source | It needs the TypeScript parser, a second runtime within the process's memory limit, and a host function. A new module of the old release is still unchecked. |
-| The VM evaluates the old source | Exact, but every verifier would embed a frozen engine, and a build of up to 20 s has no fuel. |
-| The VM scans the old source for constructs | Chosen. It takes linear time when a module is loaded, and only for a section of version 1. |
+| Refuse every old export | Sound, but every user would then declare `acceptsStateLoss`, which checks nothing. |
+| Allow only the upgrade to the same source | Sound for the structure of a build, but blind to the six changes, and it repeats `migrate`. |
+| Clients put a proof of their evaluation into the module | Equally blind, and neither TypeScript nor a controlling process has the engine. |
+| The VM evaluates the old source | Every verifier would embed a frozen engine, and a build of up to 20 s has no fuel. |
+| Run a better exporter in the old instance | The old engine has no entry point for that: a second build creates a new runtime. |
+| The migration compares the old heap with its initial one | Chosen. |
 
-Results depend on the scan, so it parses no JSON: two parsers differ on repeated keys and lone surrogates, and a crafted section could then convict an honest unit. A new entry mark turns it on, so stored logs replay unchanged.
+## The comparison
 
-The scan also refuses harmless programs, such as one with a stateless mixin or the word `Proxy` in a comment. `acceptsStateLoss` would be a poor answer to that, since it turns off the exact checks too.
-So an upgrade to the same source passes: the migration's check of its own program is then a check of the old one. The second upgrade starts from the new exporter.
-The VM looks at the export's first bytes to exempt `exportState`. The TypeScript client's patterns had taken a helper's method of that name for it, and are removed.
+The old engine is frozen, so its layout is known, and its collector has a list of every object that the build left. A younger object is reachable only through a top-level variable, a field, or an older object that has changed.
+The old exporter handles the first two. So it is enough to compare each object of that list, except for those of variables that the export reports, and the fields' initial values. Nothing has to find an object through a path, which was the old exporter's mistake.
+A class of object that the comparison does not know is refused. Only iterators and generators that the old exporter has a fingerprint of are left to it.
 
-## Limits
+A copy is a loss too, if something compares it with `===`. Reference counts show that without a traversal of the state: an initial value with more references than the fields give it is shared, and an unchanged object with more than before is in a field.
+Uncollected garbage can therefore cause a needless refusal.
 
-A program can hide a construct from any scan, for example in `globalThis["Pro" + "xy"]` or `eval`. Then only the Rust client's evaluation, or the migration of a similar program, refuses.
-The old exporter also misses [six unusual changes](../bugs/javascript-upgrade-undoes-unusual-changes.md). Refusing each source with `delete` or `defineProperty` would refuse most programs, with no exact check to pass instead.
+The VM only gained `read_previous_memory`, and refuses fields for a module with the old engine, which cannot compare. The comparison is guest code, so it has fuel, exists once, and a later release can correct it without changing a stored result.
+The scan, the clients' evaluation and the migration's guess from its own program are removed.
+
+**Cost.** The engine grew by 56 kB, to 846 kB. The upgrade of an old program whose build leaves 10,000 objects took 190 million fuel instead of 109. An upgrade to a module that `e4fe83b4` built is refused, also where it would have lost nothing, so a controlling process with such a fixed hash cannot upgrade to it.

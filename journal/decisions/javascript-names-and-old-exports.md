@@ -17,7 +17,7 @@ A minifier renames private fields too, and two mixins can have one private name.
 
 ## Modules of `e4fe83b4`
 
-Their export shows no trace of what it omits, so only their source can tell.
+Their export shows no trace of what it omits, so it seemed that only their source could tell. [A comparison of the heap](javascript-export-check-in-the-vm.md) has since replaced the checks of this section.
 
 | Option | Result |
 | --- | --- |

@@ -66,7 +66,7 @@ impl Client {
     }
 
     /// Refuses `module` as the next code of `process` if the upgrade could succeed and lose state, as
-    /// one from a JavaScript module of release `e4fe83b4` can. The error says how to proceed.
+    /// one from JavaScript to an earlier Rust SDK can. The error says how to proceed.
     pub async fn check_state_transfer(&self, process: ProcessId, module: &[u8]) -> Result<()> {
         if process.is_immutable() || !veract_javascript::needs_transfer_check(module) {
             return Ok(());

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use serde::Deserialize;
 use veract_protocol::{Hash, hash_object};
 use wasm_encoder::{ConstExpr, DataSection, MemorySection, MemoryType, RawSection};
 use wasmparser::{Parser, Payload};
@@ -19,7 +18,7 @@ macro_rules! embed_runtime {
     };
 }
 
-const RUNTIME_FILES: [(&str, &str); 16] = embed_runtime!(
+const RUNTIME_FILES: [(&str, &str); 15] = embed_runtime!(
     "constants.js",
     "context.js",
     "globals.js",
@@ -34,8 +33,7 @@ const RUNTIME_FILES: [(&str, &str); 16] = embed_runtime!(
     "schema.js",
     "text.js",
     "upgrade.js",
-    "variables.js",
-    "version-1.js"
+    "variables.js"
 );
 
 /// The runtime's file that a build generates.
@@ -83,18 +81,6 @@ impl Engine {
     }
 }
 
-/// What `runtime/main.js` reports about a program.
-#[derive(Default, Deserialize)]
-pub struct BuildReport {
-    /// The interface description. It is empty if the program has none.
-    pub interface: String,
-    /// Whether an export of version 1 may be incomplete.
-    pub accepts_state_loss: bool,
-    /// What an export of version 1 would omit.
-    pub export_gaps: Vec<String>,
-    pub has_generated_class_names: bool,
-}
-
 fn explain_failure(mut text: String) -> Error {
     if text.starts_with("SyntaxError: Could not find export") {
         text.push_str(": if that is a type, import it with `import type`");
@@ -106,7 +92,8 @@ fn explain_failure(mut text: String) -> Error {
 pub struct Snapshot {
     code: &'static [u8],
     memory: Vec<u8>,
-    pub report: BuildReport,
+    /// The interface description. It is empty if the program has none.
+    pub interface: Vec<u8>,
 }
 
 impl Snapshot {
@@ -128,16 +115,8 @@ impl Snapshot {
             files.insert(get_path(&name), ParsedFile { code, imports: imports.clone() });
         }
         let files_json = serde_json::to_vec(&files).expect("the keys are strings");
-        let (memory, output) = run_build(engine.code, files_json).map_err(explain_failure)?;
-        let report = match engine.version {
-            1 => BuildReport {
-                interface: String::from_utf8_lossy(&output).into_owned(),
-                ..BuildReport::default()
-            },
-            _ => serde_json::from_slice(&output)
-                .map_err(|error| Error::Evaluation(format!("the build's report: {error}")))?,
-        };
-        Ok(Self { code: engine.code, memory, report })
+        let (memory, interface) = run_build(engine.code, files_json).map_err(explain_failure)?;
+        Ok(Self { code: engine.code, memory, interface })
     }
 
     /// Returns the engine's module with this memory as its initial one.

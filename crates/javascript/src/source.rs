@@ -16,13 +16,10 @@ const SECTION_NAME: &str = "veract:source";
 /// The JSON of the custom section.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SourceSection {
-    pub version: u32,
+    version: u32,
     engine: Hash,
     /// The release that built the module.
     release: String,
-    /// Whether the class declares `acceptsStateLoss`. Version 1 lacks it.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub accepts_state_loss: bool,
     #[serde(flatten)]
     pub program: Program,
 }
@@ -47,7 +44,7 @@ fn build_with_engine(engine: &Engine, release: &str, program: &Program) -> Resul
     let mut add_section = |name: &str, data: &[u8]| {
         module.section(&CustomSection { name: name.into(), data: data.into() });
     };
-    let interface = snapshot.report.interface.as_bytes();
+    let interface = snapshot.interface.as_slice();
     if !interface.is_empty() {
         Interface::parse(interface).map_err(|error| Error::Evaluation(error.to_string()))?;
         add_section(veract_interface::SECTION_NAME, interface);
@@ -56,7 +53,6 @@ fn build_with_engine(engine: &Engine, release: &str, program: &Program) -> Resul
         version: engine.version,
         engine: engine.compute_hash(),
         release: release.to_owned(),
-        accepts_state_loss: snapshot.report.accepts_state_loss,
         program: program.clone(),
     };
     add_section(SECTION_NAME, &serde_json::to_vec(&section).expect("the keys are strings"));

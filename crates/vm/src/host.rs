@@ -7,7 +7,7 @@ mod timers;
 use std::ops::Range;
 
 use bytes::Bytes;
-pub use state_transfer::{StateTransfer, TransferLimits};
+pub use state_transfer::{PreviousMemory, StateTransfer, TransferLimits};
 use veract_protocol::limits::{MAX_EVENTS_PER_CALL, MAX_OUTPUT_BYTES};
 use veract_protocol::{
     Body, Payload, ProcessEvent, ProcessId, PublicKey, Slot, Spawn, Status, Timestamp,

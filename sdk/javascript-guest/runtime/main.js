@@ -4,7 +4,7 @@ import "./globals.js";
 import { Context, Sender } from "./context.js";
 import { host } from "./host.js";
 import { Instance } from "./instance.js";
-import { hasGeneratedClassNames, recordNames } from "./names.js";
+import { recordNames } from "./names.js";
 import { migrateState } from "./previous.js";
 import {
   awaitingHandlerCount,
@@ -18,7 +18,6 @@ import {
 import { describeInterface } from "./schema.js";
 import { exportState } from "./upgrade.js";
 import { recordVariables } from "./variables.js";
-import { listExportGaps } from "./version-1.js";
 import * as program from "veract:entry";
 
 const SENDER_KINDS = ["none", "key", "process"];
@@ -43,15 +42,7 @@ function createInstance() {
 
 const instance = createInstance();
 const { process } = instance;
-// crates/javascript reads this as `BuildReport`.
-host.writeOutput(
-  JSON.stringify({
-    interface: Process.interface ? describeInterface(Process.interface) : "",
-    accepts_state_loss: Process.acceptsStateLoss === true,
-    export_gaps: listExportGaps(instance),
-    has_generated_class_names: hasGeneratedClassNames,
-  }),
-);
+if (Process.interface) host.writeOutput(describeInterface(Process.interface));
 
 function runQuery(context, payload) {
   // The query's effects are discarded, so its own requests are the only pending ones.

@@ -29,7 +29,6 @@ for (const [name, Class] of [
 export const classNames = invertMap(BUILTIN_PROTOTYPES);
 /** The JSON of this program's `id`, its `declarations`, and what identifies its private fields. */
 export let programDescription;
-export let hasGeneratedClassNames;
 
 function isClass(value) {
   return typeof value === "function" && typeof value.prototype === "object";
@@ -103,9 +102,6 @@ export function recordNames(Process, instance) {
       writeGraph(declaration.value, instance.knownObjects, classFingerprints),
     );
   }
-  hasGeneratedClassNames = functions.some(
-    ({ kind, isGenerated, isMain }) => kind === "class" && isGenerated && !isMain,
-  );
   for (const declaration of declarations) delete declaration.value;
   const chain = [];
   for (let Class = Process; Class; Class = Object.getPrototypeOf(Class))

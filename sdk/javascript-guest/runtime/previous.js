@@ -14,7 +14,6 @@ import { createCollection } from "./instance.js";
 import { NameMapping } from "./names.js";
 import { BYTES_MARK, describeFunction, FIELDS_MARK, VERSION_1_MARK } from "./upgrade.js";
 import { capturedFields, initialVariables, listProgramVariables } from "./variables.js";
-import { listExportGaps } from "./version-1.js";
 
 const describeChange = (name) =>
   name.startsWith("this.")
@@ -30,11 +29,12 @@ function readRemainingBytes() {
   return host.readRawState(offset, host.getStateSize() - offset);
 }
 
-function checkVersion1(instance, Process) {
-  const [gap] = Process.acceptsStateLoss === true ? [] : listExportGaps(instance);
-  if (gap)
+/** Version 1 of the export shows no trace of what it omits, so the engine examines the old memory. */
+function checkVersion1(root) {
+  const omission = host.findVersion1Omission(root.variables.map(([name]) => name));
+  if (omission)
     throw new Error(
-      `the old module's engine cannot export all state of a program like the new one, such as ${gap}: pass that state in the upgrade's payload, and give the new class the field static acceptsStateLoss = true`,
+      `the old module's engine does not export ${omission}: query that state in a pause, pass it in the upgrade's payload, and give the new class the field static acceptsStateLoss = true`,
     );
 }
 
@@ -83,8 +83,9 @@ class Previous {
     } else if (skipMark(FIELDS_MARK)) {
       this.#assignState(instance, readFields(instance, Process, false, defects), defects);
     } else if (skipMark(VERSION_1_MARK)) {
-      checkVersion1(instance, Process);
-      this.#assignState(instance, readFields(instance, Process, true, defects), defects);
+      const root = readFields(instance, Process, true, defects);
+      if (Process.acceptsStateLoss !== true) checkVersion1(root);
+      this.#assignState(instance, root, defects);
     } else {
       this.#bytes = host.readRawState(0, host.getStateSize());
     }

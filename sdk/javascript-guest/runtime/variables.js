@@ -9,9 +9,6 @@ import { host } from "./host.js";
 import * as sdk from "./index.js";
 import { Type } from "./schema.js";
 
-/** The name under which the strings arrays of tagged templates are constants. */
-export const TEMPLATES_NAME = "the tagged templates";
-
 /** By name: the `value` that the build left, three `groups` of the objects that it owns, and their `fingerprint`. */
 export const initialVariables = new Map();
 /** Each `field` whose initial value has `objects` that the constructor also gave to a `variable` or closure. */
@@ -104,8 +101,10 @@ function listOtherRoots({ initialPrototype, proxyHandlers }) {
     if (get) roots.push([`get globalThis.${name}`, get]);
     if (set) roots.push([`set globalThis.${name}`, set]);
   }
-  const templates = host.listTemplates();
-  if (templates.length > 0) roots.push([TEMPLATES_NAME, templates]);
+  // Only templates with the same text share a name, so a change of another one affects no reference.
+  const getName = ({ raw }) =>
+    `the tagged template ${host.computeStreamDigest(() => host.writeRawState(JSON.stringify(raw))).slice(0, 16)}`;
+  for (const entry of Map.groupBy(host.listTemplates(), getName)) roots.push(entry);
   return roots;
 }
 

@@ -22,11 +22,12 @@ async fn upgrade_of_a_module_of_the_first_engine_is_refused_if_it_would_lose_sta
 
     fixture.write_file("plain.js", b"export default class {}");
     let upgrade = ["upgrade", process, "plain.js", "--allow-incompatible"];
-    fixture.assert_failure(&upgrade, 2, "does not export the static field total");
-    let hash = fixture.client.upload_module(module).await.unwrap();
-    let result =
-        fixture.client.upgrade_process(&fixture.key, process.parse().unwrap(), hash, "").await;
-    assert!(result.unwrap_err().to_string().contains("acceptsStateLoss"));
+    fixture.assert_failure(
+        &upgrade,
+        1,
+        "does not export a change of the contents of the object in total",
+    );
+    fixture.assert_failure(&["upgrade", process, "old.wasm"], 1, "build its source again");
     assert_eq!(fixture.run_json(&["query", process])["output"], "5");
 
     fixture.write_file("plain.js", b"export default class { static acceptsStateLoss = true }");

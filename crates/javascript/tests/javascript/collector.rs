@@ -167,3 +167,18 @@ fn small_process_runs_in_the_least_memory() {
     process.upgrade(&module, "").unwrap();
     assert_eq!(process.query("this.count"), "1");
 }
+
+#[test]
+fn full_process_whose_limit_is_its_initial_memory_can_be_upgraded() {
+    let module = build_evaluator("", "last = null; count = 0;");
+    for memory_pages in [16, 17, 20] {
+        let limits = ProcessLimits { memory_pages, ..ProcessLimits::default() };
+        let mut process = ControlledProcess::spawn_with_limits(&module, limits);
+        let code = "for (let i = 0; i < 8; i++) this.last = { previous: this.last }; this.count++";
+        let messages = std::iter::repeat_with(|| process.send_action(Action::Message, code));
+        let count = messages.take_while(|outcome| outcome.status == Status::Success).count();
+        assert!(count > 50, "{count}");
+        process.upgrade(&module, "this.last = null").unwrap();
+        assert_eq!(process.query("this.count"), count.to_string());
+    }
+}

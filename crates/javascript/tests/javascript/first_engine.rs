@@ -32,13 +32,17 @@ fn export_of_version_1_migrates_with_its_classes_and_constants() {
     let (old, new) = (build_version_1_module(&program).unwrap(), build_module(&program).unwrap());
     let mut process = ControlledProcess::spawn(&old);
     process.send("this.totals = new Map([[Side.SELL, 5], [STATES.closed, [new Legacy(), 'text']]]); this.#balance = 7");
-    check_state_transfer(&old, &new).unwrap();
     process.upgrade(&new, "").unwrap();
     let checks = "[this.status === OPEN, this.totals.get(Side.SELL), this.#balance,
         this.totals.get(STATES.closed)[0] instanceof Legacy, this.entries.push(1) === this.countEntries()]";
     assert_eq!(process.query(checks), "true,5,7,true,true");
     // The old engine must not take the new export for bytes.
-    assert!(process.upgrade(&old, "previous.takeBytes()").unwrap_err().contains("unknown tag"));
+    assert!(
+        process
+            .upgrade(&old, "previous.takeBytes()")
+            .unwrap_err()
+            .contains("build its source again")
+    );
 
     let (declarations, members) =
         ("const Amount = veract.schema.list(veract.schema.u8);", "type = Amount;");
@@ -47,82 +51,112 @@ fn export_of_version_1_migrates_with_its_classes_and_constants() {
     assert_eq!(process.query("this.type === Amount"), "true");
 }
 
+const MIXIN: &str =
+    "const withList = (Base) => class extends Base { static list = []; static text = 'a' + 1 };";
+const COUNTER: &str = "const ids = ((last) => new (class { next() { return ++last } })())(0);";
+const WITH_LIST: &str = "extends withList(Object)";
+const HIDDEN: &str =
+    "const hidden = Object.create({ bytes: new Uint8Array(5), big: 2n ** 70n, date: new Date(0),
+    long: 'a'.repeat(9000) + 'b'.repeat(9000), weak: new WeakMap(), set: new Set([1]) });";
+
+/// The declarations, heritage and members of a program, a change that the old exporter omits, and its cause.
+#[rustfmt::skip]
+const OMISSIONS: &[[&str; 5]] = &[
+    ["", "extends Map", "", "this.set(1, 5)", "the contents of this"],
+    ["", "extends Array", "", "this.push(5)", "the contents of this"],
+    ["", "extends eval('Ma' + 'p')", "", "this.set(1, 5)", "the contents of this"],
+    ["", "", "constructor() { return Object.assign(new Map(), { handleMessage: this.handleMessage,
+        handleQuery: this.handleQuery }) }", "this.set(1, 5)", "the contents of this"],
+    ["", "", "total = 0; constructor() { return new globalThis['Pro' + 'xy'](this, {}) }", "this.total = 5", "property total"],
+    [MIXIN, WITH_LIST, "", "Main.list.push(5)", "of the object in list"],
+    [MIXIN, WITH_LIST, "", "Object.getPrototypeOf(Main).text = 0; Object.getPrototypeOf(Main).text = 'a' + 2", "property text"],
+    [MIXIN, WITH_LIST, "", "this.list = Main.list", "a reference to the object in list"],
+    [MIXIN, WITH_LIST, "list = Main.list;", "this.list.push(5)", "a reference to the object in list"],
+    [COUNTER, "", "", "ids.next()", "the variable last"],
+    [HIDDEN, "", "", "hidden.bytes[4] = 1", "the contents of"],
+    [HIDDEN, "", "", "hidden.__proto__.big += 1n", "property big"],
+    [HIDDEN, "", "", "hidden.date.setTime(1)", "the object in date"],
+    [HIDDEN, "", "", "hidden.__proto__.long = hidden.long.slice(0, -1) + 'c'", "property long"],
+    [HIDDEN, "", "", "hidden.weak.set(this, 1)", "the object in weak"],
+    [HIDDEN, "", "", "hidden.set.clear()", "the object in set"],
+    [HIDDEN, "", "", "Object.preventExtensions(hidden.set)", "the object in set"],
+    ["const hidden = Object.create({ ids: (function* () {})() });", "", "", "", "unknown contents of the object in ids"],
+    ["Math.SIDE = {};", "", "", "this.side = Math.SIDE", "a reference to the object in SIDE"],
+    ["Math.SIDE = {};", "", "side = Math.SIDE;", "", "a reference to the object in SIDE"],
+    ["const getMeta = () => import.meta;", "", "", "getMeta().total = 5", "import.meta"],
+    ["", "", "static limit;", "delete Main.limit", "property limit of Main"],
+    ["globalThis.limit = undefined;", "", "", "delete globalThis.limit", "property limit of globalThis"],
+    ["", "", "static limit = 1;", "Object.defineProperty(Main, 'limit', { writable: false })", "property limit of Main"],
+    ["", "", "", "Object.preventExtensions(globalThis)", "a change of globalThis"],
+    ["const items = (function () { return arguments })(1);", "", "", "items[0] = 2", "the contents of items"],
+    ["const items = new Function('a', 'return arguments')(1);", "", "", "items[0] = 2", "the contents of items"],
+    ["const buffer = new ArrayBuffer(0);", "", "", "buffer.transfer()", "the contents of buffer"],
+    ["const getTemplate = () => ((strings) => strings)`a`;", "", "", "this.key = getTemplate()", "tagged template"],
+    ["const pattern = /a/;", "", "", "pattern.compile('b')", "the contents of pattern"],
+    ["const hidden = Object.create(Proxy.revocable({}, {}));", "", "", "hidden.revoke()", "the contents of"],
+    ["const gate = new Promise(() => {});", "", "", "void gate.then(() => {})", "the contents of gate"],
+    ["const [first, second] = [Symbol(), Symbol()];", "", "static [first] = 0; static [second] = 0;", "Main[first] = 5", "of Main"],
+    ["", "", "run = () => {};", "Object.defineProperty(this, 'run', { writable: false })", "property run of this"],
+];
+
 #[test]
 fn upgrade_that_the_old_exporter_would_truncate_is_refused_until_the_new_class_accepts_that() {
-    let (plain, accepting) =
-        (build_evaluator("", ""), build_evaluator("", "static acceptsStateLoss = true;"));
-    let mixin = "const withList = (Base) => class extends Base { static deposits = [] };";
-    let counter = "const ids = ((last) => new (class { next() { return ++last } })())(0);";
-    for (declarations, heritage, members, cause) in [
-        (mixin, "extends withList(Object)", "", "the static field deposits, which Main reaches"),
-        (counter, "", "", "the captured variable last, which ids reaches"),
-        ("Math.SIDE = {};", "", "", "the identity of Math.SIDE"),
-        ("", "extends Map", "", "extends a built-in class"),
-        ("", "", "constructor() { return new Proxy(this, {}) }", "behind the proxy"),
-    ] {
-        let old = build_old(declarations, heritage, members);
-        let error = check_state_transfer(&old, &plain).unwrap_err().to_string();
-        assert!(error.contains(cause) && error.contains("acceptsStateLoss"), "{error}");
-        // Without a client's check, as for a controlling process, the migration refuses.
-        let mut process = ControlledProcess::spawn(&old);
-        let same = build_module(&verify_source(&old).unwrap()).unwrap();
-        assert!(process.upgrade(&same, "").unwrap_err().contains(cause));
-        check_state_transfer(&old, &accepting).unwrap();
-        process.upgrade(&accepting, "").unwrap();
-    }
-    let stateless = "const withName = (Base) => class extends Base { name = 'a'; #id = 1; getId() { return this.#id } };";
-    check_state_transfer(&build_old(stateless, "extends withName(Object)", ""), &plain).unwrap();
-    check_state_transfer(&build_old("", "extends Map", "exportState() { return '' }"), &plain)
-        .unwrap();
-}
-
-#[test]
-fn upgrade_that_no_client_has_checked_is_refused_if_the_old_source_could_hide_state() {
-    let (plain, accepting) =
-        (build_evaluator("", ""), build_evaluator("", "static acceptsStateLoss = true;"));
-    let old_plain = build_old("", "", "");
-    let mixin = "const withList = (Base) => class extends Base { static list = [] };";
-    let mut process = ControlledProcess::spawn(&old_plain);
-    for (declarations, heritage, members, change, cause) in [
-        ("", "extends Map", "", "this.set(1, 5)", "base class"),
-        ("const Store = Map;", "extends Store", "", "this.set(1, 5)", "base class"),
-        (mixin, "extends withList(Object)", "", "Main.list.push(5)", "not declared at the top"),
-        ("", "", "constructor() { return new Proxy(this, {}) }", "this.total = 5", "a proxy"),
-        ("const getMeta = () => import.meta;", "", "", "getMeta().total = 5", "import.meta"),
-    ] {
-        let old = build_old(declarations, heritage, members);
-        process.respawn(&old);
-        process.send(change);
-        let same = build_module(&verify_source(&old).unwrap()).unwrap();
-        assert!(process.upgrade(&same, "").unwrap_err().contains("acceptsStateLoss"));
-        for next in [&plain, &old_plain, &old] {
-            let error = process.upgrade(next, "").expect_err(change);
-            assert!(error.contains(cause) && error.contains("acceptsStateLoss"), "{error}");
-        }
-        process.upgrade(&accepting, "").unwrap();
-    }
-}
-
-#[test]
-fn old_module_without_hidden_state_is_upgraded_directly_or_through_its_own_source() {
     let plain = build_evaluator("", "");
-    let mut process = ControlledProcess::spawn(&build_old("class Base {}", "extends Base", ""));
-    process.send("this.total = 5");
-    process.upgrade(&build_old("", "", ""), "").unwrap();
-    process.upgrade(&plain, "").unwrap();
-    assert_eq!(process.query("this.total"), "5");
+    let accepting = build_evaluator("", "static acceptsStateLoss = true;");
+    let takes =
+        "for (const name of ['length', 'limit', 'list', 'side', 'handleMessage', 'handleQuery'])
+        if (previous.has(name)) previous.take(name)";
+    let check_omissions = |omissions: &[[&str; 5]]| {
+        let mut process = ControlledProcess::spawn(&plain);
+        for [declarations, heritage, members, change, cause] in omissions {
+            let old = build_old(declarations, heritage, members);
+            process.respawn(&old);
+            process.send(change);
+            let error = process.upgrade(&plain, takes).expect_err(change);
+            assert!(
+                error.contains(cause) && error.contains("acceptsStateLoss"),
+                "{change}: {error}"
+            );
+            assert!(process.upgrade(&old, "").unwrap_err().contains("build its source again"));
+            process.upgrade(&accepting, takes).expect(change);
+        }
+    };
+    std::thread::scope(|scope| {
+        for omissions in OMISSIONS.chunks(12) {
+            scope.spawn(move || check_omissions(omissions));
+        }
+    });
+}
+
+#[test]
+fn old_module_whose_hidden_state_is_unchanged_is_upgraded_directly() {
+    let (declarations, members) = (
+        format!(
+            "{MIXIN} {COUNTER} {HIDDEN} await 0; let count = 0; const generator = [1].values();
+             const Amounts = veract.schema.list(veract.schema.u64);"
+        ),
+        "static sum = 1; static #calls = 0; static interface = { message: Amounts };
+         book = { bids: [{ price: 1 }], bytes: new Uint8Array(4), names: new Map([['a', {}]]) };
+         last = this.book.bids[0]; run = () => this.last;",
+    );
+    let mut process = ControlledProcess::spawn(&build_old(&declarations, WITH_LIST, members));
+    process.send(
+        "this.total = 5; this.book.bids.pop(); this.book.names.clear(); this.book.bytes[0] = 1;
+         Main.list.push(1); Main.list.pop(); Main.sum += 0.5; Main.sum -= 0.5;
+         hidden.set.add(2).delete(2); hidden.long.at(-1); Amounts.decode(Amounts.encode([1n]));
+         console.log(new Date(0), /a/.test('a'), JSON.stringify(Math.max(1)), veract.decodeJson(veract.encodeText('1')));
+         try { atob('?') } catch (error) { String(error) }
+         void (async () => { for await (const item of [1]); for await (const item of (async function* () { yield 1 })()); })();
+         void context.request(context.process, '0').catch(() => {}); count++; Main.#calls++; globalThis.added = 1",
+    );
+    // The export has the changes of the variables, so `migrate` can take them.
+    let takes = "previous.abandonAwaits(); this.taken = ['count', 'Main.#calls', 'globalThis.added'].map((name) => previous.take(name))";
+    process.upgrade(&build_evaluator("", "book; last;"), takes).unwrap();
+    assert_eq!(process.query("[this.total, this.last.price, this.taken]"), "5,1,1,1,1");
 
     process.respawn(&build_old("", "extends Map", "exportState() { return 'all' }"));
-    process.upgrade(&plain, "previous.takeBytes()").unwrap();
-
-    let stateless = "const withName = (Base) => class extends Base { getName() { return 'a' } };";
-    let old = build_old(stateless, "extends withName(Object)", "");
-    process.respawn(&old);
-    process.send("this.total = 5");
-    assert!(process.upgrade(&plain, "").unwrap_err().contains("its own source"));
-    process.upgrade(&build_module(&verify_source(&old).unwrap()).unwrap(), "").unwrap();
-    process.upgrade(&plain, "").unwrap();
-    assert_eq!(process.query("this.total"), "5");
+    process.send("this.set(1, 5)");
+    process.upgrade(&build_old("", "", ""), "previous.takeBytes()").unwrap();
 }
 
 #[test]
@@ -136,8 +170,8 @@ fn bundled_classes_of_an_old_export_need_their_names() {
     let mut process = ControlledProcess::spawn(&old);
     process.send("this.entries = [new Entry(), new Entry2()]");
     let exchanged = format_classes("Entry2", "Entry");
-    assert!(check_state_transfer(&old, &build_old(&exchanged, "", "")).is_err());
-    assert!(process.upgrade(&build_old(&exchanged, "", ""), "").unwrap_err().contains("bundler"));
+    let error = process.upgrade(&build_old(&exchanged, "", ""), "").unwrap_err();
+    assert!(error.contains("build its source again"), "{error}");
     let error = process.upgrade(&build_evaluator(&exchanged, ""), "").unwrap_err();
     assert!(error.contains("previousNames = { \"version 1\": { \"Entry\": "), "{error}");
     let names = "static previousNames = { 'version 1': { Entry: Entry2, Entry2: Entry } };";

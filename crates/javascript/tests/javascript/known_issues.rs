@@ -26,25 +26,3 @@ fn module_of_the_first_engine_keeps_running_with_little_fuel() {
         (0..300).any(|_| process.send_action(Action::Message, code).status != Status::Success);
     expect_failure!(assert!(!has_stopped));
 }
-
-#[test]
-fn full_process_whose_limit_is_its_initial_memory_can_be_upgraded() {
-    let module = build_text("a.js", &format_evaluator("", "", "last = null;")).unwrap();
-    let limits = ProcessLimits { memory_pages: 16, ..ProcessLimits::default() };
-    let mut process = ControlledProcess::spawn_with_limits(&module, limits);
-    let code = "for (let i = 0; i < 8; i++) this.last = { previous: this.last }";
-    process.send(code);
-    while process.send_action(Action::Message, code).status == Status::Success {}
-    expect_failure!(assert!(process.upgrade(&module, "this.last = null").is_ok()));
-}
-
-#[test]
-fn upgrade_from_the_first_engine_keeps_a_read_only_static_field_or_fails() {
-    let text = format_evaluator("", "", "static limit = 1;");
-    let old = build_version_1_module(&Program::from_text("a.js", &text)).unwrap();
-    let mut process = ControlledProcess::spawn(&old);
-    process.send("Object.defineProperty(Main, 'limit', { writable: false })");
-    _ = process.upgrade(&build_text("a.js", &text).unwrap(), "");
-    let is_writable = process.query("Object.getOwnPropertyDescriptor(Main, 'limit').writable");
-    expect_failure!(assert_eq!(is_writable, "false"));
-}

@@ -111,10 +111,13 @@ fn field_still_refers_to_the_strings_of_a_tagged_template_or_the_upgrade_fails()
     let process = fixture.spawn("this.totals = new Map([[getTemplate(), 5]])");
     let check = "this.totals.get(getTemplate())";
     assert_eq!(fixture.upgrade(process, fixture.module, check), Ok("5".to_owned()));
+    let module = build_text("a.js", &format!("const other = String.raw`other`; {SOURCE}")).unwrap();
+    let module = fixture.harness.load_module(&module).unwrap();
+    assert_eq!(fixture.upgrade(process, module, check), Ok("5".to_owned()));
     let module = build_text("a.js", &SOURCE.replace("`total`", "`sum`")).unwrap();
     let module = fixture.harness.load_module(&module).unwrap();
     let error = fixture.upgrade(process, module, "").unwrap_err();
-    assert!(error.contains("the tagged templates, which the new code changes"), "{error}");
+    assert!(error.contains("of the tagged template") && error.contains("code lacks"), "{error}");
 }
 
 #[test]

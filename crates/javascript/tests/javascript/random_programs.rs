@@ -3,7 +3,7 @@
 use rand::rngs::StdRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
-use veract_javascript::{Program, build_module, build_version_1_module, check_state_transfer};
+use veract_javascript::{Program, build_module, build_version_1_module};
 
 use crate::support::ControlledProcess;
 
@@ -172,8 +172,7 @@ fn run_seed(process: &mut ControlledProcess, seed: u64) -> [usize; 2] {
                 first.files["bundle.js"]
             );
             if step >= first_upgrade_step {
-                let check = check_state_transfer(&current, next).map_err(|error| error.to_string());
-                let result = check.and_then(|()| process.upgrade(next, ""));
+                let result = process.upgrade(next, "");
                 let must_succeed = *next == current && holders[indexes[step]].is_kept;
                 assert!(result.is_ok() || !must_succeed, "{result:?}, {context}");
                 counts[usize::from(result.is_err())] += 1;

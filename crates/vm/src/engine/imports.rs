@@ -55,6 +55,7 @@ pub fn define_imports(linker: &mut Linker<StoreData>) -> Result<()> {
         "write_state" => write_state(pointer, length),
         "read_state_size" => read_state_size(pointer),
         "read_state" => read_state(offset, pointer, length),
+        "read_previous_memory" => read_previous_memory(is_initial, address, pointer, length),
     }
     linker.func_wrap(IMPORT_MODULE, "set_timer", |caller: HostCaller, wake_time| {
         run_host_call(caller, |transaction, _| transaction.set_timer(wake_time))

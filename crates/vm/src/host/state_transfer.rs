@@ -1,15 +1,41 @@
 //! The host functions that carry a state from the old module of an upgrade to the new one.
 
+use std::sync::Arc;
+
 use super::{
-    CallKind, Failure, HostCallResult, NOTHING_WRITTEN, Transaction, check_limit, read_bytes,
-    write_bytes,
+    CallKind, Failure, HostCallResult, NOTHING_WRITTEN, Transaction, check_bounds, check_limit,
+    read_bytes, write_bytes,
 };
+use crate::engine::CompiledModule;
+use crate::memory::{CHUNK_BYTES, SparseMemory};
 
 /// The limits of each call of an upgrade.
 #[derive(Clone, Copy)]
 pub struct TransferLimits {
     pub fuel: u64,
     pub state_bytes: usize,
+}
+
+/// The memory of the module that an upgrade replaces.
+pub struct PreviousMemory {
+    pub module: Arc<CompiledModule>,
+    /// The chunks that differ from the module's image.
+    pub changes: SparseMemory,
+}
+
+impl PreviousMemory {
+    /// Fills `destination` from `address` on. Bytes beyond the memory are zero.
+    fn copy_bytes(&self, is_initial: bool, mut address: usize, mut destination: &mut [u8]) {
+        while !destination.is_empty() {
+            let (index, offset) = (address / CHUNK_BYTES, address % CHUNK_BYTES);
+            let changed = if is_initial { None } else { self.changes.get_chunk(index) };
+            let chunk = changed.unwrap_or_else(|| self.module.image.get_chunk(index));
+            let length = destination.len().min(CHUNK_BYTES - offset);
+            let (part, rest) = destination.split_at_mut(length);
+            part.copy_from_slice(&chunk[offset..offset + length]);
+            (address, destination) = (address + length, rest);
+        }
+    }
 }
 
 pub struct StateTransfer {
@@ -25,6 +51,8 @@ pub struct StateTransfer {
     pub is_used: bool,
     /// Whether the state is of an unmarked module, and the migration has yet to accept that.
     pub needs_acceptance: bool,
+    /// Present in the migration.
+    pub previous_memory: Option<PreviousMemory>,
 }
 
 impl StateTransfer {
@@ -37,6 +65,7 @@ impl StateTransfer {
             max_growth_bytes,
             is_used: false,
             needs_acceptance: false,
+            previous_memory: None,
         }
     }
 
@@ -91,6 +120,26 @@ impl Transaction {
         let written = write_bytes(memory, pointer, bytes)?;
         self.charge_fuel(written.len());
         Ok(written)
+    }
+
+    pub fn read_previous_memory(
+        &mut self,
+        memory: &mut [u8],
+        is_initial: u32,
+        address: u32,
+        pointer: u32,
+        length: u32,
+    ) -> HostCallResult {
+        let previous = self.get_transfer(CallKind::Migrate)?.previous_memory.as_ref();
+        let range = check_bounds(memory, pointer, length as usize)?;
+        let destination = &mut memory[range.clone()];
+        previous.expect("a migration has it").copy_bytes(
+            is_initial != 0,
+            address as usize,
+            destination,
+        );
+        self.charge_fuel(range.len());
+        Ok(range)
     }
 
     pub fn accept_unmarked_export(&mut self) -> HostCallResult {

@@ -271,7 +271,7 @@ fn get_host_parameters(name: &str) -> Option<&'static [ValType]> {
         "read_state_size" => &[ValType::I32],
         "cancel_timer" | "write_state" => &[ValType::I32; 2],
         "control" | "request_reply" | "read_state" => &[ValType::I32; 3],
-        "emit_event" => &[ValType::I32; 4],
+        "emit_event" | "read_previous_memory" => &[ValType::I32; 4],
         "spawn_controlled" => &[ValType::I32; 5],
         "start_timer" => &[ValType::I64, ValType::I32, ValType::I32, ValType::I32],
         _ => return None,

@@ -8,10 +8,10 @@ use veract_protocol::{
 
 use super::{Executor, build_outcome};
 use crate::HostError;
-use crate::host::{Call, CallKind, Failure, Sender, StateTransfer, TransferLimits};
+use crate::host::{Call, CallKind, Failure, PreviousMemory, Sender, StateTransfer, TransferLimits};
 use crate::limits::{MAX_LISTED_UPGRADE_COUNT, PAGE_BYTES};
 use crate::process::GuestState;
-use crate::script_source::VERSION_1_EXPORT_MARK;
+use crate::script_source::SCRIPT_EXPORT_MARK;
 
 /// The fuel that each call of an upgrade gets for each byte of the old memory.
 const TRANSFER_FUEL_PER_BYTE: u64 = 1_024;
@@ -24,6 +24,8 @@ const UNMARKED_MODULE_TEXT: &str = "the new module lacks the export `veract_loss
 const UNMARKED_EXPORT_TEXT: &str = "the current module lacks the export `veract_lossless`, so its state could arrive \
     without some values, such as `#[serde(skip)]` fields; check its source, then call \
     `accept_unmarked_export` in the new module's `migrate`";
+const FIRST_SCRIPT_ENGINE_TEXT: &str = "the new module has version 1 of the JavaScript engine, which cannot \
+    check that the state is complete; build its source again with the current release";
 
 /// A state may outgrow the limits of one message, and must remain upgradable.
 fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLimits {
@@ -112,13 +114,6 @@ impl Executor<'_> {
         Ok(self.context.version >= 6 && !self.vm.get_module(module)?.is_marked)
     }
 
-    /// Returns the error if an export of version 1 of the first of `modules` may be incomplete for the second.
-    fn find_state_loss(&self, modules: [Hash; 2]) -> Result<Option<String>, HostError> {
-        let [old, new] = [self.vm.get_module(modules[0])?, self.vm.get_module(modules[1])?];
-        let sources = old.script_source.as_ref().zip(new.script_source.as_ref());
-        Ok(sources.and_then(|(old, new)| old.describe_state_loss(new)))
-    }
-
     /// Replaces `guest` by an instance of `module`, if the export and the migration both succeed.
     fn upgrade_guest(
         &mut self,
@@ -173,14 +168,18 @@ impl Executor<'_> {
             )));
         }
         if self.flags.contains(EntryFlags::CHECKED_EXPORT)
-            && transfer.starts_with(VERSION_1_EXPORT_MARK)
-            && let Some(text) = self.find_state_loss([guest.spawn.module, module])?
+            && transfer.starts_with(SCRIPT_EXPORT_MARK)
+            && self.vm.get_module(module)?.has_first_script_engine
         {
-            let output = text.into_bytes().into();
+            let output = FIRST_SCRIPT_ENGINE_TEXT.into();
             return Ok(Outcome { status: Status::NotUpgradable, output, ..export });
         }
         (transfer.is_used, transfer.needs_acceptance) =
             (false, self.lacks_mark(guest.spawn.module)?);
+        transfer.previous_memory = Some(PreviousMemory {
+            module: self.vm.get_module(guest.spawn.module)?,
+            changes: guest.memory.to_tree().into_owned(),
+        });
         let mut outcome =
             self.run_and_commit(&mut upgraded, build_call(CallKind::Migrate, transfer))?;
         outcome.fuel_used += export.fuel_used;

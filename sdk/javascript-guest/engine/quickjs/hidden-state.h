@@ -111,24 +111,6 @@ void visit_inherited_state(JSContext *context, JSValue value, Visitor *visit, vo
         visit_slot(visit, closure, object->u.async_generator_data->func_state.frame.cur_func);
 }
 
-// Returns the name of a variable that a function captures, or undefined. Top-level variables do not
-// count, nor do the compiler's own and private names.
-JSValue find_captured_name(JSContext *context, JSValue value)
-{
-    if (!js_class_has_bytecode(JS_GetClassID(value)))
-        return JS_UNDEFINED;
-    JSObject *function = JS_VALUE_GET_OBJ(value);
-    JSFunctionBytecode *code = function->u.func.function_bytecode;
-    for (int index = 0; index < code->closure_var_count; index++) {
-        JSVarRef *variable = function->u.func.var_refs[index];
-        char buffer[ATOM_GET_STR_BUF_SIZE];
-        const char *name = JS_AtomGetStr(context, buffer, sizeof(buffer), code->closure_var[index].var_name);
-        if (variable && variable->is_detached != TOP_LEVEL_VARIABLE_MARK && name[0] != '<' && name[0] != '#')
-            return JS_AtomToString(context, code->closure_var[index].var_name);
-    }
-    return JS_UNDEFINED;
-}
-
 // Returns the contents of a buffer, or the status of an iterator, proxy or disposable stack, and sets
 // their `length`.
 const uint8_t *get_hidden_bytes(JSContext *context, JSValue value, size_t *length)

@@ -41,7 +41,6 @@ unsafe extern "C" {
         visit: Visitor,
         closure: *mut c_void,
     );
-    pub fn find_captured_name(context: *mut JSContext, value: JSValue) -> JSValue;
     pub fn get_function_source(value: JSValue, length: *mut usize) -> *const u8;
     pub fn retain_source_file(context: *mut JSContext, text: *const u8, length: usize)
     -> *const u8;

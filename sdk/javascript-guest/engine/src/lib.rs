@@ -185,7 +185,10 @@ fn dispatch_call(kind: u32, payload_length: usize) {
     errors::finish_call(call());
     if kind != QUERY_KIND && kind != EXPORT_KIND {
         errors::report_rejections();
-        memory::ensure_reserve();
+        // SAFETY: the runtime is live.
+        memory::ensure_reserve(unsafe {
+            internals::count_heap_bytes(JS_GetRuntime(get_context()))
+        });
     }
 }
 

@@ -16,6 +16,8 @@ pub const STACK_BYTES: usize = 256 << 10;
 const PAGE_BYTES: usize = 1 << 16;
 /// `crates/javascript` rounds the initial memory up to a multiple of this.
 const IMAGE_STEP_BYTES: usize = 16 * PAGE_BYTES;
+/// About what an export needs for the names and attributes of the built-in objects.
+const MIN_RESERVE_BYTES: usize = 64 << 10;
 const MAX_RESERVE_BYTES: usize = 512 << 10;
 /// Small blocks also fit into the gaps that a migration leaves.
 const RESERVE_BLOCK_BYTES: usize = 8 << 10;
@@ -28,6 +30,8 @@ static RESERVE: Global<*mut c_void> = Global::new(null_mut());
 #[derive(Clone, Copy, Default)]
 struct Image {
     memory_bytes: usize,
+    /// What QuickJS has allocated.
+    heap_bytes: usize,
     /// The part that the heap of QuickJS neither has nor can get.
     unavailable_bytes: usize,
 }
@@ -71,7 +75,10 @@ fn get_memory_bytes() -> usize {
 fn divide_memory() -> (usize, usize) {
     let limit_bytes = (Limits::read().memory_pages as usize).saturating_mul(PAGE_BYTES);
     let image = IMAGE.with(|image| image.unwrap_or_default());
-    let reserve_bytes = MAX_RESERVE_BYTES.min((limit_bytes - image.memory_bytes) / 8);
+    let free_bytes = (limit_bytes - image.unavailable_bytes).saturating_sub(image.heap_bytes);
+    let min_bytes = MIN_RESERVE_BYTES.min(free_bytes / 2);
+    let reserve_bytes =
+        ((limit_bytes - image.memory_bytes) / 8).clamp(min_bytes, MAX_RESERVE_BYTES);
     (limit_bytes - image.unavailable_bytes - reserve_bytes, reserve_bytes)
 }
 
@@ -80,18 +87,19 @@ extern "C" fn get_heap_limit() -> usize {
     divide_memory().0
 }
 
-/// Allocates the reserve once the memory has grown to half of its limit. The call fails if not even half
-/// of it fits.
-pub fn ensure_reserve() {
-    let memory_bytes = get_memory_bytes();
-    let has_grown =
-        IMAGE.with(|image| image.is_some_and(|image| memory_bytes > image.memory_bytes));
-    if !has_grown || !RESERVE.with(|first| first.is_null()) {
+/// Allocates the reserve once the memory has grown to half of its limit, or QuickJS's `heap_bytes` to half
+/// of what they can gain. The call fails if not even half of the reserve fits.
+pub fn ensure_reserve(heap_bytes: usize) {
+    let (memory_bytes, image) = (get_memory_bytes(), IMAGE.with(|image| image.unwrap_or_default()));
+    let has_grown = memory_bytes > image.memory_bytes;
+    let added_bytes = heap_bytes.saturating_sub(image.heap_bytes);
+    if !(has_grown || added_bytes > RESERVE_BLOCK_BYTES) || !RESERVE.with(|first| first.is_null()) {
         return;
     }
     let (heap_limit, reserve_bytes) = divide_memory();
-    let block_count =
-        if memory_bytes > heap_limit / 2 { reserve_bytes / RESERVE_BLOCK_BYTES } else { 0 };
+    let is_needed = (has_grown && memory_bytes > heap_limit / 2)
+        || added_bytes > heap_limit.saturating_sub(image.heap_bytes) / 2;
+    let block_count = if is_needed { reserve_bytes / RESERVE_BLOCK_BYTES } else { 0 };
     for index in 0..block_count {
         let block = unsafe { malloc(RESERVE_BLOCK_BYTES) };
         if block.is_null() && index >= block_count / 2 {
@@ -225,7 +233,7 @@ pub fn finish_image(heap_bytes: usize) {
         }
         let unavailable_bytes = used_bytes.saturating_sub(heap_bytes);
         IMAGE.with(|image| {
-            *image = Some(Image { memory_bytes: get_memory_bytes(), unavailable_bytes })
+            *image = Some(Image { memory_bytes: get_memory_bytes(), heap_bytes, unavailable_bytes })
         });
     }
 }

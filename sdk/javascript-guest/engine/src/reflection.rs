@@ -6,11 +6,11 @@ use alloc::vec::Vec;
 
 use rquickjs_sys::{JS_GetClassID, JSValue};
 
-use crate::graph::visit_contents;
+use crate::graph::{read_elements, visit_contents};
 use crate::host::NativeFunction;
 use crate::internals::{
-    find_captured_name, get_function_source, list_created_objects, list_module_metadata,
-    list_properties, list_proxy_parts, list_templates, list_variables, visit_items,
+    get_function_source, list_created_objects, list_module_metadata, list_properties,
+    list_proxy_parts, list_templates, list_variables, visit_items,
 };
 use crate::stream::write_bytes;
 use crate::value::{Result, Value, get_context};
@@ -80,8 +80,11 @@ pub const FUNCTIONS: &[NativeFunction] = &[
     (c"listVariables", 0, |_| Value::from_raw(unsafe { list_variables(get_context()) })),
     (c"listModuleMetadata", 0, |_| Value::from_raw(unsafe { list_module_metadata(get_context()) })),
     (c"listTemplates", 0, |_| Value::from_raw(unsafe { list_templates(get_context()) })),
-    (c"findCapturedName", 1, |arguments| {
-        Value::from_raw(unsafe { find_captured_name(get_context(), arguments[0].as_raw()) })
+    (c"findVersion1Omission", 1, |arguments| {
+        let names =
+            read_elements(&arguments[0])?.iter().map(Value::to_text).collect::<Result<_>>()?;
+        let omission = veract_javascript_export_check::find_omission(names);
+        omission.map_or(Ok(Value::UNDEFINED), |text| Value::from_text(text.as_bytes()))
     }),
     (c"writeSourceOutline", 1, |arguments| {
         write_source_outline(&arguments[0]);

@@ -72,7 +72,7 @@ export class Guest {
       .runTransaction(transaction)
       .catch(rethrowOtherError);
     const result = compiledResult ?? (await this.#interpretTransaction(transaction));
-    const { kind, payload, exportedState } = transaction;
+    const { kind, payload, exportedState, previousMemory } = transaction;
     if (!result.effects || kind === TransactionKind.query || kind === TransactionKind.export) {
       this.#needsRollback = true;
       return result;
@@ -81,6 +81,9 @@ export class Guest {
     if (this.redundantOffsets.size > 0) this.#updateRedundantOffsets();
     this.#redoLog.push(transaction);
     this.#redoLogBytes += TRANSACTION_OVERHEAD_BYTES + payload.length + exportedState.length;
+    this.#redoLogBytes += previousMemory
+      ? previousMemory.initial.length + previousMemory.current.length
+      : 0;
     const maxRedoLogBytes = Math.max(MIN_REDO_LOG_BYTES, this.#snapshot.memory.length);
     // A rollback repeats transactions in compiled code.
     if (!compiledResult || this.#redoLogBytes > maxRedoLogBytes) this.#takeSnapshot();

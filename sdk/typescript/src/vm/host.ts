@@ -88,6 +88,8 @@ export interface Transaction {
   version?: number;
   /** Empty except in a migration. */
   exportedState: Uint8Array;
+  /** The old module's memory, in a migration that can read it. */
+  previousMemory?: { initial: Uint8Array; current: Uint8Array };
   /** Whether `exportedState` is of an unmarked module, which the migration must accept. */
   needsAcceptance?: boolean;
   /** False in a query, an upgrade, and a slot that follows the legacy rules. */
@@ -353,6 +355,16 @@ export class HostCall {
     this.#chargeFuel(length);
   }
 
+  readPreviousMemory(isInitial: boolean, address: number, pointer: number, length: number): void {
+    this.#checkTransferKind(TransactionKind.migrate);
+    const memory =
+      this.transaction.previousMemory?.[isInitial ? "initial" : "current"] ?? EMPTY_BYTES;
+    this.#getRange(pointer, length)
+      .fill(0)
+      .set(memory.subarray(address, address + length));
+    this.#chargeFuel(length);
+  }
+
   acceptUnmarkedExport(): void {
     this.#checkTransferKind(TransactionKind.migrate);
     this.#isExportAccepted = true;
@@ -481,6 +493,8 @@ export function createImports(getCall: () => HostCall): WebAssembly.Imports {
       read_state_size: (pointer: number) => getCall().readStateSize(pointer),
       read_state: (offset: number, pointer: number, length: number) =>
         getCall().readState(offset >>> 0, pointer, length >>> 0),
+      read_previous_memory: (isInitial: number, address: number, pointer: number, length: number) =>
+        getCall().readPreviousMemory(isInitial !== 0, address >>> 0, pointer, length >>> 0),
       set_timer: (wakeTime: bigint) => getCall().setTimer(BigInt.asUintN(64, wakeTime)),
       write_output: (pointer: number, length: number) =>
         getCall().writeOutput(pointer, length >>> 0),

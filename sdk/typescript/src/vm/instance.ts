@@ -14,7 +14,7 @@ import {
 } from "./host.js";
 import { Interpreter, type StateExports } from "./interpreter.js";
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
-import { findScriptSource } from "./script-source.js";
+import { hasFirstScriptEngine } from "./script-source.js";
 
 const STACK_UNITS = 65_536;
 const LARGER_STACK_ADVICE =
@@ -24,8 +24,8 @@ export interface CompiledModule extends RewrittenModule {
   compiled: WebAssembly.Module;
   /** Undefined if the module has no valid description. */
   moduleInterface: ModuleInterface | undefined;
-  /** Undefined unless the module was built from JavaScript. */
-  scriptSource: string | undefined;
+  hasFirstScriptEngine: boolean;
+  readsPreviousMemory: boolean;
 }
 
 /** A guest's memory and mutable globals. */
@@ -59,7 +59,16 @@ export async function compileModule(module: Uint8Array): Promise<CompiledModule>
     const rewritten = rewriteModule(module);
     const moduleInterface = findValidInterface(module);
     const compiled = await WebAssembly.compile(rewritten.bytes);
-    return { ...rewritten, moduleInterface, scriptSource: findScriptSource(module), compiled };
+    const readsPreviousMemory = WebAssembly.Module.imports(compiled).some(
+      ({ name }) => name === "read_previous_memory",
+    );
+    return {
+      ...rewritten,
+      moduleInterface,
+      hasFirstScriptEngine: hasFirstScriptEngine(module),
+      readsPreviousMemory,
+      compiled,
+    };
   } catch (error) {
     throwHostFailure(error);
   }

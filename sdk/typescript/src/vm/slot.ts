@@ -34,7 +34,7 @@ import {
   type Transaction,
   TransactionKind,
 } from "./host.js";
-import { describeStateLoss, VERSION_1_EXPORT_MARK } from "./script-source.js";
+import { SCRIPT_EXPORT_MARK } from "./script-source.js";
 import type { CompiledModule, TransactionResult } from "./instance.js";
 import type { CopyScan } from "./legacy/copy-scan.js";
 import { type DeferredQueues, markControllerQueue } from "./legacy/sender-queues.js";
@@ -49,11 +49,13 @@ const replyPrefixCodec = defineStruct({ status: statusCodec, attachment: bytes }
 
 type Input = Pick<
   Transaction,
-  "senderKind" | "sender" | "payload" | "wakeTime" | "needsAcceptance"
+  "senderKind" | "sender" | "payload" | "wakeTime" | "needsAcceptance" | "previousMemory"
 > & {
   /** Present in both calls of an upgrade. */
   limits?: Pick<Transaction, "fuelLimit" | "maxStateBytes">;
 };
+const FIRST_SCRIPT_ENGINE_TEXT =
+  "the new module has version 1 of the JavaScript engine, which cannot check that the state is complete; build its source again with the current release";
 const UNMARKED_MODULE_TEXT =
   "the new module lacks the export `veract_lossless`, so its migration could lose values; " +
   "rebuild it with the current guest SDK, or add that export if it uses no SDK";
@@ -292,15 +294,13 @@ export class Executor {
     return this.context.version >= 6 && !(await this.context.loadModule(module)).isMarked;
   }
 
-  /** Returns the error if `exported`, the state of the module `current`, may be incomplete for `next`. */
-  async #findStateLoss(current: Hex, next: Hex, exported: Uint8Array): Promise<string | undefined> {
-    const prefix = exported.subarray(0, VERSION_1_EXPORT_MARK.length);
-    if (!areBytesEqual(prefix, VERSION_1_EXPORT_MARK)) return undefined;
-    const before = (await this.context.loadModule(current)).scriptSource;
-    const after = (await this.context.loadModule(next)).scriptSource;
-    return before === undefined || after === undefined
-      ? undefined
-      : describeStateLoss(before, after);
+  /** Whether `exported` has the fields of a script, which the migration of `module` cannot check. */
+  async #isExportUnchecked(module: Hex, exported: Uint8Array): Promise<boolean> {
+    const prefix = exported.subarray(0, SCRIPT_EXPORT_MARK.length);
+    return (
+      areBytesEqual(prefix, SCRIPT_EXPORT_MARK) &&
+      (await this.context.loadModule(module)).hasFirstScriptEngine
+    );
   }
 
   #upgradeGuest(state: RunningState, module: Hex, input: Input, flags: number): Promise<Outcome> {
@@ -316,15 +316,21 @@ export class Executor {
         );
         if (!effects) return addPrefix("export: ", exported);
         const exportedState = concatenateBytes(effects.stateParts);
-        if (flags & EntryFlag.checkedExport) {
-          const text = await this.#findStateLoss(state.spawn.module, module, exportedState);
-          if (text)
-            return { ...createOutcome("not_upgradable", text), fuelUsed: exported.fuelUsed };
-        }
+        if (
+          flags & EntryFlag.checkedExport &&
+          (await this.#isExportUnchecked(module, exportedState))
+        )
+          return {
+            ...createOutcome("not_upgradable", FIRST_SCRIPT_ENGINE_TEXT),
+            fuelUsed: exported.fuelUsed,
+          };
+        const previousMemory = (await this.context.loadModule(module)).readsPreviousMemory
+          ? { initial: state.guest.image, current: (await state.guest.getState()).memory }
+          : undefined;
         const migrated = await this.#runAndCommit(
           next,
           TransactionKind.migrate,
-          { ...input, needsAcceptance: await this.#lacksMark(state.spawn.module) },
+          { ...input, previousMemory, needsAcceptance: await this.#lacksMark(state.spawn.module) },
           exportedState,
         );
         const outcome = { ...migrated, fuelUsed: exported.fuelUsed + migrated.fuelUsed };
@@ -371,7 +377,7 @@ export class Executor {
   async #runCall(
     { spawn, guest, timers }: RunningState,
     kind: number,
-    { senderKind, sender, payload, wakeTime, limits, needsAcceptance }: Input,
+    { senderKind, sender, payload, wakeTime, limits, needsAcceptance, previousMemory }: Input,
     exportedState = EMPTY_BYTES,
   ): Promise<TransactionResult> {
     const { process, shardCount, spreadShardCount, slot, timestamp } = this.context;
@@ -394,6 +400,7 @@ export class Executor {
       version: this.context.version,
       exportedState,
       needsAcceptance,
+      previousMemory,
       allowsRetirement: this.allowsRetirement && !limits,
     });
     this.totalFuel += result.outcome.fuelUsed;
