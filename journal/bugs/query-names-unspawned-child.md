@@ -23,9 +23,8 @@ The message then fails with the status `not_spawned`, and a request gets its fai
 | --- | --- |
 | A derivation, or a dry run's own spawn | Nobody has sent that spawn yet. The target [cannot tell](early-messages.md) a late spawn from a wrong id. |
 | A query, in another encoding | Only waiting for all spawns covers every encoding. |
-| A slot that the unit has not executed: the policy holds or throttles it, the unit recovers, or its feed lacks the block | The unit replays from its nearest state, which does not list the spawns before it. Listing them needs a new state format. A held spawn may never leave, and an upgrade in a pause needs its result. |
-| A feed's row, after 3 s | One long list of spawns would otherwise stop every feed of its shard. |
+| A slot that the unit has not executed: the policy holds or throttles it, the unit recovers, or its feed lacks the block | The unit replays from its nearest state, which does not list the spawns before it. Listing them needs a new state format. A held spawn may never leave, and an upgrade in a pause needs its result. Three rules leave no answer here: a pause holds the outbox, a paused process stays readable, and a message without a process fails. Holding that message at its sender would let a stranger's pause block the sender's whole channel. |
 | A committee of which all members collude and displace the spawn | Their cursors hide it, so successors would have to replay the shard's whole history before their first delivery. The colluders can also attest the later message themselves, before any conviction, so that replay would not close it. |
 
 `successors_of_three_colluders_correct_a_displaced_spawn_before_a_later_message` is the expected failure of the last row, and
-`result_of_a_paused_process_is_returned_although_its_spawn_is_held` and `feed_page_waits_up_to_three_seconds_for_the_spawns_of_its_rows` show the two before it.
+`result_of_a_paused_process_is_returned_although_its_spawn_is_held` shows the one before it. A feed's row [now waits](feed-row-precedes-spawn.md).

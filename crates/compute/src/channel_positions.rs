@@ -39,6 +39,10 @@ impl ReplayedSpawns {
         }
     }
 
+    pub fn retain_sources(&mut self, is_retained: impl Fn(ProcessId) -> bool) {
+        self.last_positions.retain(|(source, _), _| is_retained(*source));
+    }
+
     /// Whether storage shows that one has no slot. Old results stay readable while a child's lane is down.
     pub async fn has_unscheduled_spawn(&self, io: &Io) -> bool {
         let count = count_scheduled(io, &self.last_positions, REQUEST_TIMEOUT).await;

@@ -196,6 +196,14 @@ impl Executor {
         (record.next_slot..=record.head_slot).contains(&slot).then_some(status)
     }
 
+    /// Returns the module of `process` at `slot` of its backlog, if no entry up to there can replace it.
+    pub fn find_backlog_module(&self, process: ProcessId, slot: Slot) -> Option<Hash> {
+        let record = &self.records[*self.keys.get(&process)?];
+        let state = &record.get_certified_snapshot()?.state;
+        let is_known = record.code_slot <= state.slot() && state.slot() < slot;
+        state.module().filter(|_| is_known && slot <= record.head_slot)
+    }
+
     /// Whether this unit follows `process`, and has yet to execute `slot`.
     pub fn is_slot_pending(&self, process: ProcessId, slot: Slot) -> bool {
         self.keys.get(&process).is_some_and(|key| slot >= self.records[*key].next_slot)
@@ -242,6 +250,11 @@ impl Executor {
         if !record.has_backlog() {
             (record.backlog_height, record.backlog_time) = (height, now);
             self.cursor_candidates.insert(key);
+        }
+        if entry.slot > record.head_slot + 1
+            || entry.message.body().is_some_and(|body| body.module().is_some())
+        {
+            record.code_slot = entry.slot;
         }
         (record.head_slot, record.head_hash) = (entry.slot, Some(entry.log_hash()));
         if has_room {

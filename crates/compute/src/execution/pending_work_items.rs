@@ -103,7 +103,7 @@ impl Executor {
         // At least the last slot is executed, which reveals a pending timer.
         let key = self.find_or_insert_record(process, first_slot.clamp(1, head_slot.max(1)) - 1);
         let record = &mut self.records[key];
-        (record.head_slot, record.head_hash) = (head_slot, head_hash);
+        (record.head_slot, record.head_hash, record.code_slot) = (head_slot, head_hash, head_slot);
         record.activity = Activity::Waiting;
         self.cursor_candidates.insert(key);
         key

@@ -123,6 +123,8 @@ pub struct ProcessRecord {
     pub expedited_slot: Slot,
     /// The slots up to this one were in the log before this unit served the shard.
     pub recovered_slot: Slot,
+    /// No later slot up to `head_slot` is a spawn or an upgrade.
+    pub code_slot: Slot,
     /// No output rule holds the slots up to this one, because a message of it is already scheduled.
     pub scheduled_slot: Slot,
     /// Some of the backlog, in ascending slot order. The rest waits in the log.
@@ -170,6 +172,7 @@ impl ProcessRecord {
             backlog_time: 0,
             expedited_slot: 0,
             recovered_slot: 0,
+            code_slot: head_slot,
             scheduled_slot: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,

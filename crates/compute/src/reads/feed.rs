@@ -10,6 +10,7 @@ mod page_entries;
 mod rows;
 mod slot_code;
 mod slots;
+mod spawn_wait;
 mod states;
 
 use std::{
@@ -202,6 +203,7 @@ impl FeedReads {
                     // One look-up keeps a round short.
                     break;
                 }
+                FeedEvent::Spawns(lookup) => lookup.answer(sources.executor),
                 FeedEvent::Finished { number, mut response, mut snapshots } => {
                     let page = self.active.remove(&number).expect("a page finishes once");
                     if page.is_cancelled.load(Relaxed) {

@@ -1,6 +1,7 @@
 //! The order of a spawn and of the other messages to its child.
 
 mod encodings;
+mod feeds;
 
 use std::collections::BTreeSet;
 
@@ -12,7 +13,7 @@ use veract_protocol::{
     *,
 };
 
-use crate::{harness::Harness, reads::feed::build_query};
+use crate::harness::Harness;
 
 /// How the units learn of new entries.
 #[derive(Clone, Copy, Debug)]
@@ -233,29 +234,6 @@ fn answer_that_may_name_a_child_waits_for_the_execution_of_its_slot() {
     read_echo(&mut harness, unit, process, "short").unwrap();
     let response = read_echo(&mut harness, unit, process, &child.to_string());
     assert!(matches!(response, Err(Error::Unavailable(_))), "{response:?}");
-}
-
-#[test]
-fn feed_page_waits_up_to_three_seconds_for_the_spawns_of_its_rows() {
-    for (is_member, is_spawn_lost) in [(true, true), (true, false), (false, true), (false, false)] {
-        let mut harness = Harness::new();
-        let parent = harness.spawn_process("owner", 0);
-        drop_spawns(&mut harness);
-        harness.send_command(parent, &format!("spawn {} {}", STRESS.hash(), CHILD_SHARD.0));
-        harness.run_for(100 * MILLISECOND);
-        let units =
-            if is_member { harness.list_members(parent) } else { harness.list_non_members(parent) };
-        let request = Request::ReadFeedPage(build_query(&harness, "owner", 1 << 20));
-        harness.start_requests(units[0], LaneId(0), vec![request]);
-        harness.run_for(500 * MILLISECOND);
-        assert!(harness.client_responses.is_empty());
-        if !is_spawn_lost {
-            harness.drop_deliveries(false);
-        }
-        let timeout = if is_spawn_lost { 2_700 } else { 1_000 } * MILLISECOND;
-        harness
-            .run_until(timeout, |harness| matches!(harness.client_responses.get(&0), Some(Ok(_))));
-    }
 }
 
 #[test]

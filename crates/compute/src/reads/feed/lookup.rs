@@ -59,7 +59,7 @@ pub enum Base {
 pub struct Chunk {
     pub steps: Vec<(PositionedEntry, Step)>,
     pub bases: BTreeMap<ProcessId, Base>,
-    /// The last entries, from the first one on that this unit is about to execute or whose spawns are unconfirmed.
+    /// The last entries, from the first one on that this unit is about to execute.
     pub postponed: Vec<PositionedEntry>,
     /// The slots that only an earlier execution has excluded.
     pub excluded: Vec<ExecutedSlot>,
@@ -70,7 +70,6 @@ pub struct Lookup {
     pub entries: Vec<PositionedEntry>,
     pub filter: ProcessFilter,
     pub may_postpone: bool,
-    pub may_wait_for_spawns: bool,
     pub states: Arc<Mutex<StateCache>>,
     pub slots: Arc<Mutex<SlotCache>>,
     pub sender: oneshot::Sender<Chunk>,
@@ -87,14 +86,12 @@ impl Lookup {
                 continue;
             }
             let live = sources.executor.get_snapshot(process).map(|snapshot| &snapshot.state);
-            if is_excluded(&entry, live, self.filter) {
+            let has_other_module = self.filter.module.is_some_and(|module| {
+                let actual = sources.executor.find_backlog_module(process, slot);
+                actual.is_some_and(|actual| actual != module)
+            });
+            if has_other_module || is_excluded(&entry, live, self.filter) {
                 continue;
-            }
-            if self.may_wait_for_spawns
-                && sources.executor.outbox.has_unconfirmed_spawn(process, slot)
-            {
-                chunk.postponed = [(position, entry)].into_iter().chain(entries).collect();
-                break;
             }
             if let Some(state) = live.filter(|state| lists_upgrades_since(state, slot))
                 && let Some((result, _)) = sources.recent.get_result(process, slot)

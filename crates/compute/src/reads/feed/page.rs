@@ -26,6 +26,7 @@ use super::{
     page_entries::{PageEntries, PositionedEntry},
     rows::{RowWriter, Stop},
     slots::{ExecutedSlot, SlotCache},
+    spawn_wait::{SpawnLookup, wait_for_spawns},
     states::StateCache,
 };
 use crate::{
@@ -53,8 +54,13 @@ const MAX_PREPARATION_TIME: u64 = MAX_PAGE_TIME / 2;
 pub enum FeedEvent {
     /// With the number of its page.
     Lookup(u64, Lookup),
+    Spawns(SpawnLookup),
     /// `snapshots` are the progress of the replays that a failed page has not finished.
-    Finished { number: u64, response: Box<Result<Response>>, snapshots: Vec<Snapshot> },
+    Finished {
+        number: u64,
+        response: Box<Result<Response>>,
+        snapshots: Vec<Snapshot>,
+    },
 }
 
 /// What the tasks of one lane report to it.
@@ -115,9 +121,10 @@ impl PageTask {
             *snapshots = take_progress(&mut writer);
         }
         let end = outcome?.unwrap_or(end);
-        while self.may_wait_for_spawns(io) && writer.spawns.has_unscheduled_spawn(io).await {
-            io.sleep(LAG_BACKOFF.max_delay).await;
-        }
+        let (spawns, deadline) =
+            (std::mem::take(&mut writer.spawns), self.received_at + SLOW_PAGE_TIME);
+        let send_lookup = |lookup| self.events.lock().push_back(FeedEvent::Spawns(lookup));
+        wait_for_spawns(io, send_lookup, &writer.selected_slots, spawns, deadline).await?;
         let sign_rows = move |io: &Io| {
             let (query, rows) = writer.into_rows();
             let outcome = PageOutcome::Rows { end, last_time, hash: hash_object(&rows) };
@@ -145,7 +152,6 @@ impl PageTask {
                     entries: entries.drain(..entries.len().min(MAX_CHUNK_ENTRIES)).collect(),
                     filter: writer.query.processes,
                     may_postpone: wait_count < MAX_WAIT_COUNT,
-                    may_wait_for_spawns: self.may_wait_for_spawns(io),
                     states: self.states.clone(),
                     slots: self.slots.clone(),
                     sender,
@@ -170,11 +176,6 @@ impl PageTask {
             unused.rev().for_each(|entry| entries.push_front(entry));
         }
         (writer, Ok(None))
-    }
-
-    /// A row waits until its spawns have slots, but one process must not stop the feeds of its shard.
-    fn may_wait_for_spawns(&self, io: &Io) -> bool {
-        io.now() < self.received_at + SLOW_PAGE_TIME
     }
 
     fn keep_slots(&self, slots: Vec<ExecutedSlot>) {

@@ -6,7 +6,7 @@ use borsh::BorshSerialize;
 use parking_lot::Mutex;
 use veract_packets::{FeedRow, LanePosition, PageQuery};
 use veract_protocol::{
-    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, Slot, admission::Head,
+    Action, Bytes, ExecutionResult, HashedEntry, ProcessId, PublicKey, Slot, admission::Head,
     get_encoded_size, limits::TARGET_BATCH_BYTES,
 };
 use veract_vm::{Applied, HostError, Vm};
@@ -28,6 +28,9 @@ use crate::{
 const FUEL_PER_BYTE: u64 = 1_024;
 /// The fuel after which a worker returns, so that the page's deadline is checked.
 const SLICE_FUEL: u64 = 100_000_000;
+
+/// The owner and the last row's slot of each process that has rows in a page.
+pub type SelectedSlots = BTreeMap<ProcessId, (PublicKey, Slot)>;
 
 /// Why [`RowWriter::run_steps`] has returned.
 pub enum Stop {
@@ -56,6 +59,7 @@ pub struct RowWriter {
     pub heads: BTreeMap<ProcessId, Head>,
     pub replayed_slot_count: u64,
     pub spawns: ReplayedSpawns,
+    pub selected_slots: SelectedSlots,
     /// The slots up to the next step. A retry needs them if the caller does not get this page.
     pub passed_slots: Vec<ExecutedSlot>,
     /// The slots beyond those, which the states have passed too.
@@ -84,6 +88,7 @@ impl RowWriter {
             heads: BTreeMap::new(),
             replayed_slot_count,
             spawns: ReplayedSpawns::default(),
+            selected_slots: SelectedSlots::new(),
             bytes: vec![0; 4],
             row_count,
             cost,
@@ -133,7 +138,7 @@ impl RowWriter {
             let is_message =
                 entry.message.body().is_some_and(|body| *body.action() == Action::Message);
             let row = FeedRow { position, module, previous_module, is_message, result };
-            let is_added = self.add_row(&row);
+            let is_added = self.add_row(&row, code.owner);
             let slot = ExecutedSlot::new(Some(code), row.result, filter);
             if !is_added {
                 self.later_slots.push(slot);
@@ -195,7 +200,7 @@ impl RowWriter {
     }
 
     /// Returns `false`, and adds nothing, if `row` is selected and exceeds `max_row_bytes`.
-    fn add_row(&mut self, row: &FeedRow) -> bool {
+    fn add_row(&mut self, row: &FeedRow, owner: PublicKey) -> bool {
         let (size, is_selected) = (get_encoded_size(row), self.query.results.is_match(&row.result));
         if is_selected && size > self.max_row_bytes {
             return false;
@@ -205,6 +210,7 @@ impl RowWriter {
         if is_selected {
             row.serialize(&mut self.bytes).expect("writing to a vector cannot fail");
             self.row_count += 1;
+            self.selected_slots.insert(row.result.process, (owner, row.result.slot));
         }
         true
     }

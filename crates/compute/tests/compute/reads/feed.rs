@@ -407,3 +407,33 @@ fn resumed_feed_has_an_old_slot_after_a_spawn_without_its_module() {
 fn resumed_feed_has_a_new_slot_after_an_old_spawn_without_its_module() {
     assert_eq!(read_slots_after_old_spawn(false), [2]);
 }
+
+#[test]
+fn feed_of_a_module_replays_a_backlog_only_if_it_has_an_upgrade() {
+    let (mut harness, key) = (Harness::new(), derive_key("owner"));
+    let controller = Some(Controller::Key(key.public_key()));
+    let spawn = Spawn { controller, ..Spawn::new(STRESS.hash(), key.public_key()) };
+    let creator = Creator::Key { key: key.public_key(), nonce: 1 << 40 };
+    let process = spawn.derive_process_id(ShardId(0), creator, b"");
+    let schedule_body = |harness: &mut Harness, nonce, body| {
+        let expires_at = harness.backend.network.time + limits::DEFAULT_TTL;
+        let network_id = harness.registry().network_id();
+        let message = ClientMessage::sign(network_id, &key, process, nonce, expires_at, body);
+        harness.backend.schedule_messages(vec![message.into()]);
+        harness.run_for(100 * MILLISECOND);
+    };
+    schedule_body(&mut harness, 1 << 40, Body::from_spawn(spawn, Vec::new()));
+    harness.is_execution_hung = true;
+    harness.send_commands(process, "spin 5000000", 3);
+    harness.run_for(100 * MILLISECOND);
+    let count_replayed_slots = |harness: &mut Harness| {
+        let processes = ProcessFilter { owner: None, module: Some(COUNTER.hash()) };
+        let query = PageQuery { processes, ..build_query(harness, "owner", 1 << 20) };
+        read_pages(harness, harness.list_members(process)[0], query);
+        harness.get_counter("compute_replayed_slots")
+    };
+    assert_eq!(count_replayed_slots(&mut harness), 0);
+    let upgrade = Body::new(Action::Upgrade(COUNTER.hash()), Vec::new());
+    schedule_body(&mut harness, 1, upgrade);
+    assert_eq!(count_replayed_slots(&mut harness), 4);
+}
