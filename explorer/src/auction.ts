@@ -41,7 +41,7 @@ async function findClosingSlot(
 
 /** Returns whether the `Credit` that `slot` of `auction` sent, or its deferred copy, has succeeded. */
 async function isSellerPaid(client: Client, auction: Hex, slot: bigint): Promise<boolean> {
-  let sender = (await readEntries(client, auction, slot, slot))[0]?.messageId;
+  let sender = (await readEntries(client, auction, slot, slot, { skipMarks: true }))[0]?.messageId;
   if (!sender) return false;
   const { messages } = await client.readCascade(sender, { process: auction });
   for (const { messageId, process, parent, result } of messages) {

@@ -108,7 +108,11 @@ export function getModuleName(module: Hex | null): string {
 async function findSpawnEntry(client: Client, process: Hex): Promise<HashedEntry | undefined> {
   for (let pageCount = 0; pageCount < MAX_SEARCHED_PAGES; pageCount++) {
     const from = (searchedSlots.get(process) ?? 0n) + 1n;
-    const { entries } = await client.readLog(process, { from, to: from === 1n ? 1n : undefined });
+    const { entries } = await client.readLog(process, {
+      from,
+      to: from === 1n ? 1n : undefined,
+      skipMarks: true,
+    });
     const entry = entries.find(({ message }) => getSpawn(message));
     if (entry || entries.length === 0) return entry;
     searchedSlots.set(process, from + BigInt(entries.length - 1));

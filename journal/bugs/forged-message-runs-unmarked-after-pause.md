@@ -13,5 +13,7 @@ The feed searches the slots of each process of a page. In a network without conv
 **Tests.** `every_copy_of_a_forged_message_is_refuted_in_any_range_of_slots`, `file_gives_copies_the_verdict_of_their_original`, `forged_message_is_corrected_and_named_by_every_reader`,
 and TypeScript's two `refutations.test.ts`.
 
-**Not fixed.** A message that was forged before a restore still has no mark. Two ways were considered, and neither was built. To convict on the old attestations would frame honest units whose
-source slot the restore has lost, because a message does not name its source's log hash. To dispute every older message would mark those true messages too, and make each `log` replay all senders.
+**In logs of version 5** a spawn's slot sends the copies of the messages that were kept until then, so `source_slot` does not name their originals. Such a copy has the verdict of the earlier messages with
+its sender and payload, and none if those differ. A bundle omits it, since a file cannot show that it lists them all. The test is `copy_of_a_message_that_was_kept_until_a_spawn_has_its_verdict`.
+
+A message that was forged before a restore is [another bug](forgery-before-restore.md).

@@ -135,7 +135,8 @@ pub fn format_cascade(cascade: &Cascade) -> String {
                 }
                 None => String::new(),
             };
-            format!("{} slot {}{time}  {effects}", message.process, result.slot)
+            let line = format!("{} slot {}{time}  {effects}", message.process, result.slot);
+            mark_line(cascade.marks.is_refuted(result.process, result.slot), line)
         }
         None => format!("{} pending", message.process),
     });
@@ -155,6 +156,15 @@ pub fn format_cascade(cascade: &Cascade) -> String {
         cascade.messages().len(),
         cascade.get_depth()
     )
+}
+
+/// The mark precedes the line, where no payload or output can imitate it.
+pub fn mark_line(is_refuted: Option<bool>, line: String) -> String {
+    match is_refuted {
+        Some(false) => line,
+        Some(true) => format!("refuted  {line}"),
+        None => format!("undecided  {line}"),
+    }
 }
 
 /// Returns one line per message, numbered by depth. Of a message's children, the one with the most

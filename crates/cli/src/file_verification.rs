@@ -21,7 +21,7 @@ use crate::verification::{
     read_proof_file,
 };
 
-const UNCHECKED_RESTORES: &str = "later restores, which may have erased what this file shows: no storage majority has confirmed it";
+const UNCHECKED_RESTORES: &str = "later restores, which may have erased what this file shows, and later fraud proofs, which may have revoked a state that it trusts: no storage majority has confirmed it";
 const ENDED_HISTORY: &str = "a history that has ended: the network has recovered from a loss of data \
                              since this file was written";
 
@@ -67,7 +67,11 @@ pub async fn verify_file(
     })?;
     let local = veract_config::read_registry(&genesis_file).or_invalid_input()?;
     let (file, client) = (read_proof_file(path)?, Client::new(local.clone()));
-    let is_online = !is_offline && client.load_current_history().await.is_ok();
+    let is_online = !is_offline && client.probe_storage().await.is_ok();
+    if is_online {
+        // Without a majority, the history says so.
+        _ = client.load_current_history().await;
+    }
     let latest = client.registry();
     // A recovery may have lost convictions that only the local file still has.
     let known = if latest.is_compatible_with(&local) { &*latest } else { &local };
@@ -89,11 +93,16 @@ pub async fn verify_file(
     {
         refuted = find_or_warn(&client, options.output, process, 1..=slot).await.unwrap_or(refuted);
     }
-    let has_ended = !matches!(history, FileHistory::Current | FileHistory::Unchecked);
+    let has_ended = !matches!(
+        history,
+        FileHistory::Current | FileHistory::Unchecked | FileHistory::Unconfirmed
+    );
     let trusts =
         Vec::from_iter(administrator_trust.into_iter().chain(has_ended.then_some(ENDED_HISTORY)));
     let mut account = Account::from_verdict(&registry, &verdict);
-    if let (Some(account), FileHistory::Unchecked) = (&mut account, history) {
+    if let (Some(account), FileHistory::Unchecked | FileHistory::Unconfirmed) =
+        (&mut account, history)
+    {
         account.add_omission(UNCHECKED_RESTORES);
     }
     let also_trusts = (!trusts.is_empty()).then(|| trusts.join("; "));
@@ -144,6 +153,13 @@ fn describe_history(history: FileHistory) -> (Option<bool>, &'static str, String
             Some(true),
             "valid",
             format!("not checked, so this does not cover {UNCHECKED_RESTORES}"),
+        ),
+        FileHistory::Unconfirmed => (
+            None,
+            "unconfirmed",
+            "storage nodes answer, but no majority confirms that the network still has what the \
+             file shows; --offline verifies the file without that check"
+                .to_owned(),
         ),
         FileHistory::Kept => (Some(true), "kept", explain("and has kept what it shows")),
         FileHistory::Ended => {

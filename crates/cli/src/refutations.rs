@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use serde::Serialize;
-use veract_client::{Client, RefutedMessages};
+use veract_client::{Client, RefutedMessages, SlotMarks};
 use veract_protocol::{ProcessId, Registry, Slot};
 use veract_verifier::Level;
 
@@ -23,53 +23,9 @@ pub struct WithRefuted<'a, T> {
     pub refuted: &'a RefutedMessages,
 }
 
-/// A line of `log` or `results`.
-#[derive(Serialize)]
-pub struct MarkedLine<T> {
-    #[serde(flatten)]
-    line: T,
-    /// `None` if it is unknown.
-    #[serde(skip_serializing_if = "is_unmarked")]
-    is_refuted: Option<bool>,
-}
-
-fn is_unmarked(is_refuted: &Option<bool>) -> bool {
-    *is_refuted == Some(false)
-}
-
-/// The refuted slots of one printed page; `None` if their search has failed.
-pub struct PageMarks(Option<RefutedMessages>);
-
-impl PageMarks {
-    /// Only warns if it cannot tell, so that no other process's log keeps this one from being read.
-    pub async fn find(
-        client: &Client,
-        output: Output,
-        process: ProcessId,
-        slots: impl IntoIterator<Item = Slot, IntoIter: DoubleEndedIterator>,
-    ) -> Self {
-        let mut slots = slots.into_iter();
-        let Some(first) = slots.next() else { return Self(None) };
-        let slots = first..=slots.next_back().unwrap_or(first);
-        Self(find_or_warn(client, output, process, slots).await)
-    }
-
-    fn is_refuted(&self, slot: Slot) -> Option<bool> {
-        self.0.as_ref()?.is_refuted(slot)
-    }
-
-    pub fn mark_json<T>(&self, slot: Slot, line: T) -> MarkedLine<T> {
-        MarkedLine { line, is_refuted: self.is_refuted(slot) }
-    }
-
-    /// The mark precedes the line, where no payload or output can imitate it.
-    pub fn mark_text(&self, slot: Slot, line: String) -> String {
-        match self.is_refuted(slot) {
-            Some(false) => line,
-            Some(true) => format!("refuted  {line}"),
-            None => format!("undecided  {line}"),
-        }
-    }
+/// Warns of each search that has left slots without a verdict.
+pub fn print_search_failures(output: Output, marks: &SlotMarks) {
+    marks.failures.iter().for_each(|cause| output.print_progress(format_args!("warning: {cause}")));
 }
 
 pub async fn find_or_warn(

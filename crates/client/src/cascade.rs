@@ -11,6 +11,7 @@ use veract_protocol::{
     Registry, RegistryVersion, Result, Status, Timestamp, ensure, prefetch_value,
 };
 
+use crate::SlotMarks;
 use crate::attestation::{AttestedResult, find_quorum};
 
 /// The client stops following a cascade that grows beyond this many messages.
@@ -99,6 +100,8 @@ pub struct Cascade {
     messages: Vec<CascadeMessage>,
     attested_count: usize,
     output_bytes: usize,
+    /// The refuted messages among them, which only a trace and [`crate::Requester::wait_for_settlement`] search for.
+    pub marks: SlotMarks,
 }
 
 impl Cascade {
@@ -224,6 +227,7 @@ impl CascadeTracker {
             messages: Vec::with_capacity(INITIAL_CAPACITY),
             attested_count: 0,
             output_bytes: 0,
+            marks: SlotMarks::default(),
         };
         let (fingerprints, indexes) = Default::default();
         let mut tracker = Self {

@@ -31,6 +31,7 @@ mod progress;
 mod pruning;
 mod request;
 mod signer;
+mod slot_marks;
 mod stream;
 mod submitter;
 mod timing;
@@ -48,6 +49,7 @@ pub use request::{
     ResultReader,
 };
 pub use signer::{Signer, SignerError};
+pub use slot_marks::SlotMarks;
 pub use stream::{AssignedMessage, Completion, Event, EventKind, StreamOptions};
 pub use submitter::{EventReceiver, Submitter};
 pub use timing::get_wall_time;

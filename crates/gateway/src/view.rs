@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veract_client::{Answer, Cascade, CascadeMessage, Cursor, DryRun};
+use veract_client::{Answer, Cascade, CascadeMessage, Cursor, DryRun, SlotMarks};
 use veract_protocol::{
     Action, Body, Bytes, Controller, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry,
     Message, MessageId, Outcome, ProcessEvent, ProcessId, Status,
@@ -102,14 +102,21 @@ pub struct EntryView {
     /// Present if a false message had displaced this one, which may thus follow later ones of its sender.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_correction: bool,
+    /// Present if the message is refuted, and null if that is undecided.
+    #[serde(skip_serializing_if = "is_unmarked")]
+    is_refuted: Option<bool>,
     #[serde(flatten)]
     sender: SenderView,
     #[serde(flatten)]
     body: BodyView,
 }
 
-impl From<&HashedEntry> for EntryView {
-    fn from(entry: &HashedEntry) -> Self {
+fn is_unmarked(is_refuted: &Option<bool>) -> bool {
+    *is_refuted == Some(false)
+}
+
+impl EntryView {
+    pub fn new(entry: &HashedEntry, marks: &SlotMarks) -> Self {
         let sender = match &entry.message {
             Message::Client(message) => SenderView::Client { sender: message.sender.to_string() },
             Message::Delivery(delivery) => SenderView::Delivery {
@@ -122,7 +129,15 @@ impl From<&HashedEntry> for EntryView {
         };
         let body = entry.message.body().unwrap_or(&Body::from_payload(Bytes::new())).into();
         let is_correction = entry.flags.is_correction();
-        Self { assignment: entry.into(), cursor: entry.into(), is_correction, sender, body }
+        let is_refuted = marks.is_refuted(entry.process(), entry.slot);
+        Self {
+            assignment: entry.into(),
+            cursor: entry.into(),
+            is_correction,
+            is_refuted,
+            sender,
+            body,
+        }
     }
 }
 
@@ -230,10 +245,13 @@ pub struct SlotResultView {
     effects: EffectsView,
     /// The number of messages that the slot sent.
     outbox_count: usize,
+    /// Present if the message is refuted, and null if that is undecided.
+    #[serde(skip_serializing_if = "is_unmarked")]
+    is_refuted: Option<bool>,
 }
 
-impl From<&ExecutionResult> for SlotResultView {
-    fn from(result: &ExecutionResult) -> Self {
+impl SlotResultView {
+    pub fn new(result: &ExecutionResult, marks: &SlotMarks) -> Self {
         let ExecutionResult { slot, message_id, log_hash, .. } = *result;
         Self {
             slot,
@@ -242,6 +260,7 @@ impl From<&ExecutionResult> for SlotResultView {
             cursor: Cursor::from(result).to_string(),
             effects: result.into(),
             outbox_count: result.outbox.len(),
+            is_refuted: marks.is_refuted(result.process, slot),
         }
     }
 }
@@ -268,7 +287,11 @@ pub struct FeedItemView {
 impl From<&veract_client::FeedItem> for FeedItemView {
     fn from(item: &veract_client::FeedItem) -> Self {
         let veract_client::FeedRow { module, previous_module, ref result, .. } = item.row;
-        let view = SlotResultView { cursor: item.build_cursor().to_string(), ..result.into() };
+        let view = SlotResultView {
+            cursor: item.build_cursor().to_string(),
+            is_refuted: item.is_refuted,
+            ..SlotResultView::new(result, &SlotMarks::default())
+        };
         let module_name = veract_examples::find_module_by_hash(module).map(|example| example.name);
         Self { process: result.process, module, module_name, previous_module, result: view }
     }
@@ -296,6 +319,9 @@ struct CascadeMessageView {
     /// That of its slot, in microseconds since the Unix epoch; only in a trace with timestamps.
     #[serde(skip_serializing_if = "Option::is_none")]
     timestamp: Option<u64>,
+    /// Present if the message is refuted, and null if that is undecided.
+    #[serde(skip_serializing_if = "is_unmarked")]
+    is_refuted: Option<bool>,
     /// Null until the committee's threshold has attested it.
     result: Option<ResultView>,
 }
@@ -322,6 +348,9 @@ impl From<&Cascade> for CascadeView {
             parent: message.parent.map(|index| cascade.messages()[index].message_id),
             depth: message.depth,
             timestamp: message.timestamp,
+            is_refuted: (message.result()).map_or(Some(false), |result| {
+                cascade.marks.is_refuted(result.process, result.slot)
+            }),
             result: message.result().map(|result| ResultView {
                 slot: result.slot,
                 effects: result.into(),

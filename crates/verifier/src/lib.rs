@@ -40,7 +40,7 @@ pub use evidence::{Evidence, Neighbor};
 pub use process::{FalseCheckpoint, Level, ProcessReport, ReplayOptions};
 pub use proof::*;
 pub use refute::Refutation;
-pub use refuted_messages::{RefutedMessage, RefutedMessages};
+pub use refuted_messages::{RefutedMessage, RefutedMessages, may_be_refuted};
 pub use source::{DataSource, LogDetail};
 pub use veract_vm::Vm;
 pub use verifier::{ProgressCallback, Verifier};

@@ -213,7 +213,7 @@ impl Verifier<'_> {
             .collect();
         attestations.sort_by_key(|attestation| attestation.signer);
         let cosigned = Cosigned { value: entry.message.clone(), attestations };
-        Ok(ComputeStatement::split_by_origin(cosigned))
+        Ok(ComputeStatement::split_by_origin(cosigned, self.read_logged_evidence(&assignment)?))
     }
 
     /// Returns the signed answer of `unit` about the slot of `state`, if it differs from `state`.

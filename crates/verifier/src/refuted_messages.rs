@@ -11,7 +11,8 @@ use std::{
 
 use serde::Serialize;
 use veract_protocol::{
-    self as protocol, CascadeId, HashedEntry, Message, MessageId, NodeId, ProcessId, Slot, ensure,
+    self as protocol, CascadeId, HashedEntry, Message, MessageId, NodeId, ProcessId, Registry,
+    Slot, ensure,
 };
 use veract_vm::Process;
 
@@ -95,6 +96,11 @@ impl RefutedMessages {
     }
 }
 
+/// Whether [`Verifier::find_refuted_messages`] can list `message` under `registry`.
+pub fn may_be_refuted(registry: &Registry, message: &Message) -> bool {
+    registry.may_be_disputed(message) || may_copy_disputed(registry, message)
+}
+
 /// Adds the `copies` of the `refuted` messages to them, and those of the `undecided` slots to these.
 pub(crate) fn extend_verdicts(
     copies: DeferredCopies,
@@ -104,12 +110,16 @@ pub(crate) fn extend_verdicts(
     let mut messages =
         BTreeMap::from_iter(refuted.drain(..).map(|message| (message.slot, message)));
     let mut slots = BTreeSet::from_iter(undecided.drain(..));
-    for (slot, DeferredCopy { message_id, cascade, copied_slot }) in copies.into_copies() {
-        if let Some(copied) = messages.get(&copied_slot).cloned() {
-            let original_slot = copied.original_slot.or(Some(copied_slot));
+    for (slot, DeferredCopy { message_id, cascade, copied_slots }) in copies.into_copies() {
+        if copied_slots.iter().all(|slot| messages.contains_key(slot)) {
+            let copied = messages[&copied_slots[0]].clone();
+            let original_slot = copied.original_slot.or(Some(copied.slot));
             let copy = RefutedMessage { slot, message_id, cascade, original_slot, ..copied };
             messages.insert(slot, copy);
-        } else if slots.contains(&copied_slot) {
+        } else if copied_slots
+            .iter()
+            .any(|slot| slots.contains(slot) || messages.contains_key(slot))
+        {
             slots.insert(slot);
         }
     }
@@ -135,7 +145,7 @@ impl Verifier<'_> {
         level: Level,
     ) -> Result<RefutedMessages> {
         let first_slot = *slots.start();
-        let mut found = self.find_refuted_with_originals(process, slots, level)?;
+        let mut found = self.find_refuted_with_originals(process, slots, level, true)?;
         found.refuted_slots.retain(|slot| *slot >= first_slot);
         found.refuted_messages.retain(|message| message.slot >= first_slot);
         found.disputed_slots.retain(|slot| *slot >= first_slot);
@@ -143,16 +153,29 @@ impl Verifier<'_> {
     }
 
     /// Like [`Self::find_refuted_messages`], with the earlier slots that the deferred copies in `slots` repeat.
+    /// A file cannot relate a copy to a message that was kept until a spawn, and so omits `with_kept_messages`.
     pub(crate) fn find_refuted_with_originals(
         &self,
         process: ProcessId,
         slots: RangeInclusive<Slot>,
         level: Level,
+        with_kept_messages: bool,
     ) -> Result<RefutedMessages> {
         if !self.get_registry().has_disputes() {
             return Ok(RefutedMessages::default());
         }
-        let (disputed, copies) = self.list_disputed_and_copies(process, slots)?;
+        let (mut disputed, mut copies) = self.list_disputed_and_copies(process, slots)?;
+        if let Some(spawn_slot) = copies.find_releasing_spawn().filter(|_| with_kept_messages) {
+            std::thread::scope(|scope| {
+                let read_page = |slots| self.read_entries(process, slots, LogDetail::Entries);
+                for page in stream_pages(scope, self.thread_count, 1..spawn_slot, read_page) {
+                    let page = page?;
+                    disputed.extend(self.list_disputed(process, &page)?);
+                    page.iter().for_each(|entry| copies.add_early_entry(entry));
+                }
+                Ok::<_, Error>(())
+            })?;
+        }
         let mut sources = BTreeMap::<_, Vec<_>>::new();
         for message in disputed {
             sources.entry(message.source).or_default().push(message);

@@ -21,7 +21,10 @@ async function isEvidenceCurrent(client: Client, evidence: Evidence): Promise<bo
   const { entry, neighbors, lastSlot } = evidence;
   if (!neighbors.every(({ status }) => status)) return false;
   if (lastSlot >= entry.slot + SEARCHED_SLOT_COUNT) return true;
-  return (await readEntries(client, entry.process, lastSlot + 1n, lastSlot + 1n)).length === 0;
+  return (
+    (await readEntries(client, entry.process, lastSlot + 1n, lastSlot + 1n, { skipMarks: true }))
+      .length === 0
+  );
 }
 
 export function createAccount(

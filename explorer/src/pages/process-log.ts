@@ -71,7 +71,9 @@ export class ProcessLog {
     const [from, to] = [missing.at(-1)?.slot, missing[0]?.slot];
     if (this.#isFetchingResults || missing.length === 0) return;
     this.#isFetchingResults = true;
-    const results = await this.client.readResults(this.process, { from, to }).catch(() => []);
+    const results = await this.client
+      .readResults(this.process, { from, to, skipMarks: true })
+      .catch(() => []);
     this.#isFetchingResults = false;
     const shownSlots = new Set(this.#entries.map(({ slot }) => slot));
     const kept = [...this.#results.values()].filter(({ slot }) => shownSlots.has(slot));
@@ -100,7 +102,7 @@ export class ProcessLog {
     const entries =
       this.#entries[0]?.slot === slot
         ? this.#entries
-        : (await readEntries(this.client, process, firstSlot, slot)).reverse();
+        : (await readEntries(this.client, process, firstSlot, slot, { skipMarks: true })).reverse();
     if (entries[0]?.slot !== slot)
       throw new UnavailableError(`the gateway lacks slot ${slot} of ${process}`);
     this.#entries = entries;

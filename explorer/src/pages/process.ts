@@ -60,7 +60,7 @@ export class ProcessPage {
   async #refreshLastSlot(client: Client): Promise<void> {
     // The range beyond the known end costs at most one entry.
     const from = this.#lastSlot + 1n;
-    const { lastSlot } = await client.readLog(this.process, { from, to: from });
+    const { lastSlot } = await client.readLog(this.process, { from, to: from, skipMarks: true });
     if (lastSlot > this.#lastSlot) this.#lastSlot = lastSlot;
   }
 

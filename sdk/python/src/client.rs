@@ -1,6 +1,5 @@
 //! The operations of a client. Each starts a [`Call`].
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,6 +24,7 @@ use crate::key::Key;
 use crate::message::SignedMessage;
 use crate::records::{build_answer, build_cascade, build_dry_run, build_entry};
 use crate::stream::StreamInput;
+use crate::thread_exit::FilePath;
 use crate::trap_handlers::install_trap_handlers;
 use crate::value::{Value, record};
 
@@ -164,8 +164,8 @@ impl Client {
 #[pymethods]
 impl Client {
     #[new]
-    fn read_network_file(network_file: PathBuf) -> Result<Self> {
-        let registry = veract_config::read_registry(&network_file);
+    fn read_network_file(network_file: FilePath) -> Result<Self> {
+        let registry = veract_config::read_registry(&network_file.0);
         let client = veract_client::Client::new(registry.map_err(Failure::invalid_input)?);
         let interfaces = Arc::new(ModuleInterfaces::new(&client, None).into());
         Ok(Self { client, interfaces })
@@ -309,7 +309,7 @@ impl Client {
     fn start_submission(&self, message: &SignedMessage) -> Result<Call> {
         let message = message.0.clone();
         self.start_call(|client, _| async move {
-            Ok(build_entry(client.submit(message).await?.entry(), None))
+            Ok(build_entry(client.submit(message).await?.entry(), None, &Default::default()))
         })
     }
 
@@ -335,7 +335,9 @@ impl Client {
     #[pyo3(name = "find_message")]
     fn start_message_search(&self, message_id: Parsed<MessageId>) -> Result<Call> {
         self.start_call(|client, _| async move {
-            Ok(build_entry(client.find_message(message_id.0, None).await?.entry(), None))
+            let assigned = client.find_message(message_id.0, None).await?;
+            let marks = client.find_entry_marks(std::slice::from_ref(assigned.entry())).await;
+            Ok(build_entry(assigned.entry(), None, &marks))
         })
     }
 

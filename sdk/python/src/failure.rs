@@ -7,6 +7,7 @@ use veract_client::{ClientError, ErrorKind};
 use veract_protocol::{ClientMessage, Slot};
 
 use crate::message::SignedMessage;
+use crate::thread_exit::run_without_collector;
 
 pub type Result<T> = std::result::Result<T, Failure>;
 
@@ -36,6 +37,10 @@ impl Failure {
     }
 
     pub fn into_exception(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+        run_without_collector(py, || self.build_exception(py))
+    }
+
+    fn build_exception(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         let exception = py.import("veract.errors")?.call_method1(self.class_name, (self.text,))?;
         if let Some(message) = self.message {
             exception.setattr("signed_message", SignedMessage(*message))?;

@@ -15,6 +15,7 @@ use crate::value::{Value, record};
 
 /// An error may arrive at once, without a timeout.
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_BATCH_VALUE_COUNT: usize = 1 << 16;
 
 /// Evaluates an operation that leaves its position unchanged when it fails. A feed that follows
 /// repeats it through an outage, and yields the text of each error.
@@ -27,6 +28,32 @@ macro_rules! retry {
             }
         }
     };
+}
+
+/// The items of one page. A few bytes can decode to many values, so it emits them in parts.
+struct Batch<'a> {
+    emitter: &'a Emitter,
+    items: Vec<Value>,
+    value_count: usize,
+}
+
+impl<'a> Batch<'a> {
+    fn new(emitter: &'a Emitter) -> Self {
+        Self { emitter, items: Vec::new(), value_count: 0 }
+    }
+
+    async fn add_item(&mut self, item: Value) {
+        self.value_count += item.count_values();
+        self.items.push(item);
+        if self.value_count >= MAX_BATCH_VALUE_COUNT {
+            self.emit_items().await;
+        }
+    }
+
+    async fn emit_items(&mut self) {
+        self.value_count = 0;
+        self.emitter.emit_value(Value::List(std::mem::take(&mut self.items))).await;
+    }
 }
 
 pub struct Feed {
@@ -69,16 +96,16 @@ impl Feed {
             true => retry!(self, reader.wait_for_page().await),
             false => reader.read_page().await?,
         } {
-            let mut items = Vec::with_capacity(page.entries.len());
+            let mut batch = Batch::new(&self.emitter);
             for entry in &page.entries {
                 let described = match self.decodes {
                     true => retry!(self, interfaces.describe_entry(entry).await),
                     false => None,
                 };
                 let described = described.as_ref().map(|(interface, role)| (&**interface, *role));
-                items.push(build_entry(entry, described));
+                batch.add_item(build_entry(entry, described, &page.marks)).await;
             }
-            self.emitter.emit_value(Value::List(items)).await;
+            batch.emit_items().await;
         }
         Ok(Value::None)
     }
@@ -101,10 +128,14 @@ impl Feed {
                 retry!(self, interfaces.describe_results(&results, &mut described).await);
             }
             described.resize(results.len(), SlotInterfaces::default());
-            let items = (results.iter().zip(&described))
-                .filter(|(result, _)| filter.is_match(result))
-                .map(|(result, interfaces)| build_result(result, interfaces, None));
-            self.emitter.emit_value(Value::from_iter(items)).await;
+            let mut batch = Batch::new(&self.emitter);
+            for (result, interfaces) in results.into_iter().zip(&described) {
+                if filter.is_match(result) {
+                    let is_refuted = page.marks.is_refuted(result.process, result.slot);
+                    batch.add_item(build_result(result, interfaces, None, is_refuted)).await;
+                }
+            }
+            batch.emit_items().await;
         }
         Ok(Value::None)
     }
@@ -121,16 +152,23 @@ impl Feed {
             true => Some(retry!(self, feed.wait_for_page().await)),
             false => feed.read_page().await?,
         } {
-            let mut items = Vec::with_capacity(page.len());
+            let mut batch = Batch::new(&self.emitter);
             for item in &page {
                 let described = match self.decodes {
                     true => retry!(self, interfaces.describe_row(&item.row).await),
                     false => SlotInterfaces::default(),
                 };
                 let feed_fields = Some((item.build_cursor().to_string(), item.row.module));
-                items.push(build_result(&item.row.result, &described, feed_fields));
+                batch
+                    .add_item(build_result(
+                        &item.row.result,
+                        &described,
+                        feed_fields,
+                        item.is_refuted,
+                    ))
+                    .await;
             }
-            self.emitter.emit_value(Value::List(items)).await;
+            batch.emit_items().await;
         }
         Ok(Value::None)
     }

@@ -14,6 +14,7 @@ use veract_protocol::limits::{MAX_MODULE_BYTES, check_limit};
 use veract_protocol::{Bytes, Hash};
 
 use crate::failure::{Failure, Result};
+use crate::thread_exit::FilePath;
 
 /// An id, key, hash or cursor in its text form.
 pub struct Parsed<T>(pub T);
@@ -100,7 +101,7 @@ impl FromPyObject<'_, '_> for Module {
         if let Ok(bytes) = object.extract::<PyBackedBytes>() {
             return Ok(Self::Bytes(Bytes::copy_from_slice(&bytes)));
         }
-        let path: PathBuf = object.extract()?;
+        let FilePath(path) = object.extract()?;
         let text = path.to_str().filter(|_| object.is_instance_of::<PyString>());
         if let Some(name) = text.and_then(|text| text.strip_prefix("example:")) {
             let example = veract_examples::get_module(name).map_err(Failure::invalid_input)?;

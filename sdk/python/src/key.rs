@@ -13,6 +13,7 @@ use veract_protocol::{PublicKey, Signature};
 use crate::call::Emitter;
 use crate::failure::{Failure, Result};
 use crate::input::Parsed;
+use crate::thread_exit::FilePath;
 use crate::value::Value;
 
 /// An Ed25519 key in memory.
@@ -37,8 +38,8 @@ impl SecretKey {
 
     /// Reads a file of `veract key generate`.
     #[staticmethod]
-    fn read(path: PathBuf) -> Result<Self> {
-        veract_config::read_key_file(&path).map(Self).map_err(Failure::invalid_input)
+    fn read(path: FilePath) -> Result<Self> {
+        veract_config::read_key_file(&path.0).map(Self).map_err(Failure::invalid_input)
     }
 
     /// Returns the command line's key: VERACT_KEY, or else ~/.veract/client.key, which it creates.
@@ -49,8 +50,8 @@ impl SecretKey {
     }
 
     /// Writes a new key file, which only its owner can read.
-    fn write(&self, path: PathBuf) -> Result<()> {
-        veract_config::create_key_file(&path, &self.0).map_err(Failure::invalid_input)
+    fn write(&self, path: FilePath) -> Result<()> {
+        veract_config::create_key_file(&path.0, &self.0).map_err(Failure::invalid_input)
     }
 
     #[getter]

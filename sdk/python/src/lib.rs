@@ -12,6 +12,7 @@ mod key;
 mod message;
 mod records;
 mod stream;
+mod thread_exit;
 mod trap_handlers;
 mod value;
 

@@ -1,6 +1,6 @@
 //! Builds the classes of `veract.records`, whose fields have the same order.
 
-use veract_client::{Answer, Cascade, Cursor, DryRun, SlotInterfaces};
+use veract_client::{Answer, Cascade, Cursor, DryRun, SlotInterfaces, SlotMarks};
 use veract_interface::{Interface, Role};
 use veract_protocol::{
     Bytes, DryRunAnswer, ExecutionResult, FiredTimer, Hash, HashedEntry, Message, Outcome,
@@ -38,7 +38,11 @@ fn build_event(ProcessEvent { tag, data }: &ProcessEvent, interface: Option<&Int
 }
 
 /// `described` has the interface and role of the payload.
-pub fn build_entry(entry: &HashedEntry, described: Option<(&Interface, Role)>) -> Value {
+pub fn build_entry(
+    entry: &HashedEntry,
+    described: Option<(&Interface, Role)>,
+    marks: &SlotMarks,
+) -> Value {
     let sender = match &entry.message {
         Message::Client(message) => Value::from(message.sender),
         message => message.source().into(),
@@ -54,6 +58,8 @@ pub fn build_entry(entry: &HashedEntry, described: Option<(&Interface, Role)>) -
         entry.message.body().map_or("timer", |body| body.action().name()).to_owned(),
         Bytes::copy_from_slice(payload),
         described.and_then(|(interface, role)| decode_payload(interface, role, payload).ok()),
+        entry.message.body().and_then(|body| Some(body.deferral()?.sender)),
+        marks.is_refuted(entry.process(), entry.slot),
     ))
 }
 
@@ -62,6 +68,7 @@ pub fn build_result(
     result: &ExecutionResult,
     interfaces: &SlotInterfaces,
     feed_fields: Option<(String, Hash)>,
+    is_refuted: Option<bool>,
 ) -> Value {
     let (cursor, module) = feed_fields.unzip();
     let events = interfaces.list_events(result);
@@ -73,6 +80,7 @@ pub fn build_result(
         events.map(|(event, interface)| build_event(event, interface)).collect(),
         result.timers.iter().map(build_timer).collect(),
         module.into(),
+        is_refuted.into(),
     ];
     let output_type = (interfaces.get_output_interface(), Role::Output);
     build_outcome("Result", &result.outcome, output_type, fields)
@@ -80,6 +88,10 @@ pub fn build_result(
 
 /// `interfaces` decode the final result of `entry`.
 pub fn build_cascade(entry: &HashedEntry, cascade: &Cascade, interfaces: &SlotInterfaces) -> Value {
+    let marks = &cascade.marks;
+    let build_marked = |result: &ExecutionResult, interfaces: &SlotInterfaces| {
+        build_result(result, interfaces, None, marks.is_refuted(result.process, result.slot))
+    };
     let (messages, undescribed) = (cascade.messages(), SlotInterfaces::default());
     let descendants = messages.iter().skip(1).map(|message| {
         record!(Hop(
@@ -88,12 +100,12 @@ pub fn build_cascade(entry: &HashedEntry, cascade: &Cascade, interfaces: &SlotIn
             message.parent.map(|index| messages[index].message_id),
             message.depth,
             message.timestamp,
-            message.result().map(|result| build_result(result, &undescribed, None)),
+            message.result().map(|result| build_marked(result, &undescribed)),
         ))
     });
     record!(Cascade(
-        build_entry(entry, None),
-        cascade.find_final_result().map(|result| build_result(result, interfaces, None)),
+        build_entry(entry, None, marks),
+        cascade.find_final_result().map(|result| build_marked(result, interfaces)),
         Value::from_iter(descendants),
         cascade.is_settled(),
         cascade.count_failures(),

@@ -146,7 +146,7 @@ impl Collector {
                 return None;
             }
             EventKind::Assigned(assigned) => {
-                (Some(build_entry(assigned.entry(), None)), None, None)
+                (Some(build_entry(assigned.entry(), None, &Default::default())), None, None)
             }
             EventKind::Settled(cascade) => {
                 let assigned = self.assigned.remove(&tag).expect("its assignment came first");
@@ -154,7 +154,10 @@ impl Collector {
                 (None, Some(build_cascade(assigned.entry(), &cascade, &interfaces)), None)
             }
             EventKind::Failed(error) => {
-                let entry = self.assigned.remove(&tag).map(|item| build_entry(item.entry(), None));
+                let entry = self
+                    .assigned
+                    .remove(&tag)
+                    .map(|item| build_entry(item.entry(), None, &Default::default()));
                 (entry, None, Some(error))
             }
         };

@@ -7,6 +7,7 @@ use pyo3::{IntoPyObjectExt, intern};
 use veract_protocol::{Bytes, Controller, Hash, MessageId, ProcessId, PublicKey};
 
 use crate::failure::Failure;
+use crate::thread_exit::run_without_collector;
 
 type Conversion = dyn FnOnce(Python<'_>) -> PyResult<Py<PyAny>> + Send;
 
@@ -46,8 +47,23 @@ impl Value {
     }
 
     pub fn into_python(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
+        run_without_collector(py, || self.convert_value(py))
+    }
+
+    /// Returns the number of values in this one, itself included.
+    pub fn count_values(&self) -> usize {
+        1 + match self {
+            Self::List(items) | Self::Record(_, items) => {
+                items.iter().map(Self::count_values).sum()
+            }
+            Self::Dictionary(members) => members.iter().map(|(_, item)| item.count_values()).sum(),
+            _ => 0,
+        }
+    }
+
+    fn convert_value(self, py: Python<'_>) -> PyResult<Bound<'_, PyAny>> {
         let convert_items = |items: Vec<Self>| {
-            items.into_iter().map(|item| item.into_python(py)).collect::<PyResult<Vec<_>>>()
+            items.into_iter().map(|item| item.convert_value(py)).collect::<PyResult<Vec<_>>>()
         };
         match self {
             Self::None => Ok(py.None().into_bound(py)),
@@ -61,7 +77,7 @@ impl Value {
             Self::Dictionary(members) => {
                 let dictionary = PyDict::new(py);
                 for (name, value) in members {
-                    dictionary.set_item(name, value.into_python(py)?)?;
+                    dictionary.set_item(name, value.convert_value(py)?)?;
                 }
                 Ok(dictionary.into_any())
             }
@@ -72,8 +88,7 @@ impl Value {
     }
 }
 
-/// Fills a record without its `__init__`. A thread can yield the GIL in bytecode, and an exiting
-/// interpreter then ends it with `pthread_exit`, which aborts the process at a frame of this module.
+/// Fills a record without its `__init__`, which is bytecode. See [`crate::thread_exit`].
 fn build_record<'py>(
     py: Python<'py>,
     class_name: &str,
@@ -86,7 +101,7 @@ fn build_record<'py>(
     assert_eq!(names.len(), fields.len(), "field count of {class_name}");
     let record = class.call_method1(intern!(py, "__new__"), (&class,))?;
     for (name, field) in names.iter().zip(fields) {
-        record.setattr(name.cast_into::<PyString>()?, field.into_python(py)?)?;
+        record.setattr(name.cast_into::<PyString>()?, field.convert_value(py)?)?;
     }
     Ok(record)
 }

@@ -1,4 +1,5 @@
 import asyncio
+import gc
 import itertools
 import queue
 import signal
@@ -29,6 +30,17 @@ class FeedTest(ClusterTest):
             self.assertEqual([result.slot for result in read_feed(after=first.cursor)], [3, 4])
             self.assertEqual([result.slot for result in read_feed(failed=True)], [3])
             self.assertEqual(list(read_feed(after=second.cursor)), [])
+
+    def test_decoded_page_is_emitted_in_parts(self):
+        process = self.client.spawn(self.key, "example:stress")
+        for _ in range(40):
+            self.client.send(self.key, process, "event tag;" * 1000)
+        call, sizes = self.client.read_process_feed(owner=self.key.public_key, decode=True)._call, []
+        while (page := call.wait()) is not None:
+            sizes.append(len(page))
+        self.assertEqual(sum(sizes), 41)
+        # Each event has four values.
+        self.assertLessEqual(max(sizes), 18)
 
     def test_decoded_feed_passes_the_spawn_of_a_missing_module(self):
         parent = self.client.spawn(self.key, "example:stress")
@@ -117,6 +129,48 @@ class FeedTest(ClusterTest):
         finally:
             sys.setprofile(None)
         self.assertEqual((entry.slot, entry.action, functions), (1, "spawn", []))
+
+    def test_collector_runs_no_finalizer_below_the_native_module(self):
+        call, finalized = self.client.read_log(self.spawn_counter())._call, []
+
+        class Cycle:
+            def __del__(self):
+                finalized.append(len(pages))
+
+        pages, thresholds = [], gc.get_threshold()
+        self.addCleanup(gc.set_threshold, *thresholds)
+        gc.collect()
+        cycle = Cycle()
+        cycle.member = cycle
+        del cycle
+        gc.set_threshold(1)
+        pages.append(call.wait())
+        gc.collect()
+        self.assertEqual((finalized, gc.isenabled()), ([1], True))
+
+    def test_interpreter_exits_beside_a_thread_that_converts_a_path(self):
+        program = self.start_program(
+            "import threading, time, veract",
+            "started = threading.Event()",
+            "def get_path(_):\n    started.set()\n    while True: time.sleep(0.001)",
+            "path = type('SlowPath', (), {'__fspath__': get_path})()",
+            "threading.Thread(target=veract.SecretKey.read, args=(path,), daemon=True).start()",
+            "started.wait()",
+            "import sys; sys.delay = type('Delay', (), {'__del__': lambda _, sleep=time.sleep: sleep(0.3)})()",
+        )
+        self.assertEqual((program.communicate(timeout=60)[1], program.returncode), ("", 0))
+
+    def test_deferred_copy_names_its_sender(self):
+        sender, target = (self.client.spawn(self.key, "example:stress") for _ in range(2))
+        self.client.pause(self.key, target)
+        self.client.send(self.key, sender, f"send {target} echo")
+        entries = self.client.read_log(target, follow=True)
+        _, original = next(entries), next(entries)
+        self.client.resume(self.key, target)
+        copy = next(entries)
+        senders = [(entry.sender, entry.deferred_from, entry.is_refuted) for entry in (original, copy)]
+        self.assertEqual(senders, [(sender, None, False), (target, sender, False)])
+        self.assertEqual(self.client.find_message(copy.message_id).deferred_from, sender)
 
     def test_replay_of_a_trap_survives_other_signal_handlers(self):
         process = self.client.spawn(self.key, "example:stress")

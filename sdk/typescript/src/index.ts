@@ -9,7 +9,7 @@ export { findFirstEntry, readEntries, readEvidence } from "./client/evidence.js"
 export { verifyProofFileOnline } from "./client/file-history.js";
 export type { AuditSummary, Health, Problem } from "./client/health.js";
 export { readInterface } from "./client/interface.js";
-export type { LogEntries, LogRange, SubscribeOptions } from "./client/log.js";
+export type { LogEntries, LogRange, Marked, SubscribeOptions } from "./client/log.js";
 export type { ResultFilter, ResultRange, ResultSubscription } from "./client/results.js";
 export type { ProcessFilter } from "./client/search.js";
 export {

@@ -8,12 +8,12 @@ use veract_gateway::view::decode_text;
 use veract_protocol::{Action, Body, HashedEntry, Message, ProcessId, Slot};
 
 use crate::connection::TimeoutArguments;
-use crate::display::{format_excerpt, format_quoted_excerpt, format_status};
+use crate::display::{format_excerpt, format_quoted_excerpt, format_status, mark_line};
 use crate::failure::CommandResult;
 use crate::json_payload::{build_warning_handler, decode_payloads};
 use crate::options::GlobalOptions;
 use crate::output::Output;
-use crate::refutations::PageMarks;
+use crate::refutations::print_search_failures;
 
 const EXAMPLES: &str = "Examples:
   veract log $PROCESS --from 100 --to 200
@@ -62,10 +62,9 @@ pub fn run(
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => {
-                    let slots = page.entries.iter().map(|entry| entry.slot);
-                    let marks = PageMarks::find(client, options.output, process, slots).await;
+                    print_search_failures(options.output, &page.marks);
                     let values = decode_payloads(&mut interfaces, &page.entries).await?;
-                    print_page(options.output, &page, values, &marks)
+                    print_page(options.output, &page, values)
                 }
                 Ok(None) => return Ok(()),
                 Err(error) if follow && error.kind() == ErrorKind::Unavailable => {
@@ -77,16 +76,20 @@ pub fn run(
     })
 }
 
-fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>, marks: &PageMarks) {
-    let last_slot = page.last_slot;
+fn print_page(output: Output, page: &LogEntries, values: Vec<Option<Value>>) {
+    let (last_slot, marks) = (page.last_slot, &page.marks);
     output.print_lines(
         &Vec::from_iter(page.entries.iter().zip(values)),
-        |(entry, value)| {
-            let line = Line { entry: (*entry).into(), last_slot, payload_json: value.clone() };
-            marks.mark_json(entry.slot, line)
+        |(entry, value)| Line {
+            entry: EntryView::new(entry, marks),
+            last_slot,
+            payload_json: value.clone(),
         },
         |(entry, value)| {
-            marks.mark_text(entry.slot, format_entry(entry, last_slot, value.as_ref()))
+            mark_line(
+                marks.is_refuted(entry.process(), entry.slot),
+                format_entry(entry, last_slot, value.as_ref()),
+            )
         },
     );
 }

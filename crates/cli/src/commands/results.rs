@@ -1,11 +1,9 @@
 //! `veract results`.
 
-use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
 use anyhow::anyhow;
-use futures::{StreamExt, stream};
 use veract_client::{
     Client, Cursor, ErrorKind, FeedItem, LogInterfaces, ModuleInterfaces, ProcessFeed,
     ResultFilter, ResultPage,
@@ -15,15 +13,12 @@ use veract_protocol::{ExecutionResult, ProcessId, Slot};
 
 use super::processes::FilterArguments;
 use crate::connection::TimeoutArguments;
-use crate::display::format_effects;
+use crate::display::{format_effects, mark_line};
 use crate::failure::{Classify, CommandResult};
 use crate::json_payload::{DecodedEffects, build_warning_handler};
 use crate::options::GlobalOptions;
 use crate::output::Output;
-use crate::refutations::{MarkedLine, PageMarks};
-
-/// The processes of a feed's page whose refuted messages are searched at once.
-const MAX_CONCURRENT_SEARCHES: usize = 8;
+use crate::refutations::print_search_failures;
 
 const EXAMPLES: &str = "Examples:
   veract results $PROCESS --failed
@@ -103,15 +98,13 @@ pub fn run(
         loop {
             match if follow { reader.wait_for_page().await } else { reader.read_page().await } {
                 Ok(Some(page)) => {
-                    let (output, slots) =
-                        (options.output, page.results.iter().map(|result| result.slot));
-                    let marks = PageMarks::find(client, output, process, slots).await;
+                    let output = options.output;
+                    print_search_failures(output, &page.marks);
                     match &mut decoder {
                         Some(decoder) => {
-                            print_decoded_page(output, &page, &filter, &marks, decoder, follow)
-                                .await?
+                            print_decoded_page(output, &page, &filter, decoder, follow).await?
                         }
-                        None => print_page(output, &page, &filter, &marks),
+                        None => print_page(output, &page, &filter),
                     }
                 }
                 Ok(None) => return Ok(()),
@@ -152,50 +145,30 @@ async fn print_feed(
             }
             Err(error) => return Err(error.into()),
         };
-        let marks = find_feed_marks(client, output, &items).await;
         let format_item = |item: &FeedItem, decoded: &DecodedEffects| {
             let result = &item.row.result;
             let line = format!("{}  {}", result.process, format_decoded_result(result, decoded));
-            marks[&result.process].mark_text(result.slot, line)
+            mark_line(item.is_refuted, line)
         };
         let Some(decoder) = &mut decoder else {
             let format_item = |item: &FeedItem| format_item(item, &DecodedEffects::default());
-            output.print_lines(&items, |item| mark_item(&marks, item), format_item);
+            output.print_lines(&items, |item| FeedItemView::from(item), format_item);
             continue;
         };
-        let mut rows = Vec::with_capacity(items.len());
+        // A few bytes can decode to many values, so only one row's are held.
         for item in &items {
             let interfaces = decoder.describe_row(&item.row).await?;
-            rows.push((item, DecodedEffects::from_slot(&interfaces, &item.row.result)));
+            let decoded = DecodedEffects::from_slot(&interfaces, &item.row.result);
+            output.print_lines(
+                &[item],
+                |item| decoded.annotate(&FeedItemView::from(*item)),
+                |item| format_item(item, &decoded),
+            );
         }
-        output.print_lines(
-            &rows,
-            |(item, decoded)| decoded.annotate(&mark_item(&marks, item)),
-            |(item, decoded)| format_item(item, decoded),
-        );
     }
 }
 
-async fn find_feed_marks(
-    client: &Client,
-    output: Output,
-    items: &[FeedItem],
-) -> BTreeMap<ProcessId, PageMarks> {
-    let mut slots = BTreeMap::<_, Vec<_>>::new();
-    for result in items.iter().map(|item| &item.row.result) {
-        slots.entry(result.process).or_default().push(result.slot);
-    }
-    let find_marks =
-        async |(process, slots)| (process, PageMarks::find(client, output, process, slots).await);
-    stream::iter(slots).map(find_marks).buffer_unordered(MAX_CONCURRENT_SEARCHES).collect().await
-}
-
-fn mark_item(marks: &BTreeMap<ProcessId, PageMarks>, item: &FeedItem) -> MarkedLine<FeedItemView> {
-    let result = &item.row.result;
-    marks[&result.process].mark_json(result.slot, FeedItemView::from(item))
-}
-
-fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter, marks: &PageMarks) {
+fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter) {
     let results: Vec<&ExecutionResult> = page
         .results
         .iter()
@@ -205,8 +178,10 @@ fn print_page(output: Output, page: &ResultPage, filter: &ResultFilter, marks: &
     if !results.is_empty() {
         output.print_lines(
             &results,
-            |result| marks.mark_json(result.slot, SlotResultView::from(*result)),
-            |result| marks.mark_text(result.slot, format_result(result)),
+            |result| SlotResultView::new(result, &page.marks),
+            |result| {
+                mark_line(page.marks.is_refuted(result.process, result.slot), format_result(result))
+            },
         );
     }
 }
@@ -215,7 +190,6 @@ async fn print_decoded_page(
     output: Output,
     page: &ResultPage,
     filter: &ResultFilter,
-    marks: &PageMarks,
     decoder: &mut LogInterfaces,
     follow: bool,
 ) -> CommandResult {
@@ -227,19 +201,16 @@ async fn print_decoded_page(
         }
         output.print_progress(format_args!("retrying: {error}"));
     }
-    let rows: Vec<_> = (results.into_iter().zip(described))
-        .filter(|(result, _)| filter.is_match(result))
-        .map(|(result, interfaces)| (result, DecodedEffects::from_slot(&interfaces, result)))
-        .collect();
-    if !rows.is_empty() {
+    for (result, interfaces) in results.into_iter().zip(described) {
+        if !filter.is_match(result) {
+            continue;
+        }
+        let decoded = DecodedEffects::from_slot(&interfaces, result);
+        let is_refuted = page.marks.is_refuted(result.process, result.slot);
         output.print_lines(
-            &rows,
-            |(result, decoded)| {
-                decoded.annotate(&marks.mark_json(result.slot, SlotResultView::from(*result)))
-            },
-            |(result, decoded)| {
-                marks.mark_text(result.slot, format_decoded_result(result, decoded))
-            },
+            &[result],
+            |result| decoded.annotate(&SlotResultView::new(result, &page.marks)),
+            |result| mark_line(is_refuted, format_decoded_result(result, &decoded)),
         );
     }
     Ok(())

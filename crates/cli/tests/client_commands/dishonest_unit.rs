@@ -332,4 +332,54 @@ async fn forged_message_is_corrected_and_named_by_every_reader() {
     );
     assert_eq!(fixture.run_json(&["trace", &forged_id])["settled"], true);
     assert_eq!(fixture.run_json(&["audit"])["refuted_count"], 1);
+    assert_every_page_marks_slot_3(&fixture, &gateway, target, &forged_id).await;
+}
+
+async fn assert_every_page_marks_slot_3(
+    fixture: &Fixture,
+    gateway: &Gateway,
+    process: ProcessId,
+    forged_id: &str,
+) {
+    let (client, owner) = (&fixture.client, fixture.key.public_key());
+    let list_marks = |items: &Value| {
+        let items = items.as_array().unwrap().iter();
+        let items = items.filter(|item| item.get("process").is_none_or(|id| *id == json!(process)));
+        Vec::from_iter(items.map(|item| item.get("is_refuted").cloned()))
+    };
+    for (path, field) in [
+        (format!("processes/{process}/log"), "entries"),
+        (format!("processes/{process}/results"), "results"),
+    ] {
+        let marks = list_marks(&read_json(gateway.get(&path), 200)[field]);
+        assert_eq!(marks, [None, None, Some(json!(true)), None], "{path}");
+    }
+    let (mut path, mut marks) = (format!("results?owner={owner}"), Vec::new());
+    while marks.len() < 4 {
+        let page = read_json(gateway.get(&path), 200);
+        marks.extend(list_marks(&page["results"]));
+        path = format!("results?owner={owner}&after={}", page["cursor"].as_str().unwrap());
+    }
+    assert_eq!(marks, [None, None, Some(json!(true)), None]);
+    assert_eq!(read_json(gateway.get(&format!("messages/{forged_id}")), 200)["is_refuted"], true);
+    let cascade = read_json(gateway.get(&format!("messages/{forged_id}/cascade")), 200);
+    for cascade in [cascade["cascade"].clone(), fixture.run_json(&["trace", forged_id])] {
+        assert_eq!(cascade["messages"][0]["is_refuted"], true, "{cascade}");
+    }
+    assert!(fixture.run_text(&["trace", forged_id]).contains("\n1  refuted  "));
+
+    client.get_current_registry().await.unwrap();
+    let expected = [false, false, true, false].map(Some);
+    let log = client.open_log(process, 1..=4).read_page().await.unwrap().unwrap();
+    let results = client.open_results(process, 1..=4).unwrap().read_page().await.unwrap().unwrap();
+    for marks in [log.marks, results.marks] {
+        assert_eq!([1, 2, 3, 4].map(|slot| marks.is_refuted(process, slot)), expected);
+    }
+    let (filter, mut marks) = (Default::default(), Vec::new());
+    let mut feed = client.open_process_feed(filter, Default::default(), None).unwrap();
+    while let Some(items) = feed.read_page().await.unwrap() {
+        let items = items.iter().filter(|item| item.row.result.process == process);
+        marks.extend(items.map(|item| item.is_refuted));
+    }
+    assert_eq!(marks, expected);
 }

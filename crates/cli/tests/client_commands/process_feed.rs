@@ -318,3 +318,16 @@ async fn readers_that_reach_only_a_minority_fail_instead_of_waiting_or_ending() 
     let arguments = ["results", "--module", "example:counter", "--timeout", "3"];
     fixture.assert_failure(&arguments, 3, "");
 }
+
+#[tokio::test]
+async fn list_of_a_module_does_not_wait_for_the_backlog_of_another() {
+    let fixture = Fixture::start();
+    let (client, key) = (&fixture.client, &fixture.key);
+    let counter = fixture.spawn_example(&COUNTER, 0).await;
+    let busy = fixture.run_json(&["spawn", "example:stress", "--controller", "self", "--wait"]);
+    let busy = busy["process"].as_str().unwrap().parse().unwrap();
+    let sends = (0..2_000).map(|_| client.send(key, busy, "spin 1000000000"));
+    futures::future::try_join_all(sends).await.unwrap();
+    let listed = fixture.run_text(&["processes", "--module", "example:counter"]);
+    assert!(listed.contains(&counter.to_string()) && !listed.contains(&busy.to_string()));
+}

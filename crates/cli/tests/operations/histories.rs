@@ -333,7 +333,7 @@ fn restore_keeps_the_changes_in_registry_files() {
 
 #[test]
 fn file_whose_slot_a_restore_has_erased_is_not_valid() {
-    let (directory, _) = start_network("");
+    let (directory, cluster) = start_network("");
     let path = directory.path();
     let process = spawn_process(path);
     let export_files = |name: &str| {
@@ -365,6 +365,11 @@ fn file_whose_slot_a_restore_has_erased_is_not_valid() {
     assert_verdicts("lost", "", 0, Some(true), "current");
     restore_network(path, "saved", &ALL_STORAGE, false);
     assert_verdicts("lost", "", 0, Some(true), "unchecked");
+    // One node shows that the reader is not offline, and cannot record the recovery.
+    cluster.start_node("storage-0").unwrap();
+    wait_for_report(&cluster, "storage-0");
+    assert_verdicts("lost", "", 3, None, "unconfirmed");
+    assert_verdicts("lost", " --offline", 0, Some(true), "unchecked");
     run_json(path, "cluster up --dir .");
 
     assert_verdicts("lost", "", 1, Some(false), "lost");

@@ -3,12 +3,13 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, future::select_ok, stream};
+use futures::{StreamExt, future::select_ok, stream};
 use veract_packets::Request;
 use veract_protocol::{LaneId, NodeStatus, Registry};
 use veract_verifier::{FileHistory, Verdict};
 
 use super::Requester;
+use super::connection::TrafficClass;
 use crate::{ClientError, Result};
 
 const CONCURRENT_CHECK_COUNT: usize = 16;
@@ -17,19 +18,27 @@ impl Requester {
     /// Like [`Self::get_current_registry`], also after a recovery that has lost records of this
     /// client's registry. It fails at once if every storage node refuses its connection.
     pub async fn load_current_history(&self) -> Result<Arc<Registry>> {
-        let (requester, known) = (self.with_lookup_timeout(3), self.registry());
-        let probes = known.get_replicas(LaneId::CONTROL).iter().map(|replica| {
-            requester.request_node(*replica, LaneId::CONTROL, Request::GetStatus).boxed()
-        });
-        select_ok(probes).await.map_err(|error| ClientError::Timeout {
-            timeout: requester.timeout,
-            cause: error.to_string(),
-        })?;
+        self.probe_storage().await?;
         if let Some(later) = Box::pin(self.find_later_history()).await {
             self.adopt_registry(later);
         }
+        let requester = self.with_lookup_timeout(3);
         requester.refresh_registry().await?;
         requester.get_current_registry().await
+    }
+
+    /// Fails if no storage node completes a handshake, as for a reader who is offline.
+    pub async fn probe_storage(&self) -> Result<()> {
+        let (timeout, known) = (self.with_lookup_timeout(3).timeout, self.registry());
+        let class = TrafficClass::from_request(&Request::GetStatus);
+        let replicas = known.get_replicas(LaneId::CONTROL).iter();
+        let probes = select_ok(replicas.map(|replica| self.get_connection(*replica, class)));
+        let cause = match tokio::time::timeout(timeout, probes).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) => error.to_string(),
+            Err(_) => "no storage node has answered".to_owned(),
+        };
+        Err(ClientError::Timeout { timeout, cause })
     }
 
     /// Returns what has become of a valid file. `verdict` and `file_registry` come from
@@ -39,6 +48,9 @@ impl Requester {
         file_registry: &Registry,
         verdict: &Verdict,
     ) -> FileHistory {
+        if self.probe_storage().await.is_err() {
+            return FileHistory::from_registries(file_registry, &self.registry());
+        }
         let is_confirmed = self.load_current_history().await.is_ok();
         let registry = self.registry();
         let is_prefix =
@@ -51,8 +63,12 @@ impl Requester {
                 match self.with_lookup_timeout(3).compare_slots(verdict).await {
                     FileHistory::Lost => FileHistory::Lost,
                     FileHistory::Kept if is_prefix => FileHistory::Current,
-                    _ => FileHistory::Unchecked,
+                    _ => FileHistory::Unconfirmed,
                 }
+            }
+            // A fraud proof shows its signatures, whatever has become of its slots.
+            FileHistory::Unchecked if !matches!(verdict, Verdict::FraudProof(_)) => {
+                FileHistory::Unconfirmed
             }
             history => history,
         }

@@ -8,7 +8,7 @@ use veract_protocol::{
 };
 
 use super::{Requester, expect_response};
-use crate::{ClientError, Result};
+use crate::{ClientError, Result, SlotMarks};
 
 /// Consecutive certified entries of one process.
 #[derive(Clone, Debug)]
@@ -16,6 +16,8 @@ pub struct LogEntries {
     pub entries: Vec<HashedEntry>,
     /// The last slot that the storage node knows. It may be stale.
     pub last_slot: Slot,
+    /// The refuted messages among them. Only a [`super::LogReader`] searches for those.
+    pub marks: SlotMarks,
     anchor: Option<Assignment>,
     provenance: Vec<Provenance>,
 }
@@ -23,7 +25,7 @@ pub struct LogEntries {
 impl LogEntries {
     /// Returns the page from which another client can verify these entries.
     pub fn into_page(self) -> LogPage {
-        let Self { entries, last_slot, anchor, provenance } = self;
+        let Self { entries, last_slot, anchor, provenance, .. } = self;
         LogPage {
             entries: entries.into_iter().map(HashedEntry::into_entry).collect(),
             anchor,
@@ -74,7 +76,7 @@ impl Requester {
             let (last_slot, anchor, provenance) =
                 (page.last_slot, page.anchor.clone(), page.provenance.clone());
             let entries = page.verify(registry, process, first_slot, with_provenance)?;
-            Ok(LogEntries { entries, last_slot, anchor, provenance })
+            Ok(LogEntries { entries, last_slot, marks: SlotMarks::default(), anchor, provenance })
         };
         let request = Request::ReadLog { process, first_slot, last_slot, with_provenance };
         let lane = self.resolve_process_lane(process).await?;

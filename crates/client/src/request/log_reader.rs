@@ -29,6 +29,7 @@ impl Requester {
             head_slot: 0,
             prefetched_pages: VecDeque::new(),
             longest_wait: Duration::ZERO,
+            has_marks: true,
         }
     }
 }
@@ -44,6 +45,7 @@ pub struct LogReader {
     prefetched_pages: VecDeque<(Slot, JoinHandle<Result<LogEntries>>)>,
     /// The longest wait for a page since the last decision to prefetch or not.
     longest_wait: Duration,
+    has_marks: bool,
 }
 
 impl LogReader {
@@ -51,6 +53,11 @@ impl LogReader {
     pub fn seek_after(&mut self, cursor: Cursor) {
         self.position.seek_after(cursor);
         self.prefetched_pages.clear();
+    }
+
+    /// Leaves out the search for refuted messages, for a caller that only passes proofs on.
+    pub fn skip_marks(&mut self) {
+        self.has_marks = false;
     }
 
     /// The position to store with the pages that have been returned.
@@ -105,6 +112,9 @@ impl LogReader {
             return Ok(None);
         };
         self.position.check_entry(first)?;
+        if self.has_marks {
+            page.marks = Box::pin(self.position.requester.find_entry_marks(&page.entries)).await;
+        }
         self.position.seek_after(last.into());
         self.head_slot = self.head_slot.max(page.last_slot);
         page.last_slot = self.head_slot;

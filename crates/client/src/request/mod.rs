@@ -19,6 +19,7 @@ mod lane;
 mod leader_check;
 mod log;
 mod log_reader;
+mod marks;
 mod objects;
 mod peer;
 mod policy;

@@ -35,6 +35,8 @@ const DEFAULT_BUFFER_BYTES: usize = 128 << 20;
 #[derive(Clone, Debug)]
 pub struct FeedItem {
     pub row: FeedRow,
+    /// Whether its message is refuted; `None` without a verdict. See [`crate::SlotMarks`].
+    pub is_refuted: Option<bool>,
     lane: LaneId,
     /// The position in the other lanes.
     base: Arc<FeedCursor>,
@@ -53,8 +55,8 @@ struct ShardProgress {
     shard: ShardId,
     /// The pages so far cover the shard up to here.
     end: LanePosition,
-    /// The rows that wait for the other shards of the lane.
-    rows: VecDeque<FeedRow>,
+    /// The rows that wait for the other shards of the lane, each with its mark.
+    rows: VecDeque<(FeedRow, Option<bool>)>,
     is_requested: bool,
     /// Whether the row after `end` is too large for a page of several slots.
     is_at_large_row: bool,
@@ -108,6 +110,7 @@ impl ProcessFeed {
     }
 
     /// Keeps the signed pages for [`Self::take_proofs`], and has them repeat another client's `nonce`.
+    /// That client searches for the refuted messages, so the items have no verdicts.
     pub fn collect_proofs(&mut self, nonce: u64) {
         (self.nonce, self.proofs) = (nonce, Some(Vec::new()));
     }
@@ -183,14 +186,16 @@ impl ProcessFeed {
             let end = round.shards.iter().map(|shard| shard.end).min().expect("a lane has shards");
             let (lane, base) = (LaneId(index as u16), Arc::new(self.cursor.clone()));
             while let Some(shard) = (round.shards.iter_mut())
-                .filter(|shard| shard.rows.front().is_some_and(|row| row.position <= end))
-                .min_by_key(|shard| shard.rows[0].position)
+                .filter(|shard| shard.rows.front().is_some_and(|(row, _)| row.position <= end))
+                .min_by_key(|shard| shard.rows[0].0.position)
             {
                 // The rows of one shard in one block are adjacent in the lane's order.
                 let last =
-                    end.min(LanePosition { entry_count: u32::MAX, ..shard.rows[0].position });
-                while let Some(row) = shard.rows.pop_front_if(|row| row.position <= last) {
-                    items.push(FeedItem { row, lane, base: base.clone() });
+                    end.min(LanePosition { entry_count: u32::MAX, ..shard.rows[0].0.position });
+                while let Some((row, is_refuted)) =
+                    shard.rows.pop_front_if(|(row, _)| row.position <= last)
+                {
+                    items.push(FeedItem { row, is_refuted, lane, base: base.clone() });
                 }
             }
             self.cursor.positions[index] = end;
@@ -353,16 +358,21 @@ impl ProcessFeed {
                 max_bytes,
                 nonce: self.nonce,
             };
-            let requester = self.requester.clone();
+            let (requester, has_marks) = (self.requester.clone(), self.proofs.is_none());
             requests.spawn(async move {
                 if !delay.is_zero() {
                     tokio::time::sleep(delay).await;
                 }
-                (lane_index, shard_index, requester.request_feed_page(&query).await)
+                let (page, mut marks) = (requester.request_feed_page(&query).await, None);
+                if has_marks && let Ok(Ok(VerifiedPage { rows, .. })) = &page {
+                    let results = rows.iter().map(|row| &row.result).collect();
+                    marks = Some(requester.find_result_marks(results).await);
+                }
+                (lane_index, shard_index, page, marks)
             });
         }
         while let Some(outcome) = requests.join_next().await {
-            let (lane_index, shard_index, page) = outcome.expect("a request does not panic");
+            let (lane_index, shard_index, page, marks) = outcome.expect("a request does not panic");
             let round = &mut self.rounds[lane_index];
             let height = self.cursor.positions[lane_index].height;
             let history_error =
@@ -379,7 +389,16 @@ impl ProcessFeed {
             }
             let progress = &mut round.shards[shard_index];
             progress.is_at_large_row = end == progress.end && !end.has_passed(round.last_height);
-            (progress.end, progress.rows, progress.is_requested) = (end, rows.into(), true);
+            marks
+                .iter()
+                .flat_map(|marks| &marks.failures)
+                .for_each(|cause| tracing::warn!("{cause}"));
+            let add_mark = |row: FeedRow| {
+                let (process, slot) = (row.result.process, row.result.slot);
+                (row, marks.as_ref().and_then(|marks| marks.is_refuted(process, slot)))
+            };
+            let rows = rows.into_iter().map(add_mark).collect();
+            (progress.end, progress.rows, progress.is_requested) = (end, rows, true);
             self.proofs.iter_mut().for_each(|proofs| proofs.push(proof.clone()));
         }
         Ok(())

@@ -16,7 +16,7 @@ use super::position::LogPosition;
 use super::{Conflict, Requester};
 use crate::attestation::find_quorum;
 use crate::timing::Backoff;
-use crate::{AttestedResult, ClientError, Result};
+use crate::{AttestedResult, ClientError, Result, SlotMarks};
 
 /// The results of consecutive slots, all signed by the same threshold of one committee.
 #[derive(Clone, Debug, Default)]
@@ -26,6 +26,8 @@ pub struct ResultPage {
     pub last_slot: Slot,
     /// Absent in an empty page.
     pub link: Option<ResultLink>,
+    /// The results whose messages are refuted.
+    pub marks: SlotMarks,
     /// The matching statements of every counted signer.
     pub(super) attestations: Vec<AttestedResult>,
 }
@@ -53,12 +55,18 @@ pub struct ResultReader {
     end_slot: Slot,
     /// The highest certified slot that is known.
     head_slot: Slot,
+    has_marks: bool,
 }
 
 impl ResultReader {
     /// Continues after `cursor`. Reads then fail unless the log contains it.
     pub fn seek_after(&mut self, cursor: Cursor) {
         self.position.seek_after(cursor);
+    }
+
+    /// Leaves out the search for refuted messages, for a caller that only passes proofs on.
+    pub fn skip_marks(&mut self) {
+        self.has_marks = false;
     }
 
     /// The position to store with the pages that have been returned.
@@ -110,10 +118,15 @@ impl ResultReader {
         if last_result.slot > next_slot {
             check_log_hash(last_result, &requester.read_entry(process, last_result.slot).await?)?;
         }
+        let mut marks = SlotMarks::default();
+        if self.has_marks {
+            let results = page.results.iter().map(|result| &**result).collect();
+            marks = Box::pin(requester.find_result_marks(results)).await;
+        }
         self.position.seek_after(Cursor::from(&**last_result));
         let link =
             ResultLink { previous: entry.previous, timestamp: entry.timestamp, flags: entry.flags };
-        Ok(Some(ResultPage { last_slot: self.head_slot, link: Some(link), ..page }))
+        Ok(Some(ResultPage { last_slot: self.head_slot, link: Some(link), marks, ..page }))
     }
 
     /// Like [`Self::read_page`], but waits at the end of the log for further slots.
@@ -151,7 +164,7 @@ impl Requester {
             return Err(ClientError::Rejected(Error::Malformed(reason)));
         }
         let position = LogPosition::new(self.clone(), process, next_slot);
-        Ok(ResultReader { position, end_slot, head_slot: 0 })
+        Ok(ResultReader { position, end_slot, head_slot: 0, has_marks: true })
     }
 
     /// Returns the results of a non-empty prefix of the certified slots `first_slot..=last_slot`.

@@ -2,13 +2,14 @@
 //! that a majority has confirmed may answer.
 
 use std::collections::hash_map::Entry;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_packets::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::admission::Head;
 use veract_protocol::{
-    ConfirmedHeight, Hash, LaneId, ProcessId, PublicKey, Registry, ShardId, ensure,
+    ConfirmedHeight, Hash, LaneId, ProcessId, PublicKey, Registry, ShardId, Slot, ensure,
 };
 
 use super::{Requester, expect_response};
@@ -16,6 +17,8 @@ use crate::Result;
 
 /// Processes whose modules are read concurrently.
 const MAX_CONCURRENT_READS: usize = 32;
+/// The time for which a committee may take to name a module, before the log is searched too.
+const LOG_SEARCH_DELAY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub struct ProcessPage {
@@ -123,8 +126,37 @@ impl Requester {
         {
             return Ok(false);
         }
-        let code = self.read_code_from(process, head.slot).await?.value;
-        Ok(code.module == Some(module) && !code.is_retired)
+        let read_code = async {
+            let code = self.read_code_from(process, head.slot).await?.value;
+            Ok(code.module == Some(module) && !code.is_retired)
+        };
+        // The committee answers only after the backlog of the process, which may be a stranger's.
+        let rule_out = async {
+            tokio::time::sleep(LOG_SEARCH_DELAY).await;
+            self.log_names_module(process, head.slot, module).await
+        };
+        tokio::select! {
+            answer = read_code => answer,
+            Ok(false) = rule_out => Ok(false),
+        }
+    }
+
+    /// Whether a spawn or upgrade of `process` up to `last_slot` names `module`.
+    async fn log_names_module(
+        &self,
+        process: ProcessId,
+        last_slot: Slot,
+        module: Hash,
+    ) -> Result<bool> {
+        let mut reader = self.open_log(process, 1..=last_slot);
+        reader.skip_marks();
+        while let Some(page) = Box::pin(reader.read_page()).await? {
+            let mut bodies = page.entries.iter().filter_map(|entry| entry.message.body());
+            if bodies.any(|body| body.module() == Some(module)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the next processes with a checkpoint after `after` in its shard, ascending; none after the last.

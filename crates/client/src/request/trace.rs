@@ -49,7 +49,8 @@ impl Requester {
         &self,
         root: &AssignedMessage,
     ) -> Result<(Cascade, Option<ClientError>)> {
-        let (cascade, has_timed_out) = self.follow_cascade(root, false).await?;
+        let (mut cascade, has_timed_out) = self.follow_cascade(root, false).await?;
+        self.add_marks(root, &mut cascade).await;
         let timeout_error = has_timed_out.then(|| ClientError::Timeout {
             timeout: self.timeout,
             cause: "the trace lacks results of stored messages, which may have run".to_owned(),
@@ -59,8 +60,9 @@ impl Requester {
 
     /// Waits until the cascade of `root`, which any client may have submitted, is settled.
     pub async fn wait_for_settlement(&self, root: &AssignedMessage) -> Result<Cascade> {
-        let (cascade, _) = self.follow_cascade(root, true).await?;
+        let (mut cascade, _) = self.follow_cascade(root, true).await?;
         if cascade.is_settled() {
+            self.add_marks(root, &mut cascade).await;
             return Ok(cascade);
         }
         let cause = cascade.describe_pending(self.timeout);
@@ -70,6 +72,13 @@ impl Requester {
             slot: root.slot(),
             cause,
         })
+    }
+
+    async fn add_marks(&self, root: &AssignedMessage, cascade: &mut Cascade) {
+        if root.entry().message.source().is_some() || self.registry().has_disputes() {
+            let results = cascade.messages().iter().filter_map(|message| message.result());
+            cascade.marks = Box::pin(self.find_result_marks(results.collect())).await;
+        }
     }
 
     /// Asks `unit` for the results of `slots` in `lane`, until it has sent all of them or fails.

@@ -32,7 +32,8 @@ pub(super) struct LogResponse {
 
 impl LogResponse {
     fn new(page: LogEntries, cursor: Option<Cursor>, is_proof_only: bool) -> Self {
-        let entries = page.entries.iter().filter(|_| !is_proof_only).map(Into::into).collect();
+        let entries = page.entries.iter().filter(|_| !is_proof_only);
+        let entries = entries.map(|entry| EntryView::new(entry, &page.marks)).collect();
         Self {
             last_slot: page.last_slot,
             cursor,
@@ -79,7 +80,7 @@ pub(super) async fn get_log(
         );
     }
     let slots = start.slot..=parameters.to.unwrap_or(Slot::MAX);
-    let page = client.read_log(path.process, slots, parameters.provenance).await?;
+    let mut page = client.read_log(path.process, slots, parameters.provenance).await?;
     if page.entries.first().map(|entry| entry.previous)
         != start.cursor.map(|cursor| cursor.log_hash)
     {
@@ -88,6 +89,9 @@ pub(super) async fn get_log(
     let cursor = page.entries.last().map(Cursor::from).or(start.cursor);
     if page.last_slot == 0 {
         client.get_head(path.process).await?;
+    }
+    if !parameters.proof_only {
+        page.marks = client.find_entry_marks(&page.entries).await;
     }
     serialize_response(estimate_page_size(&page), move || {
         LogResponse::new(page, cursor, parameters.proof_only)
@@ -127,6 +131,9 @@ pub(super) async fn subscribe_log(
     client.get_head(path.process).await?;
     let mut reader = client.open_log(path.process, start.slot.max(1)..=Slot::MAX);
     start.cursor.inspect(|cursor| reader.seek_after(*cursor));
+    if parameters.proof_only {
+        reader.skip_marks();
+    }
     let read_event = move |mut reader: LogReader| async move {
         let page = match reader.wait_for_page().await {
             Ok(page) => page?,

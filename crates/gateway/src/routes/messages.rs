@@ -189,8 +189,9 @@ pub(super) async fn get_message(
     Query(parameters): Query<SearchParameters>,
 ) -> ApiResult<Json<EntryResponse>> {
     let assigned = client.find_message(path.message_id, parameters.process).await?;
+    let marks = client.find_entry_marks(std::slice::from_ref(assigned.entry())).await;
     Ok(Json(EntryResponse {
-        entry: assigned.entry().into(),
+        entry: EntryView::new(assigned.entry(), &marks),
         proof: Base64::encode(&assigned.to_assignment()),
     }))
 }

@@ -67,7 +67,7 @@ impl ResultsResponse {
             last_slot: page.last_slot,
             next_slot: cursor.map_or(from.unwrap_or(1), |cursor| cursor.slot + 1),
             cursor,
-            results: results.map(|result| (&**result).into()).collect(),
+            results: results.map(|result| SlotResultView::new(result, &page.marks)).collect(),
             results_proof: Base64::encode(&page.build_proofs()),
             link_proof: (page.link)
                 .map(|link| Base64::encode(&(link.previous, link.timestamp, link.flags))),
@@ -88,7 +88,7 @@ pub(super) async fn get_results(
         start.check_cursor(&client, path.process).await?;
         (None, client.get_head(path.process).await?.slot)
     } else {
-        let mut reader = open_reader(&client, path.process, start, parameters.to)?;
+        let mut reader = open_reader(&client, path.process, start, &parameters)?;
         (reader.read_page().await?, reader.head_slot())
     };
     let mut page = page.unwrap_or_default();
@@ -122,7 +122,7 @@ pub(super) async fn subscribe_results(
     {
         return Ok(StatusCode::NO_CONTENT.into_response());
     }
-    let reader = open_reader(&client, path.process, start, parameters.to)?;
+    let reader = open_reader(&client, path.process, start, &parameters)?;
     let read_event = move |mut reader: ResultReader| {
         let parameters = parameters.clone();
         async move {
@@ -146,10 +146,14 @@ fn open_reader(
     client: &Client,
     process: ProcessId,
     start: Start,
-    end_slot: Option<Slot>,
+    parameters: &ResultParameters,
 ) -> ApiResult<ResultReader> {
-    let mut reader = client.open_results(process, start.slot..=end_slot.unwrap_or(Slot::MAX))?;
+    let mut reader =
+        client.open_results(process, start.slot..=parameters.to.unwrap_or(Slot::MAX))?;
     start.cursor.inspect(|cursor| reader.seek_after(*cursor));
+    if parameters.proof_only {
+        reader.skip_marks();
+    }
     Ok(reader)
 }
 

@@ -5,6 +5,7 @@ mod bundle;
 mod cascade;
 mod compressed;
 mod fraud;
+mod logged_evidence;
 mod publication;
 mod refutations;
 mod revocation;
@@ -26,6 +27,7 @@ pub use self::{
     cascade::{CascadeBundle, CascadeVerdict, MAX_CASCADE_BUNDLES},
     compressed::{Compressed, MAX_EXPANDED_BYTES},
     fraud::{FraudProof, FraudVerdict},
+    logged_evidence::LoggedEvidence,
     publication::{
         abridge_proof, find_accused_slot, restore_proof, verify_fraud_proof,
         verify_published_proof, verify_unpublished_proof,
@@ -124,8 +126,10 @@ impl Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FileHistory {
-    /// No recovery is known, but the network has not confirmed that there was none.
+    /// No recovery is known, and the reader is offline.
     Unchecked,
+    /// Storage nodes have answered, but no majority has confirmed the file's slots. That is no verdict.
+    Unconfirmed,
     Current,
     /// A recovery has followed the file, and kept its slots or the conviction of its culprits.
     Kept,

@@ -125,7 +125,7 @@ impl Verifier<'_> {
     ) -> Result<()> {
         let Some((process, slot)) = verdict.get_subject() else { return Ok(()) };
         let slots = slot.saturating_sub(max_slot_count) + 1..=slot;
-        let refuted = self.find_refuted_with_originals(process, slots, level)?;
+        let refuted = self.find_refuted_with_originals(process, slots, level, false)?;
         let bundles = match proof {
             Proof::Bundle(bundle) => std::slice::from_mut(&mut **bundle),
             Proof::Cascade(cascade) => &mut cascade.bundles,

@@ -5,13 +5,13 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veract_protocol::{
     Attestable, Attested, BlockId, BlockProof, Bytes, CountedCheckpoint, ExecutionResult,
-    ExecutionResultV1, FiredTimer, Hash, Message, NodeId, NodeRole, OriginClaim, Outcome, Parent,
-    ProcessId, Registry, Signed, Slot, SlotClaim, StateAnswer, StateValue, Statement, encode,
-    ensure, hash_object, limits::check_limit,
+    ExecutionResultV1, FiredTimer, Hash, Message, NetworkId, NodeId, NodeRole, OriginClaim,
+    Outcome, Parent, ProcessId, Registry, Signed, Slot, SlotClaim, StateAnswer, StateValue,
+    Statement, encode, ensure, hash_object, limits::check_limit,
 };
 use veract_vm::Vm;
 
-use super::segment::SegmentEnd;
+use super::{LoggedEvidence, segment::SegmentEnd};
 use crate::{Result, error::build_invalid_proof};
 
 /// More than a committee can have. It bounds the signature checks on anonymous input.
@@ -39,6 +39,10 @@ impl<T: Attestable + Clone> Cosigned<T> {
     }
 
     fn verify(&self, registry: &Registry) -> Result<()> {
+        self.verify_in_history(registry, registry.history_id())
+    }
+
+    fn verify_in_history(&self, registry: &Registry, history_id: NetworkId) -> Result<()> {
         let leaf = self.value.compute_leaf();
         for attestation in &self.attestations {
             ensure!(
@@ -46,7 +50,9 @@ impl<T: Attestable + Clone> Cosigned<T> {
                 InvalidProof,
                 "an attestation must prove exactly one item"
             );
-            attestation.verify_hashes(registry, &[leaf])?;
+            let digest = attestation.compute_digest(&[leaf])?;
+            let key = registry.get_key(attestation.signer, NodeRole::Compute)?;
+            key.verify(history_id, digest, &attestation.signature)?;
         }
         Ok(())
     }
@@ -65,6 +71,8 @@ pub enum ComputeStatement {
     /// It may have fewer signatures than the threshold.
     Checkpoint(CountedCheckpoint),
     Result(Cosigned<ExecutionResult>),
+    /// Like `Message`, with attestations that may precede a recovery.
+    LoggedMessage(Cosigned<Message>, Box<LoggedEvidence>),
 }
 
 /// What a statement commits its signers to, besides its content.
@@ -100,15 +108,22 @@ impl ComputeStatement {
         match self {
             Self::ResultV1(cosigned) => cosigned.list_signers(),
             Self::Result(cosigned) => cosigned.list_signers(),
-            Self::Message(cosigned) => cosigned.list_signers(),
+            Self::Message(cosigned) | Self::LoggedMessage(cosigned, _) => cosigned.list_signers(),
             Self::State { answer, .. } => vec![answer.signer],
             Self::Checkpoint(counted) => list_checkpoint_signers(counted),
         }
     }
 
+    fn get_message(&self) -> Option<&Cosigned<Message>> {
+        match self {
+            Self::Message(cosigned) | Self::LoggedMessage(cosigned, _) => Some(cosigned),
+            _ => None,
+        }
+    }
+
     /// Returns the blocks on whose certification a message statement depends.
     pub(crate) fn list_premises(&self) -> BTreeSet<BlockId> {
-        let Self::Message(cosigned) = self else { return BTreeSet::new() };
+        let Some(cosigned) = self.get_message() else { return BTreeSet::new() };
         cosigned
             .attestations
             .iter()
@@ -136,13 +151,15 @@ impl ComputeStatement {
             Self::ResultV1(cosigned) => cosigned.verify(registry),
             Self::Result(cosigned) => cosigned.verify(registry),
             Self::Message(cosigned) => cosigned.verify(registry),
+            Self::LoggedMessage(cosigned, logged) => cosigned
+                .verify_in_history(registry, logged.verify(registry, &cosigned.attestations)?),
             Self::State { answer, .. } => Ok(answer.verify(registry)?),
             Self::Checkpoint(counted) => verify_checkpoint_signatures(registry, counted),
         }
     }
 
     /// Whether it may be about a log that a recovery has replaced. Of all statements from before a
-    /// recovery, only the signatures of checkpoints stay valid, because the log keeps those.
+    /// recovery, only those that the log keeps stay valid, and a logged message is about a kept slot.
     pub(crate) fn precedes_recovery(&self, registry: &Registry) -> bool {
         matches!(self, Self::Checkpoint(counted) if counted.registry_version < registry.recovery_version())
     }
@@ -151,7 +168,7 @@ impl ComputeStatement {
         match self {
             Self::ResultV1(cosigned) => &cosigned.attestations,
             Self::Result(cosigned) => &cosigned.attestations,
-            Self::Message(cosigned) => &cosigned.attestations,
+            Self::Message(cosigned) | Self::LoggedMessage(cosigned, _) => &cosigned.attestations,
             Self::State { .. } | Self::Checkpoint(_) => &[],
         }
     }
@@ -185,7 +202,10 @@ impl ComputeStatement {
     }
 
     /// Returns one statement for each origin among the attestations of a message.
-    pub(crate) fn split_by_origin(cosigned: Cosigned<Message>) -> Vec<Self> {
+    pub(crate) fn split_by_origin(
+        cosigned: Cosigned<Message>,
+        logged: Option<LoggedEvidence>,
+    ) -> Vec<Self> {
         let mut groups: Vec<Cosigned<Message>> = Vec::new();
         for attestation in cosigned.attestations {
             let basis = get_basis(&attestation);
@@ -197,7 +217,11 @@ impl ComputeStatement {
                 }),
             }
         }
-        groups.into_iter().map(Self::Message).collect()
+        let build_statement = |group| match &logged {
+            Some(logged) => Self::LoggedMessage(group, logged.clone().into()),
+            None => Self::Message(group),
+        };
+        groups.into_iter().map(build_statement).collect()
     }
 
     /// Returns the basis that all attestations share, for a value that was produced in `slot`.
@@ -209,7 +233,8 @@ impl ComputeStatement {
             InvalidProof,
             "the attestations have different origins"
         );
-        let is_timer = matches!(self, Self::Message(Cosigned { value: Message::Timer(_), .. }));
+        let is_timer =
+            matches!(self.get_message(), Some(Cosigned { value: Message::Timer(_), .. }));
         Ok(match basis {
             // No honest unit names such an origin, so it must not protect its signer.
             Basis::Origin(Some(origin)) if origin.slot >= slot && !is_timer => Basis::Unbound,
@@ -225,7 +250,8 @@ impl ComputeStatement {
             Self::Result(Cosigned { value, .. }) => {
                 (value.process, value.slot, Some(value.log_hash), Basis::Unbound)
             }
-            Self::Message(Cosigned { value, .. }) => match value {
+            Self::Message(Cosigned { value, .. })
+            | Self::LoggedMessage(Cosigned { value, .. }, _) => match value {
                 Message::Delivery(delivery) => {
                     (delivery.source, delivery.source_slot, None, Basis::Unbound)
                 }
@@ -272,10 +298,12 @@ impl ComputeStatement {
                 compare_results_v1(value, &result?.to_version_1())
             }
             Self::Result(Cosigned { value, .. }) => compare_results(value, result?),
-            Self::Message(Cosigned { value: Message::Timer(timer), .. }) => {
+            Self::Message(Cosigned { value: Message::Timer(timer), .. })
+            | Self::LoggedMessage(Cosigned { value: Message::Timer(timer), .. }, _) => {
                 compare_values("timer", Some(*timer), end.state.timer())
             }
-            Self::Message(Cosigned { value, .. }) => {
+            Self::Message(Cosigned { value, .. })
+            | Self::LoggedMessage(Cosigned { value, .. }, _) => {
                 let message_id = value.compute_id();
                 let is_sent = result?.outbox.iter().any(|(_, sent)| *sent == message_id);
                 (!is_sent).then(|| {

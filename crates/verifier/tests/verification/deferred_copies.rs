@@ -21,16 +21,21 @@ fn deliver_paused(network: &mut Network, delivery: Delivery) {
     network.execute_entry(entry);
 }
 
-/// Returns a network whose target has deferred a true message in slot 2 and a forged one in slot 3, and
-/// their copies again in slots 4 and 5. The messages run in slots 6 and 7.
-fn build_network() -> (Network, ProcessId) {
-    let (mut network, source) = Network::with_log(2);
+/// Returns a shard in which the first two members of the committee of `source` are no threshold.
+fn find_honest_shard(network: &Network, source: ProcessId) -> u16 {
     let colluders = &network.get_committee(source)[..2];
     let has_other_committee = |shard: &u16| {
         let committee = network.registry().get_committee(ShardId(*shard));
         !colluders.iter().all(|unit| committee.contains(unit))
     };
-    let target = network.spawn_process((1..20).find(has_other_committee).unwrap());
+    (1..20).find(has_other_committee).unwrap()
+}
+
+/// Returns a network whose target has deferred a true message in slot 2 and a forged one in slot 3, and
+/// their copies again in slots 4 and 5. The messages run in slots 6 and 7.
+fn build_network() -> (Network, ProcessId) {
+    let (mut network, source) = Network::with_log(2);
+    let target = network.spawn_process(find_honest_shard(&network, source));
     for _ in 0..2 {
         network.send_message(source, &target.0);
     }
@@ -114,4 +119,37 @@ fn file_gives_copies_the_verdict_of_their_original() {
         "proof-files-copies.json",
         || build_vectors(&build_files()),
     ));
+}
+
+#[test]
+fn copy_of_a_message_that_was_kept_until_a_spawn_has_its_verdict() {
+    let (mut network, source) = Network::with_log(2);
+    let module = network.get_state(source, 1).module().unwrap();
+    let shard = ShardId(find_honest_shard(&network, source));
+    let spawn = network.chain.sign_spawn(&network.key, shard, module, b"");
+    let target = spawn.target;
+    let payloads = [("true", "true"), ("other", "forged"), ("twin", "twin"), ("last", "twin")];
+    for (sent, scheduled) in payloads {
+        network.send_message(source, &[&target.0[..], sent.as_bytes()].concat());
+        let delivery = network.outbox.pop_front().unwrap();
+        let body = Body::from_payload(scheduled);
+        network.chain.append_messages(vec![Message::Delivery(Delivery { body, ..delivery })]);
+    }
+    network.chain.append_messages(vec![spawn.into()]);
+    for (outbox_index, (_, payload)) in (0..).zip(payloads) {
+        let (mut body, sequence) = (Body::from_payload(payload), u64::from(outbox_index) + 1);
+        body.set_deferral(Deferral { sender: Controller::Process(source), sequence, timestamp: 0 });
+        let (source, source_slot, cascade) = (target, 5, CascadeId([0; _]));
+        let copy = Delivery { source, source_slot, outbox_index, target, sequence, cascade, body };
+        network.chain.append_messages(vec![Message::Delivery(copy)]);
+    }
+    convict_attesters(&mut network, source, 2);
+    for (first_slot, expected) in [(1, &[2, 4, 7][..]), (7, &[7])] {
+        let found = network.with_verifier(|verifier| {
+            verifier.find_refuted_messages(target, first_slot..=9, Level::Full).unwrap()
+        });
+        // The copies of a true and a forged message with the same content cannot be told apart.
+        assert_eq!((&found.refuted_slots[..], &found.disputed_slots[..]), (expected, &[8, 9][..]));
+        assert_eq!(found.refuted_messages.last().unwrap().original_slot, Some(2));
+    }
 }

@@ -5,12 +5,10 @@
 mod expect_failure;
 
 use veract_protocol::{Attestable, Attested, Hash, Parent, StateAnswer};
-use veract_verifier::{ComputeStatement, Cosigned, Error, Level, Promise, ReplayOptions};
+use veract_verifier::{ComputeStatement, Cosigned, Error, Promise, ReplayOptions};
 
 use crate::audit::assert_violation;
 use crate::compute_fraud::refute_statement;
-use crate::corrections::list_refuted_slots;
-use crate::follower::audit_forged_message;
 use crate::network::Network;
 use crate::starts::build_recordless_file;
 
@@ -65,13 +63,4 @@ fn false_result_with_an_old_origin_is_refuted_and_its_proof_is_published() {
     network.verify_file(&refutation.file).unwrap();
     let conviction = network.publish_proof(&refutation.file);
     expect_failure!(assert!(conviction.is_ok(), "{conviction:?}"));
-}
-
-#[test]
-fn message_that_was_forged_before_a_recovery_is_marked() {
-    let (network, target) = audit_forged_message(|_| {});
-    assert_eq!(list_refuted_slots(&network, target, Level::Full), [2]);
-    let (network, target) =
-        audit_forged_message(|network| _ = network.chain.record_recovery(1_800_000_000));
-    expect_failure!(assert_eq!(list_refuted_slots(&network, target, Level::Full), [2]));
 }

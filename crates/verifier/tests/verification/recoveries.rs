@@ -1,5 +1,7 @@
 //! Evidence from both sides of a recovery, whose slots from [`LOST_SLOT`] on differ.
 
+mod logged_evidence;
+
 use veract_protocol::*;
 use veract_verifier::{
     Bundle, ComputeStatement, FraudProof, Level, Proof, ReplayOptions, Vm, verify_unpublished_proof,

@@ -25,6 +25,10 @@ class Entry:
     payload: bytes
     json: Any
     """With `decode`, the value of a payload that the interface describes; otherwise `None`."""
+    deferred_from: str | None = None
+    """In the deferred copy of a message, which the process sends to itself, the sender that the guest sees."""
+    is_refuted: bool | None = False
+    """Whether convicted compute units have forged the message; `None` if that is undecided."""
 
 
 @dataclass(slots=True)
@@ -87,6 +91,8 @@ class Result(Outcome):
     timers: list[Timer]
     module: str | None
     """The module that ran the slot; only in the feed of many processes."""
+    is_refuted: bool | None = False
+    """Whether convicted compute units have forged the slot's message; `None` if that is undecided."""
 
 
 @dataclass(slots=True)

@@ -54,10 +54,13 @@ import { fetchHealth, type Health } from "./health.js";
 import {
   type LogEntries,
   type LogRange,
+  type Marked,
+  type MarkOptions,
   readLog,
   subscribeLog,
   type SubscribeOptions,
 } from "./log.js";
+import { markEntries, markResults } from "./marks.js";
 import { restoreProof } from "./published-proof.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule, loadShard } from "./refusals.js";
@@ -408,17 +411,27 @@ export class Client {
       readLog(this.#connection, process, range, slot),
     );
     for (const entry of page.entries.slice(-1)) this.#recordSlot(entry);
-    return page;
+    return range?.skipMarks ? page : { ...page, entries: await markEntries(this, page.entries) };
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
-  subscribeLog(process: Hex, options?: SubscribeOptions): AsyncGenerator<HashedEntry, void> {
-    return this.#recordSlots(subscribeLog(this.#connection, process, options), options?.signal);
+  subscribeLog(
+    process: Hex,
+    options?: SubscribeOptions,
+  ): AsyncGenerator<Marked<HashedEntry>, void> {
+    const entries = subscribeLog(this.#connection, process, options, (page) =>
+      markEntries(this, page),
+    );
+    return this.#recordSlots(entries, options?.signal);
   }
 
   /** Returns the first attested results in `range` that match its filters. It is empty only if no stored one does. */
-  async readResults(process: Hex, range?: ResultRange): Promise<AttestedResult[]> {
-    const { tags, failed, ...start } = parseOptions(range, RESULT_RANGE_OPTIONS);
+  async readResults(
+    process: Hex,
+    range?: ResultRange & MarkOptions,
+  ): Promise<Marked<AttestedResult>[]> {
+    const schema = { ...RESULT_RANGE_OPTIONS, skipMarks: "a boolean" } as const;
+    const { tags, failed, skipMarks, ...start } = parseOptions(range, schema);
     for (let remaining = start; ;) {
       const results = await this.#readFromKnownSlot(process, (slot) =>
         readResultPage(this.#connection, process, remaining, slot),
@@ -427,7 +440,8 @@ export class Client {
       if (!last) return [];
       this.#recordSlot(last);
       const matches = results.filter((result) => isMatch(result, { tags, failed }));
-      if (matches.length > 0 || last.slot === start.to) return matches;
+      if (matches.length > 0 || last.slot === start.to)
+        return skipMarks ? matches : markResults(this, matches);
       remaining = { after: last, to: start.to };
     }
   }
@@ -436,8 +450,11 @@ export class Client {
   subscribeResults(
     process: Hex,
     options?: ResultSubscription,
-  ): AsyncGenerator<AttestedResult, void> {
-    return this.#recordSlots(subscribeResults(this.#connection, process, options), options?.signal);
+  ): AsyncGenerator<Marked<AttestedResult>, void> {
+    const results = subscribeResults(this.#connection, process, options, (page) =>
+      markResults(this, page),
+    );
+    return this.#recordSlots(results, options?.signal);
   }
 
   /**
@@ -445,7 +462,8 @@ export class Client {
    * order. The committees sign that none is missing.
    */
   readProcessFeed(options?: FeedOptions): AsyncGenerator<FeedItem, void> {
-    return this.#recordSlots(readProcessFeed(this.#connection, options), options?.signal);
+    const items = readProcessFeed(this.#connection, options, (page) => markResults(this, page));
+    return this.#recordSlots(items, options?.signal);
   }
 
   /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */

@@ -64,7 +64,7 @@ export async function settleControl(
   if (!(await isProcessPaused(client, process))) return client.settleSigned(message);
   const { messageId, slot } = await client.submitSigned(message);
   const readOutcome = async () => {
-    await client.readResults(process, { from: slot, to: slot });
+    await client.readResults(process, { from: slot, to: slot, skipMarks: true });
     const cascade = await client.readCascade(messageId, { process });
     const outcome = findFinalOutcome(cascade);
     if (outcome) return { ...cascade, outcome };

@@ -10,6 +10,7 @@ import { buildEvidence, type Evidence, summarizeSlot } from "../verifier/evidenc
 import type { AttestedResult } from "./cascade.js";
 import type { Client } from "./client.js";
 import { raceWithTimeout } from "./gateway-pool.js";
+import type { Marked, MarkOptions } from "./log.js";
 
 /** Slots on each side of a message that are searched for its rivals. */
 export const SEARCHED_SLOT_COUNT = 32n;
@@ -22,15 +23,18 @@ export async function readEntries(
   process: Hex,
   from: bigint,
   to: bigint,
-): Promise<HashedEntry[]> {
+  options?: MarkOptions,
+): Promise<Marked<HashedEntry>[]> {
   checkType("from", from, "a bigint");
   checkType("to", to, "a bigint");
   const entries: HashedEntry[] = [];
   while (from + BigInt(entries.length) <= to) {
     const start = entries.length > 0 ? { after: entries.at(-1) } : { from };
-    const page = await client.readLog(process, { ...start, to });
+    const range = { ...options, ...start, to };
+    let page = await client.readLog(process, range);
+    if (page.entries.length === 0)
+      page = await client.readLog(process, { ...range, confirmEnd: true });
     entries.push(...page.entries);
-    // `lastSlot` may be that of a lagging replica. A gateway confirms only an empty page with the leader.
     if (page.entries.length === 0) break;
   }
   return entries;
@@ -44,7 +48,7 @@ export async function* readLogPages(
   to: bigint,
 ): AsyncGenerator<HashedEntry[], void> {
   while (from <= to) {
-    const { entries } = await client.readLog(process, { from, to });
+    const { entries } = await client.readLog(process, { from, to, skipMarks: true });
     if (entries.length === 0)
       throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
     from += BigInt(entries.length);
@@ -55,7 +59,7 @@ export async function* readLogPages(
 /** Returns the entry in the source slot of a delivery, which claims to have sent it. */
 async function readSourceEntry(client: Client, source: Hex, slot: bigint): Promise<HashedEntry> {
   try {
-    const [entry] = await readEntries(client, source, slot, slot);
+    const [entry] = await readEntries(client, source, slot, slot, { skipMarks: true });
     if (entry) return entry;
     // It refuses a slot only if a storage majority proves its absence.
     await client.readState(source, { slot });
@@ -98,7 +102,7 @@ async function readTimelyResults(
   const results: AttestedResult[] = [];
   const readPages = async () => {
     for (let next = entries[0]; next; next = entries[results.length]) {
-      const range = { from: next.slot, to: entries.at(-1)?.slot };
+      const range = { from: next.slot, to: entries.at(-1)?.slot, skipMarks: true };
       const page = await client.readResults(next.process, range);
       if (page[0]?.logHash !== next.logHash) return;
       results.push(...page);
@@ -121,8 +125,8 @@ export async function readEvidence(
   checkType("slot", slot, "a bigint");
   const from = slot > SEARCHED_SLOT_COUNT ? slot - SEARCHED_SLOT_COUNT : 1n;
   const [{ schedulers }, entries] = await Promise.all([
-    client.readLog(process, { from: slot, to: slot, provenance: true }),
-    readEntries(client, process, from, slot + SEARCHED_SLOT_COUNT),
+    client.readLog(process, { from: slot, to: slot, provenance: true, skipMarks: true }),
+    readEntries(client, process, from, slot + SEARCHED_SLOT_COUNT, { skipMarks: true }),
   ]);
   if (schedulers.length === 0 || from + BigInt(entries.length) <= slot)
     throw new UnavailableError(`the gateway lacks slot ${slot} of ${process}`);

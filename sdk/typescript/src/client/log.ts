@@ -41,22 +41,40 @@ const MAX_KEEP_ALIVE_COUNT = 4;
 const INITIAL_PAGE_TIMEOUT_MS = 60_000;
 const RECONNECT_DELAY_MS = 100;
 
-export interface LogRange extends Start {
+/** An entry or a result, under the convictions that were known when it was read. */
+export type Marked<Item> = Item & {
+  /** Present if convicted compute units have forged the message, and null if that is undecided. */
+  isRefuted?: true | null;
+};
+
+/** Adds the marks to a page. */
+export type PageMarker<Item> = (page: Item[]) => Promise<Marked<Item>[]>;
+
+export interface MarkOptions {
+  /** Leaves out `isRefuted`, for a caller that searches for refuted messages itself. */
+  skipMarks?: boolean;
+}
+
+export interface LogRange extends Start, MarkOptions {
   /** Inclusive. Default: the end of the log. */
   to?: bigint;
   /** Also verify every scheduler, client and committee signature. */
   provenance?: boolean;
+  /** Has a storage majority confirm `lastSlot`, so that the page is empty only beyond the log's end. */
+  confirmEnd?: boolean;
 }
 
 const LOG_RANGE_OPTIONS: OptionSchema<LogRange> = {
   ...START_OPTIONS,
   to: "a bigint",
   provenance: "a boolean",
+  confirmEnd: "a boolean",
+  skipMarks: "a boolean",
 };
 
 export interface LogEntries {
   /** A prefix of the requested range. */
-  entries: HashedEntry[];
+  entries: Marked<HashedEntry>[];
   /** The end of the log according to the gateway, which has no proof, or a later slot that the client has verified. */
   lastSlot: bigint;
   /** With `provenance`, the node that signed each entry's slot. Otherwise it is empty. */
@@ -95,12 +113,15 @@ export async function readLog(
   range: LogRange | undefined,
   knownSlot: bigint,
 ): Promise<LogEntries> {
-  const { to, provenance, ...start } = parseOptions(range, LOG_RANGE_OPTIONS);
+  const { to, provenance, confirmEnd, ...start } = parseOptions(range, LOG_RANGE_OPTIONS);
   const { from, cursor } = resolveStart(start);
   checkRange(cursor?.slot ?? from, to);
   if (cursor) await checkCursor(connection, process, cursor);
+  const path = `${getProcessPath(process)}/log`;
+  const confirmedSlot = confirmEnd ? await connection.confirmLastSlot(process) : 0n;
+  if (confirmedSlot > knownSlot) knownSlot = confirmedSlot;
   const request = {
-    path: `${getProcessPath(process)}/log`,
+    path,
     query: {
       ...(cursor && cursor.slot === to ? { after: formatCursor(cursor) } : { from }),
       to,
@@ -125,7 +146,7 @@ export async function readLog(
       const attesters = provenance ? listAttesters(page).slice(0, requested.length) : [];
       const lastSlot = [knownSlot, entries.at(-1)?.slot ?? 0n].reduce(
         (highest, slot) => (slot > highest ? slot : highest),
-        page.lastSlot,
+        confirmEnd ? 0n : page.lastSlot,
       );
       return { entries: requested, lastSlot, schedulers, attesters };
     },
@@ -263,7 +284,8 @@ export async function* subscribeLog(
   connection: Connection,
   process: Hex,
   options: SubscribeOptions | undefined,
-): AsyncGenerator<HashedEntry, void> {
+  markPage: PageMarker<HashedEntry>,
+): AsyncGenerator<Marked<HashedEntry>, void> {
   options = parseOptions(options, SUBSCRIBE_OPTIONS);
   const checkPage: PageCheck<HashedEntry> = (context, json, _, { from, cursor }) => {
     const entries = checkLogPage(context, decodeField(logPageCodec, json), process, from);
@@ -271,5 +293,5 @@ export async function* subscribeLog(
     return entries;
   };
   for await (const page of subscribePages(connection, process, options, "log", checkPage))
-    yield* page;
+    yield* await markPage(page);
 }

@@ -13,6 +13,7 @@ import {
   type LanePosition,
 } from "../protocol/feed-page.js";
 import type { Registry } from "../protocol/registry.js";
+import type { ExecutionResult } from "../protocol/statements.js";
 import type { AttestedResult } from "./cascade.js";
 import type { Connection } from "./connection.js";
 import { HistoryChangedError } from "./cursor.js";
@@ -26,6 +27,7 @@ import {
 import { checkLanePages, type LaneProgress } from "./feed-proof.js";
 import { raceWithTimeout } from "./gateway-pool.js";
 import { decodeField, type Gateway, getField } from "./gateway.js";
+import type { Marked, PageMarker } from "./log.js";
 import { validateId } from "./paths.js";
 import { defineReadRule } from "./refusals.js";
 import { RESULT_FILTER_OPTIONS, type ResultFilter } from "./results.js";
@@ -53,7 +55,7 @@ const FEED_OPTIONS: OptionSchema<FeedOptions> = {
   signal: "an AbortSignal",
 };
 
-export interface FeedItem extends AttestedResult {
+export interface FeedItem extends Marked<AttestedResult> {
   /** The module of the process after the slot, or else that of its first spawn. */
   module: Hex;
   /** In the slot of a successful upgrade, the replaced module. It ran the slot's timers. */
@@ -183,6 +185,7 @@ async function fetchProgress(
 export async function* readProcessFeed(
   connection: Connection,
   options: FeedOptions | undefined,
+  markPage: PageMarker<ExecutionResult>,
 ): AsyncGenerator<FeedItem, void> {
   options = parseOptions(options, FEED_OPTIONS);
   const { after, follow = false, signal } = options;
@@ -214,12 +217,20 @@ export async function* readProcessFeed(
     lanes = addLanes(lanes, response.progress.length);
     const cursorParts = listCursorParts();
     for (const [lane, { rows, end, certifiedHeight = 0n }] of response.progress.entries()) {
-      for (const { row, signers } of rows) {
+      const results = await markPage(rows.map(({ row }) => row.result));
+      for (const [index, { row, signers }] of rows.entries()) {
         if (signal?.aborted) return;
         const { result, module, previousModule, position } = row;
         cursorParts[lane] = formatPosition(position);
         const cursor = cursorParts.join(".");
-        yield { ...result, signers, module, previousModule, blockTime: position.time, cursor };
+        yield {
+          ...(results[index] ?? result),
+          signers,
+          module,
+          previousModule,
+          blockTime: position.time,
+          cursor,
+        };
       }
       cursorParts[lane] = formatPosition(end);
       lanes[lane] = { position: end, knownHeight: certifiedHeight };

@@ -15,6 +15,8 @@ import { decodeField } from "./gateway.js";
 import {
   checkContinuation,
   checkRange,
+  type Marked,
+  type PageMarker,
   SUBSCRIBE_OPTIONS,
   type SubscribeOptions,
   subscribePages,
@@ -134,7 +136,8 @@ export async function* subscribeResults(
   connection: Connection,
   process: Hex,
   subscription: ResultSubscription | undefined,
-): AsyncGenerator<AttestedResult, void> {
+  markPage: PageMarker<AttestedResult>,
+): AsyncGenerator<Marked<AttestedResult>, void> {
   const schema = { ...RESULT_RANGE_OPTIONS, ...SUBSCRIBE_OPTIONS };
   const { to, ...options } = parseOptions(subscription, schema);
   const { from, cursor } = resolveStart(options);
@@ -152,9 +155,8 @@ export async function* subscribeResults(
     },
   );
   for await (const page of pages) {
-    for (const result of page) {
-      if (isMatch(result, options)) yield result;
-      if (result.slot === to) return;
-    }
+    const results = page.filter(({ slot }) => slot <= (to ?? slot));
+    yield* await markPage(results.filter((result) => isMatch(result, options)));
+    if (results.at(-1)?.slot === to) return;
   }
 }

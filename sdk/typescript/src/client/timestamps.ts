@@ -28,7 +28,7 @@ export async function readTimestamps(client: Client, cascade: Cascade): Promise<
   const [timestamps, queue] = [new Map<Hex, bigint>(), runs.values()];
   const readRuns = async () => {
     for (const { process, from, to, results } of queue) {
-      const entries = await readEntries(client, process, from, to);
+      const entries = await readEntries(client, process, from, to, { skipMarks: true });
       for (const { slot, logHash, messageId } of results) {
         const entry = entries[Number(slot - from)];
         if (!entry) throw new UnavailableError(`the log of ${process} lacks slot ${slot}`);

@@ -78,7 +78,9 @@ async function* listOwnedProcesses(connection: Connection, owner: Hex): AsyncGen
     yield process;
   }
   if (singleSourceCount === 0) return;
-  for await (const { process } of readProcessFeed(connection, { owner })) {
+  for await (const { process } of readProcessFeed(connection, { owner }, (page) =>
+    Promise.resolve(page),
+  )) {
     if (listed.has(process)) continue;
     listed.add(process);
     yield process;

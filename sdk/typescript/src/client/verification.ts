@@ -133,7 +133,12 @@ async function replayFromStart(
     });
   for (;;) {
     const from = process.position.slot + 1n;
-    const { entries } = await client.readLog(id, { from, to: slot, provenance: true });
+    const { entries } = await client.readLog(id, {
+      from,
+      to: slot,
+      provenance: true,
+      skipMarks: true,
+    });
     for (const entry of entries) checkDeliveryOrder(lastSequences, entry);
     for (const { messageId } of entries.filter(isCorrection)) correctionIds.add(messageId);
     const result = await replayEntries(process, entries, { ...options, onProgress });
@@ -206,12 +211,21 @@ function mayBeDisputed(registry: Registry, message: Message): boolean {
 function mayCopyDisputed(registry: Registry, message: Message): boolean {
   const sender = message.kind === "delivery" ? message.body.deferral?.sender : undefined;
   if (!sender) return false;
-  // A timer is disputed if any message of its process may be. A key is longer than a process id.
-  const timer = { kind: "timer", target: sender, sourceSlot: 0n, wakeTime: 0n } as const;
+  // A key is longer than a process id.
   return (
     mayBeDisputed(registry, message) ||
-    (sender.length === message.target.length && mayBeDisputed(registry, timer))
+    (sender.length === message.target.length && mayHaveDisputes(registry, sender))
   );
+}
+
+/** Whether any message of `source` may be disputed. Its timers are disputed whenever one may be. */
+export function mayHaveDisputes(registry: Registry, source: Hex): boolean {
+  return mayBeDisputed(registry, { kind: "timer", target: source, sourceSlot: 0n, wakeTime: 0n });
+}
+
+/** Whether {@link searchRefuted} can list `message`. */
+export function mayBeRefuted(registry: Registry, message: Message): boolean {
+  return mayBeDisputed(registry, message) || mayCopyDisputed(registry, message);
 }
 
 /** Returns the disputed messages among the consecutive `entries` of `process`. */
@@ -224,7 +238,7 @@ async function readDisputed(
   const candidates = entries.filter(({ message }) => mayBeDisputed(registry, message));
   const [pages, to] = [[] as RefutedMessage[][], candidates.at(-1)?.slot ?? 0n];
   for (let from = candidates[0]?.slot ?? 1n; from <= to;) {
-    const page = await client.readLog(process, { from, to, provenance: true });
+    const page = await client.readLog(process, { from, to, provenance: true, skipMarks: true });
     if (page.entries.length === 0)
       throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
     pages.push(listDisputed(registry, page.entries, page.attesters));
@@ -270,6 +284,10 @@ async function readDisputedAndCopies(
       else ranges.push({ first: slot, last: slot });
     }
   }
+  for await (const entries of readLogPages(client, process, 1n, copies.findReleasingSpawn() - 1n)) {
+    for (const message of await readDisputed(client, process, entries)) disputed.push(message);
+    for (const entry of entries) copies.addEarlyEntry(entry);
+  }
   return [disputed, copies];
 }
 
@@ -279,7 +297,7 @@ async function selectExisting(client: Client, process: Hex, slots: bigint[]): Pr
   for (const slot of slots) {
     if (slot <= lastSlot) continue;
     try {
-      const page = await client.readLog(process, { from: slot, to: slot });
+      const page = await client.readLog(process, { from: slot, to: slot, skipMarks: true });
       if (page.entries.length === 0) await client.readState(process, { slot });
       lastSlot = page.lastSlot > slot ? page.lastSlot : slot;
     } catch (error) {
@@ -331,13 +349,14 @@ async function judgeSource(
 }
 
 /** Reads nothing unless the client's registry has disputes. */
-async function searchRefuted(
+export async function searchRefuted(
   client: Client,
   process: Hex,
   { from = 1n, to, ...options }: VerifyOptions & { from?: bigint; to?: bigint },
 ): Promise<RefutedMessages> {
   if (!hasDisputes(client.registry)) return collectRefuted();
-  to ??= (await client.readLog(process, { from, to: from })).lastSlot;
+  to ??= (await client.readLog(process, { from, to: from, confirmEnd: true, skipMarks: true }))
+    .lastSlot;
   const sources = new Map<Hex, RefutedMessage[]>();
   const [messages, copies] = await readDisputedAndCopies(client, process, from, to);
   for (const message of messages) {
@@ -407,7 +426,11 @@ async function checkProcess(
     state.stateRoot,
   );
   // A true state root does not show that the committee has emitted the true outbox.
-  const [result] = await client.readResults(process, { from: state.slot, to: state.slot });
+  const [result] = await client.readResults(process, {
+    from: state.slot,
+    to: state.slot,
+    skipMarks: true,
+  });
   if (!result) throw new UnavailableError(`the gateway lacks slot ${state.slot} of ${process}`);
   ensure(hashExecutionResult(result) === hashExecutionResult(state.result), () =>
     describeContradiction(result),

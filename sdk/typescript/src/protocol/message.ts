@@ -199,10 +199,13 @@ export function getSpawn(message: Message): Spawn | null {
   return message.kind === "timer" ? null : message.body.spawn;
 }
 
+/** Returns the id of the cascade that a client's message or a timer starts. */
+export function deriveCascadeId(target: Hex, messageId: Hex): Hex {
+  return target.slice(0, 4) + messageId.slice(0, 28);
+}
+
 export function getCascadeId({ message, messageId }: HashedEntry): Hex {
-  return message.kind === "delivery"
-    ? message.cascade
-    : message.target.slice(0, 4) + messageId.slice(0, 28);
+  return message.kind === "delivery" ? message.cascade : deriveCascadeId(message.target, messageId);
 }
 
 export function deriveProcessId(

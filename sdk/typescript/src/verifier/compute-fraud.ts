@@ -19,7 +19,8 @@ import {
   encode,
   unit,
 } from "../protocol/codec.js";
-import { hashObject } from "../protocol/hash.js";
+import { defineHash, hashObject, HashTag } from "../protocol/hash.js";
+import { evidenceCodec } from "../protocol/log-page.js";
 import { isStrictlyAscending } from "../protocol/merkle.js";
 import { hashMessage, hashTimer, messageCodec } from "../protocol/message.js";
 import { checkDenial, checkSlotDenial, denialCodec } from "../protocol/origin.js";
@@ -56,6 +57,7 @@ import { compressedCodec, type ReplayedSegment, replaySegment } from "./segment.
 
 const MAX_SIGNER_COUNT = 16;
 
+const hashEvidence = defineHash(HashTag.evidence, evidenceCodec);
 const attestations = defineList(defineAttested(unit));
 const statementCodec = defineUnion({
   resultV1: defineStruct({ result: executionResultV1Codec, attestations }),
@@ -63,6 +65,12 @@ const statementCodec = defineUnion({
   answer: defineStruct({ answer: defineSigned(stateAnswerCodec), query: bytes }),
   checkpoint: countedCheckpointCodec,
   result: defineStruct({ result: executionResultCodec, attestations }),
+  loggedMessage: defineStruct({
+    message: messageCodec,
+    attestations,
+    assignment: assignmentCodec,
+    evidence: evidenceCodec,
+  }),
 });
 export const falseLogHashCodec = defineStruct({
   statement: statementCodec,
@@ -111,10 +119,11 @@ function checkCosigners(
   context: CheckContext,
   attestations: Attested<null>[],
   leaf: Hex,
+  registryVersion?: bigint,
 ): number[] {
   for (const attested of attestations) {
     ensureEqual("item count of an attestation", attested.batch.items.length, 1);
-    checkAttestation(context, attested, () => leaf);
+    checkAttestation(context, attested, () => leaf, registryVersion);
   }
   return checkSignerList(attestations);
 }
@@ -127,6 +136,29 @@ function checkCheckpointSigners(
   for (const signature of signatures)
     context.requireNodeSignature("compute", signature, digest, registryVersion);
   return checkSignerList(signatures);
+}
+
+/**
+ * Checks that the log holds the signatures of `attestations`, and returns a registry version of their history.
+ * A recovery keeps a prefix of the cuts, so it has also kept the slot of which an honest signer spoke.
+ */
+function checkLoggedEvidence(
+  context: CheckContext,
+  { attestations, assignment, evidence }: Extract<Statement, { kind: "loggedMessage" }>,
+): bigint {
+  ensure(
+    context.registry.parameters.replicationFactor === null,
+    "with a replication_factor, a recovery can keep a message and lose its source's slot",
+  );
+  checkAssignment(context, assignment);
+  ensureEqual("hash of the evidence", hashEvidence(evidence), assignment.slice.evidenceHash);
+  for (const { signer, signature } of attestations) {
+    ensure(
+      evidence.some((logged) => logged.signer === signer && logged.signature === signature),
+      `the log does not hold the attestation of node ${signer}`,
+    );
+  }
+  return assignment.slice.header.registryVersion;
 }
 
 function checkSignatures(context: CheckContext, statement: Statement): Claim {
@@ -145,14 +177,16 @@ function checkSignatures(context: CheckContext, statement: Statement): Claim {
         culprits: checkCosigners(context, attestations, hashExecutionResult(result)),
       };
     }
-    case "message": {
+    case "message":
+    case "loggedMessage": {
       const { message, attestations } = statement;
+      const version = "evidence" in statement ? checkLoggedEvidence(context, statement) : undefined;
       ensure(message.kind !== "client", "a client message is not a statement of a compute unit");
       const process = message.kind === "timer" ? message.target : message.source;
       return {
         process,
         slot: message.sourceSlot,
-        culprits: checkCosigners(context, attestations, hashMessage(message)),
+        culprits: checkCosigners(context, attestations, hashMessage(message), version),
       };
     }
     case "answer": {
@@ -176,7 +210,7 @@ function getCommonOrigin(statement: Statement, slot: bigint): Claim["parent"] {
       ? other.slot === origin.slot && other.stateRoot === origin.stateRoot
       : other === origin;
   ensure(others.every(isEqual), "the attestations have different origins");
-  const isTimer = statement.kind === "message" && statement.message.kind === "timer";
+  const isTimer = "message" in statement && statement.message.kind === "timer";
   // No honest unit names such an origin, so it must not protect its signer.
   return origin && origin.slot >= slot && !isTimer ? undefined : origin;
 }
@@ -194,7 +228,7 @@ function formatBlockId({ lane, height, hash }: BlockId): string {
 
 /** An honest unit attests what a lost block sends, so each premise of a message needs a proof. */
 function checkPremises(context: CheckContext, statement: Statement, proofs: BlockProof[]): void {
-  const attestations = statement.kind === "message" ? statement.attestations : [];
+  const attestations = "message" in statement ? statement.attestations : [];
   const premises = new Set(
     attestations.flatMap(({ premise }) => (premise ? [formatBlockId(premise)] : [])),
   );
@@ -260,7 +294,7 @@ async function findContradiction(
     const replayed = encode(outcomeCodec, await process.runQuery(statement.query));
     return !areBytesEqual(encode(outcomeCodec, value.outcome), replayed) && "query outcome";
   }
-  if (statement.kind === "message" && statement.message.kind === "timer") {
+  if ("message" in statement && statement.message.kind === "timer") {
     return hashTimer(statement.message) !== (process.timer && hashTimer(process.timer)) && "timer";
   }
   ensure(lastResult, "the segment has no entries");
@@ -285,7 +319,7 @@ async function isCountedCheckpoint(registry: Registry, statement: Statement): Pr
   }
 }
 
-/** Of all statements from before a recovery, only checkpoints stay valid, because the log keeps them. */
+/** Of all statements from before a recovery, only those that the log keeps stay valid. A logged message is about a kept slot. */
 function checkHistory(registry: Registry, statement: Statement, logHash: Hex): void {
   ensure(
     statement.kind !== "checkpoint" ||
@@ -359,7 +393,7 @@ export async function verifyFalseExecution(
   const start = checkpoint?.checkpoint ?? claim.parent ?? null;
   const dependencies = checkpoint ? [{ parent: checkpoint.checkpoint, counted: checkpoint }] : [];
   // A timer can be older than its origin.
-  const lastSlot = statement.kind === "message" && start && start.slot > slot ? start.slot : slot;
+  const lastSlot = "message" in statement && start && start.slot > slot ? start.slot : slot;
   const replayed = await replaySegment(
     registry,
     segment,

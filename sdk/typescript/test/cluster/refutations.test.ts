@@ -6,7 +6,10 @@ import {
   findRefutedMessages,
   type HashedEntry,
   type LogRange,
+  type Marked,
+  readEntries,
   SecretKey,
+  UnavailableError,
   verifyCascade,
   verifyProcess,
 } from "@veract/sdk";
@@ -43,7 +46,9 @@ test("an altered message, an invented one and a false timer are refuted", async 
   };
   context.mock.method(client, "readLog", async (id: string, range?: LogRange) => {
     const page = await readLog(id, range);
-    return { ...page, entries: page.entries.map(forgeEntry) };
+    // A gateway can repeat an old page.
+    const lastSlot = range?.confirmEnd ? page.lastSlot : 1n;
+    return { ...page, lastSlot, entries: page.entries.map(forgeEntry) };
   });
   assert.deepEqual((await findRefutedMessages(client, process)).refutedSlots, [3n, 4n, 6n]);
   const { refutedMessages } = await findRefutedMessages(client, process, { from: 4n, to: 5n });
@@ -51,6 +56,39 @@ test("an altered message, an invented one and a false timer are refuted", async 
     refutedMessages.map(({ sourceSlot, attesters }) => [sourceSlot, attesters.length]),
     [[99n, 2]],
   );
+});
+
+test("every reader of logs and results marks a refuted message", async (context) => {
+  const readLog = client.readLog.bind(client);
+  let hasOutage = false;
+  context.mock.method(client, "readLog", async (id: string, range?: LogRange) => {
+    const page = await readLog(id, range);
+    if (!range?.skipMarks) return page;
+    if (hasOutage) throw new UnavailableError("the search has failed");
+    const forgeEntry = (entry: HashedEntry) =>
+      entry.slot === 3n ? { ...entry, messageId: "03".repeat(32) } : entry;
+    return { ...page, entries: page.entries.map(forgeEntry) };
+  });
+  const listMarks = async (items: AsyncIterable<Marked<object>> | Marked<object>[]) => {
+    const marks = [];
+    for await (const { isRefuted } of items) if (marks.push(isRefuted) === 4) break;
+    return marks;
+  };
+  const readers = {
+    readLog: async () => (await client.readLog(process)).entries,
+    readEntries: () => readEntries(client, process, 1n, 4n),
+    readResults: () => client.readResults(process),
+    subscribeLog: () => client.subscribeLog(process),
+    subscribeResults: () => client.subscribeResults(process),
+    readProcessFeed: () => client.readProcessFeed({ owner: key.publicKey }),
+  };
+  for (const [name, readItems] of Object.entries(readers)) {
+    hasOutage = false;
+    const expected = [undefined, undefined, true, undefined];
+    assert.deepEqual(await listMarks(await readItems()), expected, name);
+    hasOutage = true;
+    assert.deepEqual((await listMarks(await readItems())).slice(2), [null, null], name);
+  }
 });
 
 /** Stands for a replay from a checkpoint at slot 1. */

@@ -5,7 +5,13 @@
 
 import assert from "node:assert/strict";
 import { after, test, type TestContext } from "node:test";
-import { Client, IncompatibleUpgradeError, InvalidInputError, SecretKey } from "@veract/sdk";
+import {
+  Client,
+  IncompatibleUpgradeError,
+  InvalidInputError,
+  readEntries,
+  SecretKey,
+} from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
 import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
@@ -157,6 +163,11 @@ for (const [name, row] of Object.entries(ROWS)) {
     else assert.deepEqual(await row.complete(client), await row.complete(honestClient));
   });
 }
+
+test("readEntries does not end at a stale gateway's last slot", async (context) => {
+  const client = await cluster.connectClient([await startStaleGateway(context), honestUrl]);
+  assert.equal((await readEntries(client, process, 1n, slot + 9n)).at(-1)?.messageId, messageId);
+});
 
 test("the only gateway cannot omit a process from a transfer", async (context) => {
   const url = await startMockGateway(context, (request) =>

@@ -28,6 +28,16 @@ for (const { name, file, verdict } of starts.files) {
   });
 }
 
+const logged = readVectors("proof-files-logged.json") as Vectors;
+for (const { name, file, verdict } of logged.files) {
+  test(`attestation from before a recovery: ${name}`, async () => {
+    const genesis = parseGenesis(JSON.stringify(logged.genesis));
+    const verification = verifyProofFile(genesis, decodeHex(file));
+    if (verdict) assertSameVerdict(await verification, verdict);
+    else await assert.rejects(verification, VerificationError);
+  });
+}
+
 test("later convictions that the reader knows apply to the start of a file", async () => {
   const genesis = parseGenesis(JSON.stringify(starts.genesis));
   const file = decodeHex(
