@@ -110,8 +110,18 @@ impl Service<'_> {
                         && investigations.iter().all(|(other, _)| other != suspect)
                     {
                         let copy = suspect.clone();
-                        let task =
-                            scope.spawn(move || self.settle_suspect(client, verifier, &copy));
+                        let may_lack_slot = follower.may_lack_slot(suspect);
+                        let task = scope.spawn(move || {
+                            match may_lack_slot && verifier.is_suspect_lost(&copy) {
+                                true => {
+                                    self.warn(format_args!(
+                                        "cannot check {copy}, because blocks are lost"
+                                    ));
+                                    Resolution::Settled
+                                }
+                                false => self.settle_suspect(client, verifier, &copy),
+                            }
+                        });
                         investigations.push((suspect.clone(), task));
                     }
                 }

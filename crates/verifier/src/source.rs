@@ -47,13 +47,19 @@ pub trait DataSource: Sync {
     /// Returns a height with every block of `lane` that was certified before this call.
     fn confirm_height(&self, lane: LaneId) -> Result<ConfirmedHeight>;
 
-    /// Returns a non-empty prefix of the blocks from `first_height` to `last_height`.
+    /// Returns a non-empty prefix of the blocks from `first_height` to `last_height`. It fails with
+    /// `NotFound` only if they or their proof need a segment whose loss an operator has accepted.
     fn read_blocks(
         &self,
         lane: LaneId,
         first_height: Height,
         last_height: Height,
     ) -> Result<BlockRange>;
+
+    /// Returns the last slot of `process` that a replay may be unable to pass because blocks are lost.
+    fn find_lost_slot(&self, _process: ProcessId) -> Result<Option<Slot>> {
+        Ok(None)
+    }
 
     /// Returns the last certified slot of `process`; 0 for an empty log.
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot>;

@@ -35,6 +35,8 @@ pub struct MemorySource {
     process_blocks: BTreeMap<ProcessId, Vec<Arc<HashedBlock>>>,
     /// Heights to report instead of the true ones, as if those lanes grew after the question.
     pub reported_heights: BTreeMap<LaneId, Height>,
+    /// The blocks whose loss an operator has accepted.
+    pub lost_heights: BTreeMap<LaneId, RangeInclusive<Height>>,
     /// Whether it refuses a slot beyond the head, as a majority of replicas does.
     pub confirms_heads: bool,
     /// Whether no majority confirms a head, as on the minority's side of a partition.
@@ -93,8 +95,13 @@ impl MemorySource {
         self.lanes[&block.metadata.lane].prove_blocks(block.height()..=block.height())
     }
 
+    fn is_lost(&self, block: &HashedBlock) -> bool {
+        let heights = self.lost_heights.get(&block.metadata.lane);
+        heights.is_some_and(|heights| heights.contains(&block.height()))
+    }
+
     fn list_blocks(&self) -> impl Iterator<Item = &Arc<HashedBlock>> {
-        self.lanes.values().flat_map(|lane| &lane.blocks)
+        self.lanes.values().flat_map(|lane| &lane.blocks).filter(|block| !self.is_lost(block))
     }
 
     fn list_records(&self) -> impl Iterator<Item = &Record> {
@@ -185,15 +192,26 @@ impl DataSource for MemorySource {
             last_height.min(self.lanes.get(&lane).map_or(0, |lane| lane.blocks.len() as Height));
         ensure!(
             (1..=last_height).contains(&first_height),
-            NotFound,
+            Unavailable,
             "block {first_height} of lane {lane}"
         );
         let lane = &self.lanes[&lane];
         let blocks = lane.blocks[first_height as usize - 1..last_height as usize].iter();
+        ensure!(!blocks.clone().any(|block| self.is_lost(block)), NotFound, "lost blocks");
         Ok(BlockRange {
             blocks: blocks.map(|block| block.bytes().clone()).collect(),
             proof: lane.prove_blocks(first_height..=last_height),
         })
+    }
+
+    fn find_lost_slot(&self, process: ProcessId) -> Result<Option<Slot>> {
+        let precedes_loss = |block: &&Arc<HashedBlock>| {
+            let heights = self.lost_heights.get(&block.metadata.lane);
+            heights.is_some_and(|heights| block.height() <= *heights.end())
+        };
+        let blocks = self.get_process_blocks(process).iter().filter(precedes_loss);
+        let entries = blocks.flat_map(|block| block.entries());
+        Ok(entries.filter(|entry| entry.process() == process).map(|entry| entry.slot).max())
     }
 
     fn confirm_slot(&self, _: ProcessId, slot: Slot, last_slot: Slot) -> Result<Slot> {
@@ -238,6 +256,7 @@ impl DataSource for MemorySource {
             .filter(|block| block.entries().any(is_selected));
         let (mut page, mut last_block) = (LogPage::new(self.get_last_slot(process)?), None);
         for block in blocks {
+            ensure!(!self.is_lost(block), Unavailable, "slots of process {process} are lost");
             page.append_block(block, process, &slots);
             last_block = Some(block);
         }

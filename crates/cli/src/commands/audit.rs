@@ -8,7 +8,8 @@ use tokio::sync::mpsc;
 use veract_client::{Client, ErrorKind};
 use veract_protocol::{ProcessId, SECOND, hash_object};
 use veract_verifier::{
-    AuditOptions, AuditReport, Error, Refutation, Verifier, Watcher, WatcherUpdate,
+    AuditOptions, AuditReport, Error, Promise, Refutation, Verifier, Violation, Watcher,
+    WatcherUpdate,
 };
 
 use super::{audit_network, block_on};
@@ -104,7 +105,17 @@ fn format_report(report: &AuditReport) -> String {
         let (count, cause) = (module.process_count, module.cause.escape_debug());
         format!("not replayed: {count} processes of module {hash}, which this host cannot compile: {cause}")
     }));
-    lines.extend((!report.is_complete).then(|| "later blocks were not audited".to_owned()));
+    lines.extend(report.lost_blocks.iter().map(|lost| format!("not audited: {lost}")));
+    if !report.lost_blocks.is_empty() {
+        let count = report.skipped_slot_count;
+        lines.push(format!(
+            "not audited: at least {count} slots, and the admission rules after those blocks"
+        ));
+    }
+    let is_log_violation =
+        |violation: &Violation| matches!(violation.promise, Promise::P1 | Promise::P2);
+    let has_stopped = !report.is_complete && report.violations.iter().any(is_log_violation);
+    lines.extend(has_stopped.then(|| "later blocks were not audited".to_owned()));
     lines.join("\n")
 }
 

@@ -104,9 +104,12 @@ fn only_start_of_the_slots_after_an_accepted_loss_outlives_a_retirement() {
     let state = user.run_lines(&format!("state {process} --slot 45 --timeout 90")).remove(0);
     assert_eq!(state["state_root"], expected_root);
 
-    // A known issue: an audit cannot pass the lost blocks.
-    let output = user.build_command("audit").output().unwrap();
-    expect_failure!(assert!(output.status.success()));
+    let report = run_json(path, "audit");
+    assert_eq!((&report["is_complete"], &report["violation_count"]), (&false.into(), &0.into()));
+    assert_eq!(report["lost_blocks"][0]["first_height"], 1, "{report}");
+    let [replayed_count, skipped_count] =
+        ["slot_count", "skipped_slot_count"].map(|key| report[key].as_u64().unwrap());
+    assert!(replayed_count >= 3 && replayed_count + skipped_count == 47, "{report}");
 }
 
 #[test]
@@ -214,6 +217,8 @@ fn module_in_an_accepted_loss_can_be_uploaded_again() {
     wait_for_seal(&cluster, LaneId::CONTROL);
     accept_loss_of_first_segment(&cluster, &user, LaneId::CONTROL);
     run_json(user.directory, "cluster up --dir . --timeout 90");
+    let report = run_json(user.directory, "audit");
+    assert!(report["skipped_slot_count"].as_u64() > Some(0), "{report}");
     let process = user.spawn_process("example:counter --wait --timeout 90");
     assert_eq!(user.run_lines(&format!("verify {process}"))[0]["valid"], true);
 }

@@ -213,6 +213,10 @@ impl DataSource for NetworkSource {
         )
     }
 
+    fn find_lost_slot(&self, process: ProcessId) -> Result<Option<Slot>> {
+        self.wait_for(self.requester.find_lost_slot(process))
+    }
+
     fn get_last_slot(&self, process: ProcessId) -> Result<Slot> {
         Ok(self.wait_for(self.requester.get_heads(&[process]))?.first().map_or(0, |head| head.slot))
     }

@@ -13,7 +13,10 @@ use veract_protocol::{
     merkle::hash_node,
 };
 
-use super::{Promise, Violation};
+use super::{
+    Promise, Violation,
+    gaps::{LostBlocks, is_not_found},
+};
 use crate::{
     Error, Result, Verifier,
     parallel::{Pages, stream_pages},
@@ -34,6 +37,62 @@ pub(super) struct CheckedBlock {
     pub block: HashedBlock,
     /// The height and root of the certificate that proved this block.
     certified_root: (Height, Hash),
+}
+
+/// Returns a prefix of `heights`, also if later ones are lost.
+fn read_available_blocks(
+    verifier: &Verifier,
+    lane: LaneId,
+    mut heights: Range<Height>,
+    checks: BlockChecks,
+) -> Result<Vec<CheckedBlock>> {
+    loop {
+        match read_checked_blocks(verifier, lane, heights.clone(), checks) {
+            Err(error) if is_not_found(&error) && heights.end - heights.start > 1 => {
+                heights.end = heights.start.midpoint(heights.end)
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Returns the lost blocks from the start of `heights`, which must end with a readable one. The step
+/// doubles, so they can include readable blocks between two losses.
+fn find_lost_blocks(
+    verifier: &Verifier,
+    lane: LaneId,
+    heights: Range<Height>,
+) -> Result<LostBlocks> {
+    let read_time = |height| {
+        let blocks =
+            read_checked_blocks(verifier, lane, height..height + 1, BlockChecks::Certificate)?;
+        Ok(blocks.first().map(|checked| checked.block.metadata.time))
+    };
+    let probe_time = |height| {
+        read_time(height).or_else(|error| if is_not_found(&error) { Ok(None) } else { Err(error) })
+    };
+    let (mut last_height, mut step) = (heights.start, 1);
+    let (mut next_height, mut end_time) = loop {
+        let height = (last_height + step).min(heights.end - 1);
+        match probe_time(height)? {
+            Some(time) if height > last_height => break (height, time),
+            _ if height == heights.end - 1 => {
+                let cause =
+                    format!("lane {lane} has no readable block after its lost block {last_height}");
+                return Err(Error::Source(protocol::Error::Unavailable(cause)));
+            }
+            _ => (last_height, step) = (height, 2 * step),
+        }
+    };
+    while let height = last_height.midpoint(next_height)
+        && height > last_height
+    {
+        match probe_time(height)? {
+            Some(time) => (next_height, end_time) = (height, time),
+            None => last_height = height,
+        }
+    }
+    Ok(LostBlocks { lane, first_height: heights.start, last_height, end_time })
 }
 
 fn read_checked_blocks(
@@ -89,11 +148,19 @@ struct LaneReader<'scope> {
     buffer: VecDeque<CheckedBlock>,
     /// The height of the first block after `buffer`.
     next_height: Height,
+    end_height: Height,
 }
+
+type StartPages<'scope> =
+    Box<dyn Fn(LaneId, Range<Height>) -> Pages<'scope, CheckedBlock> + 'scope>;
 
 /// Reads all lanes concurrently, and yields their blocks in order of block time.
 pub(super) struct BlockMerger<'scope> {
+    verifier: &'scope Verifier<'scope>,
+    start_pages: StartPages<'scope>,
     readers: Vec<LaneReader<'scope>>,
+    /// What it has passed, until the caller takes it. The blocks before it are in the rounds so far.
+    pub lost_blocks: Vec<LostBlocks>,
     /// What has cut the last round short. The next one fails with it.
     failure: Option<Error>,
 }
@@ -110,13 +177,25 @@ impl<'scope> BlockMerger<'scope> {
             .div_ceil(ranges.len().max(1))
             .max(2)
             .min(verifier.thread_count);
-        let start_reader = |(lane, range): (LaneId, Range<Height>)| {
-            let read_page = move |heights| read_checked_blocks(verifier, lane, heights, checks);
-            let next_height = range.start;
-            let pages = stream_pages(scope, thread_count, range, read_page);
-            LaneReader { lane, pages, buffer: VecDeque::new(), next_height }
+        let start_pages = move |lane, range| {
+            let read_page = move |heights| read_available_blocks(verifier, lane, heights, checks);
+            stream_pages(scope, thread_count, range, read_page)
         };
-        Self { readers: ranges.map(start_reader).collect(), failure: None }
+        let start_reader = |(lane, range): (LaneId, Range<Height>)| LaneReader {
+            lane,
+            next_height: range.start,
+            end_height: range.end,
+            pages: start_pages(lane, range),
+            buffer: VecDeque::new(),
+        };
+        let readers = ranges.map(start_reader).collect();
+        Self {
+            verifier,
+            start_pages: Box::new(start_pages),
+            readers,
+            lost_blocks: Vec::new(),
+            failure: None,
+        }
     }
 
     /// Returns the next blocks of each lane. All lists are empty at the end. A failure of the data
@@ -127,7 +206,19 @@ impl<'scope> BlockMerger<'scope> {
         let mut round_bytes = 0;
         while round_bytes < ROUND_BYTES {
             for reader in self.readers.iter_mut().filter(|reader| reader.buffer.is_empty()) {
-                reader.buffer = match reader.pages.next().transpose() {
+                let mut page = reader.pages.next().transpose();
+                while page.as_ref().is_err_and(is_not_found) {
+                    let LaneReader { lane, next_height, end_height, .. } = *reader;
+                    page = find_lost_blocks(self.verifier, lane, next_height..end_height).and_then(
+                        |lost| {
+                            reader.next_height = lost.last_height + 1;
+                            reader.pages = (self.start_pages)(lane, reader.next_height..end_height);
+                            self.lost_blocks.push(lost);
+                            reader.pages.next().transpose()
+                        },
+                    );
+                }
+                reader.buffer = match page {
                     Err(Error::Invalid(error)) => {
                         return Ok(Err(Violation::at_block(
                             Promise::P1,
@@ -162,6 +253,7 @@ impl<'scope> BlockMerger<'scope> {
 /// The sequential checks on one lane.
 pub(super) struct LaneAudit {
     state: LaneState,
+    next_height: Height,
     /// The roots of the complete subtrees over the admitted blocks, largest first.
     peaks: Vec<Hash>,
     /// The certificates beyond the admitted blocks. Pages from two forks fail against one of them.
@@ -172,6 +264,7 @@ impl LaneAudit {
     pub fn new(registry: &Registry, lane: LaneId) -> Self {
         Self {
             state: LaneState::new(registry, lane),
+            next_height: 1,
             peaks: Vec::new(),
             certified_roots: BTreeSet::new(),
         }
@@ -180,6 +273,11 @@ impl LaneAudit {
     pub fn admit_blocks(&mut self, blocks: &[CheckedBlock]) -> Result<(), Violation> {
         for CheckedBlock { block, certified_root } in blocks {
             let (lane, height) = (self.state.metadata().lane, block.height());
+            // The rules need the state after every earlier block, which lost ones have taken with them.
+            if height != self.next_height {
+                return Ok(());
+            }
+            self.next_height += 1;
             self.certified_roots.insert(*certified_root);
             self.append_leaf(height, block.hash());
             while let Some((_, root)) =

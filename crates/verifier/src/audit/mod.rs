@@ -7,6 +7,8 @@
 mod backlog;
 mod delivery_rule;
 mod follower;
+mod gaps;
+mod interruptions;
 mod lane;
 mod partition;
 mod policy_history;
@@ -25,6 +27,7 @@ use veract_protocol::{
 use veract_vm::Process;
 
 pub use self::follower::*;
+pub use self::gaps::LostBlocks;
 pub use self::report::{AuditReport, Promise, UncompilableModule, Violation};
 pub use self::usage::{OwnerUsage, UsageOptions, UsageTotals};
 use self::{
@@ -110,17 +113,23 @@ impl Verifier<'_> {
             .collect();
         let mut report = AuditReport::default();
         let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);
-        let replay_round = |blocks: &[HashedBlock]| {
+        let replay_round = |blocks: &[HashedBlock], lost_blocks: &[LostBlocks]| {
+            for lost in lost_blocks {
+                partitions.iter_mut().for_each(|partition| partition.gaps.add_blocks(lost));
+                report.lost_blocks.push(lost.clone());
+            }
             apply_partitioned(self.thread_count, blocks, &mut partitions, |partition, items| {
                 partition.apply_work(self, items)
             })?;
-            history.apply_blocks(blocks)
+            history.apply_blocks(blocks, &registry)
         };
         let (block_count, violation) =
             self.replay_lanes(&heights, options.on_progress, replay_round)?;
-        (report.block_count, report.is_complete) = (block_count, violation.is_none());
+        let has_ended = violation.is_none();
+        (report.block_count, report.is_complete) =
+            (block_count, has_ended && report.lost_blocks.is_empty());
         violation.into_iter().for_each(|violation| report.add_violation(violation));
-        if report.is_complete {
+        if has_ended {
             history.add_policy(options.now, registry.policy().clone());
             let mut traffic = Traffic::default();
             for partition in &mut partitions {
@@ -161,13 +170,13 @@ impl Verifier<'_> {
         heights.into_iter().chain([confirm_height(LaneId::CONTROL)]).collect()
     }
 
-    /// Checks the blocks up to `heights`, and passes them to `replay_round`. Returns their count, and
+    /// Checks the blocks up to `heights`, and passes them to `replay_round`, with the lost ones before them. Returns their count, and
     /// the violation at which it has stopped if a log cannot be replayed.
     fn replay_lanes(
         &self,
         heights: &[(LaneId, ConfirmedHeight)],
         on_progress: Option<ProgressCallback>,
-        mut replay_round: impl FnMut(&[HashedBlock]) -> Result<()> + Send,
+        mut replay_round: impl FnMut(&[HashedBlock], &[LostBlocks]) -> Result<()> + Send,
     ) -> Result<(u64, Option<Violation>)> {
         let registry = self.get_registry();
         let heights = Vec::from_iter(heights.iter().map(|(lane, end)| (*lane, end.height())));
@@ -180,13 +189,17 @@ impl Verifier<'_> {
             let mut merger = BlockMerger::start(scope, self, ranges, BlockChecks::Signatures);
             let (mut admitted, mut replayed, mut block_count) = (Vec::new(), Vec::new(), 0);
             loop {
+                let lost_blocks = std::mem::take(&mut merger.lost_blocks);
                 // One round is admitted, and one freed, while the round between them is replayed.
                 let admit_next = || {
                     replayed.clear();
                     self.admit_round(&mut merger, &mut lanes)
                 };
-                let (replay, next) =
-                    join_tasks(self.thread_count, || replay_round(&admitted), admit_next);
+                let (replay, next) = join_tasks(
+                    self.thread_count,
+                    || replay_round(&admitted, &lost_blocks),
+                    admit_next,
+                );
                 replay?;
                 block_count += admitted.len() as u64;
                 if let Some(on_progress) = on_progress {
@@ -229,6 +242,8 @@ impl Verifier<'_> {
             .iter()
             .flat_map(|partition| partition.processes.values())
             .map(Box::as_ref)
+            // A state behind lost blocks may have executed no slot.
+            .filter(|audited| audited.last_leaf != Hash::ZERO)
             .collect();
         states.sort_unstable_by_key(|AuditedProcess { state, .. }| {
             (std::cmp::Reverse(state.slot()), state.log_hash())

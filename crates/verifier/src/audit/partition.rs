@@ -14,6 +14,7 @@ use super::{
     AuditReport, Promise, UncompilableModule, Violation,
     backlog::{Queue, RunawaySlots, Traffic, estimate_slot_bytes, is_late},
     delivery_rule::is_restricted,
+    gaps::{Gaps, is_not_found},
     summaries::{MIN_UNMATCHED_COUNT, Summaries},
     unreleased::UnreleasedSlots,
 };
@@ -221,6 +222,9 @@ pub(super) struct Partition {
     pub unreleased_slots: UnreleasedSlots,
     /// The owners of sources whose states are not in `processes`.
     pub evicted_owners: HashMap<ProcessId, Option<PublicKey>>,
+    pub gaps: Gaps,
+    /// For each process that `gaps` have interrupted, the last slot that is not judged.
+    pub skipped_slots: HashMap<ProcessId, Slot>,
     pub limits: SlotLimits,
     /// `None` if `unmatched` has every message.
     pub summaries: Option<Summaries>,
@@ -241,6 +245,8 @@ impl Partition {
             runaway_slots: RunawaySlots::default(),
             unreleased_slots: UnreleasedSlots::default(),
             evicted_owners: HashMap::default(),
+            gaps: Gaps::default(),
+            skipped_slots: HashMap::default(),
             limits: SlotLimits::default(),
             summaries: None,
         }
@@ -281,10 +287,22 @@ impl Partition {
 
     pub fn apply_work(&mut self, verifier: &Verifier, items: Vec<WorkItem>) -> Result<()> {
         for item in items {
+            if let (WorkItem::Execute(entry), false) = (item, self.gaps.is_empty()) {
+                self.pass_lost_slots(verifier, entry.process(), entry.slot - 1)?;
+                if self.is_skipped(entry.process(), entry.slot) {
+                    continue;
+                }
+            }
             let violation = match (self.apply_item(verifier, item), item) {
                 (Err(Error::Compilation(_)), WorkItem::Execute(entry)) => {
                     self.processes.remove(&entry.process());
                     self.unreplayed.insert(entry.process());
+                    continue;
+                }
+                (Err(error), WorkItem::Execute(entry))
+                    if is_not_found(&error) && self.gaps.may_hide_modules() =>
+                {
+                    self.skip_process(verifier, entry.process())?;
                     continue;
                 }
                 (outcome, _) => outcome?,
@@ -459,6 +477,14 @@ impl Partition {
         }
     }
 
+    /// Whether lost blocks have kept the replay from the slot of `counted`.
+    pub fn is_checkpoint_skipped(&self, counted: &CountedCheckpoint) -> bool {
+        let (process, slot) = (counted.checkpoint.process, counted.checkpoint.slot);
+        self.is_skipped(process, slot)
+            || self.gaps.may_hide_slot(&self.registry, process, 0)
+                && slot > self.get_last_slot(process)
+    }
+
     fn compare_checkpoint(
         &mut self,
         verifier: &Verifier,
@@ -466,6 +492,7 @@ impl Partition {
     ) -> Result<Option<Violation>> {
         if self.registry.is_revoked(counted)
             || self.unreplayed.contains(&counted.checkpoint.process)
+            || self.is_checkpoint_skipped(counted)
         {
             return Ok(None);
         }
@@ -478,7 +505,10 @@ impl Partition {
             return Ok(Some(Violation::at_slot(Promise::P3, process, slot, cause)));
         };
         let replay_unscheduled_slot = || {
-            let (state, _) = verifier.load_state(process, slot, Level::Full)?;
+            let has_gap = self.skipped_slots.contains_key(&process);
+            let level = if has_gap { Level::Segment } else { Level::Full };
+            let (mut state, _) = verifier.load_state(process, slot - u64::from(has_gap), level)?;
+            verifier.advance_state(&mut state, slot)?;
             Ok::<_, Error>((state.log_hash(), state.get_state_root()))
         };
         let (log_hash, state_root) = audited

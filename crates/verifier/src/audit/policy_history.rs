@@ -37,10 +37,14 @@ impl PolicyHistory {
         self.policies.iter().rfind(|(start, _)| *start <= time).map(|(_, policy)| policy)
     }
 
-    pub fn apply_blocks(&mut self, blocks: &[HashedBlock]) -> Result<()> {
+    /// The records of lost blocks come from `latest`, and count from the time of the next record.
+    pub fn apply_blocks(&mut self, blocks: &[HashedBlock], latest: &Registry) -> Result<()> {
         for block in blocks {
             for record in &block.records {
-                if let Record::Registry(record) = record {
+                let Record::Registry(record) = record else { continue };
+                let later = || latest.get_records_after(self.registry.version());
+                let lost_count = later().position(|other| other == record).unwrap_or(0);
+                for record in Vec::from_iter(later().take(lost_count).chain([record])) {
                     self.registry = self.registry.apply_record(record)?;
                     self.add_policy(block.metadata.time, self.registry.policy().clone());
                 }

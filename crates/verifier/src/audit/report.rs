@@ -6,6 +6,8 @@ use std::fmt;
 use serde::Serialize;
 use veract_protocol::{Hash, Height, LaneId, ProcessId, Slot};
 
+use super::LostBlocks;
+
 /// The number of violations that a report lists. It counts all of them.
 const MAX_LISTED_VIOLATIONS: usize = 1_000;
 
@@ -58,7 +60,7 @@ pub struct UncompilableModule {
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct AuditReport {
-    /// False if a violation in a lane's log stopped the audit before the last block.
+    /// False if a violation in a lane's log stopped the audit before the last block, or if it has `lost_blocks`.
     pub is_complete: bool,
     pub process_count: u64,
     pub slot_count: u64,
@@ -75,6 +77,10 @@ pub struct AuditReport {
     pub checkpoint_count: u64,
     /// Answers of committee members that were compared with replay.
     pub answer_count: u64,
+    /// The blocks that it could not read. The admission rules are not checked after them in their lanes.
+    pub lost_blocks: Vec<LostBlocks>,
+    /// The slots in and after `lost_blocks` that it could not judge, as far as it has learned of them.
+    pub skipped_slot_count: u64,
     pub violation_count: u64,
     pub violations: Vec<Violation>,
     /// Modules that this host cannot compile. The logs of their processes were checked but not replayed.
@@ -96,6 +102,7 @@ impl AuditReport {
         self.refuted_count += other.refuted_count;
         self.checkpoint_count += other.checkpoint_count;
         self.answer_count += other.answer_count;
+        self.skipped_slot_count += other.skipped_slot_count;
         self.violation_count += other.violation_count;
         self.violations.extend(other.violations);
         self.violations.truncate(MAX_LISTED_VIOLATIONS);

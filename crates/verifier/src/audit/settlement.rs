@@ -56,10 +56,27 @@ impl Partition {
     pub fn check_settlement(&mut self, deadlines: &Deadlines) -> Result<()> {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
-        unmatched.retain(|(message, _)| {
-            message.side == Side::Sent || !self.unreplayed.contains(&message.source)
-        });
         unmatched.sort_unstable();
+        // The last slots of a source may all be lost.
+        for (Unmatched { source, source_slot, side, .. }, _) in unmatched.iter().rev() {
+            if *side != Side::Sent
+                && *source_slot > self.get_last_slot(*source)
+                && !self.is_skipped(*source, *source_slot)
+                && self.gaps.may_hide_slot(&self.registry, *source, 0)
+                && deadlines.verifier.is_slot_lost(*source, self.get_last_slot(*source) + 1)?
+            {
+                self.pass_lost_slots(deadlines.verifier, *source, *source_slot)?;
+            }
+        }
+        unmatched.retain(|(message, _)| match message.side {
+            Side::Sent => {
+                !self.gaps.may_hide_slot(&self.registry, message.target, message.timestamp)
+            }
+            Side::Scheduled { .. } => {
+                !self.unreplayed.contains(&message.source)
+                    && !self.is_skipped(message.source, message.source_slot)
+            }
+        });
         let mut bodies = BTreeMap::new();
         for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
             bodies.insert(messages[0].0.source, self.check_source(messages, deadlines)?);
@@ -69,7 +86,7 @@ impl Partition {
 
     /// Returns the last slot of `process`, and whether a majority of the replicas has confirmed that
     /// it precedes `slot`. One replica may lag.
-    fn read_head(verifier: &Verifier, process: ProcessId, slot: Slot) -> Result<(Slot, bool)> {
+    pub fn read_head(verifier: &Verifier, process: ProcessId, slot: Slot) -> Result<(Slot, bool)> {
         let last_slot = verifier.get_last_slot(process)?;
         if last_slot >= slot {
             return Ok((last_slot, false));

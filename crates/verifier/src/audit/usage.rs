@@ -6,8 +6,8 @@ use serde::Serialize;
 use veract_protocol::{HashedBlock, HashedEntry, ProcessId, PublicKey, Registry, Timestamp};
 use veract_vm::Process;
 
-use super::PARTITIONS_PER_THREAD;
 use super::partition::{WorkItem, apply_partitioned};
+use super::{LostBlocks, PARTITIONS_PER_THREAD};
 use crate::{
     ProgressCallback, Result, Verifier, error::build_invalid_proof, execution::create_empty_state,
 };
@@ -68,7 +68,12 @@ impl Verifier<'_> {
         let registry = self.refresh_registry_to(version)?;
         let partition_count = self.thread_count * PARTITIONS_PER_THREAD;
         let mut partitions = Vec::from_iter((0..partition_count).map(|_| Meters::new()));
-        let replay_round = |blocks: &[HashedBlock]| {
+        let replay_round = |blocks: &[HashedBlock], lost_blocks: &[LostBlocks]| {
+            if let Some(lost) = lost_blocks.first() {
+                return Err(crate::Error::Source(veract_protocol::Error::Unavailable(
+                    lost.to_string(),
+                )));
+            }
             apply_partitioned(self.thread_count, blocks, &mut partitions, |meters, items| {
                 items.into_iter().try_for_each(|item| match item {
                     WorkItem::Execute(entry) => self.meter_entry(&registry, options, meters, entry),

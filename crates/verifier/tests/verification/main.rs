@@ -18,6 +18,7 @@ mod follower;
 mod follower_isolation;
 mod follower_limits;
 mod known_issues;
+mod lost_blocks;
 mod modules;
 mod mutated_files;
 mod network;

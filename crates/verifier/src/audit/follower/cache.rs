@@ -73,14 +73,13 @@ pub(super) struct CachedPartition {
     /// The checkpoints whose roots were not kept, until the follower queues them.
     pub late_checkpoints: Vec<CountedCheckpoint>,
     pub suspects: Vec<Suspect>,
-    pub skipped_slot_count: u64,
     pub warnings: Vec<String>,
 }
 
 impl CachedPartition {
     pub fn new(registry: Registry) -> Self {
         let (residents, resident_bytes, timers, samples, sampled_count) = Default::default();
-        let (backlogs, suspects, skipped_slot_count, warnings) = Default::default();
+        let (backlogs, suspects, warnings) = Default::default();
         Self {
             partition: Partition::new(registry),
             residents,
@@ -94,7 +93,6 @@ impl CachedPartition {
             send_windows: SendWindows::default(),
             late_checkpoints: Vec::new(),
             suspects,
-            skipped_slot_count,
             warnings,
         }
     }
@@ -184,12 +182,14 @@ impl CachedPartition {
         let process = entry.process();
         let audited = self.load_process(store, process)?;
         let owner = audited.owner.or(entry.message.spawn().map(|spawn| spawn.owner));
-        if audited.state.log_hash() != entry.previous {
+        let is_continued = audited.state.log_hash() == entry.previous;
+        if !is_continued && !self.partition.gaps.may_hide_slot(&self.partition.registry, process, 0)
+        {
             self.warnings.push(format!("process {process} is replayed again from slot 1"));
             let state = create_empty_state(&self.partition.registry, process);
             self.partition.processes.insert(process, AuditedProcess::new(state).into());
             self.record_slot(process);
-        } else if !self.round_fuel.is_exhausted(process) {
+        } else if is_continued && !self.round_fuel.is_exhausted(process) {
             return Ok(self.execute_within_limits(verifier, entry, owner)?);
         }
         self.start_backlog(entry);
@@ -267,7 +267,9 @@ impl CachedPartition {
         let is_late = self.partition.processes.get(&process).is_some_and(|audited| {
             slot <= audited.state.slot() && !audited.checkpoint_roots.contains_key(&slot)
         });
-        if is_late {
+        if self.partition.is_checkpoint_skipped(counted) {
+            return Ok(());
+        } else if is_late {
             self.late_checkpoints.push(counted.clone());
         } else if self.partition.apply_item(verifier, WorkItem::Compare(counted))?.is_some() {
             self.suspects.push(Suspect::Checkpoint(counted.clone()));

@@ -9,6 +9,7 @@ mod cache;
 mod holds;
 mod late_checkpoints;
 mod limits;
+mod losses;
 mod position;
 mod probe;
 mod round;
@@ -42,7 +43,7 @@ use self::{
     saving::PendingSave,
     slot_permits::SlotPermits,
     store::{
-        HOLDS_KEY, LIMITS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key,
+        GAPS_KEY, HOLDS_KEY, LIMITS_KEY, MESSAGE_TAG, POSITION_KEY, TIMER_TAG, build_message_key,
         decode_value,
     },
 };
@@ -115,7 +116,7 @@ pub struct FollowerProgress {
     /// The last replayed block of each lane.
     pub heights: BTreeMap<LaneId, Height>,
     pub slot_count: u64,
-    /// The slots of processes that this host could not replay at the time.
+    /// The slots that lost blocks have kept it from replaying, as far as it has learned of them.
     pub skipped_slot_count: u64,
     pub resident_bytes: usize,
 }
@@ -216,6 +217,9 @@ impl Follower {
         if let Some(bytes) = follower.store.get_value(HOLDS_KEY)? {
             follower.import_holds(decode_value(&bytes)?);
         }
+        if let Some(bytes) = follower.store.get_value(GAPS_KEY)? {
+            follower.import_gaps(decode_value(&bytes)?);
+        }
         for (process, backlog) in backlogs {
             follower.get_partition(process).backlogs.insert(process, backlog);
         }
@@ -312,6 +316,7 @@ impl Follower {
                 let round = merger.read_round()?;
                 let round =
                     round.map_err(|violation| build_invalid_proof(violation.to_string()))?;
+                merger.lost_blocks.drain(..).for_each(|lost| self.pass_lost_blocks(&lost));
                 let (mut lanes, mut blocks, mut is_complete) =
                     (self.position.lanes.clone(), Vec::new(), true);
                 for ((lane, range), checked_blocks) in ranges.iter().zip(round) {
@@ -361,7 +366,9 @@ impl Follower {
                         .processes
                         .get(&source)
                         .is_some_and(|found| found.state.slot() >= source_slot)
-                        || self.position.is_overdue(registry, source, timestamp) && !is_in_backlog
+                        || !is_in_backlog
+                            && (self.position.is_overdue(registry, source, timestamp)
+                                || partition.gaps.may_hide_slot(registry, source, timestamp))
                 }
             };
             for (message_id, message) in Vec::from_iter(partition.unmatched.extract_if(is_decided))
@@ -372,7 +379,10 @@ impl Follower {
                     let Undelivered { owner, due_time, .. } = decode_value(&bytes)?;
                     partition.add_delivery((source, owner), source_slot, (due_time, timestamp));
                     self.delivered_keys.insert(key);
-                } else {
+                } else if !partition.is_skipped(source, source_slot)
+                    && (source_slot <= partition.get_last_slot(source)
+                        || !partition.gaps.may_hide_slot(registry, source, timestamp))
+                {
                     suspects.push(Suspect::from_message(message_id, source, source_slot, target));
                 }
             }

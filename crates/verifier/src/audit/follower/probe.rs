@@ -18,6 +18,7 @@ use crate::{
     AuditOptions, Cosigned, Verifier,
     audit::{
         delivery_rule::DeliveryRule,
+        gaps::Gaps,
         partition::{Side, Unmatched, get_partition_index},
     },
     parallel::map_parallel,
@@ -56,13 +57,14 @@ pub struct Probe {
     held: BTreeSet<Undelivered>,
     /// Those that nothing has held for the delivery timeout, unless their lane lags.
     expired: BTreeSet<Undelivered>,
+    gaps: Gaps,
 }
 
 #[derive(Default)]
 pub struct ProbeOutcome {
     time: Timestamp,
     false_results: Vec<Suspect>,
-    /// Messages that had their slot before their source sent them.
+    /// Messages that had their slot before their source sent them, and what lost blocks may have delivered.
     delivered: Vec<Undelivered>,
     /// The slots whose overdue message or timer needs a repair, in ascending order.
     pub overdue_slots: Vec<(ProcessId, Slot)>,
@@ -186,7 +188,7 @@ impl Follower {
                     && self.has_expired(&rule, item, timeout)
             }));
         }
-        Ok(Probe { time: now, samples, overdue, held, expired })
+        Ok(Probe { time: now, samples, overdue, held, expired, gaps: self.get_gaps().clone() })
     }
 
     /// Continues the cyclic scan of the messages that have left the memory.
@@ -240,6 +242,9 @@ impl Follower {
         for (_, message) in Vec::from_iter(self.confirmations.extract_if(.., is_passed)) {
             let cached = self.get_partition(message.source);
             cached.send_windows.record_delivery(message.source, message.source_slot);
+            if cached.timers.get(&message.source) == Some(&message) {
+                cached.timers.remove(&message.source);
+            }
             let unmatched = &mut cached.partition.unmatched;
             if message.message.is_none_or(|(_, message_id)| unmatched.remove(&message_id).is_none())
             {
@@ -253,9 +258,10 @@ impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
     pub fn run_probe(
         &self,
-        Probe { time, samples, mut overdue, held, expired }: Probe,
+        Probe { time, samples, mut overdue, held, expired, gaps }: Probe,
     ) -> ProbeOutcome {
-        let (delivered, registry) = (self.take_delivered(&mut overdue, time), self.get_registry());
+        let (mut delivered, registry) = (self.take_lost(&mut overdue, &gaps), self.get_registry());
+        delivered.extend(self.take_delivered(&mut overdue, time));
         let has_disputes = registry.has_disputes();
         let repairs = overdue.iter().filter(|item| {
             has_disputes || item.due_time + REPAIR_AGE <= time && !held.contains(item)
@@ -303,6 +309,23 @@ impl Verifier<'_> {
             overdue_slots,
             missing: overdue,
         }
+    }
+
+    /// Removes and returns the messages that may have a slot in `gaps`, and the timers of processes that have one.
+    fn take_lost(&self, overdue: &mut Vec<Undelivered>, gaps: &Gaps) -> Vec<Undelivered> {
+        let (registry, deadline) = (self.get_registry(), Instant::now() + MAX_PROVING_TIME);
+        let mut lost = Vec::new();
+        overdue.retain(|item| {
+            let is_lost = match item.message {
+                Some((target, _)) => Some(gaps.may_hide_slot(&registry, target, item.due_time)),
+                None if !gaps.may_hide_slot(&registry, item.source, 0) => Some(false),
+                None if Instant::now() >= deadline => None,
+                None => self.is_slot_lost(item.source, item.source_slot + 1).ok(),
+            };
+            lost.extend((is_lost == Some(true)).then_some(*item));
+            is_lost == Some(false)
+        });
+        lost
     }
 
     /// Removes and returns the old messages that have a certified slot.

@@ -93,7 +93,6 @@ impl Follower {
         }
         for cached in &mut self.partitions {
             self.position.slot_count += std::mem::take(&mut cached.partition.report.slot_count);
-            self.position.skipped_slot_count += std::mem::take(&mut cached.skipped_slot_count);
         }
         Ok(())
     }

@@ -11,8 +11,8 @@ use super::{
     Follower, SAVE_FORMAT_VERSION, SavedFollower,
     cache::CachedPartition,
     store::{
-        HOLDS_KEY, LIMITS_KEY, POSITION_KEY, StoreError, build_delivery_key, build_state_key,
-        build_timer_key, encode_process,
+        GAPS_KEY, HOLDS_KEY, LIMITS_KEY, POSITION_KEY, StoreError, build_delivery_key,
+        build_state_key, build_timer_key, encode_process,
     },
 };
 use crate::audit::partition::{AuditedProcess, Side, Unmatched};
@@ -146,6 +146,7 @@ impl Follower {
         removed_keys.iter().for_each(|key| _ = changes.entry(key.clone()).or_insert(None));
         changes.insert(HOLDS_KEY.to_vec(), Some(encode(&self.export_holds())));
         changes.insert(LIMITS_KEY.to_vec(), self.export_limits().as_ref().map(encode));
+        changes.extend(self.export_gaps().map(|gaps| (GAPS_KEY.to_vec(), Some(encode(&gaps)))));
         let (position, suspects) = (self.position.clone(), self.suspects.list_all());
         let backlogs = self.partitions.iter().flat_map(|cached| cached.backlogs.clone()).collect();
         let late_checkpoints = Vec::new();

@@ -91,8 +91,10 @@ impl Follower {
                 partition: Partition::new(registry.clone()),
                 false_timers: Vec::new(),
                 exceeded_limit: backlog.exceeded_limit,
+                skipped_slot: None,
                 _turn: turn,
             };
+            replay.partition.gaps = cached.partition.gaps.clone();
             replay.partition.processes.insert(process, audited.into());
             let runaway_slot = cached.partition.runaway_slots.0.get(&process);
             replay.partition.runaway_slots.0.extend(runaway_slot.map(|slot| (process, *slot)));
@@ -138,11 +140,18 @@ impl Follower {
         let mut lacks_memory = false;
         for (replay, outcome) in finished {
             let SlowReplay {
-                process, log_hash, mut partition, false_timers, exceeded_limit, ..
+                process,
+                log_hash,
+                mut partition,
+                false_timers,
+                exceeded_limit,
+                skipped_slot,
+                ..
             } = replay;
             let cached = self.get_partition(process);
             // This follower may have returned to its last save meanwhile.
             let is_current = cached.load_process(&*store, process)?.state.log_hash() == log_hash;
+            let previous_slot = cached.partition.get_last_slot(process);
             let (Some(backlog), true) = (cached.backlogs.get_mut(&process), is_current) else {
                 continue;
             };
@@ -161,9 +170,17 @@ impl Follower {
                     .push(format!("process {process} slot {slot} is not replayed yet: {error}"));
             }
             let AuditedProcess { ref state, owner, .. } = *audited;
-            let (slot, audited_count) =
-                (state.slot(), (state.slot() + 1).saturating_sub(backlog.first_slot));
+            let (first_slot, mut skipped_count) = (backlog.first_slot, 0);
+            if let Some(skipped_slot) = skipped_slot {
+                let last_skipped = cached.partition.skipped_slots.entry(process).or_default();
+                skipped_count = skipped_slot.saturating_sub(previous_slot.max(*last_skipped));
+                *last_skipped = skipped_slot.max(*last_skipped);
+                backlog.first_slot = first_slot.max(skipped_slot + 1);
+            }
+            let audited_count = (state.slot() + 1).saturating_sub(backlog.first_slot);
             backlog.first_slot += audited_count;
+            let slot = state.slot().max(skipped_slot.unwrap_or(0));
+            let next_slot = backlog.first_slot;
             backlog.timestamp = backlog.timestamp.max(state.timestamp());
             let checkpoints = Vec::from_iter(
                 backlog.checkpoints.extract_if(.., |counted| counted.checkpoint.slot <= slot),
@@ -175,7 +192,8 @@ impl Follower {
             cached.partition.runaway_slots.0.extend(partition.runaway_slots.0);
             cached.partition.unreleased_slots.merge_slots(partition.unreleased_slots);
             self.position.slot_count += audited_count;
-            self.load_deliveries(process, slot + 1 - audited_count..slot + 1)?;
+            self.position.skipped_slot_count += skipped_count;
+            self.load_deliveries(process, first_slot..next_slot)?;
             let cached = self.get_partition(process);
             for (message_id, sent) in partition.unmatched {
                 let message_count =

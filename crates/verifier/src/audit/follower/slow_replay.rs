@@ -16,7 +16,10 @@ use super::{
 };
 use crate::{
     Error, LogDetail, Result, Verifier,
-    audit::partition::{Partition, SlotLimit, WorkItem},
+    audit::{
+        gaps::Continuation,
+        partition::{AuditedProcess, Partition, SlotLimit, WorkItem},
+    },
     parallel::map_parallel,
 };
 
@@ -44,6 +47,8 @@ pub(super) struct SlowReplay {
     pub false_timers: Vec<Suspect>,
     /// What its next slot exceeds, if that has ended its turn.
     pub exceeded_limit: Option<SlotLimit>,
+    /// The last slot that lost blocks keep it from judging, if it has found such blocks.
+    pub skipped_slot: Option<Slot>,
     /// Its backlog gets no other turn while this exists.
     pub _turn: Arc<()>,
 }
@@ -110,11 +115,31 @@ impl Verifier<'_> {
             if let Some(mut replay) =
                 replay.filter(|_| !batch.is_overdue() && !memory.is_exhausted())
             {
-                let outcome = self.continue_replay(&mut replay, &batch);
+                let outcome = self.run_turn(&mut replay, &batch);
                 finished.lock().push((replay, outcome));
             }
         });
         batch
+    }
+
+    fn run_turn(&self, replay: &mut SlowReplay, batch: &SlowBatch) -> Result<()> {
+        let SlowReplay { process, first_slot, last_slot, ref mut partition, .. } = *replay;
+        let next_slot = partition.get_last_slot(process) + 1;
+        if partition.gaps.may_hide_slot(&partition.registry, process, 0) {
+            replay.skipped_slot = match self.find_continuation(process, next_slot..=last_slot)? {
+                Continuation::Intact => (next_slot < first_slot).then_some(first_slot - 1),
+                Continuation::Checkpoint(state) => {
+                    let skipped_slot = state.slot().max(first_slot - 1);
+                    partition.processes.insert(process, AuditedProcess::new(*state).into());
+                    Some(skipped_slot)
+                }
+                Continuation::Impossible => {
+                    replay.skipped_slot = Some(last_slot);
+                    return Ok(());
+                }
+            };
+        }
+        self.continue_replay(replay, batch)
     }
 
     fn continue_replay(&self, replay: &mut SlowReplay, batch: &SlowBatch) -> Result<()> {

@@ -19,6 +19,7 @@ pub(super) const LIMITS_KEY: &[u8] = &[5];
 /// The deliveries whose source slots are in backlogs.
 const DELIVERY_TAG: u8 = 6;
 pub(super) const CHECKPOINT_TAG: u8 = 7;
+pub(super) const GAPS_KEY: &[u8] = &[8];
 
 /// A key, and its new value or `None` to remove it.
 pub type StoreChange = (Vec<u8>, Option<Vec<u8>>);

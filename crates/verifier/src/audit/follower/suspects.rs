@@ -55,6 +55,17 @@ impl Suspect {
         Self::from_message(message_id, timer.process, timer.source_slot, timer.process)
     }
 
+    /// Returns the slot whose replay decides it.
+    pub(super) fn get_slot(&self) -> (ProcessId, Slot) {
+        match self {
+            Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => {
+                (checkpoint.process, checkpoint.slot)
+            }
+            Self::Result(Cosigned { value, .. }) => (value.process, value.slot),
+            Self::Message { source, source_slot, .. } => (*source, *source_slot),
+        }
+    }
+
     fn get_keys(&self) -> (GroupKey, (Slot, Hash)) {
         match self {
             Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => {
@@ -74,17 +85,12 @@ impl Suspect {
 
 impl std::fmt::Display for Suspect {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let (subject, process, slot) = match self {
-            Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => {
-                ("the checkpoint".to_owned(), checkpoint.process, checkpoint.slot)
-            }
-            Self::Result(Cosigned { value, .. }) => {
-                ("a result".to_owned(), value.process, value.slot)
-            }
-            Self::Message { message_id, source, source_slot, .. } => {
-                (format!("message {message_id}"), *source, *source_slot)
-            }
+        let subject = match self {
+            Self::Checkpoint(_) => "the checkpoint".to_owned(),
+            Self::Result(_) => "a result".to_owned(),
+            Self::Message { message_id, .. } => format!("message {message_id}"),
         };
+        let (process, slot) = self.get_slot();
         write!(formatter, "{subject} of process {process} slot {slot}")
     }
 }
