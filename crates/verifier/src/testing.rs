@@ -272,6 +272,7 @@ impl DataSource for MemorySource {
         message_id: MessageId,
         _: Option<ProcessId>,
     ) -> Result<Option<Assignment>> {
+        ensure!(!self.is_isolated, Unavailable, "no majority answers for message {message_id}");
         let is_match = |entry: &HashedEntry| entry.message_id() == message_id;
         let block = self.list_blocks().find(|block| block.entries().any(is_match));
         Ok(block.and_then(|block| block.prove_entry(is_match, self.prove_block(block))))

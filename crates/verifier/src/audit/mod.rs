@@ -14,6 +14,8 @@ mod partition;
 mod policy_history;
 mod report;
 mod settlement;
+mod slot_limits;
+mod state_file;
 mod summaries;
 mod unreleased;
 mod usage;
@@ -34,9 +36,10 @@ use self::{
     backlog::Traffic,
     delivery_rule::DeliveryRule,
     lane::{BlockChecks, BlockMerger, LaneAudit},
-    partition::{AuditedProcess, Partition, apply_partitioned},
+    partition::{Partition, apply_partitioned},
     policy_history::PolicyHistory,
     settlement::Deadlines,
+    state_file::{MEMORY_BUDGET, StateFile},
 };
 use crate::{
     Error, ProgressCallback, Result, Verifier,
@@ -55,12 +58,20 @@ pub struct AuditOptions<'a> {
     pub delivery_timeout: u64,
     /// The number of processes whose committees are asked for their state roots.
     pub sample_count: usize,
+    /// The bytes of the states that stay in memory. The others wait in a temporary file.
+    pub memory_budget: usize,
     pub on_progress: Option<ProgressCallback<'a>>,
 }
 
 impl AuditOptions<'_> {
     pub fn new(now: Timestamp) -> Self {
-        Self { now, delivery_timeout: 30 * SECOND, sample_count: 64, on_progress: None }
+        Self {
+            now,
+            delivery_timeout: 30 * SECOND,
+            sample_count: 64,
+            memory_budget: MEMORY_BUDGET,
+            on_progress: None,
+        }
     }
 }
 
@@ -111,7 +122,7 @@ impl Verifier<'_> {
                 ..Partition::new(registry.clone())
             })
             .collect();
-        let mut report = AuditReport::default();
+        let (mut report, file) = (AuditReport::default(), &StateFile::new(options.memory_budget));
         let mut history = PolicyHistory::new(Registry::new(registry.genesis().clone())?);
         let replay_round = |blocks: &[HashedBlock], lost_blocks: &[LostBlocks]| {
             for lost in lost_blocks {
@@ -119,7 +130,7 @@ impl Verifier<'_> {
                 report.lost_blocks.push(lost.clone());
             }
             apply_partitioned(self.thread_count, blocks, &mut partitions, |partition, items| {
-                partition.apply_work(self, items)
+                partition.apply_work(self, file, items)
             })?;
             history.apply_blocks(blocks, &registry)
         };
@@ -138,21 +149,24 @@ impl Verifier<'_> {
             let shard_count = registry.parameters().shard_count;
             let rule =
                 DeliveryRule::new((options.now, history), &traffic, partitions.iter(), shard_count);
-            let deadlines = Deadlines { verifier: self, options, rule };
+            let deadlines = Deadlines { verifier: self, options, rule, file };
             let finish_partition = |partition: &mut Partition| {
                 let initial_count = partition.report.violation_count;
                 partition.check_settlement(&deadlines)?;
                 if partition.report.violation_count > initial_count {
                     confirmation.clone().map_err(Error::Source)?;
                 }
-                partition
-                    .list_states()
-                    .try_for_each(|state| visit_state(&mut FinalState { verifier: self, state }))
+                let visit_process =
+                    |state: &Process| visit_state(&mut FinalState { verifier: self, state });
+                partition.list_states().try_for_each(visit_process)?;
+                (partition.stored_states.iter()).try_for_each(|(process, stored)| {
+                    visit_process(&file.read_state(*process, stored)?.state)
+                })
             };
             map_parallel(self.thread_count, partitions.iter_mut(), finish_partition)
                 .into_iter()
                 .collect::<Result<()>>()?;
-            self.sample_committees(&partitions, options.sample_count, &mut report);
+            self.sample_committees(&partitions, file, options.sample_count, &mut report);
         }
         partitions.into_iter().for_each(|partition| report.merge(partition.report));
         Ok(report)
@@ -234,37 +248,38 @@ impl Verifier<'_> {
     fn sample_committees(
         &self,
         partitions: &[Partition],
+        file: &StateFile,
         sample_count: usize,
         report: &mut AuditReport,
     ) {
         let registry = self.get_registry();
-        let mut states: Vec<_> = partitions
-            .iter()
-            .flat_map(|partition| partition.processes.values())
-            .map(Box::as_ref)
+        let mut states = Vec::new();
+        for partition in partitions {
+            let resident = partition.processes.iter();
+            let resident =
+                resident.map(|(process, found)| (*process, found.state.slot(), found.last_leaf));
+            let stored = partition.stored_states.iter();
+            let stored = stored.map(|(process, found)| (*process, found.slot, found.last_leaf));
             // A state behind lost blocks may have executed no slot.
-            .filter(|audited| audited.last_leaf != Hash::ZERO)
-            .collect();
-        states.sort_unstable_by_key(|AuditedProcess { state, .. }| {
-            (std::cmp::Reverse(state.slot()), state.log_hash())
-        });
+            let replayed = resident.chain(stored).filter(|(.., leaf)| *leaf != Hash::ZERO);
+            states.extend(replayed.map(|(process, slot, leaf)| (process, slot, leaf, partition)));
+        }
+        states.sort_unstable_by_key(|&(_, slot, leaf, _)| (std::cmp::Reverse(slot), leaf));
         let (longest, others) = states.split_at(states.len().min(sample_count.div_ceil(2)));
         let other_count = sample_count - longest.len();
         let samples = longest.iter().chain(
             others.iter().step_by((others.len() / other_count.max(1)).max(1)).take(other_count),
         );
         let requests: Vec<_> = samples
-            .flat_map(|audited| {
-                registry
-                    .get_committee(audited.state.id().shard())
-                    .iter()
-                    .map(move |unit| (*unit, *audited))
+            .flat_map(|sample| {
+                registry.get_committee(sample.0.shard()).iter().map(move |unit| (*unit, sample))
             })
             .collect();
         let answers: Vec<Result<_>> = map_parallel(
             self.thread_count,
             requests.iter(),
-            |(unit, AuditedProcess { state, last_leaf, .. })| {
+            |(unit, (process, _, last_leaf, partition))| {
+                let state = &partition.read_state(file, *process)?.state;
                 if self.find_false_answer(*unit, state)?.is_some() {
                     return Ok(Some("state"));
                 }
@@ -277,19 +292,12 @@ impl Verifier<'_> {
             },
         );
         // A unit that is down or sends an invalid answer has signed nothing false.
-        for ((unit, AuditedProcess { state, .. }), false_answer) in
-            requests.into_iter().zip(answers)
-        {
+        for ((unit, &(process, slot, ..)), false_answer) in requests.into_iter().zip(answers) {
             report.answer_count += u64::from(false_answer.is_ok());
             if let Ok(Some(subject)) = false_answer {
                 let cause =
                     format!("compute unit {unit} signs a {subject} that differs from replay");
-                report.add_violation(Violation::at_slot(
-                    Promise::P3,
-                    state.id(),
-                    state.slot(),
-                    cause,
-                ));
+                report.add_violation(Violation::at_slot(Promise::P3, process, slot, cause));
             }
         }
     }

@@ -8,27 +8,25 @@ use veract_protocol::{
     Attestable, Body, CountedCheckpoint, Delivery, Hash, HashedBlock, HashedEntry, Message,
     MessageId, NodeId, ProcessId, PublicKey, Record, Registry, Slot, Timer, Timestamp,
 };
-use veract_vm::{Applied, HostError, Process};
+use veract_vm::Process;
 
 use super::{
-    AuditReport, Promise, UncompilableModule, Violation,
+    AuditReport, Promise, Violation,
     backlog::{Queue, RunawaySlots, Traffic, estimate_slot_bytes, is_late},
     delivery_rule::is_restricted,
     gaps::{Gaps, is_not_found},
+    slot_limits::{SlotLimit, SlotLimits, apply_within_limits},
+    state_file::{StateFile, StoredState},
     summaries::{MIN_UNMATCHED_COUNT, Summaries},
     unreleased::UnreleasedSlots,
 };
 use crate::{
-    Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, error::build_inconclusive,
-    execution::create_empty_state, parallel::map_parallel, process::CheckpointRoots,
+    Error, FalseCheckpoint, Level, RefutedMessage, Result, Verifier, execution::create_empty_state,
+    parallel::map_parallel, process::CheckpointRoots,
 };
 
 /// The replaced timers that a process keeps. The entry of an older one costs a replay of its slot.
 const MAX_REPLACED_TIMER_COUNT: usize = 256;
-/// What hashing and matching a message costs, in fuel.
-const FUEL_PER_SENT_MESSAGE: u64 = 5_000;
-/// A smaller module counts as this many bytes, because fetching it takes a request.
-const MIN_MODULE_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) enum WorkItem<'a> {
@@ -81,19 +79,23 @@ pub(super) fn distribute_work(
     work
 }
 
-/// Gives each of `partitions` its work of `blocks`, on several threads and the largest first.
+/// Gives each of `partitions` its work of `blocks`, on several threads and the largest first. The items
+/// of each process are consecutive.
 pub(super) fn apply_partitioned<P: Send>(
     thread_count: usize,
     blocks: &[HashedBlock],
     partitions: &mut [P],
-    apply_work: impl Fn(&mut P, Vec<WorkItem>) -> Result<()> + Sync,
+    apply_work: impl Fn(&mut P, &[WorkItem]) -> Result<()> + Sync,
 ) -> Result<()> {
     let work = distribute_work(blocks, partitions.len());
     let mut tasks: Vec<_> = partitions.iter_mut().zip(work).collect();
     tasks.sort_by_key(|(_, items)| std::cmp::Reverse(items.len()));
-    map_parallel(thread_count, tasks.into_iter(), |(partition, items)| apply_work(partition, items))
-        .into_iter()
-        .collect()
+    map_parallel(thread_count, tasks.into_iter(), |(partition, mut items)| {
+        items.sort_by_cached_key(|item| item.process());
+        apply_work(partition, &items)
+    })
+    .into_iter()
+    .collect()
 }
 
 /// A process message that has been seen on one side only.
@@ -166,51 +168,11 @@ impl AuditedProcess {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum SlotLimit {
-    Fuel,
-    Growth,
-    Modules,
-    OutboxLength,
-}
-
-/// A slot that exceeds one of these fails with [`Error::Inconclusive`], and changes nothing.
-pub(super) struct SlotLimits {
-    /// Each slot uses some up.
-    pub fuel_credit: Option<u64>,
-    pub max_growth_bytes: usize,
-    /// The bytes of the modules that may still be compiled. The last one may exceed them.
-    pub module_credit: usize,
-    pub max_outbox_length: Option<usize>,
-    /// The cost of the last slot, also if it has exceeded a limit. It can exceed the credit that it has had.
-    pub last_cost: u64,
-    /// The last limit that a slot has exceeded.
-    pub exceeded_limit: SlotLimit,
-}
-
-impl Default for SlotLimits {
-    fn default() -> Self {
-        Self {
-            fuel_credit: None,
-            max_growth_bytes: usize::MAX,
-            module_credit: usize::MAX,
-            max_outbox_length: None,
-            last_cost: 0,
-            exceeded_limit: SlotLimit::Fuel,
-        }
-    }
-}
-
-impl SlotLimits {
-    fn reject_slot(&mut self, slot: Slot, limit: SlotLimit) -> Error {
-        self.exceeded_limit = limit;
-        build_inconclusive(format!("slot {slot} exceeds the limit {limit:?}"))
-    }
-}
-
 pub(super) struct Partition {
     pub registry: Registry,
     pub processes: BTreeMap<ProcessId, Box<AuditedProcess>>,
+    /// The states that a finite audit has moved from `processes` to its file.
+    pub stored_states: HashMap<ProcessId, StoredState>,
     pub unmatched: HashMap<MessageId, Unmatched>,
     /// Processes that need a module which this host cannot compile. They are not in `processes`.
     pub unreplayed: BTreeSet<ProcessId>,
@@ -245,6 +207,7 @@ impl Partition {
             runaway_slots: RunawaySlots::default(),
             unreleased_slots: UnreleasedSlots::default(),
             evicted_owners: HashMap::default(),
+            stored_states: HashMap::default(),
             gaps: Gaps::default(),
             skipped_slots: HashMap::default(),
             limits: SlotLimits::default(),
@@ -285,8 +248,26 @@ impl Partition {
                 || verifier.is_timer_set(timer, Level::Full)?))
     }
 
-    pub fn apply_work(&mut self, verifier: &Verifier, items: Vec<WorkItem>) -> Result<()> {
-        for item in items {
+    pub fn apply_work(
+        &mut self,
+        verifier: &Verifier,
+        file: &StateFile,
+        items: &[WorkItem],
+    ) -> Result<()> {
+        for items in items.chunk_by(|left, right| left.process() == right.process()) {
+            let apply_items = |partition: &mut Self| partition.apply_items(verifier, items);
+            match items.iter().all(|item| matches!(item, WorkItem::MatchDelivery(..))) {
+                true => apply_items(self)?,
+                false => self.with_state(file, items[0].process(), apply_items)?,
+            }
+        }
+        let process_count = self.processes.len() + self.stored_states.len() + self.unreplayed.len();
+        self.report.process_count = process_count as u64;
+        Ok(())
+    }
+
+    fn apply_items(&mut self, verifier: &Verifier, items: &[WorkItem]) -> Result<()> {
+        for &item in items {
             if let (WorkItem::Execute(entry), false) = (item, self.gaps.is_empty()) {
                 self.pass_lost_slots(verifier, entry.process(), entry.slot - 1)?;
                 if self.is_skipped(entry.process(), entry.slot) {
@@ -317,7 +298,6 @@ impl Partition {
                 (None, _) => {}
             }
         }
-        self.report.process_count = (self.processes.len() + self.unreplayed.len()) as u64;
         Ok(())
     }
 
@@ -554,61 +534,4 @@ pub(super) fn report_false_message(
         false => report.refuted_count += 1,
     }
     Ok(())
-}
-
-/// Applies `entry`. If it needs a module that cannot be compiled, this counts its process in `report`.
-fn apply_within_limits(
-    verifier: &Verifier,
-    state: &mut Process,
-    entry: &HashedEntry,
-    limits: &mut SlotLimits,
-    report: &mut AuditReport,
-) -> Result<Applied> {
-    loop {
-        let SlotLimits { fuel_credit, max_growth_bytes, .. } = *limits;
-        let fuel_budget = fuel_credit.unwrap_or(u64::MAX);
-        let (hash, failure) =
-            match verifier.vm.apply_with_limits(state, entry, fuel_budget, max_growth_bytes) {
-                Err(HostError::ModuleNotLoaded(hash)) => (hash, None),
-                Err(HostError::CompilationFailed { module, reason }) => (module, Some(reason)),
-                Err(error @ (HostError::BudgetExceeded | HostError::GrowthExceeded)) => {
-                    (limits.fuel_credit, limits.last_cost) =
-                        (fuel_credit.and(Some(0)), fuel_credit.unwrap_or(0));
-                    let is_fuel = matches!(error, HostError::BudgetExceeded);
-                    let limit = if is_fuel { SlotLimit::Fuel } else { SlotLimit::Growth };
-                    return Err(limits.reject_slot(entry.slot, limit));
-                }
-                result => {
-                    let (applied, cost) = result?;
-                    limits.fuel_credit = fuel_credit.map(|credit| credit.saturating_sub(cost));
-                    limits.last_cost =
-                        cost + applied.deliveries.len() as u64 * FUEL_PER_SENT_MESSAGE;
-                    return Ok(applied);
-                }
-            };
-        let known_failure =
-            report.uncompilable_modules.get(&hash).map(|module| module.cause.clone());
-        let cause = match failure.or(known_failure) {
-            Some(cause) => cause,
-            None if limits.module_credit == 0 => {
-                limits.last_cost = 0;
-                return Err(limits.reject_slot(entry.slot, SlotLimit::Modules));
-            }
-            None => {
-                let bytes = verifier.fetch_blob(hash)?;
-                let byte_count = bytes.len().max(MIN_MODULE_BYTES);
-                limits.module_credit = limits.module_credit.saturating_sub(byte_count);
-                match verifier.vm.load_module(&bytes).map_err(Error::from) {
-                    Err(Error::Compilation(cause)) => cause,
-                    result => {
-                        result?;
-                        continue;
-                    }
-                }
-            }
-        };
-        let module = UncompilableModule { cause: cause.clone(), process_count: 0 };
-        report.uncompilable_modules.entry(hash).or_insert(module).process_count += 1;
-        return Err(Error::Compilation(cause));
-    }
 }

@@ -11,6 +11,7 @@ use super::{
     AuditOptions, Promise, Violation,
     delivery_rule::{DeliveryRule, PendingOutput, build_rule_key},
     partition::{AuditedProcess, Partition, Side, Unmatched, report_false_message},
+    state_file::StateFile,
 };
 use crate::{LogDetail::Entries, Result, Verifier, execution::create_empty_state};
 
@@ -25,6 +26,7 @@ pub(super) struct Deadlines<'a> {
     pub verifier: &'a Verifier<'a>,
     pub options: &'a AuditOptions<'a>,
     pub rule: DeliveryRule,
+    pub file: &'a StateFile,
 }
 
 /// What a process sends after its last audited slot, up to `replayed_slot`.
@@ -57,18 +59,46 @@ impl Partition {
         let mut unmatched: Vec<_> =
             self.unmatched.drain().map(|(message_id, message)| (message, message_id)).collect();
         unmatched.sort_unstable();
+        let mut bodies = BTreeMap::new();
+        for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
+            let source = messages[0].0.source;
+            let check_source = |partition: &mut Self| {
+                let messages = partition.select_judged(deadlines.verifier, messages)?;
+                (!messages.is_empty())
+                    .then(|| partition.check_source(&messages, deadlines))
+                    .transpose()
+            };
+            bodies.extend(
+                self.with_state(deadlines.file, source, check_source)?.map(|found| (source, found)),
+            );
+        }
+        let resident = self.processes.iter().filter(|(_, audited)| audited.state.timer().is_some());
+        let stored = self.stored_states.iter().filter(|(_, stored)| stored.has_timer);
+        let processes =
+            resident.map(|(process, _)| *process).chain(stored.map(|(process, _)| *process));
+        BTreeSet::from_iter(processes).into_iter().try_for_each(|process| {
+            let bodies = bodies.get(&process).map_or(&[][..], Vec::as_slice);
+            self.check_timer(deadlines, &self.read_state(deadlines.file, process)?, bodies)
+        })
+    }
+
+    /// Returns those `messages` of one source whose other side neither lost blocks nor a module hide.
+    fn select_judged(
+        &mut self,
+        verifier: &Verifier,
+        messages: &[(Unmatched, MessageId)],
+    ) -> Result<Vec<(Unmatched, MessageId)>> {
         // The last slots of a source may all be lost.
-        for (Unmatched { source, source_slot, side, .. }, _) in unmatched.iter().rev() {
-            if *side != Side::Sent
-                && *source_slot > self.get_last_slot(*source)
-                && !self.is_skipped(*source, *source_slot)
-                && self.gaps.may_hide_slot(&self.registry, *source, 0)
-                && deadlines.verifier.is_slot_lost(*source, self.get_last_slot(*source) + 1)?
+        for &(Unmatched { source, source_slot, .. }, _) in messages {
+            if source_slot > self.get_last_slot(source)
+                && !self.is_skipped(source, source_slot)
+                && self.gaps.may_hide_slot(&self.registry, source, 0)
+                && verifier.is_slot_lost(source, self.get_last_slot(source) + 1)?
             {
-                self.pass_lost_slots(deadlines.verifier, *source, *source_slot)?;
+                self.pass_lost_slots(verifier, source, source_slot)?;
             }
         }
-        unmatched.retain(|(message, _)| match message.side {
+        let is_judged = |(message, _): &&(Unmatched, MessageId)| match message.side {
             Side::Sent => {
                 !self.gaps.may_hide_slot(&self.registry, message.target, message.timestamp)
             }
@@ -76,12 +106,8 @@ impl Partition {
                 !self.unreplayed.contains(&message.source)
                     && !self.is_skipped(message.source, message.source_slot)
             }
-        });
-        let mut bodies = BTreeMap::new();
-        for messages in unmatched.chunk_by(|left, right| left.0.source == right.0.source) {
-            bodies.insert(messages[0].0.source, self.check_source(messages, deadlines)?);
-        }
-        self.check_timers(deadlines, &bodies)
+        };
+        Ok(messages.iter().filter(is_judged).copied().collect())
     }
 
     /// Returns the last slot of `process`, and whether a majority of the replicas has confirmed that
@@ -240,39 +266,35 @@ impl Partition {
 
     /// Whether the policy may be holding the outbox and the timer of `process`.
     fn is_held(&self, process: ProcessId) -> bool {
-        let owner = self.processes.get(&process).and_then(|audited| audited.owner);
+        let owner = self.find_owner(process);
         owner.is_some_and(|owner| self.registry.policy().describe_hold(process, owner).is_some())
     }
 
-    fn check_timers(
+    /// `bodies` are the undelivered spawns and control messages of `audited`, which has a timer.
+    fn check_timer(
         &mut self,
         deadlines: &Deadlines,
-        bodies: &BTreeMap<ProcessId, Vec<Body>>,
+        audited: &AuditedProcess,
+        bodies: &[Body],
     ) -> Result<()> {
-        let Deadlines { options, verifier, .. } = *deadlines;
-        for (process, audited) in &self.processes {
-            let last_timer = audited.last_timer.filter(|_| audited.state.timer().is_some());
-            let Some((timer, set_time)) = last_timer else { continue };
-            // A unit sends a timer only once it has executed the last slot.
-            let due_time = timer.wake_time.max(set_time).max(audited.state.timestamp());
-            let bodies = bodies.get(process).map_or(&[][..], Vec::as_slice);
-            if !self.has_expired(deadlines, audited, (audited.state.slot(), due_time), bodies) {
-                let is_held = timer.wake_time <= options.now && self.is_held(*process);
-                self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
-            } else if Self::read_head(verifier, *process, audited.state.slot() + 1)?.0
-                <= audited.state.slot()
-            {
-                let cause = format!(
-                    "missing delivery: the timer for time {} has not fired",
-                    timer.wake_time
-                );
-                self.report.add_violation(Violation::at_slot(
-                    Promise::P4,
-                    *process,
-                    timer.source_slot,
-                    cause,
-                ));
-            }
+        let (Deadlines { options, verifier, .. }, process) = (deadlines, audited.state.id());
+        let Some((timer, set_time)) = audited.last_timer else { return Ok(()) };
+        // A unit sends a timer only once it has executed the last slot.
+        let due_time = timer.wake_time.max(set_time).max(audited.state.timestamp());
+        if !self.has_expired(deadlines, audited, (audited.state.slot(), due_time), bodies) {
+            let is_held = timer.wake_time <= options.now && self.is_held(process);
+            self.report.held_count += u64::from(is_held || options.is_overdue(due_time));
+        } else if Self::read_head(verifier, process, audited.state.slot() + 1)?.0
+            <= audited.state.slot()
+        {
+            let cause =
+                format!("missing delivery: the timer for time {} has not fired", timer.wake_time);
+            self.report.add_violation(Violation::at_slot(
+                Promise::P4,
+                process,
+                timer.source_slot,
+                cause,
+            ));
         }
         Ok(())
     }

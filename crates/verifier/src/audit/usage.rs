@@ -6,7 +6,8 @@ use serde::Serialize;
 use veract_protocol::{HashedBlock, HashedEntry, ProcessId, PublicKey, Registry, Timestamp};
 use veract_vm::Process;
 
-use super::partition::{WorkItem, apply_partitioned};
+use super::partition::{AuditedProcess, WorkItem, apply_partitioned};
+use super::state_file::{MEMORY_BUDGET, StateFile, StoredState};
 use super::{LostBlocks, PARTITIONS_PER_THREAD};
 use crate::{
     ProgressCallback, Result, Verifier, error::build_invalid_proof, execution::create_empty_state,
@@ -53,6 +54,8 @@ impl UsageTotals {
 struct MeteredProcess {
     /// `None` once the process has turned out to have an owner that is not selected.
     state: Option<Box<Process>>,
+    /// It replaces `state` between rounds, above the memory budget.
+    stored: Option<StoredState>,
     /// From its first spawn. The slots before that count for the same owner.
     owner: Option<PublicKey>,
     totals: UsageTotals,
@@ -68,6 +71,7 @@ impl Verifier<'_> {
         let registry = self.refresh_registry_to(version)?;
         let partition_count = self.thread_count * PARTITIONS_PER_THREAD;
         let mut partitions = Vec::from_iter((0..partition_count).map(|_| Meters::new()));
+        let file = StateFile::new(MEMORY_BUDGET);
         let replay_round = |blocks: &[HashedBlock], lost_blocks: &[LostBlocks]| {
             if let Some(lost) = lost_blocks.first() {
                 return Err(crate::Error::Source(veract_protocol::Error::Unavailable(
@@ -75,10 +79,20 @@ impl Verifier<'_> {
                 )));
             }
             apply_partitioned(self.thread_count, blocks, &mut partitions, |meters, items| {
-                items.into_iter().try_for_each(|item| match item {
-                    WorkItem::Execute(entry) => self.meter_entry(&registry, options, meters, entry),
-                    _ => Ok(()),
-                })
+                items.chunk_by(|left, right| left.process() == right.process()).try_for_each(
+                    |items| {
+                        let entries = items.iter().filter_map(|item| match item {
+                            WorkItem::Execute(entry) => Some(*entry),
+                            _ => None,
+                        });
+                        self.meter_entries(
+                            &registry,
+                            options,
+                            (meters, &file),
+                            &Vec::from_iter(entries),
+                        )
+                    },
+                )
             })
         };
         let (_, violation) = self.replay_lanes(&heights, options.on_progress, replay_round)?;
@@ -88,7 +102,9 @@ impl Verifier<'_> {
         let mut owners =
             BTreeMap::from_iter(options.owner.map(|key| (key, UsageTotals::default())));
         for process in partitions.iter().flat_map(Meters::values) {
-            if let Some(owner) = process.owner.filter(|_| process.state.is_some()) {
+            if let Some(owner) =
+                process.owner.filter(|_| process.state.is_some() || process.stored.is_some())
+            {
                 owners.entry(owner).or_default().add_totals(process.totals);
             }
         }
@@ -98,6 +114,35 @@ impl Verifier<'_> {
             totals,
         };
         Ok(owners.into_iter().map(build_usage).collect())
+    }
+
+    /// `entries` are those of one process.
+    fn meter_entries(
+        &self,
+        registry: &Registry,
+        options: &UsageOptions,
+        (meters, file): (&mut Meters, &StateFile),
+        entries: &[&HashedEntry],
+    ) -> Result<()> {
+        let Some(process) = entries.first().map(|entry| entry.process()) else { return Ok(()) };
+        let count_bytes = |metered: &MeteredProcess| {
+            metered.state.as_ref().map_or(0, |state| state.resident_bytes())
+        };
+        let (mut previous_bytes, mut stored) = (0, None);
+        if let Some(metered) = meters.get_mut(&process) {
+            (previous_bytes, stored) = (count_bytes(metered), metered.stored.take());
+            if let Some(stored) = &stored {
+                metered.state = Some(file.read_state(process, stored)?.state.into());
+            }
+        }
+        entries.iter().try_for_each(|entry| self.meter_entry(registry, options, meters, entry))?;
+        if let Some(metered) = meters.get_mut(&process)
+            && !file.reserve_bytes(previous_bytes, count_bytes(metered))
+            && let Some(state) = metered.state.take()
+        {
+            metered.stored = Some(file.write_state(AuditedProcess::new(*state), stored)?);
+        }
+        Ok(())
     }
 
     fn meter_entry(
@@ -113,6 +158,7 @@ impl Verifier<'_> {
         }
         let process = meters.entry(entry.process()).or_insert_with(|| MeteredProcess {
             state: Some(Box::new(create_empty_state(registry, entry.process()))),
+            stored: None,
             owner: None,
             totals: UsageTotals { process_count: 1, ..UsageTotals::default() },
         });

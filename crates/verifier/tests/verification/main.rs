@@ -3,6 +3,7 @@
 mod answers;
 mod audit;
 mod audit_deadlines;
+mod audit_memory;
 mod bundle;
 mod cascade;
 mod cascade_bundle;
@@ -16,6 +17,7 @@ mod false_timers;
 mod file_vectors;
 mod follower;
 mod follower_isolation;
+mod follower_lag;
 mod follower_limits;
 mod known_issues;
 mod lost_blocks;

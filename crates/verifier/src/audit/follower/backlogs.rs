@@ -14,7 +14,7 @@ use super::{
     cache::CachedPartition,
     send_windows::{Allowance, SendWindow},
 };
-use crate::audit::partition::SlotLimit;
+use crate::audit::slot_limits::SlotLimit;
 
 /// What the lanes have shown of a process beyond its state.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

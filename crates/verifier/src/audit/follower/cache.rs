@@ -19,7 +19,8 @@ use super::{
 };
 use crate::{
     Error, Verifier,
-    audit::partition::{AuditedProcess, Partition, SlotLimit, WorkItem},
+    audit::partition::{AuditedProcess, Partition, WorkItem},
+    audit::slot_limits::SlotLimit,
     execution::create_empty_state,
 };
 

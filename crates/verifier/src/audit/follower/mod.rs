@@ -10,6 +10,7 @@ mod holds;
 mod late_checkpoints;
 mod limits;
 mod losses;
+mod outages;
 mod position;
 mod probe;
 mod round;
@@ -34,11 +35,13 @@ use veract_protocol::{
     ProcessId, Registry, Timestamp,
 };
 
+pub(super) use self::store::{decode_process, encode_process};
 use self::{
     backlogs::Backlog,
     cache::CachedPartition,
     holds::Holds,
     late_checkpoints::LateCheckpoints,
+    outages::Outages,
     position::Position,
     saving::PendingSave,
     slot_permits::SlotPermits,
@@ -128,6 +131,7 @@ pub struct Follower {
     position: Position,
     partitions: Vec<CachedPartition>,
     holds: Holds,
+    outages: Outages,
     late_checkpoints: LateCheckpoints,
     slot_permits: Arc<SlotPermits>,
     /// `None` before the first poll or probe.
@@ -196,6 +200,7 @@ impl Follower {
                 .map(|_| CachedPartition::new(registry.clone()))
                 .collect(),
             holds: Holds::default(),
+            outages: Outages::default(),
             late_checkpoints: LateCheckpoints::default(),
             slot_permits: Arc::new(SlotPermits::new(options.memory_budget)),
             history: None,
@@ -265,7 +270,9 @@ impl Follower {
     /// Replays new blocks, and returns whether it has reached the heights that the lanes had at
     /// `now`, the network's time before this call. A lane that fails does not delay the others.
     pub fn poll(&mut self, verifier: &Verifier, now: Timestamp) -> Result<bool, FollowError> {
-        let registry = verifier.refresh_registry()?;
+        let registry = verifier.refresh_registry().inspect_err(|_| {
+            self.position.lanes.keys().for_each(|lane| self.outages.record_poll(*lane, now, false))
+        })?;
         self.observe_policy(&registry, now);
         for lane in registry.parameters().lanes() {
             self.position.lanes.entry(lane).or_default();
@@ -276,7 +283,8 @@ impl Follower {
                 Ok(((*lane, position.plan_read(verifier, *lane, end)?), end.registry_version()))
             });
         let (mut ranges, mut failure, mut version) = (Vec::new(), None, 0);
-        for plan in plans {
+        for (lane, plan) in self.position.lanes.keys().zip(plans) {
+            self.outages.record_poll(*lane, now, plan.is_ok());
             match plan {
                 Ok((range, required_version)) => {
                     ranges.push(range);

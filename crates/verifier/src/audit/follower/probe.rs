@@ -19,7 +19,7 @@ use crate::{
     audit::{
         delivery_rule::DeliveryRule,
         gaps::Gaps,
-        partition::{Side, Unmatched, get_partition_index},
+        partition::{Partition, Side, Unmatched, get_partition_index},
     },
     parallel::map_parallel,
 };
@@ -55,8 +55,9 @@ pub struct Probe {
     overdue: Vec<Undelivered>,
     /// Those of `overdue` that a rule or their owner's backlog may still hold.
     held: BTreeSet<Undelivered>,
-    /// Those that nothing has held for the delivery timeout, unless their lane lags.
+    /// Those that nothing had held for the delivery timeout by the time to which their lane has been read.
     expired: BTreeSet<Undelivered>,
+    lagging_lanes: BTreeSet<LaneId>,
     gaps: Gaps,
 }
 
@@ -68,7 +69,8 @@ pub struct ProbeOutcome {
     delivered: Vec<Undelivered>,
     /// The slots whose overdue message or timer needs a repair, in ascending order.
     pub overdue_slots: Vec<(ProcessId, Slot)>,
-    /// Those of the overdue messages and timers that nothing has held for the delivery timeout, unless their lane lags.
+    /// Those of the overdue messages and timers that nothing has held for the delivery timeout. In a lane that
+    /// lags, they are only the first of each source, if storage still lacks it.
     pub missing: Vec<Undelivered>,
     /// The overdue messages and timers that neither a rule nor a backlog may hold.
     pub overdue_count: usize,
@@ -184,11 +186,26 @@ impl Follower {
             // The later slots of a source wait behind one that the backlogs lack.
             let timeout = delivery_timeout + self.get_unaccounted_wait(registry, &rule, &items[0]);
             expired.extend(items.iter().filter(|item| {
-                !lagging_lanes.contains(&registry.get_lane(item.target().shard()))
-                    && self.has_expired(&rule, item, timeout)
+                let lanes =
+                    [item.target(), item.source].map(|process| registry.get_lane(process.shard()));
+                let outages =
+                    lanes.map(|lane| self.outages.measure_outage(lane, (item.due_time, now)));
+                let lag = match lagging_lanes.contains(&lanes[0]) {
+                    true => now - self.position.get_audited_time(registry, item.target()),
+                    false => 0,
+                };
+                self.has_expired(&rule, item, timeout + lag.max(outages[0]).max(outages[1]))
             }));
         }
-        Ok(Probe { time: now, samples, overdue, held, expired, gaps: self.get_gaps().clone() })
+        Ok(Probe {
+            time: now,
+            samples,
+            overdue,
+            held,
+            expired,
+            lagging_lanes,
+            gaps: self.get_gaps().clone(),
+        })
     }
 
     /// Continues the cyclic scan of the messages that have left the memory.
@@ -258,7 +275,7 @@ impl Verifier<'_> {
     /// A unit that gives no valid answer has signed nothing false, so this never fails.
     pub fn run_probe(
         &self,
-        Probe { time, samples, mut overdue, held, expired, gaps }: Probe,
+        Probe { time, samples, mut overdue, held, expired, lagging_lanes, gaps }: Probe,
     ) -> ProbeOutcome {
         let (mut delivered, registry) = (self.take_lost(&mut overdue, &gaps), self.get_registry());
         delivered.extend(self.take_delivered(&mut overdue, time));
@@ -300,6 +317,11 @@ impl Verifier<'_> {
             });
         let overdue_count = overdue.len();
         overdue.retain(|item| expired.contains(item));
+        let is_lagging = |item: &mut Undelivered| {
+            lagging_lanes.contains(&registry.get_lane(item.target().shard()))
+        };
+        let unread = Vec::from_iter(overdue.extract_if(.., is_lagging));
+        overdue.extend(self.confirm_missing(unread));
         ProbeOutcome {
             time,
             overdue_count,
@@ -309,6 +331,26 @@ impl Verifier<'_> {
             overdue_slots,
             missing: overdue,
         }
+    }
+
+    /// Returns the first of `items` of each source, if storage states that it still has no slot.
+    fn confirm_missing(&self, mut items: Vec<Undelivered>) -> Vec<Undelivered> {
+        items.dedup_by_key(|item| item.source);
+        items.truncate(MAX_PROVED_SLOT_COUNT);
+        let deadline = Instant::now() + MAX_PROVING_TIME;
+        let is_missing =
+            |Undelivered { source, source_slot, message, .. }: Undelivered| match message {
+                Some((target, message_id)) => {
+                    matches!(self.find_message(message_id, Some(target)), Ok(None))
+                }
+                None => Partition::read_head(self, source, source_slot + 1)
+                    .is_ok_and(|(slot, _)| slot <= source_slot),
+            };
+        let confirm_item = |item| (Instant::now() < deadline && is_missing(item)).then_some(item);
+        map_parallel(self.thread_count, items.into_iter(), confirm_item)
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Removes and returns the messages that may have a slot in `gaps`, and the timers of processes that have one.

@@ -23,7 +23,8 @@ use super::{
 };
 use crate::{
     Error, Verifier,
-    audit::partition::{AuditedProcess, Partition, SlotLimit, Unmatched, get_partition_index},
+    audit::partition::{AuditedProcess, Partition, Unmatched, get_partition_index},
+    audit::slot_limits::SlotLimit,
 };
 
 const MAX_BATCH_LENGTH: usize = 256;

@@ -18,7 +18,8 @@ use crate::{
     Error, LogDetail, Result, Verifier,
     audit::{
         gaps::Continuation,
-        partition::{AuditedProcess, Partition, SlotLimit, WorkItem},
+        partition::{AuditedProcess, Partition, WorkItem},
+        slot_limits::SlotLimit,
     },
     parallel::map_parallel,
 };

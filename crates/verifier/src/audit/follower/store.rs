@@ -114,7 +114,7 @@ struct SavedProcess {
     objects: Vec<(Hash, Bytes)>,
 }
 
-pub(super) fn encode_process(audited: AuditedProcess) -> Vec<u8> {
+pub(in crate::audit) fn encode_process(audited: AuditedProcess) -> Vec<u8> {
     let AuditedProcess { state, owner, last_timer, checkpoint_roots, .. } = audited;
     // The encoding of a `SavedProcess`, without a second copy of all objects.
     let objects = Vec::from_iter(state.iterate_objects(None));
@@ -133,7 +133,7 @@ pub(super) fn decode_owner(mut bytes: &[u8]) -> Option<PublicKey> {
 }
 
 /// Returns `None` unless `bytes` hold an intact state of `process`.
-pub(super) fn decode_process(process: ProcessId, bytes: &[u8]) -> Option<AuditedProcess> {
+pub(in crate::audit) fn decode_process(process: ProcessId, bytes: &[u8]) -> Option<AuditedProcess> {
     let SavedProcess { owner, last_timer, checkpoint_roots, objects } = decode(bytes).ok()?;
     let (state_root, objects) = (objects.last()?.0, BTreeMap::from_iter(objects));
     let state = restore_process(state_root, |hash| objects.get(&hash)).ok()?;
