@@ -150,16 +150,20 @@ impl Reader {
         self.log.read_entries(process, first_slot, last_slot, max_bytes)
     }
 
-    /// Fails with `NotFound` if the blocks or their proof need a segment whose loss was accepted.
+    /// Returns `NotFound` if blocks or their proof need a segment whose loss was accepted.
+    fn convert_block_error(&self, error: StoreError) -> Error {
+        match self.log.is_accepted_loss(&error) {
+            true => Error::NotFound(format!("{error}, and an operator has accepted their loss")),
+            false => convert_store_error(error),
+        }
+    }
+
     pub fn read_feed(
         &self,
         shards: Vec<ShardId>,
         heights: RangeInclusive<Height>,
     ) -> Result<Option<Feed>> {
-        let convert_error = |error| match self.log.is_accepted_loss(&error) {
-            true => Error::NotFound(format!("{error}, and an operator has accepted their loss")),
-            false => convert_store_error(error),
-        };
+        let convert_error = |error| self.convert_block_error(error);
         let mut blocks = Vec::new();
         self.scan_blocks(self.limit_heights(&heights), |block| {
             let block = blocks.push_mut(FeedBlock::new(block, &shards));
@@ -179,11 +183,12 @@ impl Reader {
         {
             let run =
                 self.log.read_block_run(height..=last_height, TARGET_BATCH_BYTES - byte_count);
-            let run = run.map_err(convert_store_error)?;
+            let run = run.map_err(|error| self.convert_block_error(error))?;
             byte_count += run.iter().map(Bytes::len).sum::<usize>();
             blocks.extend(run);
         }
-        let proof = self.prove_prefix(&heights, blocks.len()).map_err(convert_store_error)?;
+        let proof = self.prove_prefix(&heights, blocks.len());
+        let proof = proof.map_err(|error| self.convert_block_error(error))?;
         Ok(proof.map(|proof| BlockRange { blocks, proof }))
     }
 
