@@ -270,7 +270,15 @@ impl Reader {
 
     pub fn read_blob(&self, hash: Hash) -> Result<Bytes> {
         let key = RecordKey::for_blob(hash);
-        match self.read_record(key)?.as_ref().map(|(block, index)| &block.records[*index]) {
+        let is_lost = || {
+            let records = self.find_records(key..=key, MAX_BATCH_ITEMS).unwrap_or_default();
+            !records.is_empty() && records.iter().all(|(_, height)| self.log.is_block_lost(*height))
+        };
+        let record = self.read_record(key).map_err(|error| match is_lost() {
+            true => Error::NotFound(format!("blob {hash}, whose loss an operator has accepted")),
+            false => error,
+        })?;
+        match record.as_ref().map(|(block, index)| &block.records[*index]) {
             Some(Record::Blob(bytes)) => Ok(bytes.clone()),
             _ => Err(Error::NotFound(format!("blob {hash}"))),
         }

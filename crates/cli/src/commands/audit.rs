@@ -67,6 +67,7 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
 
 async fn audit_once(client: &Client, delivery_timeout: u64, output: Output) -> CommandResult {
     let print_progress = build_progress_printer(output, "blocks");
+    crate::allocator::set_decay_time(audit_network::MEMORY_DECAY_TIME);
     let time = client.fetch_network_time().await?;
     let audit = client.run_verifier(move |verifier| {
         let options = AuditOptions {

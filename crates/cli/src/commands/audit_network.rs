@@ -17,7 +17,7 @@ use crate::output::Output;
 use crate::verification::{format_fraud, format_receipt};
 
 /// A catch-up frees states at the speed of the replay, and the allocator's default keeps 10 s of them.
-const MEMORY_DECAY_TIME: Duration = Duration::from_secs(1);
+pub(super) const MEMORY_DECAY_TIME: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args, Default, PartialEq)]
 #[group(id = "auditor", requires = "follow", multiple = true)]

@@ -8,8 +8,8 @@ use veract_protocol::{
 
 use super::{
     backlog::{Backlogs, Queue, Traffic, Wait},
-    partition::Partition,
     policy_history::PolicyHistory,
+    unreleased::UnreleasedSlots,
 };
 
 pub(super) struct DeliveryRule {
@@ -42,16 +42,16 @@ pub(super) struct PendingOutput<'a> {
 }
 
 impl DeliveryRule {
-    /// `traffic` is that of `partitions`.
+    /// `unreleased` are the slots of the processes of `traffic`.
     pub fn new<'a>(
         (now, history): (Timestamp, PolicyHistory),
         traffic: &Traffic,
-        partitions: impl Iterator<Item = &'a Partition>,
+        unreleased: impl Iterator<Item = &'a UnreleasedSlots>,
         shard_count: u16,
     ) -> Self {
         let policy = history.get_current();
         let (mut held_bytes, mut holds) = (BTreeMap::new(), BTreeMap::<_, QueueHold>::new());
-        for (process, slots) in partitions.flat_map(|partition| &partition.unreleased_slots.0) {
+        for (process, slots) in unreleased.flat_map(|slots| &slots.0) {
             let mut start_time = None;
             for (key @ (queue, _), charge) in slots.list_held_charges(policy, *process) {
                 *held_bytes.entry(key).or_default() += charge.byte_count;

@@ -2,10 +2,7 @@
 
 use veract_protocol::{ProcessId, Slot};
 
-use super::{
-    gaps::Continuation,
-    partition::{AuditedProcess, Partition},
-};
+use super::{audited_process::AuditedProcess, gaps::Continuation, partition::Partition};
 use crate::{Result, Verifier, execution::create_empty_state};
 
 impl Partition {

@@ -4,6 +4,7 @@
 //! message and its delivery meet soon and only the undelivered backlog stays in memory. Each round
 //! of merged blocks goes to the lanes' admission checks, then to the partitions that replay it.
 
+mod audited_process;
 mod backlog;
 mod delivery_rule;
 mod follower;
@@ -15,6 +16,7 @@ mod policy_history;
 mod report;
 mod settlement;
 mod slot_limits;
+mod state_encoding;
 mod state_file;
 mod summaries;
 mod unreleased;
@@ -23,7 +25,7 @@ mod usage;
 use std::thread;
 
 use veract_protocol::{
-    ConfirmedHeight, Hash, HashedBlock, LaneId, Outcome, ProcessId, Registry, SECOND, Slot,
+    ConfirmedHeight, Hash, HashedBlock, LaneId, NodeId, Outcome, ProcessId, Registry, SECOND, Slot,
     Timestamp,
 };
 use veract_vm::Process;
@@ -146,9 +148,9 @@ impl Verifier<'_> {
             for partition in &mut partitions {
                 traffic.merge_traffic(std::mem::take(&mut partition.traffic));
             }
+            let slots = partitions.iter().map(|partition| &partition.unreleased_slots);
             let shard_count = registry.parameters().shard_count;
-            let rule =
-                DeliveryRule::new((options.now, history), &traffic, partitions.iter(), shard_count);
+            let rule = DeliveryRule::new((options.now, history), &traffic, slots, shard_count);
             let deadlines = Deadlines { verifier: self, options, rule, file };
             let finish_partition = |partition: &mut Partition| {
                 let initial_count = partition.report.violation_count;
@@ -166,7 +168,7 @@ impl Verifier<'_> {
             map_parallel(self.thread_count, partitions.iter_mut(), finish_partition)
                 .into_iter()
                 .collect::<Result<()>>()?;
-            self.sample_committees(&partitions, file, options.sample_count, &mut report);
+            self.sample_committees(&partitions, file, options.sample_count, &mut report)?;
         }
         partitions.into_iter().for_each(|partition| report.merge(partition.report));
         Ok(report)
@@ -251,7 +253,7 @@ impl Verifier<'_> {
         file: &StateFile,
         sample_count: usize,
         report: &mut AuditReport,
-    ) {
+    ) -> Result<()> {
         let registry = self.get_registry();
         let mut states = Vec::new();
         for partition in partitions {
@@ -270,29 +272,24 @@ impl Verifier<'_> {
         let samples = longest.iter().chain(
             others.iter().step_by((others.len() / other_count.max(1)).max(1)).take(other_count),
         );
-        let requests: Vec<_> = samples
-            .flat_map(|sample| {
-                registry.get_committee(sample.0.shard()).iter().map(move |unit| (*unit, sample))
-            })
-            .collect();
-        let answers: Vec<Result<_>> = map_parallel(
-            self.thread_count,
-            requests.iter(),
-            |(unit, (process, _, last_leaf, partition))| {
-                let state = &partition.read_state(file, *process)?.state;
-                if self.find_false_answer(*unit, state)?.is_some() {
+        let compare_answers = |&(process, slot, last_leaf, partition): &(_, _, _, &Partition)| {
+            let state = &partition.read_state(file, process)?.state;
+            let find_false_subject = |unit: NodeId| {
+                if self.find_false_answer(unit, state)?.is_some() {
                     return Ok(Some("state"));
                 }
-                let leaves = [(state.slot(), *last_leaf)].into();
-                Ok(self
-                    .find_false_result(*unit, state.id(), leaves)
-                    .ok()
-                    .flatten()
-                    .map(|_| "result"))
-            },
-        );
+                let finding = self.find_false_result(unit, process, [(slot, last_leaf)].into());
+                Ok::<_, Error>(finding.ok().flatten().map(|_| "result"))
+            };
+            let units = registry.get_committee(process.shard()).iter();
+            Ok(Vec::from_iter(units.map(|unit| (*unit, process, slot, find_false_subject(*unit)))))
+        };
+        let answers =
+            map_parallel(self.thread_count, Vec::from_iter(samples).into_iter(), compare_answers);
         // A unit that is down or sends an invalid answer has signed nothing false.
-        for ((unit, &(process, slot, ..)), false_answer) in requests.into_iter().zip(answers) {
+        for (unit, process, slot, false_answer) in
+            answers.into_iter().collect::<Result<Vec<_>>>()?.concat()
+        {
             report.answer_count += u64::from(false_answer.is_ok());
             if let Ok(Some(subject)) = false_answer {
                 let cause =
@@ -300,5 +297,6 @@ impl Verifier<'_> {
                 report.add_violation(Violation::at_slot(Promise::P3, process, slot, cause));
             }
         }
+        Ok(())
     }
 }

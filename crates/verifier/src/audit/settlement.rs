@@ -9,8 +9,9 @@ use veract_protocol::{Body, MessageId, ProcessId, Slot, Timestamp};
 
 use super::{
     AuditOptions, Promise, Violation,
+    audited_process::AuditedProcess,
     delivery_rule::{DeliveryRule, PendingOutput, build_rule_key},
-    partition::{AuditedProcess, Partition, Side, Unmatched, report_false_message},
+    partition::{Partition, Side, Unmatched, report_false_message},
     state_file::StateFile,
 };
 use crate::{LogDetail::Entries, Result, Verifier, execution::create_empty_state};

@@ -11,8 +11,9 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use veract_protocol::{Hash, ProcessId};
 
 use super::{
-    follower::{decode_process, encode_process},
-    partition::{AuditedProcess, Partition},
+    audited_process::AuditedProcess,
+    partition::Partition,
+    state_encoding::{decode_process, encode_process},
 };
 use crate::{Error, Result};
 

@@ -6,7 +6,8 @@ use serde::Serialize;
 use veract_protocol::{HashedBlock, HashedEntry, ProcessId, PublicKey, Registry, Timestamp};
 use veract_vm::Process;
 
-use super::partition::{AuditedProcess, WorkItem, apply_partitioned};
+use super::audited_process::AuditedProcess;
+use super::partition::{WorkItem, apply_partitioned};
 use super::state_file::{MEMORY_BUDGET, StateFile, StoredState};
 use super::{LostBlocks, PARTITIONS_PER_THREAD};
 use crate::{

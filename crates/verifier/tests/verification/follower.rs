@@ -415,7 +415,8 @@ fn follower_that_lags_reports_no_missing_message_and_repairs_only_old_ones() {
         let (mut network, delivery) = build_network();
         let mut follower = open_follower(&network, &Arc::default(), OPTIONS);
         poll_after(&mut network, &mut follower, delay);
-        let stale_source = network.build_source();
+        let mut stale_source = network.build_source();
+        stale_source.is_isolated = true;
         network.deliver_all();
         network.chain.time += 60 * SECOND;
         let outcome = run_probe(&network, &stale_source, &mut follower);

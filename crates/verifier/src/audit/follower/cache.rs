@@ -14,13 +14,15 @@ use super::{
     backlogs::Backlog,
     limits::{MemoryCredit, RoundFuel},
     send_windows::{Allowance, MAX_PROCESS_COUNT, SendWindow, SendWindows},
-    store::{AuditStore, StoreError, Undelivered, build_state_key, decode_owner, decode_process},
+    store::{AuditStore, StoreError, Undelivered, build_state_key},
     suspects::Suspect,
 };
 use crate::{
     Error, Verifier,
-    audit::partition::{AuditedProcess, Partition, WorkItem},
+    audit::audited_process::AuditedProcess,
+    audit::partition::{Partition, WorkItem},
     audit::slot_limits::SlotLimit,
+    audit::state_encoding::{decode_owner, decode_process},
     execution::create_empty_state,
 };
 
@@ -191,7 +193,8 @@ impl CachedPartition {
             self.partition.processes.insert(process, AuditedProcess::new(state).into());
             self.record_slot(process);
         } else if is_continued && !self.round_fuel.is_exhausted(process) {
-            return Ok(self.execute_within_limits(verifier, entry, owner)?);
+            self.execute_within_limits(verifier, entry, owner);
+            return Ok(());
         }
         self.start_backlog(entry);
         Ok(())
@@ -202,7 +205,7 @@ impl CachedPartition {
         verifier: &Verifier,
         entry: &HashedEntry,
         owner: Option<PublicKey>,
-    ) -> Result<(), Error> {
+    ) {
         let (process, partition) = (entry.process(), &mut self.partition);
         let policy = partition.registry.policy();
         if policy.has_restrictions() {
@@ -213,7 +216,7 @@ impl CachedPartition {
             self.send_windows.get_allowance(partition, process, owner);
         if shared_count + own_count == 0 {
             self.start_backlog(entry);
-            return Ok(());
+            return;
         }
         let (initial_count, limits) = (partition.unmatched.len(), &mut partition.limits);
         let credit = (limits.fuel_credit.unwrap_or(0) + FUEL_PER_SLOT).min(MAX_FUEL_CREDIT);
@@ -234,8 +237,11 @@ impl CachedPartition {
                 self.send_windows.add_messages(partition, process, window);
                 self.record_slot(process);
             }
-            Err(error) if is_retryable(&error) => return Err(error),
             Err(error) => {
+                // Each further module could take a timeout too.
+                if is_retryable(&error) {
+                    limits.module_credit = 0;
+                }
                 let limit =
                     matches!(error, Error::Inconclusive(_)).then_some(limits.exceeded_limit);
                 // Its turn has more fuel and memory.
@@ -243,7 +249,6 @@ impl CachedPartition {
                     limit.filter(|limit| *limit == SlotLimit::OutboxLength);
             }
         }
-        Ok(())
     }
 
     fn start_backlog(&mut self, entry: &HashedEntry) -> &mut Backlog {

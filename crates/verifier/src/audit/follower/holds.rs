@@ -138,13 +138,9 @@ impl Follower {
         self.collect_holds(&[]);
         let (read_time, traffic) = (self.get_progress().read_time, &mut self.holds.traffic);
         let history = self.history.clone().expect("a policy has been observed");
-        let partitions = self.partitions.iter().map(|cached| &cached.partition);
-        let rule = DeliveryRule::new(
-            (now, history),
-            traffic,
-            partitions,
-            registry.parameters().shard_count,
-        );
+        let slots = self.partitions.iter().map(|cached| &cached.partition.unreleased_slots);
+        let rule =
+            DeliveryRule::new((now, history), traffic, slots, registry.parameters().shard_count);
         traffic.compact_intervals(&rule.backlogs, read_time);
         for cached in &mut self.partitions {
             let slots = &mut cached.partition.unreleased_slots;

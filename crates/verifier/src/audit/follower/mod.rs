@@ -35,7 +35,6 @@ use veract_protocol::{
     ProcessId, Registry, Timestamp,
 };
 
-pub(super) use self::store::{decode_process, encode_process};
 use self::{
     backlogs::Backlog,
     cache::CachedPartition,

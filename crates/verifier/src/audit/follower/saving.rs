@@ -12,10 +12,11 @@ use super::{
     cache::CachedPartition,
     store::{
         GAPS_KEY, HOLDS_KEY, LIMITS_KEY, POSITION_KEY, StoreError, build_delivery_key,
-        build_state_key, build_timer_key, encode_process,
+        build_state_key, build_timer_key,
     },
 };
-use crate::audit::partition::{AuditedProcess, Side, Unmatched};
+use crate::audit::partition::{Side, Unmatched};
+use crate::audit::{audited_process::AuditedProcess, state_encoding::encode_process};
 
 /// A restart repeats the blocks of one interval. Within these bounds, saves take a tenth of the time.
 const MIN_SAVE_INTERVAL: Duration = Duration::from_secs(1);

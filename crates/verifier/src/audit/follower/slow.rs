@@ -23,7 +23,8 @@ use super::{
 };
 use crate::{
     Error, Verifier,
-    audit::partition::{AuditedProcess, Partition, Unmatched, get_partition_index},
+    audit::audited_process::AuditedProcess,
+    audit::partition::{Partition, Unmatched, get_partition_index},
     audit::slot_limits::SlotLimit,
 };
 

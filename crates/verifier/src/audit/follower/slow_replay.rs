@@ -17,8 +17,9 @@ use super::{
 use crate::{
     Error, LogDetail, Result, Verifier,
     audit::{
+        audited_process::AuditedProcess,
         gaps::Continuation,
-        partition::{AuditedProcess, Partition, WorkItem},
+        partition::{Partition, WorkItem},
         slot_limits::SlotLimit,
     },
     parallel::map_parallel,

@@ -1,14 +1,9 @@
 //! What a follower keeps on disk. All of it can be recomputed, and no proof is built from it.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use veract_protocol::{
-    Bytes, Hash, MessageId, ProcessId, PublicKey, Slot, Timer, Timestamp, decode, encode,
-};
-use veract_vm::restore_process;
+use veract_protocol::{MessageId, ProcessId, PublicKey, Slot, Timestamp, decode};
 
-use crate::{audit::partition::AuditedProcess, process::CheckpointRoots};
+use crate::audit::audited_process::AuditedProcess;
 
 pub(super) const POSITION_KEY: &[u8] = &[0];
 const STATE_TAG: u8 = 1;
@@ -103,42 +98,4 @@ pub(super) fn build_timer_key(due_time: Timestamp, process: ProcessId) -> Vec<u8
 
 pub(super) fn build_state_key(process: ProcessId) -> Vec<u8> {
     [&[STATE_TAG][..], &process.0].concat()
-}
-
-#[derive(BorshDeserialize)]
-struct SavedProcess {
-    owner: Option<PublicKey>,
-    last_timer: Option<(Timer, Timestamp)>,
-    checkpoint_roots: CheckpointRoots,
-    /// The root object is the last.
-    objects: Vec<(Hash, Bytes)>,
-}
-
-pub(in crate::audit) fn encode_process(audited: AuditedProcess) -> Vec<u8> {
-    let AuditedProcess { state, owner, last_timer, checkpoint_roots, .. } = audited;
-    // The encoding of a `SavedProcess`, without a second copy of all objects.
-    let objects = Vec::from_iter(state.iterate_objects(None));
-    let mut bytes = encode(&(owner, last_timer, checkpoint_roots, objects.len() as u32));
-    let header_bytes = size_of::<Hash>() + size_of::<u32>();
-    bytes.reserve_exact(objects.iter().map(|object| header_bytes + object.count_bytes()).sum());
-    for object in objects {
-        (object.hash, object.to_bytes()).serialize(&mut bytes).expect("a vector accepts any write");
-    }
-    bytes
-}
-
-/// Returns the owner in the encoded [`SavedProcess`], whose first field it is.
-pub(super) fn decode_owner(mut bytes: &[u8]) -> Option<PublicKey> {
-    Option::deserialize(&mut bytes).ok()?
-}
-
-/// Returns `None` unless `bytes` hold an intact state of `process`.
-pub(in crate::audit) fn decode_process(process: ProcessId, bytes: &[u8]) -> Option<AuditedProcess> {
-    let SavedProcess { owner, last_timer, checkpoint_roots, objects } = decode(bytes).ok()?;
-    let (state_root, objects) = (objects.last()?.0, BTreeMap::from_iter(objects));
-    let state = restore_process(state_root, |hash| objects.get(&hash)).ok()?;
-    let mut audited = AuditedProcess::new(state);
-    (audited.owner, audited.last_timer, audited.checkpoint_roots) =
-        (owner, last_timer, checkpoint_roots);
-    (audited.state.id() == process).then_some(audited)
 }
