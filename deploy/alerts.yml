@@ -191,5 +191,5 @@ groups:
         expr: increase(veract_auditor_skipped_slots_total[15m]) > 0
         labels: { severity: warning }
         annotations:
-          summary: "The auditor {{ $labels.instance }} cannot replay some processes"
-          remedy: Its log names them and the cause.
+          summary: "The auditor {{ $labels.instance }} has skipped slots behind lost blocks"
+          remedy: Its log names the blocks. Restore them if a copy exists, and delete the state directory of the auditor.

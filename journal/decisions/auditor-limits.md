@@ -53,6 +53,11 @@ A suspended slot is now one that the rule may hold too: it sends many messages, 
 The VM cannot interrupt a slot, and a thread for each would have no bound. So a slot first gets 500 million fuel, and runs again with a permit if that does not suffice. The slot after a long one asks for the permit first.
 A fixed share per owner would either waste threads for an honest one or let two keys take all, so each gets half of what is left.
 
+## Newer frauds during a catch-up
+
+A lagging auditor misses no fraud, but convicts late. Two remedies were rejected without building them. A second follower at the lanes' heads would restore each active process from a checkpoint and its log, with several requests each,
+while the catch-up replays about 100,000 slots a second from whole blocks. It would finish later than the catch-up, and take capacity from an auditor that lags for lack of it. A sample of new deliveries would be cheap, but misses a single forgery.
+
 ## Left
 
 - Fuel that is spread over very many processes cannot be told from a large market's catch-up. So only slots of the last 10 s have a bound, where an honest load that the auditor can follow stays far below it.

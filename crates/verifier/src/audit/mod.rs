@@ -282,10 +282,14 @@ impl Verifier<'_> {
                 Ok::<_, Error>(finding.ok().flatten().map(|_| "result"))
             };
             let units = registry.get_committee(process.shard()).iter();
-            Ok(Vec::from_iter(units.map(|unit| (*unit, process, slot, find_false_subject(*unit)))))
+            Ok(map_parallel(self.thread_count, units, |unit| {
+                (*unit, process, slot, find_false_subject(*unit))
+            }))
         };
+        // Each asks the three members of a committee at once.
+        let thread_count = self.thread_count.div_ceil(3);
         let answers =
-            map_parallel(self.thread_count, Vec::from_iter(samples).into_iter(), compare_answers);
+            map_parallel(thread_count, Vec::from_iter(samples).into_iter(), compare_answers);
         // A unit that is down or sends an invalid answer has signed nothing false.
         for (unit, process, slot, false_answer) in
             answers.into_iter().collect::<Result<Vec<_>>>()?.concat()
