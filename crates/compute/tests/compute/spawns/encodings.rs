@@ -63,6 +63,57 @@ fn id_that_a_guest_encodes_itself_never_overtakes_its_spawn() {
     }
 }
 
+/// Given its own module, it spawns 200 children into shards 1 and 2, each with 24 bytes of a random number
+/// generator. It puts the inverted id of child 149 into the payload of child 150.
+const FAN_OUT_MODULE: &str = r#"(module
+  (import "veract" "read_payload" (func $read_payload (param i32)))
+  (import "veract" "spawn" (func $spawn (param i32 i32 i32 i32 i32)))
+  (memory (export "memory") 1)
+  (global $seed (mut i64) (i64.const 1))
+  (func $write_word (param $offset i32) (param $index i32)
+    (global.set $seed (i64.add (i64.mul (i64.rotl (global.get $seed) (i64.const 29)) (i64.const 6364136223846793005)) (i64.const 1)))
+    (i64.store offset=100 (local.get $offset)
+      (select (i64.xor (i64.load offset=200 (local.get $offset)) (i64.const -1)) (global.get $seed)
+        (i32.eq (local.get $index) (i32.const 150)))))
+  (func (export "veract_handle") (param $kind i32) (param $length i32) (local $index i32)
+    (br_if 0 (i32.ne (local.get $length) (i32.const 32)))
+    (call $read_payload (i32.const 0))
+    (loop $children
+      (call $write_word (i32.const 0) (local.get $index))
+      (call $write_word (i32.const 8) (local.get $index))
+      (call $write_word (i32.const 16) (local.get $index))
+      (call $spawn (i32.const 0) (i32.add (i32.and (local.get $index) (i32.const 1)) (i32.const 1))
+        (i32.const 100) (i32.const 24) (i32.const 200))
+      (br_if $children (i32.lt_u (local.tee $index (i32.add (local.get $index) (i32.const 1))) (i32.const 200))))))"#;
+
+#[test]
+fn fan_out_with_distinct_data_waits_only_where_it_names_a_child() {
+    for is_named_spawn_lost in [false, true] {
+        let mut harness = Harness::new();
+        let (module, key) = (wat::parse_str(FAN_OUT_MODULE).unwrap(), derive_key("owner"));
+        let (hash, backend) = (hash_object(&module), &mut harness.backend);
+        backend.objects.insert(hash, module.clone().into());
+        backend.network.upload_module(&module);
+        let spawn = backend.network.sign_spawn(&key, ShardId(0), hash, b"");
+        let command = backend.network.sign_message(&key, spawn.target, &hash.0);
+        backend.schedule_messages(vec![spawn.into(), command.into()]);
+        if !is_named_spawn_lost {
+            harness.run_until(200 * MILLISECOND, |harness| harness.backend.logs.len() == 201);
+            continue;
+        }
+        harness.is_lost = Box::new(|_, _, packet| {
+            let is_named = |message: &Message| matches!(message, Message::Delivery(sent) if sent.outbox_index == 149);
+            matches!(packet, Packet::Deliver(attested) if attested.batch.values().any(is_named))
+        });
+        harness.run_for(2 * SECOND);
+        let logs = &harness.backend.logs;
+        assert_eq!(logs.keys().filter(|id| id.shard() == ShardId(1)).count(), 75);
+        harness.drop_deliveries(false);
+        harness.run_until(3 * SECOND, |harness| harness.backend.logs.len() == 201);
+        harness.check_exactly_once();
+    }
+}
+
 #[test]
 fn spawn_waits_for_a_sibling_that_it_names_in_another_encoding() {
     let mut harness = Harness::new();

@@ -115,7 +115,13 @@ impl ReferenceProcess {
             timers,
             events: Vec::new(),
         };
-        Applied { result, deliveries, total_fuel, is_checkpoint_slot }
+        Applied {
+            result,
+            deliveries,
+            total_fuel,
+            is_checkpoint_slot,
+            id_free_messages: Box::default(),
+        }
     }
 
     pub fn run_query(&self, payload: &[u8]) -> Outcome {
