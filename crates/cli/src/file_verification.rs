@@ -68,22 +68,30 @@ pub async fn verify_file(
     let local = veract_config::read_registry(&genesis_file).or_invalid_input()?;
     let (file, client) = (read_proof_file(path)?, Client::new(local.clone()));
     let is_online = !is_offline && client.probe_storage().await.is_ok();
-    if is_online {
-        // Without a majority, the history says so.
-        _ = client.load_current_history().await;
-    }
+    let has_majority = is_online && client.load_current_history().await.is_ok();
     let latest = client.registry();
     // A recovery may have lost convictions that only the local file still has.
     let known = if latest.is_compatible_with(&local) { &*latest } else { &local };
     let vm = Vm::new(known.parameters()).map_err(Error::from)?.with_tiered_compilation();
-    let verification = veract_verifier::verify_file_for_reader(known, &vm, &file, max_fuel);
+    let verify = |file: &[u8]| veract_verifier::verify_file_for_reader(known, &vm, file, max_fuel);
+    let mut verification = verify(&file);
+    if let Err(Error::Inconclusive(cause)) = &verification
+        && has_majority
+        && !matches!(cause, LimitExceeded { .. })
+    {
+        let original = file.clone();
+        let completion =
+            client.run_verifier(move |verifier| verifier.add_checkpoint_records(&original));
+        verification = completion.await.and_then(|completed| verify(&completed)).or(verification);
+    }
     let (mut verdict, registry, update) =
         verification.map_err(|error| describe_failure(path, error))?;
     let administrator_trust =
         check_registry(&registry, update.as_ref(), &local, &latest, &genesis_file)?;
-    let history = match is_online {
-        true => client.find_file_history(&registry, &verdict).await,
-        false => FileHistory::from_registries(&registry, &latest),
+    let history = match FileHistory::from_registries(&registry, &latest) {
+        _ if has_majority => client.find_file_history(&registry, &verdict).await,
+        history if is_online => history.without_confirmation(&verdict),
+        history => history,
     };
 
     let mut refuted = verdict.replace_refuted(None).unwrap_or_default();

@@ -66,11 +66,7 @@ impl Requester {
                     _ => FileHistory::Unconfirmed,
                 }
             }
-            // A fraud proof shows its signatures, whatever has become of its slots.
-            FileHistory::Unchecked if !matches!(verdict, Verdict::FraudProof(_)) => {
-                FileHistory::Unconfirmed
-            }
-            history => history,
+            history => history.without_confirmation(verdict),
         }
     }
 

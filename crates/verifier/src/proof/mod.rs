@@ -147,6 +147,16 @@ impl FileHistory {
             false => Self::Unchecked,
         }
     }
+
+    /// Returns the history for a reader whom storage nodes have answered without confirming the file.
+    /// A fraud proof shows its signatures, whatever has become of its slots.
+    pub fn without_confirmation(self, verdict: &Verdict) -> Self {
+        match (self, verdict) {
+            (_, Verdict::FraudProof(_)) => self,
+            (Self::Unchecked, _) => Self::Unconfirmed,
+            _ => self,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -176,6 +186,16 @@ impl Context<'_> {
             .map_err(Error::Inconclusive)?;
         self.max_fuel -= fuel_used;
         Ok(())
+    }
+}
+
+impl Proof {
+    fn get_bundles_mut(&mut self) -> &mut [Bundle] {
+        match self {
+            Self::Bundle(bundle) => std::slice::from_mut(&mut **bundle),
+            Self::Cascade(cascade) => &mut cascade.bundles,
+            Self::Assignment(_) | Self::Fraud(_) | Self::Answer(_) => &mut [],
+        }
     }
 }
 

@@ -126,11 +126,7 @@ impl Verifier<'_> {
         let Some((process, slot)) = verdict.get_subject() else { return Ok(()) };
         let slots = slot.saturating_sub(max_slot_count) + 1..=slot;
         let refuted = self.find_refuted_with_originals(process, slots, level, false)?;
-        let bundles = match proof {
-            Proof::Bundle(bundle) => std::slice::from_mut(&mut **bundle),
-            Proof::Cascade(cascade) => &mut cascade.bundles,
-            Proof::Assignment(_) | Proof::Fraud(_) | Proof::Answer(_) => &mut [],
-        };
+        let bundles = proof.get_bundles_mut();
         let bundle =
             bundles.iter_mut().find(|other| other.process == process && other.slot >= slot);
         let Some(bundle) = bundle.filter(|_| !refuted.refuted_slots.is_empty()) else {

@@ -9,7 +9,9 @@ use veract_protocol::{
     RegistryVersion, Slot, decode, encode, ensure,
 };
 
-use super::{ComputeStatement, Context, FraudProof, Segment};
+use super::{
+    Compressed, ComputeStatement, Context, FraudProof, MAX_EXPANDED_BYTES, ProofFile, Segment,
+};
 use crate::{Error, Result, Verifier, error::build_inconclusive, execution::get_checkpoint_state};
 
 /// The tag and version of a segment's object that holds a [`CertifiedCheckpoint`].
@@ -176,6 +178,24 @@ impl Verifier<'_> {
             return Err(Error::Source(protocol::Error::Unavailable(cause)));
         }
         Ok(Some(encode_record(certified)))
+    }
+
+    /// Returns `file` with the records of its start checkpoints, which an earlier release did not add, and
+    /// with the network's registry. The signatures alone may not show that a start follows a revocation.
+    pub fn add_checkpoint_records(&self, file: &[u8]) -> Result<Vec<u8>> {
+        let mut proof = ProofFile::decode(file, self.refresh_registry()?.network_id())?.proof;
+        for bundle in proof.get_bundles_mut() {
+            let mut records = Vec::new();
+            for parent in bundle.start.list_checkpoints() {
+                records.extend(self.prove_unrevoked(bundle.process, parent)?);
+            }
+            if !records.is_empty() {
+                let mut segment = bundle.segment.expand(MAX_EXPANDED_BYTES)?;
+                segment.objects.extend(records);
+                bundle.segment = Compressed::new(&segment).map_err(Error::Source)?;
+            }
+        }
+        self.encode_proof(proof)
     }
 
     /// Returns the record that the publication of a proof against `statement` needs, if it needs one.

@@ -260,6 +260,13 @@ fn build_publication_files() -> Files {
 /// Returns an honest bundle without a record, from the checkpoint at `slot`, after a revocation of
 /// version 1 at slot 20. Both replacements sign it, and `has_former_substitutes` makes them members earlier too.
 pub fn build_recordless_file(slot: Slot, has_former_substitutes: bool) -> Vec<u8> {
+    build_recordless_network(slot, has_former_substitutes).2
+}
+
+fn build_recordless_network(
+    slot: Slot,
+    has_former_substitutes: bool,
+) -> (Network, ProcessId, Vec<u8>) {
     let (mut network, process) = Network::with_false_checkpoints(35, 20);
     let members = network.get_committee(process);
     let culprits = members[..2].to_vec();
@@ -273,7 +280,20 @@ pub fn build_recordless_file(slot: Slot, has_former_substitutes: bool) -> Vec<u8
     signers.retain(|unit| !members.contains(unit));
     let state = network.get_state(process, slot);
     let start = BundleStart::Checkpoint(network.sign_checkpoint(state, &signers));
-    encode_bundle(&network, build_bundle(&network, state, start, 35))
+    let file = encode_bundle(&network, build_bundle(&network, state, start, 35));
+    (network, process, file)
+}
+
+#[test]
+fn network_supplies_the_record_that_a_bundle_of_an_earlier_release_lacks() {
+    let (mut network, process, file) = build_recordless_network(30, true);
+    let add_records = |network: &Network| {
+        network.with_verifier(|verifier| verifier.add_checkpoint_records(&file))
+    };
+    assert_error(network.verify_file(&file), "export it again");
+    assert_error(add_records(&network), "is not rebuilt yet");
+    network.record_checkpoint(&network.get_state(process, 30).fork());
+    network.verify_file(&add_records(&network).unwrap()).unwrap();
 }
 
 fn build_earlier_revocation_files() -> Files {
