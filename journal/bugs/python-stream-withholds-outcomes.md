@@ -11,6 +11,7 @@
 An independent model tester showed that the first version read ahead of an invalid item, and dropped 735 of 1,000 later ones. The thread now checks each item, and for a signer, which may fail, reads one at a time.
 
 **Limit.** Nothing can cancel a `next()` that blocks, so a stream that is closed meanwhile still takes one more message. It logs that message and does not send it: an order after `close` could be worse than none.
+The next stream of the same iterator sends it first, and waits for that call, where a generator raised `ValueError`. The test is `test_next_stream_sends_the_message_for_which_a_closed_one_has_waited`.
 
 **Rejected.** Yielding all outcomes before the next `next()` needs no thread, but keeps one message in flight. No check can tell in advance whether an iterator will block.
 

@@ -267,6 +267,27 @@ class StreamTest(ClusterTest):
             stream._reader._thread.join(30)
         self.assertIn("'late'", logs.output[0])
 
+    def test_next_stream_sends_the_message_for_which_a_closed_one_has_waited(self):
+        process, messages, is_waiting = self.spawn_counter(), queue.Queue(), threading.Event()
+
+        def generate_messages():
+            yield process, "sent"
+            is_waiting.set()
+            yield from iter(messages.get, None)
+
+        iterator = generate_messages()
+        closed = self.client.stream(self.key, iterator)
+        next(closed)
+        self.assertTrue(is_waiting.wait(30))
+        closed.close()
+        stream = self.client.stream(self.key, iterator)
+        del closed
+        with self.assertLogs("veract", "WARNING"):
+            for item in [(process, "late"), (process, "last"), None]:
+                messages.put(item)
+            payloads = {item.index: item.entry.payload for item in stream}
+        self.assertEqual(payloads, {0: b"late", 1: b"last"})
+
     def test_input_may_reuse_its_buffer(self):
         process, buffer = self.spawn_counter(), bytearray(1)
 

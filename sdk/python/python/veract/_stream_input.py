@@ -3,6 +3,7 @@
 import contextvars
 import logging
 import threading
+import weakref
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
@@ -30,6 +31,20 @@ def _check_item(item: StreamItem, has_key: bool) -> tuple[StreamItem, int]:
     return (process, payload), StreamInput.measure_unsigned(process, payload)
 
 
+class _SharedInput:
+    """An iterator that successive streams read. Nothing can cancel a `next()` that a closed one has begun."""
+
+    def __init__(self, messages: Iterator[StreamItem]) -> None:
+        self.messages = messages
+        self.lock = threading.Lock()
+        self.returned_item: StreamItem | None = None
+        """The message with which such a call has returned."""
+
+
+# By the `id` of the iterator, which the value keeps alive.
+_shared_inputs: weakref.WeakValueDictionary[int, _SharedInput] = weakref.WeakValueDictionary()
+
+
 class InputReader:
     """Moves messages to `items` on a thread of its own, and calls `wake` when a waiting reader has work.
 
@@ -46,9 +61,9 @@ class InputReader:
         self._has_room = threading.Event()
         # Each of these has one writing thread.
         self._max_count = self._read_count = self._read_bytes = self._removed_bytes = 0
-        self._thread = threading.Thread(
-            target=contextvars.copy_context().run, args=(self._read_messages, iter(messages)), daemon=True
-        )
+        iterator = iter(messages)
+        self._input = _shared_inputs.setdefault(id(iterator), _SharedInput(iterator))
+        self._thread = threading.Thread(target=contextvars.copy_context().run, args=(self._read_messages,), daemon=True)
 
     def request_messages(self, max_count: int) -> None:
         """Lets the thread read up to `max_count` messages in total."""
@@ -68,17 +83,31 @@ class InputReader:
     def _is_full(self) -> bool:
         return self._read_count >= self._max_count or self._read_bytes - self._removed_bytes >= _MAX_BUFFERED_BYTES
 
-    def _read_messages(self, messages: Iterator[StreamItem]) -> None:
+    def _take_message(self) -> tuple[StreamItem, int] | None:
+        """Returns the next message with its size, or `None` if the stream is closed meanwhile."""
+        shared = self._input
+        with shared.lock:
+            item, shared.returned_item = shared.returned_item, None
+            if not self.is_finished:
+                item, byte_count = _check_item(next(shared.messages) if item is None else item, self._has_key)
+                if not self.is_finished:
+                    return item, byte_count
+                logger.warning(
+                    "a closed stream was waiting for its input; only another stream of that iterator sends %.200r", item
+                )
+            shared.returned_item = item
+            return None
+
+    def _read_messages(self) -> None:
         try:
             while not self.is_finished:
                 if self._is_full():
                     self._has_room.wait()
                     self._has_room.clear()
                     continue
-                item, byte_count = _check_item(next(messages), self._has_key)
-                if self.is_finished:
-                    logger.warning("a closed stream was waiting for its input, and drops this message: %.200r", item)
+                if (taken := self._take_message()) is None:
                     break
+                item, byte_count = taken
                 self._read_count += 1
                 self._read_bytes += byte_count
                 self.items.append((item, byte_count))

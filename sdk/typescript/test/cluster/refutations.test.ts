@@ -77,7 +77,10 @@ test("every reader of logs and results marks a refuted message", async (context)
   const readers = {
     readLog: async () => (await client.readLog(process)).entries,
     readEntries: () => readEntries(client, process, 1n, 4n),
-    readResults: () => client.readResults(process),
+    readResults: async () => {
+      const readSlot = (slot: bigint) => client.readResults(process, { from: slot, to: slot });
+      return (await Promise.all([1n, 2n, 3n, 4n].map(readSlot))).flat();
+    },
     subscribeLog: () => client.subscribeLog(process),
     subscribeResults: () => client.subscribeResults(process),
     readProcessFeed: () => client.readProcessFeed({ owner: key.publicKey }),
