@@ -11,6 +11,13 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(50);
 /// Time, beyond its round trips, in which a healthy lane answers a look-up or elects a leader.
 const ELECTION_ALLOWANCE: Duration = Duration::from_millis(1_500);
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// The slowest uplink, in bytes per second, on which nothing is sent again during its own upload.
+const MIN_UPLOAD_RATE: f64 = 32_768.0;
+
+/// Returns the transmission time of `byte_count` bytes at [`MIN_UPLOAD_RATE`].
+pub(crate) fn compute_max_upload_time(byte_count: usize) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / MIN_UPLOAD_RATE)
+}
 
 /// Estimates the response time of one node, as TCP does (RFC 6298).
 #[derive(Clone, Copy, Debug)]

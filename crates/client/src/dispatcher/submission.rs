@@ -10,7 +10,7 @@ use super::pacing::Pacing;
 use crate::cascade::CascadeTracker;
 use crate::progress::SavedProgress;
 use crate::stream::Subscriber;
-use crate::timing::Backoff;
+use crate::timing::{Backoff, compute_max_upload_time};
 use crate::{AssignedMessage, ClientError, Completion, EventKind};
 
 pub(super) struct Submission {
@@ -128,6 +128,16 @@ impl Submission {
             None => now - self.submitted_at >= assignment_timeout,
             Some(_) => now - self.progressed_at >= pacing.get_stall_time(),
         }
+    }
+
+    /// Returns when the message is escalated next. A further copy would share a slow uplink with one
+    /// in transmission. The scheduler may be the slow side, so the last third of the timeout remains.
+    pub fn get_escalation_time(&self, delay: Duration) -> Instant {
+        let upload_time = compute_max_upload_time(self.message.body.payload.len());
+        let limits = self.subscribers.iter().map(|subscriber| subscriber.timeout / 3 * 2);
+        let is_in_transmission = self.sent_count > self.rejection_count;
+        let upload_time = is_in_transmission.then(|| limits.fold(upload_time, Duration::min));
+        self.escalated_at + delay.max(upload_time.unwrap_or_default())
     }
 
     /// Returns the refusal to expect if the message has expired by `time`. A silent scheduler sends none.

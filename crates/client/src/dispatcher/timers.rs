@@ -52,7 +52,8 @@ impl Dispatcher {
             if is_full_scan
                 && submission.assigned.is_none()
                 && !is_resolving
-                && now >= (submission.escalated_at + escalation_delay).max(self.next_escalation_at)
+                && now
+                    >= submission.get_escalation_time(escalation_delay).max(self.next_escalation_at)
             {
                 ignored.push((submission.escalated_at, cascade));
             }

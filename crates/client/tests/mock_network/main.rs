@@ -1,9 +1,5 @@
 //! The client against mock nodes that fail, stall and lie.
 
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
 mod backlog;
 mod feed;
 mod former_leader;

@@ -94,7 +94,7 @@ async fn arriving_results_are_not_requested_from_a_further_unit() {
     panic!("the page was requested from {request_counts:?} units");
 }
 
-/// Known issue: the escalation sends further copies while the first is still in transmission.
+/// An escalation would send further copies while the first is still in transmission.
 #[tokio::test]
 async fn message_is_sent_once_over_a_slow_uplink() {
     const PAYLOAD_BYTES: usize = 256 << 10;
@@ -108,5 +108,5 @@ async fn message_is_sent_once_over_a_slow_uplink() {
     uplink.byte_count.store(0, Ordering::Relaxed);
     client.send(&key, build_process(0), vec![0; PAYLOAD_BYTES]).await.unwrap();
     let byte_count = uplink.byte_count.load(Ordering::Relaxed);
-    expect_failure!(assert!(byte_count < PAYLOAD_BYTES * 3 / 2, "{byte_count} bytes were sent"));
+    assert!(byte_count < PAYLOAD_BYTES * 3 / 2, "{byte_count} bytes were sent");
 }
