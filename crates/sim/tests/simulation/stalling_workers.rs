@@ -125,6 +125,25 @@ fn shards_leave_a_stalling_scheduler_within_5_s_and_return_only_after_its_stalls
 }
 
 #[test]
+fn displaced_scheduler_stays_ready_under_a_new_leader() {
+    let mut network = Network::new(build_crowded_layout());
+    let home = network.get_home();
+    let faults = network.start_stalls(&[home], SHORT_STALLS);
+    // The penalty begins after the trial.
+    network.run_load(10 * SECOND);
+    network.end_stalls(faults);
+    let leader = network.world.find_leader(network.world.oracle.registry().get_lane(SHARD));
+    network.world.start_fault(Fault::Kill(vec![leader.unwrap()]));
+    network.run_load(3 * SECOND);
+    assert_ne!(network.get_holder(), home, "the penalty has ended too early");
+    assert!(network.world.is_node_ready(home));
+    network.world.wait_until("the return", 15 * SECOND, |world| {
+        world.oracle.get_grant(SHARD).is_some_and(|grant| grant.scheduler == home)
+    });
+    network.world.heal_and_verify();
+}
+
+#[test]
 fn successor_of_a_stalling_scheduler_is_one_without_stalls() {
     let mut network = Network::new(build_sparse_layout());
     let registry = network.world.oracle.registry().clone();

@@ -99,6 +99,8 @@ pub struct ServiceMonitor {
     lagging_tick_count: u64,
     pub wakeups: WakeupReports,
     trials: Vec<Trial>,
+    /// The homes that have reported a former leader's exclusion since the last tick.
+    inherited_failures: Vec<NodeId>,
 }
 
 /// Returns by how much `delay` raises a score, among peers with `peer_delays`.
@@ -158,6 +160,7 @@ impl ServiceMonitor {
         let service = self.schedulers.entry(home).or_default();
         if service.failed_at.is_none() {
             (service.failed_at, service.was_slow_at_failure) = (Some(now), true);
+            self.inherited_failures.push(home);
         }
     }
 
@@ -202,6 +205,12 @@ impl ServiceMonitor {
         penalties: &mut Penalties,
     ) {
         let now = context.now;
+        // The former leader's exclusion ended with the penalty.
+        for home in self.inherited_failures.drain(..) {
+            if let remaining_time @ 1.. = penalties.get_remaining_exclusion(now, home) {
+                self.schedulers.entry(home).or_default().excluded_until = now + remaining_time;
+            }
+        }
         self.wakeups.send_probes(context, holders, |scheduler| {
             penalties.get_remaining_exclusion(now, scheduler) == 0
         });
