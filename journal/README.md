@@ -11,6 +11,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [The archive's figures, and what they leave open](measurements/archive-figures.md)
 - [Finds of two independent tests of the archive's deletion](measurements/archive-test-finds.md)
 - [The bugs of `e4fe83b4`](measurements/bug-round.md)
+- [The promises across three regions, with the delays on](measurements/regions-with-delays.md)
 - [The baseline](measurements/baseline.md)
 - [Independent checks of `6605493`](measurements/checks-after-correctness-fixes.md)
 - [Independent code review](measurements/code-review.md)
