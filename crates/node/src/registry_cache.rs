@@ -168,10 +168,11 @@ async fn repeat_lost_revocations(registries: watch::Receiver<Arc<Registry>>, pat
     let genesis = get_registry().genesis().clone();
     let copies = tokio::task::spawn_blocking(move || read_abandoned_registries(&genesis, &path));
     for (abandoned, updates) in copies.await.unwrap_or_default() {
-        while !get_registry().list_lost_revocations(&abandoned).is_empty()
-            && let Err(error) = Client::new(get_registry()).repeat_revocations(&updates).await
-        {
-            tracing::warn!(%error, "cannot repeat the revocations that a recovery has lost");
+        // A shorter part of the same history may be recorded while storage checks this one.
+        while get_registry().plan_lost_revocations(&abandoned).is_some() {
+            if let Err(error) = Client::new(get_registry()).repeat_revocations(&updates).await {
+                tracing::warn!(%error, "cannot repeat the revocations that a recovery has lost");
+            }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }

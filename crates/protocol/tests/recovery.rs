@@ -2,7 +2,7 @@
 
 use veract_protocol::{
     policy::{PolicyAction, PolicyCommand},
-    testing::{TestNetwork, derive_key},
+    testing::{TestNetwork, build_descriptor, derive_key},
     *,
 };
 
@@ -103,38 +103,106 @@ fn generations_ascend_with_terms_and_epochs() {
     assert_eq!(is_earlier, [true, true, false, false, false]);
 }
 
+/// Returns the registry of `network` after `action` of the administrator, with its certificate.
+fn certify_action(network: &mut TestNetwork, action: PolicyAction) -> Registry {
+    let registry = &network.registry;
+    let (key, genesis) = (derive_key("administrator"), registry.genesis().clone());
+    let sequence = registry.policy().get_next_sequence(&key.public_key());
+    let command = PolicyCommand::sign(registry.history_id(), &key, sequence, action);
+    let proof = network.change_registry(RegistryChange::Policy(command), None).proof;
+    let records = network.registry.get_records_after(0).cloned().collect();
+    let update = RegistryUpdate { base_version: 0, records, proof };
+    Registry::new(genesis).unwrap().apply_update(&update).unwrap()
+}
+
+/// Returns whether `abandoned` has changed the registry of `network`.
+fn repeat_revocations(network: &mut TestNetwork, abandoned: &Registry) -> bool {
+    let change = network.registry.plan_lost_revocations(abandoned);
+    change
+        .map(|change| network.change_registry(RegistryChange::LostRevocations(change), None))
+        .is_some()
+}
+
 #[test]
 fn lost_revocations_apply_once_and_only_from_the_branch_that_a_recovery_has_abandoned() {
     let [old, new, revoked] = ["old", "new", "revoked"].map(|name| derive_key(name).public_key());
     let backup = TestNetwork::new(Parameters::default());
-    let mut abandoned = backup.clone();
-    let transfer = PolicyAction::TransferOwnerV2 { old, new, acceptance: None };
-    for action in [transfer, PolicyAction::SetAdmitted(revoked, false)] {
-        abandoned.change_policy("administrator", action).unwrap();
-    }
-    let list_keys =
-        |network: &TestNetwork| network.registry.list_lost_revocations(&abandoned.registry);
-    assert_eq!(list_keys(&backup), []);
+    let mut lost = backup.clone();
+    certify_action(&mut lost, PolicyAction::TransferOwnerV2 { old, new, acceptance: None });
+    let abandoned = certify_action(&mut lost, PolicyAction::SetAdmitted(revoked, false));
+    assert!(!repeat_revocations(&mut backup.clone(), &abandoned));
     let mut forked = backup.clone();
     forked.upload_module(b"module");
     forked.record_recovery(EPOCH);
-    assert_eq!(list_keys(&forked), []);
+    assert!(!repeat_revocations(&mut forked, &abandoned));
 
     let mut network = backup.clone();
     network.record_recovery(EPOCH);
-    let mut expected = [old, revoked];
-    expected.sort();
-    assert_eq!(list_keys(&network), expected);
-    let mut rotated = network.clone();
-    let [_, rotation] = sign_commands(&rotated.registry);
-    rotated.change_registry(rotation, None);
-    assert_eq!(list_keys(&rotated), []);
-
-    network.change_registry(RegistryChange::LostRevocations(list_keys(&network)), None);
+    assert!(repeat_revocations(&mut network, &abandoned));
     let policy = network.registry.policy();
     assert_eq!([old, new, revoked].map(|key| policy.is_revoked(&key)), [true, false, true]);
     assert_eq!(policy.find_successor(&old), None);
-    assert_eq!(list_keys(&network), []);
+    assert!(!repeat_revocations(&mut network, &abandoned));
     network.change_policy("administrator", PolicyAction::SetAdmitted(revoked, true)).unwrap();
-    assert_eq!(list_keys(&network), []);
+    assert!(!repeat_revocations(&mut network, &abandoned));
+}
+
+#[test]
+fn lost_revocations_apply_after_a_rotation_unless_the_replaced_key_has_forged_them() {
+    let key = derive_key("revoked").public_key();
+    let backup = TestNetwork::new(Parameters::default());
+    let abandoned = certify_action(&mut backup.clone(), PolicyAction::SetAdmitted(key, false));
+    let mut forger = backup.clone();
+    let original_nodes = forger.registry.get_replicas(LaneId::CONTROL).to_vec();
+    let addition = MembershipChange::Add(build_descriptor(NodeRole::Storage, 1_000));
+    for change in
+        [addition].into_iter().chain(original_nodes.into_iter().map(MembershipChange::Remove))
+    {
+        let (registry, key) = (&forger.registry, derive_key("administrator"));
+        let command = AdministratorCommand::sign(
+            registry.history_id(),
+            &key,
+            registry.command_count(),
+            change,
+        );
+        forger.change_registry(RegistryChange::Membership(command), None);
+    }
+    let forged = certify_action(&mut forger, PolicyAction::SetAdmitted(key, false));
+
+    let mut network = backup.clone();
+    network.record_recovery(EPOCH);
+    assert!(repeat_revocations(&mut network.clone(), &forged));
+    let [_, rotation] = sign_commands(&network.registry);
+    network.change_registry(rotation, None);
+    assert!(!repeat_revocations(&mut network, &forged));
+    assert!(repeat_revocations(&mut network, &abandoned));
+    assert!(network.registry.policy().is_revoked(&key));
+}
+
+#[test]
+fn longest_part_of_an_abandoned_history_decides_in_either_order() {
+    let key = derive_key("revoked").public_key();
+    for was_admitted in [false, true] {
+        let mut backup = TestNetwork::new(Parameters::default());
+        backup.change_policy("administrator", PolicyAction::SetClosed(true)).unwrap();
+        if was_admitted {
+            backup.change_policy("administrator", PolicyAction::SetAdmitted(key, true)).unwrap();
+        }
+        let mut lost = backup.clone();
+        let [prefix, whole] = [false, true].map(|is_admitted| {
+            certify_action(&mut lost, PolicyAction::SetAdmitted(key, is_admitted))
+        });
+        backup.record_recovery(EPOCH);
+        for order in [[&prefix, &whole, &prefix], [&whole, &prefix, &whole]] {
+            let mut network = backup.clone();
+            order.iter().for_each(|abandoned| _ = repeat_revocations(&mut network, abandoned));
+            let policy = network.registry.policy();
+            assert_eq!((policy.is_revoked(&key), policy.is_admitted(&key)), (false, was_admitted));
+        }
+        // The administrator's own revocation stays.
+        repeat_revocations(&mut backup, &prefix);
+        backup.change_policy("administrator", PolicyAction::SetAdmitted(key, false)).unwrap();
+        repeat_revocations(&mut backup, &whole);
+        assert!(backup.registry.policy().is_revoked(&key));
+    }
 }

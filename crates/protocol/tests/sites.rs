@@ -235,6 +235,30 @@ fn validators_are_two_at_home_two_in_the_fallback_site_and_one_elsewhere() {
 }
 
 #[test]
+fn four_validators_or_standbys_are_outside_each_site() {
+    let registry = build_full_size(None);
+    for lane in registry.parameters().lanes() {
+        let nodes = [registry.get_validators(lane), registry.get_standbys(lane)].concat();
+        let counts = count_values(nodes.iter().map(|id| registry.get_site(*id)));
+        assert_eq!(BTreeSet::from_iter(&nodes).len(), 7);
+        assert!(counts.values().all(|count| (2..=3).contains(count)), "lane {lane}: {counts:?}");
+    }
+}
+
+#[test]
+fn only_node_of_a_site_is_not_a_standby_of_every_lane() {
+    let parameters = Parameters { lane_count: 20, shard_count: 20, ..Parameters::default() };
+    let registry = Registry::new(build_genesis(parameters, 4, 6, 40)).unwrap();
+    let mut nodes = Vec::from_iter(registry.nodes().iter().map(|node| node.id));
+    let remote = registry.get_replicas(LaneId::CONTROL)[0];
+    nodes.retain(|id| *id != remote);
+    let registry = set_site(&registry, "large", nodes).unwrap();
+    let registry = set_site(&registry, "small", vec![remote]).unwrap();
+    let lanes = registry.parameters().lanes();
+    assert!(lanes.filter(|lane| registry.get_standbys(*lane).contains(&remote)).count() <= 2);
+}
+
+#[test]
 fn every_replica_validates_in_a_small_tier_and_under_a_replication_factor() {
     let small = set_validator_count(&build_registry(Parameters::default(), [4, 5, 5]), 5);
     let sharded = build_full_size(Some(7));

@@ -315,8 +315,9 @@ fn plan_lost_revocations(registry: Arc<Registry>, updates: Bytes) -> Result<Step
         for update in decode::<Vec<RegistryUpdate>>(&updates)? {
             abandoned = abandoned.apply_update(&update)?;
         }
-        let change = RegistryChange::LostRevocations(registry.list_lost_revocations(&abandoned));
-        Ok(Append::Registry(change, None).into())
+        // Every registry has the default, so its append only returns the version.
+        let change = registry.plan_lost_revocations(&abandoned).unwrap_or_default();
+        Ok(Append::Registry(RegistryChange::LostRevocations(change), None).into())
     }))))
 }
 

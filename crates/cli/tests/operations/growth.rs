@@ -175,6 +175,12 @@ fn addition_that_another_host_has_finished_is_not_reported_again() {
     let other_command = "network add-lanes --count 2 --network other-host/network.toml";
     assert_eq!(get_counts(&run_json(path, other_command)), [4, 40]);
     assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [6, 60]);
+
+    // A call that is killed just before it opens the lanes leaves this file.
+    let pending = r#"{"request": {"count": 2}, "first_lane": 6, "nonce": 7}"#;
+    fs::write(path.join("add-lanes.pending"), pending).unwrap();
+    assert_eq!(get_counts(&run_json(path, other_command)), [8, 80]);
+    assert_eq!(get_counts(&run_json(path, "network add-lanes --count 2")), [10, 100]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use super::{
     ProcessPolicy, Scope, UNPACED_COMMAND_COUNT_PER_OWNER, UNPACED_OWNER_COMMAND_COUNT, Usage,
     describe_unadmitted_key,
 };
-use crate::{NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure};
+use crate::{LostRevocations, NetworkId, ProcessId, PublicKey, RegistryVersion, Result, ensure};
 
 impl Policy {
     /// Whether `command` is the last one of its signer.
@@ -78,9 +78,25 @@ impl Policy {
         });
     }
 
-    pub(crate) fn revoke_keys(&mut self, version: RegistryVersion, keys: &[PublicKey]) {
+    pub(crate) fn apply_lost_revocations(
+        &mut self,
+        version: RegistryVersion,
+        change: &LostRevocations,
+    ) {
         self.version = version;
-        keys.iter().for_each(|key| self.set_admitted(*key, false));
+        change.revoked.iter().for_each(|(key, _)| self.set_admitted(*key, false));
+        for &(key, is_admitted) in &change.reverted {
+            self.record_permission_change(version, self.get_holder(&key));
+            self.update_owner(key, |policy| {
+                (policy.is_admitted, policy.is_revoked) = (is_admitted, false)
+            })
+        }
+    }
+
+    /// Returns whether `key` itself was admitted, and whether it was revoked.
+    pub(crate) fn get_admission(&self, key: &PublicKey) -> (bool, bool) {
+        let policy = self.find_owner(key);
+        policy.map(|policy| (policy.is_admitted, policy.is_revoked)).unwrap_or_default()
     }
 
     pub(crate) fn list_revoked_keys(&self) -> impl Iterator<Item = PublicKey> {

@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{LaneAddition, Recovery, SiteAssignment};
+use super::{LaneAddition, LostRevocations, Recovery, SiteAssignment};
 use crate::{
     Domain, Hash, NetworkId, NodeDescriptor, NodeId, ProcessId, PublicKey, RecordProof, SecretKey,
     Signature, Slot, hash_value,
@@ -41,6 +41,10 @@ pub enum MembershipChange {
     AddLanes(LaneAddition),
     /// Lets clients and processes place new processes in the lanes that were added last.
     OpenLanes,
+    /// Like `OpenLanes`. By `nonce`, a caller that has missed the answer tells its command from another's.
+    OpenLanesV2 {
+        nonce: u64,
+    },
 }
 
 /// A membership change signed by the administrator key.
@@ -130,7 +134,7 @@ pub enum RegistryChange {
     /// Like `Recovery`, after a whole-network restore that has shortened separate lanes to fit each other.
     Restore(Recovery),
     /// Revokes keys that certified records had revoked or replaced, which a recovery has lost.
-    LostRevocations(Vec<PublicKey>),
+    LostRevocations(LostRevocations),
 }
 
 impl RegistryChange {

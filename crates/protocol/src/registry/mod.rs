@@ -6,6 +6,7 @@ mod groups;
 mod growth;
 mod lane_members;
 mod latest_certificates;
+mod lost_revocations;
 mod placement;
 mod recovery;
 mod rotation;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 
 pub use change::*;
 pub use growth::LaneAddition;
+pub use lost_revocations::LostRevocations;
 pub use placement::Committee;
 use placement::Placement;
 use recovery::History;

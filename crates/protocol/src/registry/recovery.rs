@@ -5,12 +5,8 @@ use std::{cmp::Ordering, collections::BTreeSet, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{
-    AdministratorCommand, MembershipChange, Registry, RegistryChange, RegistryRecord,
-    RegistryUpdate,
-};
-use crate::policy::PolicyAction;
-use crate::{Hash, NetworkId, PublicKey, RecoveryEpoch, RegistryVersion, Result, ensure};
+use super::{Registry, RegistryChange, RegistryRecord, RegistryUpdate};
+use crate::{Hash, NetworkId, RecoveryEpoch, RegistryVersion, Result, ensure};
 
 /// Records that storage has continued from logs which may lack certified blocks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,35 +138,6 @@ impl Registry {
             true => Self::new(self.genesis().clone())?.apply_update(update),
             false => self.apply_update(update),
         }
-    }
-
-    /// Returns the keys that `abandoned` refuses, and that this registry accepts only because a recovery
-    /// has lost those records. They give no key a right, since `abandoned` may end before a correction.
-    pub fn list_lost_revocations(&self, abandoned: &Self) -> Vec<PublicKey> {
-        let pairs = self.records.iter().zip(&abandoned.records);
-        let shared_count = pairs.take_while(|(own, other)| own == other).count();
-        let mut changes = self.get_records_after(shared_count as u64).map(|record| &record.change);
-        // A replaced administrator key can forge a branch at any version before its replacement.
-        if changes.next().and_then(RegistryChange::as_recovery).is_none() {
-            return Vec::new();
-        }
-        let mut keys = BTreeSet::from_iter(abandoned.policy.list_revoked_keys());
-        for change in changes {
-            match change {
-                RegistryChange::Membership(AdministratorCommand {
-                    change: MembershipChange::SetAdministrator(_),
-                    ..
-                }) => return Vec::new(),
-                RegistryChange::Policy(command) => {
-                    if let PolicyAction::SetAdmitted(key, true) = command.action {
-                        self.policy.list_held_owners(key).for_each(|owner| _ = keys.remove(&owner));
-                    }
-                }
-                _ => {}
-            }
-        }
-        keys.retain(|key| *key != self.administrator() && !self.policy.is_revoked(key));
-        keys.into_iter().collect()
     }
 
     /// Starts the history of `recovery`, whose record is the last.

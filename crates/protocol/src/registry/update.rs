@@ -84,8 +84,8 @@ impl Registry {
                 next.policy.apply_usage(next.version, *owner, *usage);
                 return Ok(next);
             }
-            RegistryChange::LostRevocations(keys) => {
-                next.policy.revoke_keys(next.version, keys);
+            RegistryChange::LostRevocations(change) => {
+                next.policy.apply_lost_revocations(next.version, change);
                 return Ok(next);
             }
             RegistryChange::Membership(command) => next.apply_command(command)?,
@@ -99,7 +99,7 @@ impl Registry {
             record.change,
             RegistryChange::Liveness { .. }
                 | RegistryChange::Membership(AdministratorCommand {
-                    change: MembershipChange::OpenLanes,
+                    change: MembershipChange::OpenLanes | MembershipChange::OpenLanesV2 { .. },
                     ..
                 })
         ));
@@ -201,7 +201,9 @@ impl Registry {
             MembershipChange::SetAdministrator(key) => return self.set_administrator(*key),
             MembershipChange::SetValidatorCount(count) => return self.set_validator_count(*count),
             MembershipChange::AddLanes(addition) => return self.add_lanes(*addition),
-            MembershipChange::OpenLanes => return self.open_lanes(),
+            MembershipChange::OpenLanes | MembershipChange::OpenLanesV2 { .. } => {
+                return self.open_lanes();
+            }
             MembershipChange::SetAddress { node, address, http_url } => {
                 return self.set_address(*node, address, http_url);
             }

@@ -110,14 +110,34 @@ impl ValidatorPlacement {
                 self.base.entry(*lane).or_default().extend(&groups[lane]);
             }
         }
-        for (lane, base) in &self.base {
-            let mut others =
-                Vec::from_iter(members.values().flatten().copied().filter(|id| !base.contains(id)));
-            others.sort_by_key(|id| compute_score(*lane, id.0));
-            others.truncate(STANDBY_COUNT);
-            self.standbys.insert(*lane, others);
-        }
+        self.select_standbys(&members);
         self.replace_suspended(nodes);
+    }
+
+    /// Gives each lane standbys in the sites where it has the fewest validators and standbys. A node
+    /// with twice its share of the lanes is not preferred for its site.
+    fn select_standbys(&mut self, members: &BTreeMap<Site, Vec<NodeId>>) {
+        let node_count: usize = members.values().map(Vec::len).sum();
+        let max_load = (2 * STANDBY_COUNT * self.base.len()).div_ceil(node_count);
+        let mut loads = BTreeMap::<NodeId, usize>::new();
+        for (lane, base) in &self.base {
+            let mut group = base.clone();
+            for _ in 0..STANDBY_COUNT {
+                let (group_ref, loads_ref) = (&group, &loads);
+                let ranks = members.values().flat_map(|ids| {
+                    let site_count = group_ref.iter().filter(|id| ids.contains(id)).count();
+                    ids.iter().filter(|id| !group_ref.contains(id)).map(move |id| {
+                        let is_overloaded =
+                            members.len() > 1 && loads_ref.get(id) >= Some(&max_load);
+                        (is_overloaded, site_count, compute_score(*lane, id.0), *id)
+                    })
+                });
+                let Some((.., standby)) = ranks.min() else { break };
+                *loads.entry(standby).or_default() += 1;
+                group.push(standby);
+            }
+            self.standbys.insert(*lane, group.split_off(base.len()));
+        }
     }
 
     /// Derives `current` from `base`. A substitute keeps its lane for as long as that needs one.

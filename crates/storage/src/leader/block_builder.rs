@@ -414,9 +414,7 @@ fn is_recorded(registry: &Registry, change: &RegistryChange) -> bool {
             have_status(suspended, NodeStatus::Suspended)
                 && have_status(resumed, NodeStatus::Active)
         }
-        RegistryChange::LostRevocations(keys) => {
-            keys.iter().all(|key| registry.policy().is_revoked(key))
-        }
+        RegistryChange::LostRevocations(change) => registry.has_lost_revocations(change),
         RegistryChange::Conviction(conviction) => registry.has_conviction(conviction),
     }
 }

@@ -10,6 +10,7 @@ import {
   RecordTag,
 } from "./certificate.js";
 import {
+  bool,
   type Codec,
   type Decoded,
   defineEnum,
@@ -118,10 +119,12 @@ const commandFields = {
     setValidatorCount: defineStruct({ count: u16 }),
     addLanes: laneAdditionCodec,
     openLanes: defineStruct({}),
+    openLanesV2: defineStruct({ nonce: u64 }),
   }),
 };
 const commandCodec = defineStruct({ ...commandFields, signature: signatureCodec });
 const recoveryCodec = defineStruct({ epoch: u64, missingModules: defineList(hashCodec) });
+const admissionsCodec = defineList(defineStruct({ key: publicKeyCodec, isAdmitted: bool }));
 export const registryRecordCodec = defineStruct({
   previous: hashCodec,
   change: defineUnion({
@@ -134,7 +137,12 @@ export const registryRecordCodec = defineStruct({
     usage: usageCodec,
     recovery: recoveryCodec,
     restore: recoveryCodec,
-    lostRevocations: defineStruct({ keys: defineList(publicKeyCodec) }),
+    lostRevocations: defineStruct({
+      recoveryVersion: u64,
+      abandonedVersion: u64,
+      revoked: admissionsCodec,
+      reverted: admissionsCodec,
+    }),
   }),
 });
 export const registryUpdateCodec = defineStruct({
@@ -388,7 +396,11 @@ export class Registry {
         applyUsage(state.policy, change);
         return;
       case "lostRevocations":
-        for (const key of change.keys) setAdmitted(state.policy, key, false);
+        for (const { key } of change.revoked) setAdmitted(state.policy, key, false);
+        for (const { key, isAdmitted } of change.reverted) {
+          setAdmitted(state.policy, key, isAdmitted);
+          state.policy.revokedKeys.delete(key);
+        }
         return;
       case "module":
       case "ownedModule":
@@ -415,7 +427,8 @@ export class Registry {
       case "conviction":
         this.#applyConviction(change);
     }
-    const isOpening = change.kind === "command" && change.change.kind === "openLanes";
+    const isOpening =
+      change.kind === "command" && ["openLanes", "openLanesV2"].includes(change.change.kind);
     this.#updatePlacement(change.kind !== "liveness" && !isOpening);
   }
 
@@ -480,7 +493,7 @@ export class Registry {
       );
     } else if (change.kind === "addLanes") {
       this.#addLanes(change);
-    } else if (change.kind === "openLanes") {
+    } else if (change.kind === "openLanes" || change.kind === "openLanesV2") {
       ensure(this.#getLastRange().openedVersion === null, "all lanes are open");
       this.#getLastRange().openedVersion = this.version;
     } else if (change.kind === "setAddress") {

@@ -12,7 +12,7 @@ use veract_config::{ConfigError, plan_lane_addition, remove_file_durably, write_
 use veract_health::fetch_answer;
 use veract_protocol::{
     AdministratorCommand, LaneAddition, LaneId, LaneRange, MembershipChange, Node, Registry,
-    RegistryChange,
+    RegistryChange, generate_nonce,
 };
 
 use super::administrator::{Administrator, AdministratorArguments, lock_path};
@@ -72,6 +72,19 @@ impl Request {
 struct PendingAddition {
     request: Request,
     first_lane: u16,
+    /// That of the command which opens the lanes. The files of earlier releases have none.
+    nonce: Option<u64>,
+}
+
+impl PendingAddition {
+    /// Whether the command that has opened the lanes was this host's.
+    fn is_opener(&self, registry: &Registry) -> bool {
+        let Some(nonce) = self.nonce else { return true };
+        registry.get_records_after(0).any(|record| {
+            matches!(&record.change, RegistryChange::Membership(command)
+                if command.change == MembershipChange::OpenLanesV2 { nonce })
+        })
+    }
 }
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
@@ -139,17 +152,21 @@ async fn add_lanes(
     let pending_file = administrator.directory.0.join(PENDING_FILE_NAME);
     let pending = std::fs::read(&pending_file).ok();
     let pending = pending.and_then(|bytes| serde_json::from_slice::<PendingAddition>(&bytes).ok());
-    let pending_lane =
-        pending.filter(|pending| pending.request == request).map(|pending| pending.first_lane);
+    let registry = client.registry();
+    let pending = pending.filter(|pending| pending.request == request);
+    let pending_lane = pending.as_ref().filter(|pending| pending.is_opener(&registry));
+    let pending_lane = pending_lane.map(|pending| pending.first_lane);
     let is_requested = |range: &&LaneRange| {
         (range.opened_version.is_none() || Some(range.first_lane) == pending_lane)
             && request.apply_to((*range).into()) == (*range).into()
     };
-    let registry = client.registry();
     let earlier = registry.parameters().ranges().iter().find(is_requested).copied();
     let first_lane = earlier.map_or(registry.parameters().lane_count, |range| range.first_lane);
+    // An earlier attempt's command may still arrive.
+    let nonce = pending.filter(|pending| pending.first_lane == first_lane);
+    let nonce = nonce.and_then(|pending| pending.nonce).unwrap_or_else(generate_nonce);
     let write_pending_file = || {
-        let bytes = json!(PendingAddition { request, first_lane }).to_string();
+        let bytes = json!(PendingAddition { request, first_lane, nonce: Some(nonce) }).to_string();
         write_file_durably(&pending_file, bytes.as_bytes())
             .map_err(ConfigError::from_io("write", &pending_file))
     };
@@ -157,14 +174,14 @@ async fn add_lanes(
         *has_started = true;
         administrator.save_registry(registry.version()).await;
     } else {
-        open_lanes(administrator, arguments.timeout, || Ok(())).await?;
+        open_lanes(administrator, arguments.timeout, generate_nonce(), || Ok(())).await?;
         let addition = request.apply_to(plan_lane_addition(&registry, Some(request.count)));
         let command = administrator.sign_change(MembershipChange::AddLanes(addition))?;
         check_replicas(client, &command).await?;
         *has_started = true;
         administrator.apply_command(command).await?;
     }
-    open_lanes(administrator, arguments.timeout, write_pending_file).await?;
+    open_lanes(administrator, arguments.timeout, nonce, write_pending_file).await?;
     Ok(*client.registry().parameters().get_lane_range(LaneId(first_lane)))
 }
 
@@ -203,6 +220,7 @@ async fn check_replicas(client: &Client, command: &AdministratorCommand) -> Comm
 async fn open_lanes(
     administrator: &Administrator,
     timeout_seconds: u32,
+    nonce: u64,
     prepare: impl FnOnce() -> Result<(), ConfigError>,
 ) -> CommandResult {
     let client = administrator.client.with_timeout(Duration::from_secs(timeout_seconds.into()));
@@ -214,7 +232,7 @@ async fn open_lanes(
     // Other commands may have come between, and an earlier attempt's may have opened the lanes.
     if client.get_current_registry().await?.parameters().get_closed_range() == Some(&range) {
         administrator
-            .apply_command(administrator.sign_change(MembershipChange::OpenLanes)?)
+            .apply_command(administrator.sign_change(MembershipChange::OpenLanesV2 { nonce })?)
             .await?;
     }
     Ok(())
