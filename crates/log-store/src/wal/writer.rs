@@ -62,6 +62,11 @@ impl WalWriter {
         synced.map_err(|error| StoreError::Poisoned { cause: error.to_string() })?;
         self.offset = end_offset;
         self.file.length = self.file.length.max(end_offset);
+        // Shows a start that this batch was durable. The next batch begins with the same bytes, and
+        // reports any error.
+        if let Ok(marker_end) = self.write_records(&[]) {
+            self.file.length = self.file.length.max(marker_end);
+        }
         if self.offset > self.file.length / 4 {
             pool.request_spare_file(self.file.length);
         }

@@ -184,3 +184,18 @@ fn loss_of_the_oldest_file_or_of_both_manifests_is_remembered() {
     disk.remove_file("manifests/0.manifest-copy").unwrap();
     assert!(open_store(&disk).has_lost_records());
 }
+
+#[test]
+fn damage_to_the_last_batch_is_remembered() {
+    let (disk, mut model) = (MemoryDisk::new(1), LaneModel::new(LANE));
+    let store = open_store(&disk);
+    for _ in 0..2 {
+        store.open_lane(LANE).append(model.build_block(1));
+        store.sync().unwrap();
+    }
+    drop(store);
+    damage_record(&disk, model.blocks[1].bytes());
+    let store = open_store(&disk);
+    assert_eq!(store.open_lane(LANE).get_last_height(), 1);
+    assert!(store.has_lost_records());
+}

@@ -54,9 +54,15 @@ fn create_spare_file(disk: &MemoryDisk, is_recycled: bool) -> (Arc<Store>, LaneM
 
 #[test]
 fn newest_file_without_its_first_sector_is_kept_and_counts_as_damaged() {
-    // One batch without its first sector is what a crash can leave.
-    for (batch_count, byte, is_damaged) in [(3, 0, true), (1, 0xff, true), (1, 0, false)] {
+    // One batch without its first sector is what a crash can leave, until a marker follows its fsync.
+    for (batch_count, byte, has_last_marker, is_damaged) in
+        [(3, 0, false, true), (1, 0xff, false, true), (1, 0, true, true), (1, 0, false, false)]
+    {
         let (disk, name) = (write_two_files(batch_count), "wal/0000000000000002.wal");
+        if !has_last_marker {
+            let end = read_file(&disk, name).iter().rposition(|byte| *byte != 0).unwrap() + 1;
+            overwrite_bytes(&disk, name, (end - 16) as _, &[0; 16]);
+        }
         overwrite_bytes(&disk, name, 0, &[byte; 512]);
         let bytes = read_file(&disk, name);
         let result = get_backup_height(&disk);
