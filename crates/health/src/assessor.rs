@@ -170,7 +170,8 @@ impl Assessor {
             true => run_status_scan(&self.client).await,
             false => fetch_with_expiry(&self.client).await,
         };
-        if assessment.answering_node_count > 1 {
+        // The only storage node serves the workers that dial it, also if it cannot dial them.
+        if assessment.answering_node_count > 1 || assessment.can_settle {
             return (assessment, expires_at);
         }
         // A node that reaches no other knows nothing about them.

@@ -151,7 +151,7 @@ impl Disks {
 
 impl Observation {
     /// Whether this node had finished its start `duration_ms` ago.
-    pub(crate) fn was_running_for(&self, duration_ms: u64) -> bool {
+    pub fn was_running_for(&self, duration_ms: u64) -> bool {
         self.report.uptime_ms > duration_ms.saturating_add(STARTUP_MILLISECONDS)
     }
 

@@ -502,6 +502,8 @@ pub enum Request {
     ListCheckpointedProcesses { after: ProcessId, minimum: LanePrefix },
     /// `Shards`: how a compute unit serves its committee memberships in the lane. Only from compute units.
     ListShards,
+    /// To any node. `Certificate`: the latest of the control lane that it has seen.
+    GetControlCertificate,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -574,4 +576,5 @@ pub enum Response {
         deferred: Vec<ShardId>,
         is_saturated: bool,
     },
+    Certificate(Option<std::sync::Arc<veract_protocol::Certificate>>),
 }

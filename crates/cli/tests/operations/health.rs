@@ -224,3 +224,28 @@ fn proof_file_without_a_genesis_file_asks_for_one() {
     );
     assert_eq!(output.status.code(), Some(2));
 }
+
+#[test]
+fn workers_that_the_storage_node_cannot_dial_are_ready() {
+    let cluster = start_cluster(crate::user::MINIMAL_LAYOUT);
+    let (path, mut workers) = (&cluster.directory().0, cluster.nodes());
+    workers.retain(|node| node.name != "storage-0");
+    let ports =
+        workers.iter().map(|node| format!(":{} ", node.address.rsplit_once(':').unwrap().1));
+    std::fs::write(path.join("workers.ports"), String::from_iter(ports)).unwrap();
+    cluster.kill_node("storage-0").unwrap();
+    let mut command =
+        build_command(path, "node --config nodes/storage-0/node.toml --exit-on-stdin-close");
+    inject_fault(&mut command, path, "partition");
+    command.env("HOST_FAULT_PATH", "workers.ports").stdin(Stdio::piped()).stderr(Stdio::null());
+    let mut storage = command.spawn().unwrap();
+    for worker in &workers {
+        wait_until("the worker is ready although it is reported as unreachable", || {
+            let network = serde_json::from_str(&fetch_from(&cluster, &worker.name, "/v1/health").1);
+            let is_reported = network
+                .is_ok_and(|network| find_problem(&network, "node_down", &worker.name).is_some());
+            is_reported && fetch_from(&cluster, &worker.name, "/ready").0 == 200
+        });
+    }
+    storage.kill().and_then(|()| storage.wait()).unwrap();
+}

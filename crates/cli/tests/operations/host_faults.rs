@@ -219,13 +219,12 @@ async fn message_is_assigned_right_after_a_step_of_the_clock() {
     .await;
 }
 
-/// An issue in `docs/known-issues.md` or the README.
 #[tokio::test]
 async fn message_signed_right_after_a_step_of_the_clock_is_assigned() {
     let name = "message_signed_right_after_a_step_of_the_clock_is_assigned";
     run_after_clock_step(name, async |client, key, process| {
         let result = client.submit(client.sign_message(&key, process, "")).await;
-        expect_failure!(assert!(result.is_ok()));
+        assert_eq!(result.unwrap().slot(), 2);
     })
     .await;
 }

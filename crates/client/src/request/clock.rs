@@ -2,16 +2,21 @@
 
 use std::sync::atomic::Ordering;
 
+use rustix::time::{ClockId, clock_gettime};
 use veract_protocol::limits::MAX_TIMESTAMP_SKEW;
-use veract_protocol::{ReportQuery, Timestamp};
+use veract_protocol::{ReportQuery, SECOND, Timestamp};
 
 use super::Requester;
 use crate::{Result, get_wall_time};
 
 impl Requester {
     /// Returns this machine's clock, corrected if [`Self::synchronize`] has found it to be wrong.
+    /// After the first such check, a step of that clock does not change the result.
     pub fn get_network_time(&self) -> Timestamp {
-        get_wall_time().saturating_add_signed(self.shared.clock_offset.load(Ordering::Relaxed))
+        match self.shared.clock_offset.load(Ordering::Relaxed) {
+            0 => get_wall_time(),
+            offset => get_boot_time().wrapping_add_signed(offset),
+        }
     }
 
     /// Like [`Self::get_network_time`], but first repeats a check of the clock that has failed.
@@ -30,6 +35,9 @@ impl Requester {
         self.shared.is_clock_unconfirmed.store(is_doubtful, Ordering::Release);
         if is_doubtful {
             let _ = self.with_lookup_timeout(1).measure_clock_offset().await;
+        } else {
+            let (offset, order) = (compute_boot_offset(get_wall_time()), Ordering::Relaxed);
+            _ = self.shared.clock_offset.compare_exchange(0, offset, order, order);
         }
     }
 
@@ -39,14 +47,31 @@ impl Requester {
             process: None,
             message_id: None,
         };
-        let sent_at = get_wall_time();
-        let quorum = self.read_reports(query).await?;
-        let (time, received_at) = (quorum.get_time(), get_wall_time().max(sent_at));
-        let offset = time.wrapping_sub(time.clamp(sent_at, received_at)) as i64;
-        if self.shared.clock_offset.swap(offset, Ordering::Relaxed) == 0 && offset != 0 {
-            tracing::info!(offset_us = offset, "this machine's clock differs from the network's");
+        let sent_at = get_boot_time();
+        let time = self.read_reports(query).await?.get_time();
+        let (elapsed, wall_time) = (get_boot_time() - sent_at, get_wall_time());
+        let network_time = wall_time.clamp(time, time.saturating_add(elapsed));
+        let previous =
+            self.shared.clock_offset.swap(compute_boot_offset(network_time), Ordering::Relaxed);
+        if previous == 0 && network_time != wall_time {
+            let offset_us = network_time.wrapping_sub(wall_time) as i64;
+            tracing::info!(offset_us, "this machine's clock differs from the network's");
         }
         self.shared.is_clock_unconfirmed.store(false, Ordering::Release);
         Ok(())
     }
+}
+
+/// Returns the microseconds since the machine's start. Unlike `Instant`, they include a suspension.
+fn get_boot_time() -> u64 {
+    #[cfg(target_os = "linux")]
+    let time = clock_gettime(ClockId::Boottime);
+    #[cfg(not(target_os = "linux"))]
+    let time = clock_gettime(ClockId::Monotonic);
+    time.tv_sec as u64 * SECOND + time.tv_nsec as u64 / 1_000
+}
+
+/// Returns the microseconds from [`get_boot_time`] to `time`, which is the present.
+fn compute_boot_offset(time: Timestamp) -> i64 {
+    time.wrapping_sub(get_boot_time()) as i64
 }

@@ -108,6 +108,10 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     /// Like [`Self::receive_response`], and returns `None` whenever an attempt may have become late.
     pub async fn receive_event(&mut self) -> Result<Option<NodeResponse>> {
         self.requester.require_kept_history()?;
+        // Only the registry of the recovery ends this failure.
+        if !matches!(self.request, Request::GetRegistry { .. }) {
+            self.requester.require_observed_epoch()?;
+        }
         let now = Instant::now();
         let remaining = self.requester.timeout.saturating_sub(now - self.started_at);
         if remaining.is_zero() {

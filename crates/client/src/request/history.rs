@@ -4,10 +4,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::{join_all, pending};
 use parking_lot::Mutex;
-use veract_packets::Request;
+use rand::seq::SliceRandom;
+use veract_packets::{Request, Response};
 use veract_protocol::{
-    Error, LaneId, NodeId, RESTORE_REMEDY, RecoveryEpoch, Registry, RegistryUpdate, get_term_epoch,
+    Certificate, Error, LaneId, NodeId, NodeRole, RESTORE_REMEDY, RecoveryEpoch, Registry,
+    RegistryUpdate, Signed, get_term_epoch,
 };
 
 use super::failover::Failover;
@@ -16,6 +19,9 @@ use crate::{ClientError, Result};
 
 /// How long a client that makes requests uses its history before it asks a majority again.
 const HISTORY_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+/// If no majority of the storage nodes has answered after this long, some workers are asked too.
+const WORKER_QUERY_DELAY: Duration = Duration::from_millis(250);
+const QUERIED_WORKER_COUNT: usize = 8;
 
 /// What a client knows about the history of its registry.
 pub(super) struct HistoryCheck(Mutex<HistoryState>);
@@ -27,12 +33,19 @@ struct HistoryState {
     started_at: Option<Instant>,
     /// The registry of a recovery that has lost a record on which this client relies.
     replacement: Option<Arc<Registry>>,
+    /// The highest epoch that a worker has shown since a majority last answered.
+    observed_epoch: RecoveryEpoch,
 }
 
 impl HistoryCheck {
     pub fn new(base: Arc<Registry>) -> Self {
         let unconfirmed_base = Some(base);
-        Self(Mutex::new(HistoryState { unconfirmed_base, started_at: None, replacement: None }))
+        Self(Mutex::new(HistoryState {
+            unconfirmed_base,
+            started_at: None,
+            replacement: None,
+            observed_epoch: 0,
+        }))
     }
 }
 
@@ -68,10 +81,22 @@ impl Requester {
         Err(ClientError::InvalidAnswer(Error::InvalidProof(cause)))
     }
 
+    /// Fails while a worker has shown a recovery that no storage node which this client reaches knows of.
+    pub(super) fn require_observed_epoch(&self) -> Result<()> {
+        let epoch = self.shared.history.0.lock().observed_epoch;
+        if epoch == 0 || epoch <= self.registry().recovery_epoch() {
+            return Ok(());
+        }
+        let cause =
+            format!("the storage nodes that respond have missed the recovery of epoch {epoch}");
+        Err(ClientError::Timeout { timeout: self.timeout, cause })
+    }
+
     /// Records that a majority has shown no later recovery than that of this client's registry.
     pub(super) fn record_confirmed_history(&self) {
         let mut state = self.shared.history.0.lock();
         (state.unconfirmed_base, state.started_at) = (None, Some(Instant::now()));
+        state.observed_epoch = 0;
     }
 
     /// Starts [`Self::check_history`] in the background, if `is_doubtful` or the last check is old.
@@ -93,6 +118,40 @@ impl Requester {
     /// Returns a verified registry with a later recovery epoch than this client's. It asks a majority
     /// of the control lane's replicas, or those that respond within a look-up's timeout.
     pub(super) async fn find_later_history(&self) -> Option<Arc<Registry>> {
+        let query_workers = async {
+            tokio::time::sleep(WORKER_QUERY_DELAY).await;
+            self.query_worker_epochs().await;
+            pending().await
+        };
+        tokio::select! {
+            biased;
+            later = self.query_replica_histories() => later,
+            later = query_workers => later,
+        }
+    }
+
+    /// Raises `observed_epoch` to that of the certificates which some workers hold.
+    async fn query_worker_epochs(&self) {
+        let (requester, registry) = (self.with_lookup_timeout(1), self.registry());
+        let nodes = registry.nodes().iter();
+        let mut workers = Vec::from_iter(
+            nodes.filter(|node| node.role != NodeRole::Storage && node.can_connect()),
+        );
+        workers.shuffle(&mut rand::rng());
+        let query_worker = async |node: NodeId| {
+            let request = Request::GetControlCertificate;
+            if let Ok(Response::Certificate(Some(certificate))) =
+                requester.request_node(node, LaneId::CONTROL, request).await
+                && has_storage_vote(&registry, &certificate)
+            {
+                let epoch = &mut self.shared.history.0.lock().observed_epoch;
+                *epoch = get_term_epoch(certificate.vote.term).max(*epoch);
+            }
+        };
+        join_all(workers.iter().take(QUERIED_WORKER_COUNT).map(|node| query_worker(node.id))).await;
+    }
+
+    async fn query_replica_histories(&self) -> Option<Arc<Registry>> {
         if let Some(later) = self.find_replacement() {
             return Some(later);
         }
@@ -164,6 +223,15 @@ impl Requester {
 /// Returns the recovery epoch that the certificate of `update` claims.
 fn get_update_epoch(update: &RegistryUpdate) -> RecoveryEpoch {
     get_term_epoch(update.proof.lane_proof.certificate.certificate.vote.term)
+}
+
+/// Whether an admitted storage node has signed `certificate`, whose replica set `registry` may lack.
+fn has_storage_vote(registry: &Registry, certificate: &Certificate) -> bool {
+    let is_admitted = |node: NodeId| registry.get_node(node).is_ok_and(|node| node.can_connect());
+    let mut admitted = certificate.signatures.iter().filter(|(signer, _)| is_admitted(*signer));
+    admitted.next().is_some_and(|&(signer, signature)| {
+        Signed { statement: certificate.vote, signer, signature }.verify(registry).is_ok()
+    })
 }
 
 fn describe_loss(later: &Registry, known: &Registry) -> String {

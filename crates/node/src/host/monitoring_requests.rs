@@ -27,7 +27,8 @@ pub(super) struct MonitoringServer {
 }
 
 impl<R: Role> Host<R> {
-    /// Makes `handler` answer `GetObservation`, `GetAssessment` and `ReportAudit`, on the current runtime.
+    /// Makes `handler` answer `GetObservation`, `GetAssessment`, `ReportAudit` and `GetControlCertificate`,
+    /// on the current runtime.
     pub(crate) fn serve_monitoring(&self, handler: Handler) {
         let permits = Arc::new(Semaphore::new(MAX_PENDING_REQUESTS));
         self.monitoring.get_or_init(|| MonitoringServer {
@@ -53,7 +54,10 @@ impl<R: Role> Host<R> {
         };
         if !matches!(
             *request,
-            Request::GetObservation | Request::GetAssessment | Request::ReportAudit(_)
+            Request::GetObservation
+                | Request::GetAssessment
+                | Request::ReportAudit(_)
+                | Request::GetControlCertificate
         ) {
             return false;
         }

@@ -22,7 +22,7 @@ use veract_health::{
 };
 use veract_log_store::{DirectoryDisk, Store};
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, NodeId, Result};
+use veract_protocol::{Error, LaneId, NodeId, NodeRole, Result};
 use veract_state_machine::Role;
 use veract_storage::Archive;
 use veract_transport::Endpoint;
@@ -85,10 +85,15 @@ pub(crate) struct LocalState {
 impl LocalState {
     /// Returns why this node cannot work, or else why no message can settle.
     pub fn find_obstacle<'a>(&'a self, assessment: &'a Assessment) -> Option<&'a Problem> {
+        // A worker dials the storage nodes, so it works although they cannot dial it. Right after its
+        // start, the problem may instead be that of its last process.
+        let needs_no_dial =
+            self.snapshot.report.role != NodeRole::Storage && self.observation.was_running_for(0);
         let is_own = |problem: &&Problem| {
             problem.severity == Severity::Degraded
                 && problem.nodes == [self.snapshot.report.name.as_str()]
                 && !LOCAL_KINDS.contains(&problem.kind)
+                && !(problem.kind == ProblemKind::NodeDown && needs_no_dial)
                 // Its gateway still works, and taking it out of service would not speed up any commit.
                 && problem.kind != ProblemKind::SlowCommits
                 // An untrusted scheduler must not be able to take gateways out of service.
@@ -271,6 +276,11 @@ impl Monitor {
         let json = match request {
             Request::ReportAudit(report) => {
                 return self.auditors.lock().record_report(report).map(|()| Response::Done);
+            }
+            Request::GetControlCertificate => {
+                let mut certificates = self.client.registry().list_latest_certificates();
+                certificates.retain(|certificate| certificate.vote.lane == LaneId::CONTROL);
+                return Ok(Response::Certificate(certificates.pop()));
             }
             Request::GetAssessment if self.assessor.is_status_scanner() => {
                 serde_json::to_vec(&self.assessor.get_timed_assessment().await)

@@ -198,9 +198,12 @@ fn assert_no_wrong_answer(fault: Fault) {
         };
         match claim {
             Claim::NeedsMajority => is_in_minority,
-            // No node that the caller reaches knows of the restore.
+            // No node that the stale node's gateway reaches knows of the restore.
             Claim::Entries(_) | Claim::Prefix(_) | Claim::Diagnosis => {
-                !is_in_minority || fault != Fault::MissedRestore
+                let is_command = matches!(caller, Caller::Command(_));
+                !is_in_minority
+                    || fault != Fault::MissedRestore
+                    || is_command && claim != Claim::Diagnosis
             }
             _ => true,
         }
@@ -225,8 +228,8 @@ fn assert_no_wrong_answer(fault: Fault) {
     }
     assert!(violations.is_empty(), "{}", violations.join("\n"));
     if fault == Fault::MissedRestore {
-        let log =
-            run_command(&network, network::ONLY_STALE, &network.fill_template("log {process}"));
+        let request = network.fill_template("GET /v1/processes/{process}/log");
+        let log = send_request(&network, &network.stale_name, &request);
         expect_failure!(assert!(
             !matches!(&log, Answer::Success(text) if network.has_lost_id(text))
         ));
