@@ -54,14 +54,19 @@ pub(crate) fn track_log_positions(
     // A draining node votes until its lanes have moved.
     let is_draining =
         registry.get_node(node_id).is_ok_and(|node| node.status == NodeStatus::Draining);
-    let is_rolled_back = saved.iter().any(|(lane, position)| {
-        (is_draining || registry.get_replicas(*lane).contains(&node_id))
-            && is_log_behind(&store.open_lane(*lane), *position)
+    let (mut positions, mut is_rolled_back) = (saved.clone(), false);
+    // The position of a lane that the node has left may be that of an earlier disk. It would make this
+    // disk look rolled back once the lane returns.
+    positions.retain(|lane, position| {
+        let is_replica = is_draining || registry.get_replicas(*lane).contains(&node_id);
+        let is_behind = is_log_behind(&store.open_lane(*lane), *position);
+        is_rolled_back |= is_replica && is_behind;
+        is_replica || !is_behind
     });
     if is_rolled_back {
         tracing::warn!(?path, "the data directory lacks blocks that this node has stored");
     }
-    start_writer(store.clone(), registry.clone(), path, saved);
+    start_writer(store.clone(), registry.clone(), path, saved, positions);
     Ok(is_rolled_back)
 }
 
@@ -90,12 +95,17 @@ fn read_positions(network_id: NetworkId, path: &Path) -> Result<Positions, Confi
     }
 }
 
-/// Starts the thread that updates the file at `path`, which holds `saved`.
-fn start_writer(store: Arc<Store>, registry: Arc<Registry>, path: PathBuf, mut saved: Positions) {
+/// Starts the thread that updates the file at `path`, which holds `saved`, starting from `positions`.
+fn start_writer(
+    store: Arc<Store>,
+    registry: Arc<Registry>,
+    path: PathBuf,
+    mut saved: Positions,
+    mut positions: Positions,
+) {
     let mut has_failed = false;
     std::thread::spawn(move || {
         loop {
-            let mut positions = saved.clone();
             let is_raft_log =
                 |lane: &LaneId| registry.parameters().get_committing_lane(*lane) == *lane;
             for lane in store.list_lane_ids().into_iter().filter(is_raft_log) {
@@ -108,7 +118,7 @@ fn start_writer(store: Arc<Store>, registry: Arc<Registry>, path: PathBuf, mut s
                 continue;
             }
             match save_positions(&store, registry.network_id(), &positions, &path) {
-                Ok(()) => (saved, has_failed) = (positions, false),
+                Ok(()) => (saved, has_failed) = (positions.clone(), false),
                 Err(_) if has_failed => {}
                 Err(error) => {
                     tracing::warn!(?path, %error, "cannot save the log positions that reveal a rollback");
@@ -136,4 +146,38 @@ fn save_positions(
         file.set_len(bytes.len() as u64)?;
     }
     Ok(file.sync_data()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use veract_log_store::{MemoryDisk, StoreOptions};
+    use veract_protocol::{Parameters, testing::build_genesis};
+
+    use super::*;
+
+    #[test]
+    fn position_of_an_earlier_disk_is_dropped_for_a_lane_that_the_node_has_left() {
+        let parameters = Parameters { replication_factor: Some(1), ..Parameters::default() };
+        let registry = Arc::new(Registry::new(build_genesis(parameters, 2, 3, 5)).unwrap());
+        let (network_id, lane) = (registry.network_id(), LaneId(0));
+        for node in registry.get_replicas(LaneId::CONTROL) {
+            let directory = tempfile::tempdir().unwrap();
+            let key_file = directory.path().join("node.key");
+            let disk = Arc::new(MemoryDisk::new(1));
+            let store = Store::open(disk, network_id, StoreOptions::for_simulation()).unwrap();
+            let saved = Positions::from([(lane, (Term(1), 9))]);
+            let path = key_file.with_added_extension(FILE_EXTENSION);
+            save_positions(&store, network_id, &saved, &path).unwrap();
+            let is_replica = registry.get_replicas(lane).contains(node);
+            assert_eq!(
+                track_log_positions(&store, &registry, *node, &key_file).unwrap(),
+                is_replica
+            );
+            let is_updated = (0..600).any(|_| {
+                std::thread::sleep(POLL_INTERVAL);
+                (read_log_positions(network_id, &key_file).unwrap() == saved) == is_replica
+            });
+            assert!(is_updated, "node {node}");
+        }
+    }
 }

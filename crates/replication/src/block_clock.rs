@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use veract_protocol::{SECOND, Timestamp};
+use veract_protocol::{SECOND, Timestamp, limits::MAX_TIMESTAMP_SKEW};
 use veract_state_machine::Instant;
 
 use crate::timing::HEARTBEAT_INTERVAL;
@@ -33,12 +33,19 @@ pub(crate) struct BlockClock {
     correction: (u64, Timestamp),
     /// The time of the last block in the node's other log. No reading is lower.
     pub minimum_time: Timestamp,
+    /// How much block time may have passed after the last block while it was ahead of the wall clocks.
+    pub max_unrecorded_time: u64,
 }
 
 impl BlockClock {
     /// Returns `None` until the clock has followed a leader or a median.
     pub fn read_time(&self, now: Instant) -> Option<Timestamp> {
         self.extrapolate(now, if self.is_lead_confirmed { self.lead } else { 0 })
+    }
+
+    /// Whether block time is more than `margin` ahead of a majority of the wall clocks.
+    pub fn is_ahead(&self, margin: u64) -> bool {
+        self.is_lead_confirmed && self.lead > margin
     }
 
     /// Moves towards the range that holds the `median` of the wall clocks, as a leader whose last
@@ -56,7 +63,10 @@ impl BlockClock {
         self.jump_started_at = is_jump.then_some(started_at);
         let target =
             if is_jump && now < started_at + JUMP_CONFIRMATION_TIME { 0 } else { lower_bound };
-        let time = current.unwrap_or(self.minimum_time).max(block_time).max(target);
+        let was_ahead = block_time > upper_bound.saturating_add(MAX_TIMESTAMP_SKEW);
+        let resumed_time = block_time + if was_ahead { self.max_unrecorded_time } else { 0 };
+        let time =
+            current.unwrap_or(self.minimum_time.max(resumed_time)).max(block_time).max(target);
         self.anchor = Some((time, now));
         (self.lead, self.is_lead_confirmed) = (time.saturating_sub(upper_bound), true);
     }

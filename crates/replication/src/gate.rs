@@ -66,6 +66,8 @@ impl DiskOrigin {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PollAnswer {
     pub is_ready: bool,
+    /// Whether the witness of the member's host shows that its disk is intact.
+    pub is_resumed: bool,
     /// Whether an operator has accepted data loss on the member, which is not past its gate yet.
     pub is_overridden: bool,
     pub origin: DiskOrigin,
@@ -187,6 +189,17 @@ impl Poll {
         sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, has_answered)))
     }
 
+    /// Returns whether `poller` has resumed, and a majority of each reported set has forgotten nothing.
+    /// One of those would know an incarnation of `poller` that has voted on another disk since.
+    pub fn can_resume(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
+        let is_intact = |node| {
+            self.answers.get(&node).is_some_and(|answer| answer.is_ready || answer.is_resumed)
+        };
+        let sets = self.select_sets(replica_sets);
+        self.answers.get(&poller).is_some_and(|answer| answer.is_resumed)
+            && sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, is_intact)))
+    }
+
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
     pub fn is_complete_with_data_loss_override(
         &self,
@@ -222,6 +235,25 @@ impl Poll {
                 && answer.last.height > 0
                 && get_term_epoch(answer.last.term) <= known_epoch
         })
+    }
+
+    /// Returns whether `lane` has a log of its own, and silent members may hold slots whose messages
+    /// other lanes keep. `accept-data-loss` checks that too, but members can stop before the poll ends.
+    pub fn may_lose_source_slots(&self, registry: &Registry, lane: LaneId) -> bool {
+        let parameters = registry.parameters();
+        let lacks_intact_half = |members: &Vec<NodeId>| {
+            let answers = members.iter().filter_map(|member| self.answers.get(member));
+            let intact = answers
+                .filter(|answer| answer.origin == DiskOrigin::Live && answer.last.height > 0);
+            2 * intact.count() < members.len()
+        };
+        let sets = registry.get_replica_sets(lane);
+        lane != LaneId::CONTROL
+            && !parameters.has_cuts()
+            && parameters.lane_count > 1
+            && parameters.get_lane_range(lane).opened_version.is_some()
+            && !self.answers.values().any(|answer| answer.origin.is_restored())
+            && self.select_sets(sets).is_none_or(|sets| sets.into_iter().all(lacks_intact_half))
     }
 
     /// Returns the lowest epoch of the backups, if all logs that answered and have blocks are from one.
@@ -328,6 +360,7 @@ mod tests {
         let sets = [(0..member_count).map(NodeId).collect::<Vec<_>>()];
         let answer = PollAnswer {
             is_ready,
+            is_resumed: false,
             is_overridden: false,
             origin: DiskOrigin::Live,
             initial_epoch: 0,

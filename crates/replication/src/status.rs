@@ -99,8 +99,9 @@ impl fmt::Display for GateStatus {
                 write!(
                     formatter,
                     "for an operator to accept data loss, because node {observer} holds the \
-                     certificate of block {height}, which the replicas have lost; see \"Disk \
-                     snapshots\" in docs/operations.md"
+                     certificate of block {height}, which the replicas have lost. If these \
+                     disks have replaced their own snapshots, set aside each `latest.certificates` \
+                     instead; see \"Disk snapshots\" in docs/operations.md"
                 )
             }
             Self::Repairing { segment_count } => write!(

@@ -6,7 +6,7 @@ use veract_archive::{Archive, ArchiveOptions};
 use veract_log_store::Store;
 use veract_packets::{Packet, Request};
 use veract_protocol::{Identity, LaneId, Registry, Result, admission::CacheLimits};
-use veract_replication::{DiskOrigin, ObservedCertificates};
+use veract_replication::{DiskOrigin, ObservedCertificates, WitnessStore};
 use veract_state_machine::{Peer, Role};
 
 use crate::{
@@ -58,6 +58,12 @@ impl StorageRole {
         self
     }
 
+    /// Lets the restart gates recognize an intact disk by the records of `store`.
+    pub fn with_witness_store(mut self, store: Option<Arc<dyn WitnessStore>>) -> Self {
+        self.get_unshared_node().witness_store = store;
+        self
+    }
+
     /// Makes this node take part in the archive, on a tier that is large enough for `options`.
     pub fn with_archive(mut self, options: ArchiveOptions) -> Self {
         let node = self.get_unshared_node();
@@ -88,8 +94,10 @@ impl Role for StorageRole {
             let set = certificate.and_then(|last| sets.get(last.vote.membership as usize));
             set.is_some_and(|set| set.contains(&node_id))
         };
+        // A drained node serves its checkpoints' objects through the control lane.
         let lanes = lanes.filter(|lane| {
-            registry.get_replicas(*lane).contains(&node_id)
+            *lane == LaneId::CONTROL
+                || registry.get_replicas(*lane).contains(&node_id)
                 || parameters.has_cuts() && is_active_in_cuts()
         });
         let mut logs = Vec::from_iter(lanes.map(|lane| parameters.get_committing_lane(lane)));

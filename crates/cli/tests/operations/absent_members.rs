@@ -78,9 +78,41 @@ async fn last_running_storage_node_is_not_drained_and_serves_if_it_was() {
     assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 2);
 }
 
-/// The restarted node cannot rule out that only it and the lost ones stored a block.
 #[test]
-fn restart_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() {
+fn majority_continues_after_restarts_of_its_processes_beside_two_lost_members() {
+    let cluster = start_cluster(Layout { storage_count: 5, ..SMALL_LAYOUT });
+    let user = User::new(&cluster);
+    let send = format!("send {} --wait --timeout 60", user.spawn_process("example:counter --wait"));
+    ["storage-3", "storage-4"].into_iter().for_each(|name| cluster.kill_node(name).unwrap());
+    let names = ["storage-0", "storage-1", "storage-2"];
+    for (slot, names) in [(2, &names[..1]), (3, &names), (4, &names)] {
+        names.iter().for_each(|name| cluster.kill_node(name).unwrap());
+        names.iter().for_each(|name| cluster.start_node(name).unwrap());
+        names.iter().for_each(|name| wait_for_report(&cluster, name));
+        assert_eq!(user.run_lines(&send)[0]["slot"], slot);
+    }
+    wait_until("the node is ready", || {
+        crate::health::fetch_from(&cluster, names[0], "/ready").0 == 200
+    });
+    let accept = "network accept-data-loss --config nodes/storage-0/node.toml --yes";
+    assert_eq!(run_json(user.directory, accept)["lanes"], serde_json::json!([]));
+}
+
+#[test]
+fn only_storage_node_restarts_without_an_added_node_that_never_started() {
+    let cluster = start_cluster(MINIMAL_LAYOUT);
+    let user = User::new(&cluster);
+    let process = user.spawn_process("example:counter --wait");
+    run_json(user.directory, "network add-node --role storage --host 127.0.0.1");
+    cluster.kill_node("storage-0").unwrap();
+    cluster.start_node("storage-0").unwrap();
+    wait_for_report(&cluster, "storage-0");
+    assert_eq!(user.run_lines(&format!("send {process} --wait --timeout 60"))[0]["slot"], 2);
+}
+
+/// The rebooted node cannot rule out that only it and the lost ones stored a block.
+#[test]
+fn reboot_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() {
     for has_keys in [true, false] {
         let cluster = start_cluster(Layout { storage_count: 5, ..SMALL_LAYOUT });
         let user = User::new(&cluster);
@@ -92,14 +124,35 @@ fn restart_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() 
         let send = format!("send {process} --wait --timeout 90");
         assert_eq!(user.run_lines(&send)[0]["slot"], 2);
         cluster.kill_node("storage-0").unwrap();
+        remove_witnesses(&cluster);
         cluster.start_node("storage-0").unwrap();
         wait_for_report(&cluster, "storage-0");
         if has_keys {
             cluster.start_all_nodes().unwrap();
         } else {
-            run_json(path, "network accept-data-loss --config nodes/storage-0/node.toml --yes");
+            let accept = "network accept-data-loss --config nodes/storage-0/node.toml";
+            assert_failure(path, accept, 2, "may hold later slots: storage-3, storage-4");
+            let result = run_json(path, &format!("{accept} --yes"));
+            assert_eq!(result["unchecked_nodes"], serde_json::json!(["storage-3", "storage-4"]));
         }
         cluster.wait_until_ready(TEST_TIMEOUT).unwrap();
         assert_eq!(user.run_lines(&send)[0]["slot"], 3);
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drained_node_serves_objects_after_a_restart() {
+    let cluster = start_cluster(Layout { storage_count: 4, ..SMALL_LAYOUT });
+    let path = &cluster.directory().0;
+    run_json(path, "network drain-node storage-0");
+    cluster.kill_node("storage-0").unwrap();
+    cluster.start_node("storage-0").unwrap();
+    let client = Client::new(cluster.registry().clone());
+    let node = cluster.registry().find_node_by_name("storage-0").unwrap().id;
+    wait_until("the drained node answers", || {
+        let request = veract_packets::Request::GetObjects(Vec::new());
+        let response = client.request_node(node, LaneId::CONTROL, request);
+        tokio::task::block_in_place(|| futures::executor::block_on(response)).is_ok()
+    });
+    assert_eq!(run_json(path, "network remove-node storage-0")["status"], "removed");
 }

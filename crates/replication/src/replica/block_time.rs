@@ -31,6 +31,16 @@ impl Replica {
         self.block_clock.minimum_time = time;
     }
 
+    /// On the leader, returns whether block time is ahead of the wall clocks.
+    pub fn is_block_time_ahead(&self) -> bool {
+        self.block_clock.is_ahead(MAX_TIMESTAMP_SKEW)
+    }
+
+    /// Makes a log that restarts with its block time ahead resume `duration` after its last block.
+    pub fn set_max_unrecorded_time(&mut self, duration: u64) {
+        self.block_clock.max_unrecorded_time = duration;
+    }
+
     /// Sets the block clock at the start of a term. Returns false if the time cannot be determined.
     pub(super) fn start_block_clock<C>(&mut self, context: &Context<C>) -> bool {
         if self.block_clock.read_time(context.now).is_none() {

@@ -6,7 +6,10 @@ use veract_protocol::{Height, NodeId, Term, decode, encode};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
-use crate::{incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body};
+use crate::{
+    incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body,
+    witness::DurableState,
+};
 
 const METADATA_VERSION: u8 = 1;
 
@@ -86,6 +89,7 @@ impl Replica {
         let current = (self.get_term(), self.incarnations.digest());
         if current != self.written_metadata {
             self.written_metadata = current;
+            self.record_written_metadata(self.get_term());
             let metadata = Metadata {
                 term: self.get_term(),
                 incarnations: self.incarnations.as_map().clone(),
@@ -98,9 +102,9 @@ impl Replica {
 
     pub(super) fn flush_writes<C: From<Completion>>(&mut self, context: &mut Context<C>) {
         if let Some(offset) = self.sync_queue.start_sync(self.clock.uptime) {
-            let store = self.store.clone();
+            let (store, state) = (self.store.clone(), self.get_written_state());
             context.spawn(TaskKind::Sync, move || {
-                Completion(TaskResult::Sync { offset, result: store.sync() }).into()
+                Completion(TaskResult::Sync { offset, state, result: store.sync() }).into()
             });
         }
         self.release_outputs(context);
@@ -110,10 +114,11 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         offset: WriteOffset,
+        state: DurableState,
         result: Result<(), StoreError>,
     ) {
         match &result {
-            Ok(()) => {}
+            Ok(()) => self.record_durable_state(offset, state),
             Err(StoreError::Full) => context.count("replication_full_disk_syncs", 1),
             Err(error) => {
                 return context.halt(format!("fsync of lane {} failed: {error}", self.lane));

@@ -190,11 +190,13 @@ impl Replica {
         self.lane == LaneId::CONTROL || get_term_epoch(term) == self.epochs.recorded
     }
 
-    /// Whether the term and the last certificate belong to the registry's history.
+    /// Whether the term and the last certificate belong to the registry's history, and no node has
+    /// shown a later one.
     pub(super) fn is_in_current_history(&self) -> bool {
         let certified_term = self.get_certificate().map(|certificate| certificate.vote.term);
         self.is_recorded_term(self.get_term())
             && self.is_recorded_term(certified_term.unwrap_or_default())
+            && get_term_epoch(certified_term.unwrap_or_default()) >= self.rollback.observed_epoch
     }
 
     /// Only the clocks order two recoveries from one backup, so a single wrong one must not decide.

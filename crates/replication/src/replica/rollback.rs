@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veract_protocol::{Height, NodeId, Registry, Term, Vote, get_term_epoch};
+use veract_protocol::{Height, NodeId, RecoveryEpoch, Registry, Term, Vote, get_term_epoch};
 use veract_state_machine::Context;
 
 use super::Replica;
@@ -24,6 +24,8 @@ pub(super) struct RollbackCheck {
     forwarded: Option<(Term, Vote)>,
     /// The sender and the height of the certificate that keeps the gate closed.
     pub lost_block: Option<(NodeId, Height)>,
+    /// The highest epoch of any observed certificate.
+    pub observed_epoch: RecoveryEpoch,
 }
 
 impl RollbackCheck {
@@ -77,6 +79,8 @@ impl Replica {
         let Some(observed_certificates) = &self.rollback.observed_certificates else { return };
         let mut certificates = std::mem::take(&mut self.rollback.certificates);
         certificates.extend(observed_certificates.take_certificates(self.lane));
+        let epochs = certificates.values().map(|certificate| get_term_epoch(certificate.vote.term));
+        self.rollback.observed_epoch = epochs.fold(self.rollback.observed_epoch, u64::max);
         // A data log's term follows the registry's epoch, also before its own loss is accepted.
         let is_polling = self.gate == Gate::Polling;
         let epoch =

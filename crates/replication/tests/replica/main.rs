@@ -14,6 +14,7 @@ mod random_faults;
 mod relay;
 mod restart_gate;
 mod restores;
+mod resumption;
 mod rollbacks;
 mod skipped_sets;
 mod storage_faults;

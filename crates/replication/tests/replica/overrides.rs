@@ -1,6 +1,9 @@
 //! Override for data loss on nodes that cannot reach the others.
 
-use veract_protocol::{LaneId, MILLISECOND, SECOND, get_term_epoch, testing::START_TIME};
+use veract_protocol::{
+    LaneId, MILLISECOND, Parameters, Registry, SECOND, get_term_epoch,
+    testing::{START_TIME, build_genesis},
+};
 use veract_replication::DiskOrigin;
 
 use crate::{
@@ -157,5 +160,27 @@ fn survivor_forgets_the_certified_height_of_the_abandoned_history() {
         assert!(status.lag == 0 && !status.is_behind, "{status:?}");
         cluster.kill_node(0);
         cluster.commit_blocks(1);
+    }
+}
+
+#[test]
+fn data_loss_override_of_a_separate_lane_waits_while_a_stopped_member_may_have_the_only_copy() {
+    for has_empty_disk in [false, true] {
+        let mut cluster = Cluster::new(3, LaneId(0), 1);
+        let parameters =
+            Parameters { lane_count: 2, replication_factor: Some(3), ..Parameters::default() };
+        cluster.registry = Registry::new(build_genesis(parameters, 4, 5, 3)).unwrap().into();
+        (0..3).for_each(|index| cluster.start_node(index));
+        cluster.commit_blocks(1);
+        cluster.wait_until_converged(SECOND);
+        (0..3).for_each(|index| cluster.kill_node(index));
+        cluster.start_node(0);
+        accept_data_loss(&mut cluster, &[0]);
+        match has_empty_disk {
+            true => cluster.restart_with_empty_disk(1),
+            false => cluster.start_node(1),
+        }
+        cluster.run_for(7 * SECOND);
+        assert_eq!(cluster.get_count("replication_gate_overrides") > 0, !has_empty_disk);
     }
 }

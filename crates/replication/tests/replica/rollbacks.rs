@@ -136,3 +136,19 @@ fn certificate_of_a_recovery_that_the_registry_lacks_stops_a_running_lane() {
     run_certificate_queries(&mut cluster, 5, Some(&Arc::new(Certificate { vote, signatures })));
     assert_eq!(cluster.find_leader(), None);
 }
+
+#[test]
+fn certificate_of_a_later_recovery_ends_the_reads_of_an_isolated_follower() {
+    let mut cluster = Cluster::start(3);
+    restart_with_observed_certificates(&mut cluster, &[2]);
+    cluster.wait_until_converged(SECOND);
+    cluster.connect_only(&[&[0, 1], &[2]]);
+    run_certificate_queries(&mut cluster, 2, None);
+    assert!(cluster.get_replica(2).is_ready());
+    let stored = cluster.get_replica(2).get_certificate().unwrap().vote;
+    let vote = Vote { term: veract_protocol::get_first_term(7).next(), ..stored };
+    let sign_vote = |id| (id, build_identity(&cluster.registry, id).sign(vote.compute_digest()));
+    let signatures = cluster.nodes[..2].iter().map(|node| sign_vote(node.id)).collect();
+    run_certificate_queries(&mut cluster, 1, Some(&Arc::new(Certificate { vote, signatures })));
+    assert!(!cluster.get_replica(2).is_ready());
+}

@@ -165,3 +165,26 @@ fn control_lane_keeps_the_time_of_data_lanes_with_their_own_logs() {
     let skew = get_time(*lane).abs_diff(get_time(LaneId::CONTROL));
     assert!(skew < 30 * SECOND, "the skew is {skew} us");
 }
+
+#[test]
+fn restarts_put_no_busy_lane_further_ahead_of_the_control_lane() {
+    let mut layout = Layout::default();
+    layout.parameters.replication_factor = Some(3);
+    let mut simulation = Simulation::with_layout(1, layout);
+    advance_all_clocks(&mut simulation.world, 40 * SECOND);
+    simulation.world.run_for(41 * SECOND);
+    let get_time =
+        |world: &World, lane| world.oracle.get_lane_blocks(lane).last().unwrap().metadata.time;
+    for nonce in 0..5 {
+        simulation.world.run_for(15 * SECOND);
+        let time = get_time(&simulation.world, LaneId::CONTROL);
+        let message = simulation.sign_with_expiry(nonce, time + 100 * SECOND);
+        let Simulation { world, lane, .. } = &mut simulation;
+        world.submit_messages([message]);
+        world.wait_until("the assignment", 10 * SECOND, |world| world.client.is_idle());
+        world.inject_fault(Fault::Kill(world.list_nodes(NodeRole::Storage)), SECOND);
+        world.run_for(3 * SECOND);
+        let lead = get_time(world, *lane).saturating_sub(get_time(world, LaneId::CONTROL));
+        assert!(lead < 2 * SECOND, "after restart {nonce} the lane leads by {lead} us");
+    }
+}

@@ -25,6 +25,9 @@ use crate::{
 
 /// Under a `replication_factor`, the control lane gets a block after this much block time without one.
 const MAX_CONTROL_BLOCK_AGE: Timestamp = 10 * SECOND;
+/// The same while block time is ahead of the clocks. A restart then resumes this long after the last block,
+/// so that no busy data lane gains on the control lane.
+const MAX_CONTROL_BLOCK_AGE_WHILE_AHEAD: Timestamp = SECOND / 2;
 
 impl Application for Lane {
     fn apply_block(&mut self, block: &Arc<HashedBlock>) -> Result<Admission> {
@@ -79,6 +82,8 @@ impl RaftLaneMachine {
         if id != LaneId::CONTROL {
             // The answer to a poll may precede the first flush, and reports the started epoch.
             node.roles.exchange_data_epochs(&mut replica);
+        } else if !registry.parameters().has_cuts() {
+            replica.set_max_unrecorded_time(MAX_CONTROL_BLOCK_AGE_WHILE_AHEAD);
         }
         Ok(Self {
             replica,
@@ -193,8 +198,11 @@ impl RaftLaneMachine {
     fn require_recent_control_block(&self, context: &Context) {
         if !context.registry.parameters().has_cuts() && self.replica.get_leading_term().is_some() {
             let time = self.replica.get_block_time(context);
-            self.lane.shared.view.lock().required_block_time =
-                time.saturating_sub(MAX_CONTROL_BLOCK_AGE);
+            let max_age = match self.replica.is_block_time_ahead() {
+                true => MAX_CONTROL_BLOCK_AGE_WHILE_AHEAD,
+                false => MAX_CONTROL_BLOCK_AGE,
+            };
+            self.lane.shared.view.lock().required_block_time = time.saturating_sub(max_age);
         }
     }
 

@@ -9,6 +9,7 @@ use veract_config::{BackupRecord, LaneReport, NodeConfig, format_lane, read_key_
 use veract_protocol::{LaneId, NodeRole};
 
 use super::loss_check::{LossCheck, wait_for_logs};
+use super::unchecked_nodes::UncheckedNodes;
 use crate::commands::backup::{list_all_lanes, list_node_lanes, read_node_registry};
 use crate::commands::block_on;
 use crate::commands::restore::{LOSS_DESCRIPTION, accept_restore};
@@ -35,17 +36,22 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
         report.as_ref().map_or(&[], std::slice::from_ref)
     });
     let check = LossCheck::new(&registry, report.as_ref().ok(), backup.as_ref(), &config.key_file)?;
+    let key = read_key_file(&config.key_file)?.public_key();
+    let unchecked = UncheckedNodes::find(&registry, key);
     if let Some(record) = &backup {
-        let key = read_key_file(&config.key_file)?.public_key();
         let own_lanes = list_node_lanes(&registry, &key);
         check.check_deliveries(own_lanes.as_deref().unwrap_or_default())?;
         let known_epoch = check.get_known_epoch(&own_lanes.unwrap_or(list_all_lanes(&registry)));
         check.check_reports()?;
-        accept_restore(&config, record, known_epoch, arguments.yes)?;
+        accept_restore(&config, record, known_epoch, arguments.yes).map_err(|failure| Failure {
+            error: anyhow!("{:#}{unchecked}", failure.error),
+            ..failure
+        })?;
     }
     if let (Some(record), Err(_)) = (&backup, &report) {
-        options.output.print_result(&json!({ "backup": record }), || {
-            format!("The node will start from {record}. {LOSS_DESCRIPTION}")
+        let result = json!({ "backup": record, "unchecked_nodes": unchecked.list_names() });
+        options.output.print_result(&result, || {
+            format!("The node will start from {record}. {LOSS_DESCRIPTION}{unchecked}")
         });
         return Ok(());
     }
@@ -60,6 +66,16 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     if lanes.is_empty() && report.archive.is_some_and(|archive| archive.has_lost_file()) {
         return accept_archive_loss(&config, name, arguments.yes, options);
     }
+    // The same steps then work whether or not the hosts have rebooted.
+    let has_resumed = |lane: &LaneReport| lane.counters.contains_key("replication_resumed_polls");
+    if lanes.is_empty() && unchecked.has_storage_node() && report.lanes.iter().any(has_resumed) {
+        let result =
+            json!({ "name": name, "lanes": lanes, "unchecked_nodes": unchecked.list_names() });
+        options.output.print_result(&result, || {
+            format!("{name} has passed its restart gates on an intact disk, and accepts no loss.")
+        });
+        return Ok(());
+    }
     let reason = report.get_unready_reason();
     let reason = reason.filter(|_| report.role == NodeRole::Storage && !lanes.is_empty());
     let reason = reason.ok_or(anyhow!("{name} is not a gated storage node")).or_invalid_input()?;
@@ -69,14 +85,15 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     if !arguments.yes {
         return Err(Failure::invalid_input(anyhow!(
             "{name}: {reason}.\nContinuing without those nodes can lose assignments that clients \
-             hold. Start them if at all possible; otherwise repeat this command with --yes."
+             hold. Start them if at all possible; otherwise repeat this command with --yes.{unchecked}"
         )));
     }
     block_on(async { Ok(veract_node::accept_data_loss(&config, &lanes).await?) })?;
     let lanes: Vec<_> = lanes.into_iter().map(format_lane).collect();
-    options.output.print_result(&json!({ "name": name, "lanes": lanes }), || {
+    let result = json!({ "name": name, "lanes": lanes, "unchecked_nodes": unchecked.list_names() });
+    options.output.print_result(&result, || {
         format!(
-            "{name} accepts data loss in lanes {}. Each still needs a majority.",
+            "{name} accepts data loss in lanes {}. Each still needs a majority.{unchecked}",
             lanes.join(", ")
         )
     });

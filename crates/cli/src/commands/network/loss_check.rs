@@ -100,6 +100,7 @@ impl<'a> LossCheck<'a> {
         }
         let is_lossy = |lane: &LaneId| {
             (gated_lanes.contains(lane) || self.awaits_recovery(*lane))
+                && !self.is_closed(*lane)
                 && self.can_lose_blocks(*lane)
                 && self.backup.is_none_or(|record| self.has_unrestored_replica(record, *lane))
         };
@@ -107,9 +108,27 @@ impl<'a> LossCheck<'a> {
             [] => Ok(()),
             lossy_lanes => Err(describe_refusal(format!(
                 "too few running replicas of lanes {} have intact disks, and other lanes may hold \
-                 messages from their lost slots",
-                format_lanes(lossy_lanes)
+                 messages from their lost slots{}",
+                format_lanes(lossy_lanes),
+                self.describe_stopped_replicas(lossy_lanes)
             ))),
+        }
+    }
+
+    /// Returns a sentence that names the replicas of `lanes` which do not respond, if there are any.
+    fn describe_stopped_replicas(&self, lanes: &[LaneId]) -> String {
+        let is_stopped = |id: NodeId, lane: LaneId| {
+            self.registry.get_replicas(lane).contains(&id)
+                && self.list_replicas(lane).all(|(node, _)| node != id)
+        };
+        let nodes = self.registry.nodes().iter();
+        let stopped = nodes.filter(|node| lanes.iter().any(|lane| is_stopped(node.id, *lane)));
+        match &Vec::from_iter(stopped.map(|node| node.name.as_str()))[..] {
+            [] => String::new(),
+            names => format!(
+                ". These nodes do not respond, and may hold those slots: {}",
+                names.join(", ")
+            ),
         }
     }
 
@@ -150,6 +169,15 @@ impl<'a> LossCheck<'a> {
                 && (intact.iter().any(|replica| get_term_epoch(replica.term) < min_epoch)
                     || !intact.iter().any(|replica| replica.was_restored))
         })
+    }
+
+    /// Whether `lane` was added and never opened, and so has no slot.
+    fn is_closed(&self, lane: LaneId) -> bool {
+        let mut control_replicas = self.list_replicas(LaneId::CONTROL);
+        let range = self.registry.parameters().get_closed_range();
+        range.is_some_and(|range| lane != LaneId::CONTROL && lane.0 >= range.first_lane)
+            && control_replicas
+                .all(|(_, replica)| replica.registry_version <= self.registry.version())
     }
 
     /// Whether `lane` is gated on an old disk. A recovery of any other lane may let it continue.
@@ -249,8 +277,8 @@ fn describe_refusal(cause: String) -> Failure {
 #[cfg(test)]
 mod tests {
     use serde_json::json;
-    use veract_protocol::Parameters;
-    use veract_protocol::testing::build_genesis;
+    use veract_protocol::testing::{build_genesis, derive_key};
+    use veract_protocol::{AdministratorCommand, MembershipChange, Parameters, RegistryChange};
     use veract_state_machine::LaneCondition;
 
     use super::*;
@@ -296,6 +324,28 @@ mod tests {
                 build_check(&registry, [(LaneId(0), replica), (LaneId::NODE_REQUESTS, None)]);
             assert_eq!(check.check_reports().is_ok(), replica.is_some());
         }
+    }
+
+    #[test]
+    fn only_a_lane_that_was_opened_can_lose_slots() {
+        let apply_change = |registry: &Registry, change| {
+            let (id, key) = (registry.history_id(), derive_key("administrator"));
+            let command = AdministratorCommand::sign(id, &key, registry.command_count(), change);
+            registry
+                .apply_record(&registry.build_record(RegistryChange::Membership(command)))
+                .unwrap()
+        };
+        let registry = build_registry();
+        let addition = veract_config::plan_lane_addition(&registry, Some(1));
+        let closed = apply_change(&registry, MembershipChange::AddLanes(addition));
+        let opened = apply_change(&closed, MembershipChange::OpenLanes);
+        let check_lane = |registry: &Registry| {
+            let check = build_check(registry, [(LaneId(2), Some(ReplicaCondition::default()))]);
+            check.check_deliveries(&[LaneId(2)]).map_err(|failure| failure.error.to_string())
+        };
+        assert_eq!(check_lane(&closed), Ok(()));
+        let refusal = check_lane(&opened).unwrap_err();
+        assert!(refusal.contains("may hold those slots: storage-1, storage-2."), "{refusal}");
     }
 
     #[test]

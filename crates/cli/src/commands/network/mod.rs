@@ -14,6 +14,7 @@ mod set_address;
 mod set_site;
 pub(super) mod set_validator_count;
 mod status;
+mod unchecked_nodes;
 
 use crate::failure::CommandResult;
 use crate::options::GlobalOptions;
