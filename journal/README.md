@@ -122,6 +122,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 ### Failures
 
 - [restart-gate](decisions/restart-gate.md): A restarted node proves that its disk is current before it votes.
+- [restart-witness](decisions/restart-witness.md): A record in shared memory lets a restarted process trust its disk.
 - [generations](decisions/generations.md): Only silence replaces a leader, so that a disturbance does not feed itself.
 - [stalled-replicas](decisions/stalled-replicas.md): When a node that cannot store the next cut stops leading, and counts as behind.
 - [terms-and-generations](decisions/terms-and-generations.md): Terms and generations have distinct types.
@@ -158,6 +159,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 - [typescript-verifier](decisions/typescript-verifier.md): A second verifier, written from the specification, tests that it is complete.
 - [administrator-rotation](decisions/administrator-rotation.md): The administrator's key is replaced by a command in the registry.
 - [restore-limits](decisions/restore-limits.md): Which losses of a restore have no safe fix.
+- [assumption-limits](decisions/assumption-limits.md): The faults beyond the assumptions, and why each stays.
 - [owner-transfers](decisions/owner-transfers.md): A leaked owner's key is replaced without changing a log.
 
 ### Processes

@@ -13,7 +13,7 @@ log. The gate assumes few rolled-back disks, and had no way to learn that there 
 - Recovery continues after damage if no later record needs a lost one, and otherwise keeps the prefix and the files.
 - In both cases it writes `store.damaged`. The gate treats the disk like a restored one, so the tier stops unless a majority is unmarked.
 
-**Limits.** Damage to the very last batch of a stopped node, or the loss of its newest file, still looks like a crash. It counts against the gate's
+**Limits.** Damage to the very last batch of a stopped node, which [was fixed later](last-batch-damage-unnoticed.md), or the loss of its newest file, still looks like a crash. It counts against the gate's
 tolerance without a mark. This fix judged a file by its first bytes, which was wrong for [a zeroed sector](zeroed-sector-deletes-log.md) and
 for [a spare file](flipped-bit-in-spare-log-file.md).
 

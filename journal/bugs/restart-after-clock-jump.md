@@ -19,8 +19,15 @@ and so moved the time of every lane. That needs only a minority of wrong clocks,
 **Fix.** The control lane had followed the jump too, and forgot it only because it was idle. Its leader now appends an empty block after 10 s without one, and its last block is a lower
 bound for the time of each data lane. All storage nodes vote in it, so no minority moves another lane's time.
 
-**Limits.** Each restart of the whole tier can leave a busy lane up to 10 s further ahead, until the clocks meet its time. Wrong clocks that are a majority of only one data lane still put that lane ahead of its clients.
+Each restart then still left a busy lane up to 10 s further ahead of the control lane. While its time is ahead, the control lane now gets a block every 0.5 s, and resumes that long after the last one (`restarts_put_no_busy_lane_further_ahead_of_the_control_lane`).
+
+**Limits.** Wrong clocks that are a majority of only one data lane still put that lane ahead of its clients.
 
 **Tests.** `control_lane_keeps_the_time_of_data_lanes_with_their_own_logs` and `control_lane_keeps_that_time_under_a_replication_factor`.
 
 **Cost.** Up to 8,640 empty blocks a day, only with a `replication_factor`. A restart of such a network no longer undoes a jump of most clocks, even if it was idle.
+
+## A step of the client's clock
+
+Rust's `sign_message` cannot ask the network, and added the last measured offset to the wall clock. Its messages were refused until the next check. The offset is now relative to the time since boot, which includes a suspension and no step
+(`message_signed_right_after_a_step_of_the_clock_is_assigned`). A virtual machine whose pause that clock misses is wrong until the next check instead: no local clock tells such a step from a false one.

@@ -44,4 +44,4 @@ and this change a development build, so the first two rows, whose code is unchan
 Without a majority these calls are now unavailable, and every command but `send` first waits about 2 s for one. With ten or more storage nodes and full disks, TypeScript's `readCode` and an empty `readResults` are unavailable too,
 because a node that is no validator reports only on its whole log.
 
-**Not solved.** A caller that reaches only a node which missed a restore gets that node's log. Nothing that it reaches knows of the restore.
+**Not solved.** A caller that reaches only a node which missed a restore gets that node's log. Nothing that it reaches knows of the restore, unless it [reaches a worker](../bugs/missed-restore-serves-lost-slots.md).

@@ -21,11 +21,11 @@ The objection to old commands does not hold for records with a certificate: the 
 | Effect of the lost records | If a later record is withheld | Result |
 | --- | --- | --- |
 | A replaced key is refused | No record undoes that. | Applied |
-| A revoked key is refused | The administrator may have admitted it again, and has to repeat that once. | Applied. An admission after the recovery wins. |
+| A revoked key is refused | The administrator may have admitted it again. | Applied. [A longer part of the history](../bugs/lost-revocations-depend-on-order.md) wins, and so does an admission after the recovery. |
 | The new key gets the rights | A thief sends its own transfer without the administrator's correction, at a time of its choice. | Not applied. The administrator repeats the transfer. |
 | Pauses and limits | A service stops that was resumed long ago. | Not applied |
 
-A replaced administrator key can forge a certified branch from any version at which it was valid. So the branch must start exactly at a recovery, and the key must not have changed since.
+A replaced administrator key can forge a certified branch from any version at which it was valid. So the branch must start exactly at a recovery, and if the key has changed since, storage nodes that the network knows must have certified it.
 
 The time between the recovery and the node's start has no fix. The running nodes then have the same bytes as those of a network without the transfer, so they must accept the key or wait for every worker in every restore.
 A thief who acts in that time is stopped as any other, by the administrator's transfer. The test keeps that as an expected failure.
@@ -41,4 +41,5 @@ No kept slot needs such a module, because a restore leaves out the blocks whose 
 | --- | --- |
 | A slot is on a minority of the tier | That is what the setting buys: a lane's quorum is a majority of its replicas. The default, full replication, has no such slot. |
 | `accept-data-loss` sees only running nodes | A stopped node cannot be asked, and the command exists for nodes that never return. So it is not the safeguard. A lane with too few intact running replicas is refused, which counts a stopped node as lost. The [gates](../bugs/partial-restore-gets-consent.md) and the [`Restore` record](../bugs/old-disks-after-restore.md) keep a node that returns with an old disk from leading. |
+| A refusal while a stopped node may hold slots | Built where the command can know it. It names those nodes, and [the gate repeats the count](../bugs/override-outlasts-intact-replicas.md). A restore stops every node, so there it would refuse always; only the missing `--yes` does, and names them. |
 | `--orphans keep` suppresses a later message | The orphan has used its channel's number in the target's certified log, and the restored source counts from before it. Lowering the target's number admits a second delivery under one number, which existing logs and verifiers treat as a duplicate. Raising the source's changes its state root without a slot. The option is for a network that has long run with that orphan; `--orphans exclude` has no such effect, and without either `restore` refuses. |

@@ -31,4 +31,4 @@ The cost was not measured. By the [follower's stages](validators.md#result), dec
 
 ## Not covered
 
-If the standbys are lost together with the validators, the lane still reads its whole history. They are chosen by a hash, without regard to sites.
+If the standbys are lost together with the validators, the lane still reads its whole history. They were first chosen by a hash alone, which put both into one site with two validators for some lanes. They now go to the sites with the fewest (`four_validators_or_standbys_are_outside_each_site`).
