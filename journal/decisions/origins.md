@@ -57,6 +57,6 @@ timer is found, since a later checkpoint may no longer hold it.
 
 ## Left
 
-- A liar that names a true but old origin is convicted only offline, because its proof exceeds the control lane's limit.
+- A liar that names a true but old origin is convicted only offline, because its proof exceeds the control lane's limit. To ignore old origins would let colluders frame an honest unit whose checkpoints have not counted, as in an outage.
 - The attestations of release 0.1.0 can still be framed, since their proofs must verify for ever.
-- A state answer with an invented parent still has no proof.
+- A state answer with an invented parent had no proof [at first](../bugs/invented-parent-protects-false-answer.md).

@@ -93,6 +93,17 @@ No sound proof exists. Their results are true. A cursor that covers the message 
 In the simulator the message is still missing after 10 s with an auditor, and arrives within 10 s once they are drained. Two automatic remedies were not built: accepting a threshold of results as the message's attestation,
 which changes the evidence in every verifier, and suspending members whose result lists an overdue message. Colluders escape both by omitting that result too.
 
+**No conviction can be sound.** Take one run in which two members withhold a message, and one in which they are honest, but their packets with that message are delayed. Every signed statement and every block is the same in both,
+so any proof against the first also convicts in the second. A signed refusal of the repair would tell them apart, but silence is always possible. Three remedies without a conviction were examined:
+
+| Remedy | Why not |
+| --- | --- |
+| Other units attest the repair | A shard's messages could then be forged by any two units of the network, instead of two of its three. |
+| Storage admits a message on a proof by replay | Sound only from a state that the colluders have not signed, which is slot 1, since they also make the checkpoints. It has no bound, and it would put guest code on the path of admission. |
+| Storage replaces a committee that an auditor names | Nobody trusts an auditor, so storage would have to judge holds and backlogs itself, which needs the replay of the whole owner. Otherwise anyone could rotate the committees of a throttled or overloaded shard until two of its own units meet in one. |
+
+So the decision stays with the administrator, who is trusted with it already. A program that reads the auditor's alert can call `drain-node`.
+
 ## Limits
 
 - Colluders that only withhold cannot be convicted. While they are the committee's threshold, they can refuse the repair too, and report it as complete.

@@ -173,14 +173,19 @@ impl ComputeStatement {
         }
     }
 
-    /// Returns the origin that the attestations name, unless that is the empty state.
+    /// Returns the origin that the attestations name, or an answer's parent, unless that is the empty state.
     pub(crate) fn get_origin_claim(&self) -> Result<Option<OriginClaim>> {
-        let Subject { process, basis: Basis::Origin(Some(origin)), .. } = self.get_subject()?
-        else {
-            return Ok(None);
+        let Subject { process, basis, .. } = self.get_subject()?;
+        let (origin, signatures) = match (self, basis) {
+            (Self::State { answer, .. }, Basis::Parent(Some(parent))) => {
+                (parent, vec![answer.signature])
+            }
+            (_, Basis::Origin(Some(origin))) => (
+                origin,
+                self.get_attestations().iter().map(|attested| attested.signature).collect(),
+            ),
+            _ => return Ok(None),
         };
-        let signatures: Vec<_> =
-            self.get_attestations().iter().map(|attested| attested.signature).collect();
         Ok(Some(OriginClaim {
             process,
             origin,
@@ -264,7 +269,11 @@ impl ComputeStatement {
                 statement.process,
                 statement.slot,
                 Some(statement.log_hash),
-                Basis::Parent(statement.parent),
+                match statement.parent {
+                    // No honest unit names such a parent, so it must not protect its signer.
+                    Some(parent) if parent.slot > statement.slot => Basis::Unbound,
+                    parent => Basis::Parent(parent),
+                },
             ),
             Self::Checkpoint(CountedCheckpoint { checkpoint, .. }) => (
                 checkpoint.process,

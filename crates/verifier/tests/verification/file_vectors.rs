@@ -303,6 +303,12 @@ fn committed_files_with_linked_proposals_keep_their_verdicts() {
 }
 
 #[test]
+fn committed_files_against_invented_parents_keep_their_verdicts() {
+    let vectors = build_vectors(&crate::origins::build_parent_files());
+    assert_same_verdicts(&load_vectors("proof-files-parents.json", || vectors));
+}
+
+#[test]
 fn committed_files_across_a_recovery_keep_their_verdicts() {
     let vectors = build_vectors(&crate::recoveries::build_files());
     assert_same_verdicts(&load_vectors("proof-files-recovery.json", || vectors));

@@ -4,11 +4,11 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_protocol::{Attestable, Attested, Hash, Parent, StateAnswer};
-use veract_verifier::{ComputeStatement, Cosigned, Error, Promise, ReplayOptions};
+use veract_protocol::{Attestable, Attested, ProcessId};
+use veract_verifier::{ComputeStatement, Cosigned, Error};
 
-use crate::audit::assert_violation;
 use crate::compute_fraud::refute_statement;
+use crate::follower::{OPTIONS, forge_payload, open_follower, poll_after};
 use crate::network::Network;
 use crate::starts::build_recordless_file;
 
@@ -18,31 +18,6 @@ fn bundle_of_an_earlier_release_that_former_substitutes_signed_stays_valid() {
     let verdict = Network::new().verify_file(&build_recordless_file(30, true));
     assert!(matches!(verdict, Ok(_) | Err(Error::Inconclusive(_))), "{verdict:?}");
     expect_failure!(assert!(verdict.is_ok(), "{verdict:?}"));
-}
-
-#[test]
-fn false_answer_with_an_invented_parent_is_reported_and_convicts() {
-    let (network, process) = Network::with_log(15);
-    let ([byzantine_node, ..], mut source) =
-        (network.get_committee(process), network.build_source());
-    let answer = StateAnswer {
-        parent: Some(Parent { slot: 10, state_root: Hash::ZERO }),
-        ..network.build_answer(&network.build_false_state(process, 15))
-    };
-    source
-        .answers
-        .insert((byzantine_node, process, 15), network.sign_statement(byzantine_node, answer));
-    assert_violation(
-        &network.audit_source(&source),
-        Promise::P3,
-        &format!("unit {byzantine_node} signs"),
-    );
-    let verifier = network.open_verifier(&source);
-    let investigation =
-        verifier.investigate_state(process, &ReplayOptions::default(), &[]).unwrap();
-    let [divergence] = &investigation.divergences[..] else { panic!("{investigation:?}") };
-    assert!(!investigation.report.valid && divergence.units == [byzantine_node]);
-    expect_failure!(assert!(divergence.fraud_proof.is_some()));
 }
 
 #[test]
@@ -63,4 +38,26 @@ fn false_result_with_an_old_origin_is_refuted_and_its_proof_is_published() {
     network.verify_file(&refutation.file).unwrap();
     let conviction = network.publish_proof(&refutation.file);
     expect_failure!(assert!(conviction.is_ok(), "{conviction:?}"));
+}
+
+/// A round has 32 MiB of blocks, and this poll ends with the first.
+#[test]
+fn follower_that_catches_up_suspects_the_newest_forgery_in_its_first_poll() {
+    let (mut network, source) = Network::with_log(1);
+    let forge_message = |network: &mut Network| {
+        network.send_message(source, &source.0);
+        network.schedule_message(forge_payload(network.outbox.back().unwrap()));
+    };
+    forge_message(&mut network);
+    for _ in 0..40 {
+        let message = network.sign_message(ProcessId([0; 24]), &vec![0; 1 << 20]);
+        network.schedule_message(message);
+    }
+    forge_message(&mut network);
+    let mut follower = open_follower(&network, &Default::default(), OPTIONS);
+    network.with_verifier(|verifier| follower.poll(verifier, network.chain.time)).unwrap();
+    let first_count = follower.suspects.count();
+    poll_after(&mut network, &mut follower, 0);
+    assert_eq!(follower.suspects.count(), 2);
+    expect_failure!(assert_eq!(first_count, 2));
 }

@@ -2,12 +2,14 @@
 
 use veract_protocol::*;
 use veract_verifier::{
-    Compressed, ComputeStatement, Cosigned, FraudProof, Proof, ProofFile, Segment,
+    Compressed, ComputeStatement, Cosigned, FraudProof, Promise, Proof, ProofFile, ReplayOptions,
+    Segment,
 };
 use veract_vm::Process;
 
 use crate::{
     assert_error,
+    audit::assert_violation,
     compute_fraud::{SLOT, build_network, refute_statement},
     file_vectors::Files,
     network::Network,
@@ -201,6 +203,55 @@ fn build_denial_files() -> Files {
     files.map(|(name, file)| (name.to_owned(), file)).into()
 }
 
+/// Returns an answer by `unit` that names `parent`, with `root` or else the true one.
+fn sign_answer(
+    (network, process): (&Network, ProcessId),
+    unit: NodeId,
+    parent: Parent,
+    root: Option<Hash>,
+) -> ComputeStatement {
+    let answer = network.build_answer(network.get_state(process, SLOT));
+    let value = root.map_or(answer.value.clone(), StateValue::Root);
+    network.sign_statement(unit, StateAnswer { parent: Some(parent), value, ..answer }).into()
+}
+
+const INVENTED_PARENT: Parent = Parent { slot: 20, state_root: Hash([7; 32]) };
+
+fn get_recorded_parent(network: &Network, process: ProcessId, slot: Slot) -> Parent {
+    Parent { slot, state_root: network.get_state(process, slot).get_state_root() }
+}
+
+pub fn build_parent_files() -> Files {
+    let (network, process) = build_network();
+    let [unit, ..] = network.get_committee(process);
+    let sign_root =
+        |parent, byte| sign_answer((&network, process), unit, parent, Some(Hash([byte; 32])));
+    let valid = refute_statement(&network, sign_root(INVENTED_PARENT, 1)).unwrap().file;
+    let replace_statement = |replacement| {
+        let mut proof = ProofFile::decode(&valid, network.registry().network_id()).unwrap().proof;
+        let Proof::Fraud(fraud) = &mut proof else { panic!("expected a fraud proof") };
+        let FraudProof::FalseOrigin { statement, .. } = &mut **fraud else {
+            panic!("expected a denial")
+        };
+        *statement = replacement;
+        network.encode_proof(proof)
+    };
+    let [earlier, later] = [20, 30].map(|slot| get_recorded_parent(&network, process, slot));
+    let files = [
+        ("false answer with an invented parent", valid.clone()),
+        (
+            "false answer with a later parent",
+            refute_statement(&network, sign_root(later, 1)).unwrap().file,
+        ),
+        ("refused: denial of another parent", replace_statement(sign_root(earlier, 1))),
+        (
+            "refused: denial that precedes the answer",
+            replace_statement(sign_root(INVENTED_PARENT, 2)),
+        ),
+    ];
+    files.map(|(name, file)| (name.to_owned(), file)).into()
+}
+
 pub fn build_files() -> Files {
     let (network, process) = build_network();
     let [unit, other_unit, _] = network.get_committee(process);
@@ -351,4 +402,54 @@ fn invented_origin_does_not_protect_a_false_statement() {
     let refutation = refute_statement(&network, statement).unwrap();
     assert_eq!(refutation.verdict.fraud, "false_origin");
     assert_eq!(network.publish_proof(&refutation.file).unwrap().culprits, [unit]);
+}
+
+#[test]
+fn invented_or_later_parent_does_not_protect_a_false_answer() {
+    for is_invented in [true, false] {
+        let (mut network, process) = build_network();
+        let [unit, ..] = network.get_committee(process);
+        let parent =
+            if is_invented { INVENTED_PARENT } else { get_recorded_parent(&network, process, 30) };
+        let [true_answer, false_answer] = [None, Some(Hash::ZERO)]
+            .map(|root| sign_answer((&network, process), unit, parent, root));
+        assert_error(refute_statement(&network, true_answer), "replay agrees with the statement");
+        let refutation = refute_statement(&network, false_answer).unwrap();
+        assert_eq!(network.publish_proof(&refutation.file).unwrap().culprits, [unit]);
+    }
+}
+
+/// The checkpoint is recorded, so no replica denies it.
+#[test]
+fn answer_that_follows_from_a_false_checkpoint_does_not_convict_its_signer() {
+    let (network, process) = Network::with_false_checkpoints(45, 15);
+    let state = &network.build_false_history(process, 15)[SLOT as usize - 15];
+    let unit = network.get_committee(process)[2];
+    let answer = network.sign_statement(unit, network.build_answer(state));
+    assert_error(refute_statement(&network, answer.into()), "replay agrees with the statement");
+}
+
+#[test]
+fn false_answer_with_an_invented_parent_is_reported_and_convicts() {
+    let (network, process) = Network::with_log(15);
+    let ([byzantine_node, ..], mut source) =
+        (network.get_committee(process), network.build_source());
+    let answer = StateAnswer {
+        parent: Some(Parent { slot: 10, state_root: Hash::ZERO }),
+        ..network.build_answer(&network.build_false_state(process, 15))
+    };
+    source
+        .answers
+        .insert((byzantine_node, process, 15), network.sign_statement(byzantine_node, answer));
+    assert_violation(
+        &network.audit_source(&source),
+        Promise::P3,
+        &format!("unit {byzantine_node} signs"),
+    );
+    let verifier = network.open_verifier(&source);
+    let investigation =
+        verifier.investigate_state(process, &ReplayOptions::default(), &[]).unwrap();
+    let [divergence] = &investigation.divergences[..] else { panic!("{investigation:?}") };
+    assert!(!investigation.report.valid && divergence.units == [byzantine_node]);
+    assert!(divergence.fraud_proof.is_some());
 }

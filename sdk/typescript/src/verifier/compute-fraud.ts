@@ -217,6 +217,9 @@ function getCommonOrigin(statement: Statement, slot: bigint): Claim["parent"] {
 
 function checkStatement(context: CheckContext, statement: Statement): Claim {
   const claim = checkSignatures(context, statement);
+  const { parent, ...unbound } = claim;
+  // No honest unit names such a parent, so it must not protect its signer.
+  if (statement.kind === "answer" && parent && parent.slot > claim.slot) return unbound;
   const origin = getCommonOrigin(statement, claim.slot);
   return origin === undefined ? claim : { ...claim, parent: origin };
 }
@@ -381,8 +384,9 @@ export async function verifyFalseExecution(
     const signed = checkStatement(context, statement);
     if (!denial) return signed;
     const { parent: origin, ...unbound } = signed;
-    ensure(origin && "attestations" in statement, "the statement names no origin");
-    const signatures = statement.attestations.map(({ signature }) => signature);
+    ensure(origin && statement.kind !== "checkpoint", "the statement names no origin");
+    const signers = statement.kind === "answer" ? [statement.answer] : statement.attestations;
+    const signatures = signers.map(({ signature }) => signature);
     checkDenial(context, denial, signed.process, origin, signatures);
     return unbound;
   });

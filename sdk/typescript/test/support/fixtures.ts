@@ -28,6 +28,7 @@ for (const name of [
   "proof-files-2.json",
   "proof-files-3.json",
   "proof-files-4.json",
+  "proof-files-parents.json",
   "proof-files-slots.json",
   "proof-files-recovery.json",
 ])
