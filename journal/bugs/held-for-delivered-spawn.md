@@ -12,4 +12,7 @@ before the rule applied, and it is released.
 
 **Tests.** `timer_fires_after_a_restart_at_the_process_limit_if_the_spawn_was_delivered`.
 
-**Cost.** Up to three polls of each target lane for a held slot.
+**Later.** The unit asked three times in 6 s, so a spawn that a stalled scheduler ordered after that stayed held. It now asks eight times, at doubling intervals over 3 minutes.
+Test: `held_slot_is_released_if_its_spawn_is_scheduled_long_after_the_restart`.
+
+**Cost.** Up to eight polls of each target lane for a held slot.

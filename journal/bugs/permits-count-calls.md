@@ -21,10 +21,8 @@ instead of 0.5. Reads now have no account; `small_dry_run_does_not_wait_for_a_la
 **Cost.** A call can start up to three more times. An owner's calls above 171 MiB run one at a time on a unit, and so do such reads: eight messages of 1,000 MiB
 took 28 s instead of 13, including a pause of 3 s. On a unit with one lane, different owners' calls above 57 MiB take turns with one of 1 GiB.
 
-**Still open.** Each lane's caches for reads keep a state that exceeds their budget, outside any permit. A build that dropped such states met the budget, but each retry
-started over: with 128 MiB for the unit, a read of an old slot of 8 MiB was at slot 430 of 1,718 at its timeout of 90 s. With the caches, a read of the same 30 s of execution took 40 s.
-That was one run each, and the change was not kept. `feed_keeps_no_state_above_the_budget_of_its_lane` is its expected failure.
+The caches for reads [are now bounded too](read-caches-exceed-budget.md).
 
-Two slow reads can also delay a small dry run in any lane, and one can delay a read above 57 MiB: a model tester of the clients measured 9 s and over 30 s against 1 s, on busy cores.
+**Still open.** Two slow reads can also delay a small dry run in any lane, and one can delay a read above 57 MiB: a model tester of the clients measured 9 s and over 30 s against 1 s, on busy cores.
 Finer steps would not help, since a stranger's guest can have 1 GiB, which leaves 384 MiB of the pool. A larger pool breaks the bound on memory. A fix has to interrupt the slow read,
 and was not built. `small_dry_run_does_not_wait_for_two_reads_in_another_lane` and `dry_run_above_the_first_step_does_not_wait_for_a_large_read_in_another_lane` are the expected failures.

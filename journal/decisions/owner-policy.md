@@ -208,6 +208,4 @@ per cascade instead of per shard, is the next thing to try.
 
 ## Left open
 
-- A unit that restarts at an owner's process limit may hold a slot whose spawns were already delivered, until the
-  limit rises.
 - Turns are by key. In an open network a user with many keys gets many turns and many limits.

@@ -141,9 +141,9 @@ pub struct ReplayProgress {
 }
 
 impl ReplayProgress {
-    /// Whether the replay has executed a slot or has searched for a checkpoint.
-    pub fn has_work(&self) -> bool {
-        self.has_executed || self.next_search > 0
+    /// Whether the replay has yet to reach `slot`, and has executed a slot or searched for a checkpoint.
+    pub fn is_worth_keeping(&self, slot: Slot) -> bool {
+        self.snapshot.slot() < slot && (self.has_executed || self.next_search > 0)
     }
 }
 

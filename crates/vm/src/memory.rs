@@ -163,7 +163,8 @@ impl Group {
 #[derive(Clone, Default)]
 pub struct SparseMemory {
     version: Version,
-    chunk_count: usize,
+    chunk_count: u32,
+    leaf_count: u32,
     groups: SmallVec<[Option<Versioned<Group>>; 2]>,
 }
 
@@ -172,7 +173,8 @@ impl SparseMemory {
     pub fn from_leaves(leaves: impl IntoIterator<Item = ((usize, usize), Arc<Leaf>)>) -> Self {
         let (mut memory, version) = (Self::default(), Version::allocate());
         for ((group_index, position), node) in leaves {
-            memory.chunk_count += node.chunks.len();
+            memory.chunk_count += node.chunks.len() as u32;
+            memory.leaf_count += 1;
             let group = memory.get_group_for_update(group_index, version);
             group.mask |= 1 << position;
             group.leaves.push(Versioned { version, node });
@@ -185,7 +187,12 @@ impl SparseMemory {
     }
 
     pub fn get_chunk_count(&self) -> usize {
-        self.chunk_count
+        self.chunk_count as usize
+    }
+
+    /// Returns the size of the leaves' ranges, which bounds what the memory occupies in an instance.
+    pub fn get_covered_bytes(&self) -> usize {
+        self.leaf_count as usize * CHUNKS_PER_LEAF * CHUNK_BYTES
     }
 
     /// Returns an exclusive upper bound of the indexes of non-empty groups.
@@ -236,11 +243,14 @@ impl SparseMemory {
     pub fn set_chunk(&mut self, chunk_index: usize, contents: Option<&Chunk>, version: Version) {
         let path = ChunkPath::from_index(chunk_index);
         let group = self.get_group_for_update(path.group, version);
+        let previous_leaf_count = group.leaves.len() as u32;
         let count_change = group.set_chunk(path, contents, version);
+        let leaf_count = group.leaves.len() as u32;
         if group.mask == 0 {
             self.groups[path.group] = None;
         }
-        self.chunk_count = self.chunk_count.wrapping_add_signed(count_change);
+        self.chunk_count = self.chunk_count.wrapping_add_signed(count_change as i32);
+        self.leaf_count = self.leaf_count + leaf_count - previous_leaf_count;
     }
 
     fn get_group_for_update(&mut self, group_index: usize, version: Version) -> &mut Group {

@@ -11,7 +11,9 @@ use veract_protocol::{
 
 use crate::HostError;
 use crate::arrival_queue::ArrivalQueue;
-use crate::engine::{CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence};
+use crate::engine::{
+    CompiledModule, Globals, MAX_SMALL_CHUNK_COUNT, Residence, estimate_instance_bytes,
+};
 use crate::legacy::copy_scan::CopyScan;
 use crate::legacy::early_messages::{EarlyMessages, MessagePage};
 use crate::legacy::sender_queues::DeferredQueues;
@@ -302,8 +304,8 @@ impl Process {
     pub fn resident_bytes(&self) -> usize {
         const CHUNK_OVERHEAD_BYTES: usize = CHUNK_BYTES / 8;
         let guest_bytes = self.guest.as_ref().map_or(0, |guest| {
-            let copy_count = 1 + usize::from(guest.residence.is_some());
-            guest.memory.tree.get_chunk_count() * (copy_count * CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
+            guest.memory.tree.get_chunk_count() * (CHUNK_BYTES + CHUNK_OVERHEAD_BYTES)
+                + estimate_instance_bytes(guest)
                 + guest.memory.get_packed_bytes()
                 + self.timer_queue().map_or(0, TimerQueue::byte_count)
                 + size_of_val(self.upgrades())

@@ -12,8 +12,8 @@ use super::{
 };
 use crate::channel_positions::{count_scheduled, list_first_positions};
 
-/// A message may still be in flight, and a replica may lag, so the check is repeated.
-const CHECK_COUNT: usize = 3;
+/// A message may still be in flight, and a replica may lag, so the check is repeated at doubling intervals.
+const CHECK_COUNT: usize = 8;
 const CHECK_INTERVAL: u64 = 3 * SECOND;
 
 impl Executor {
@@ -29,7 +29,7 @@ impl Executor {
                     Ok(_) => return io.emit_event(ExecutionEvent::OutputScheduled(key, slot)),
                     Err(error) => tracing::debug!(%source, slot, %error, "channel poll failed"),
                 }
-                io.sleep(CHECK_INTERVAL).await;
+                io.sleep(CHECK_INTERVAL << check_count.saturating_sub(2)).await;
             }
         });
     }

@@ -22,12 +22,14 @@ use crate::{
 };
 
 /// A read that replays for longer is refused with a retryable error. Its progress is kept.
-const MAX_REPLAY_TIME: u64 = 5 * SECOND;
+pub const MAX_REPLAY_TIME: u64 = 5 * SECOND;
 
 pub enum ReadOutcome {
     Answered(Box<Result<Response>>),
     /// A query needs more than its fuel budget.
     BudgetExceeded,
+    /// The replay would build a second copy of a large state that the unit is about to reach.
+    AwaitsExecution,
     /// Messages and their origin.
     Deliveries(Vec<(MessageId, Delivery)>, Option<Parent>),
 }
@@ -55,13 +57,21 @@ pub async fn execute_plan(
     let (mut snapshots, mut runs) = (Vec::new(), Vec::new());
     let (target_slots, mut progress) = (plan.list_target_slots(), Vec::new());
     let outcome = match plan {
-        ReadPlan::State { mut replay, slot, question } => {
+        ReadPlan::State { mut replay, slot, question, is_pending } => {
             let base_slot = replay.snapshot.slot();
+            let mut permit =
+                if is_pending { ReplayPermit::for_small_replay() } else { ReplayPermit::new(None) };
             let response =
-                answer_question(io, &mut replay, slot, question, query_fuel).await.transpose();
+                answer_question(io, &mut replay, &mut permit, slot, question, query_fuel)
+                    .await
+                    .transpose();
             progress.push(replay.get_progress());
             snapshots.extend(Some(replay.snapshot).filter(|snapshot| snapshot.slot() > base_slot));
-            response.map(Box::new).map_or(ReadOutcome::BudgetExceeded, ReadOutcome::Answered)
+            match response {
+                Some(Err(_)) if is_pending && permit.is_refused => ReadOutcome::AwaitsExecution,
+                Some(response) => ReadOutcome::Answered(response.into()),
+                None => ReadOutcome::BudgetExceeded,
+            }
         }
         ReadPlan::Queries(queries) => {
             let answers;
@@ -103,12 +113,12 @@ pub async fn execute_plan(
 async fn answer_question(
     io: &Io,
     replay: &mut Replay,
+    permit: &mut ReplayPermit,
     slot: Slot,
     question: Question,
     query_fuel: u64,
 ) -> Result<Option<Response>> {
-    let mut permit = ReplayPermit::new(None);
-    replay.advance_with_permit(io, slot, slot, &mut permit).await?;
+    replay.advance_with_permit(io, slot, slot, permit).await?;
     let snapshot = replay.snapshot.clone();
     if let Some(module) = snapshot
         .state

@@ -98,6 +98,11 @@ impl FeedReads {
         self.states.lock().count_bytes() + self.slots.lock().count_bytes()
     }
 
+    /// Returns the states that pages have left, and that exceed the feeds' budget.
+    pub fn take_oversized_states(&self) -> Vec<Snapshot> {
+        std::mem::take(&mut self.states.lock().oversized)
+    }
+
     pub fn enqueue_page(
         &mut self,
         context: &Context,

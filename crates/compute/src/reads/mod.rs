@@ -6,6 +6,7 @@ mod answers;
 mod cheap_replay;
 mod child_ids;
 mod feed;
+mod oversized;
 mod plan;
 mod query_batch;
 mod recent;
@@ -17,26 +18,32 @@ mod unfinished;
 use std::collections::VecDeque;
 
 use active::{ActiveReads, ReplaySpan};
-use answer::{ReadOutcome, ReadOutput, execute_plan};
+use answer::{MAX_REPLAY_TIME, ReadOutcome, ReadOutput, execute_plan};
 use answers::AnswerCache;
 use child_ids::withhold_child_ids;
 use feed::FeedReads;
+pub use oversized::OversizedStates;
+use oversized::Purpose;
 use plan::{Question, ReadPlan, ReadRequest, ReadSources};
 use recent::RecentSlots;
 use replayed::ReplayedResults;
 pub use replayed::ResultRun;
 pub use snapshots::is_fork_due;
-use snapshots::{Origin, SnapshotCache};
-use unfinished::UnfinishedReplays;
+use snapshots::{Origin, SnapshotCache, compute_max_state_bytes};
+use unfinished::{MAX_LIFETIME, UnfinishedReplays};
 use veract_packets::{ChannelRange, Request, Response};
 use veract_protocol::{
-    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND,
+    Error, ExecutionResult, HashedEntry, MILLISECOND, Message, Parent, ProcessId, SECOND, Slot,
 };
 use veract_state_machine::{Address, FairQueue, Instant, Peer, TaskKind};
 
 use crate::{
-    Context, execution::Executor, options::LaneBudget, replay::Snapshot,
-    subscription::Subscription, tasks::Io,
+    Context,
+    execution::Executor,
+    options::LaneBudget,
+    replay::{ReplayProgress, Snapshot},
+    subscription::Subscription,
+    tasks::Io,
 };
 
 /// Reads of one class that run concurrently in a lane.
@@ -121,6 +128,8 @@ pub struct Reads {
     queues: [ReadQueue; 2],
     /// Reads that wait for the execution of their slot, with their deadlines in ascending order.
     postponed: VecDeque<(Instant, Read)>,
+    /// Reads of large states that wait for that execution instead of repeating it.
+    awaiting: Vec<Read>,
     active: ActiveReads,
     answers: AnswerCache,
     feed: FeedReads,
@@ -128,6 +137,9 @@ pub struct Reads {
     replayed: ReplayedResults,
     snapshots: SnapshotCache,
     unfinished: UnfinishedReplays,
+    oversized: OversizedStates,
+    /// When the first of those expires, if this lane has added any.
+    oversized_expire_at: Option<Instant>,
     /// A read that overlaps a revocation may have used the revoked checkpoint, and runs again.
     revocation_count: usize,
 }
@@ -139,6 +151,9 @@ impl Reads {
         let (active, answers, recent, replayed, snapshots) = Default::default();
         Self {
             feed: FeedReads::new(io.clone()),
+            oversized: io.replay_gate.oversized_states.clone(),
+            oversized_expire_at: None,
+            awaiting: Vec::new(),
             io,
             queues: std::array::from_fn(create_queue),
             postponed: VecDeque::new(),
@@ -159,11 +174,12 @@ impl Reads {
         self.feed.state_budget = budget.states / FEED_STATE_DIVISOR;
     }
 
-    pub fn list_gauges(&self) -> [(&'static str, u64); 3] {
+    pub fn list_gauges(&self) -> [(&'static str, u64); 4] {
         let active_count = self.queues.iter().map(|queue| queue.active_count as u64).sum();
         [
             ("compute_active_reads", active_count),
             ("compute_feed_state_bytes", self.feed.count_state_bytes() as u64),
+            ("compute_oversized_state_bytes", self.oversized.count_bytes(self.io.lane) as u64),
             ("compute_snapshot_bytes", self.snapshots.byte_count as u64),
         ]
     }
@@ -188,6 +204,7 @@ impl Reads {
         self.replayed.remove_process(process);
         self.snapshots.remove_process(process);
         self.unfinished.remove_process(process);
+        self.free_snapshots(self.oversized.remove_process(process));
         self.feed.discard_states();
         self.revocation_count += 1;
     }
@@ -229,6 +246,7 @@ impl Reads {
     pub fn handle_disconnect(&mut self, peer: Peer) {
         self.queues.iter_mut().for_each(|queue| queue.waiting.remove_peer(peer));
         self.postponed.retain(|(_, read)| read.from.peer != peer);
+        self.awaiting.retain(|read| read.from.peer != peer);
         self.active.cancel_reads(peer);
         self.feed.handle_disconnect(peer);
     }
@@ -242,7 +260,8 @@ impl Reads {
         postponed
             .into_iter()
             .chain(self.feed.get_deadline())
-            .chain(self.snapshots.get_deadline())
+            .chain(self.awaiting.iter().map(|read| read.received_at + MAX_REPLAY_TIME))
+            .chain(self.oversized_expire_at)
             .min()
     }
 
@@ -257,10 +276,17 @@ impl Reads {
         let mut removed = self
             .snapshots
             .update_fork_weights(context.now, |process| executor.get_snapshot(process));
-        removed.extend(self.snapshots.remove_oversized(context.now));
+        if self.oversized_expire_at.is_some_and(|expires_at| expires_at <= context.now) {
+            let expired;
+            (expired, self.oversized_expire_at) = self.oversized.remove_expired(context.now);
+            removed.extend(expired);
+        }
         removed.extend(self.unfinished.remove_expired(context.now));
         self.free_snapshots(removed);
-        let Self { feed, answers, recent, replayed, snapshots, .. } = self;
+        for snapshot in self.feed.take_oversized_states() {
+            self.cache_oversized(snapshot, Purpose::Finished);
+        }
+        let Self { feed, answers, recent, replayed, snapshots, oversized, .. } = self;
         let registry = &context.registry.clone();
         let sources = ReadSources {
             registry,
@@ -271,9 +297,10 @@ impl Reads {
             recent,
             replayed,
             snapshots,
+            oversized,
         };
         for snapshot in feed.flush(context, &sources) {
-            self.cache_snapshot(Origin::Read, snapshot);
+            self.cache_read_state(snapshot, Purpose::Page);
         }
         for class in [ReadClass::Cheap, ReadClass::Expensive] {
             for _ in self.queues[class as usize].active_count..MAX_ACTIVE_READS {
@@ -298,6 +325,7 @@ impl Reads {
                     recent: &self.recent,
                     replayed: &self.replayed,
                     snapshots: &self.snapshots,
+                    oversized: &self.oversized,
                 };
                 let plan = sources.plan_read(&read.request);
                 match class {
@@ -327,11 +355,14 @@ impl Reads {
         if is_valid {
             output.runs.into_iter().for_each(|run| self.replayed.insert_run(context.now, run));
             for (slot, progress) in output.progress {
+                if self.is_oversized(&progress.snapshot) {
+                    self.record_oversized_progress(slot, &progress);
+                }
                 let removed = self.unfinished.record_progress(context.now, slot, progress);
                 self.free_snapshots(removed);
             }
             for snapshot in output.snapshots {
-                self.cache_snapshot(Origin::Read, snapshot);
+                self.cache_read_state(snapshot, Purpose::Finished);
             }
         }
         if is_cancelled {
@@ -354,6 +385,8 @@ impl Reads {
                 context.send_response(read.from, read.id, *response)
             }
             ReadOutcome::BudgetExceeded => self.enqueue_read(context, ReadClass::Expensive, read),
+            ReadOutcome::AwaitsExecution if self.can_postpone(&read) => self.awaiting.push(read),
+            ReadOutcome::AwaitsExecution => refuse_unexecuted_read(context, read),
             ReadOutcome::Deliveries(deliveries, origin) => {
                 context.count("compute_assisted_deliveries", deliveries.len() as u64);
                 for (message_id, delivery) in deliveries {
@@ -379,7 +412,7 @@ impl Reads {
     }
 
     fn can_postpone(&self, read: &Read) -> bool {
-        self.postponed.len() < MAX_POSTPONED_READS
+        self.postponed.len() + self.awaiting.len() < MAX_POSTPONED_READS
             && read.request.estimate_size() <= MAX_POSTPONED_READ_BYTES
     }
 
@@ -393,6 +426,41 @@ impl Reads {
                 self.postponed.push_back((deadline, read));
             }
         }
+        for read in std::mem::take(&mut self.awaiting) {
+            if !read.request.awaits_execution(executor) {
+                let read = Read { received_at: context.now, ..read };
+                self.enqueue_read(context, read.get_initial_class(), read);
+            } else if read.received_at + MAX_REPLAY_TIME <= context.now {
+                refuse_unexecuted_read(context, read);
+            } else {
+                self.awaiting.push(read);
+            }
+        }
+    }
+
+    fn is_oversized(&self, snapshot: &Snapshot) -> bool {
+        snapshot.state.resident_bytes() > compute_max_state_bytes(self.snapshots.budget)
+    }
+
+    fn cache_read_state(&mut self, snapshot: Snapshot, purpose: Purpose) {
+        match self.is_oversized(&snapshot) {
+            true => self.cache_oversized(snapshot, purpose),
+            false => self.cache_snapshot(Origin::Read, snapshot),
+        }
+    }
+
+    fn record_oversized_progress(&mut self, slot: Slot, progress: &ReplayProgress) {
+        let snapshot = progress.snapshot.clone();
+        match progress.is_worth_keeping(slot) {
+            true => self.cache_oversized(snapshot, Purpose::Replay(slot, progress.clone().into())),
+            false => self.free_snapshots(self.oversized.remove_replay(snapshot.state.id(), slot)),
+        }
+    }
+
+    fn cache_oversized(&mut self, snapshot: Snapshot, purpose: Purpose) {
+        let now = self.io.now();
+        self.oversized_expire_at.get_or_insert(now + MAX_LIFETIME);
+        self.free_snapshots(self.oversized.insert_state(now, self.io.lane, snapshot, purpose));
     }
 
     fn cache_snapshot(&mut self, origin: Origin, snapshot: Snapshot) {
@@ -444,6 +512,12 @@ impl Reads {
         let (number, is_cancelled) = self.active.start_read(read.from.peer, spans);
         for (slot, replay) in plan.list_target_slots().into_iter().zip(plan.replays_mut()) {
             self.unfinished.resume_replay(self.io.now(), replay, slot);
+            if replay.snapshot.slot() < slot
+                && let Some(progress) =
+                    self.oversized.find_progress(self.io.now(), replay.snapshot.state.id(), slot)
+            {
+                replay.resume_from(progress);
+            }
             replay.is_cancelled = Some(is_cancelled.clone());
         }
         // A batch answers only what is cheap, also after it has waited for the execution in vain.
@@ -466,4 +540,9 @@ impl Reads {
 fn refuse_read(context: &mut Context, to: Address, id: u64, error: Error) {
     context.count("compute_refused_reads", 1);
     context.send_response(to, id, Err(error));
+}
+
+fn refuse_unexecuted_read(context: &mut Context, read: Read) {
+    let reason = "the unit has yet to execute that slot of a large process; retry the read";
+    refuse_read(context, read.from, read.id, Error::Overloaded(reason.to_owned()));
 }

@@ -10,8 +10,9 @@ use veract_protocol::{
 use veract_state_machine::TaskKind;
 
 use super::{
-    active::ReplaySpan, answers::AnswerCache, query_batch::BatchedQuery, recent::RecentSlots,
-    repair::RepairPlan, replayed::ReplayedResults, snapshots::SnapshotCache,
+    active::ReplaySpan, answers::AnswerCache, oversized::OversizedStates,
+    query_batch::BatchedQuery, recent::RecentSlots, repair::RepairPlan, replayed::ReplayedResults,
+    snapshots::SnapshotCache,
 };
 use crate::{
     execution::{BacklogStatus, Executor},
@@ -108,6 +109,12 @@ impl ReadRequest {
         Ok(Self::State { process, slot, question })
     }
 
+    /// Whether it asks about a state that `executor` is about to reach.
+    pub fn awaits_execution(&self, executor: &Executor) -> bool {
+        matches!(self, Self::State { process, slot, .. }
+            if executor.get_backlog_status(*process, *slot) == Some(BacklogStatus::Progressing))
+    }
+
     pub fn estimate_size(&self) -> usize {
         let content_bytes = match self {
             Self::State { question: Question::StateRoot | Question::Code, .. }
@@ -133,6 +140,8 @@ pub enum ReadPlan {
         replay: Box<Replay>,
         slot: Slot,
         question: Question,
+        /// Whether this unit is about to execute `slot` itself.
+        is_pending: bool,
     },
     Queries(Vec<BatchedQuery>),
     Results {
@@ -211,6 +220,7 @@ pub struct ReadSources<'a> {
     pub recent: &'a RecentSlots,
     pub replayed: &'a ReplayedResults,
     pub snapshots: &'a SnapshotCache,
+    pub oversized: &'a OversizedStates,
 }
 
 impl ReadSources<'_> {
@@ -218,7 +228,8 @@ impl ReadSources<'_> {
         match request {
             ReadRequest::State { process, slot, question } => {
                 let replay = Box::new(self.plan_replay(*process, *slot, *slot));
-                ReadPlan::State { replay, slot: *slot, question: question.clone() }
+                let is_pending = request.awaits_execution(self.executor);
+                ReadPlan::State { replay, slot: *slot, question: question.clone(), is_pending }
             }
             ReadRequest::Queries(queries) => ReadPlan::Queries(self.plan_queries(queries)),
             ReadRequest::Results(slots) => self.plan_results(slots),
@@ -278,8 +289,12 @@ impl ReadSources<'_> {
         let live =
             self.executor.get_snapshot(process).filter(|snapshot| snapshot.slot() <= base_limit);
         let candidates = self.snapshots.find_snapshot(process, base_limit).into_iter().chain(live);
-        let base = candidates.max_by_key(|snapshot| snapshot.slot()).cloned();
-        let base = base.unwrap_or_else(|| Snapshot::new(self.registry, process));
+        let base = candidates.max_by_key(|snapshot| snapshot.slot());
+        let later =
+            self.oversized.find_snapshot(process, base.map_or(0, Snapshot::slot), base_limit);
+        let base = later
+            .or_else(|| base.cloned())
+            .unwrap_or_else(|| Snapshot::new(self.registry, process));
         let cached =
             (base.slot() + 1..=last_slot).map_while(|slot| self.recent.get_entry(process, slot));
         let mut replay = Replay::new(base, TaskKind::Read);

@@ -28,6 +28,11 @@ pub fn is_fork_due(slot_count: u64, elapsed: u64, is_slow: bool) -> bool {
     elapsed >= MIN_FORK_INTERVAL && slot_count >= if is_slow { 1 } else { MIN_FORK_SLOTS }
 }
 
+/// Returns the size of the largest state that a cache with `budget` takes, so that others fit beside it.
+pub fn compute_max_state_bytes(budget: usize) -> usize {
+    budget / 3 * 2
+}
+
 /// Each origin has its own capacity, so that frequent reads do not displace the periodic forks.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Origin {
@@ -45,9 +50,13 @@ impl Origin {
         }
     }
 
-    fn get_weight(self, snapshot: &Snapshot) -> usize {
+    fn get_weight(self, snapshot: &Snapshot, budget: usize) -> usize {
         match self {
-            Self::Execution => snapshot.state.resident_bytes().min(MAX_FORK_WEIGHT),
+            Self::Execution => snapshot
+                .state
+                .resident_bytes()
+                .min(MAX_FORK_WEIGHT)
+                .min(compute_max_state_bytes(budget)),
             Self::Read => snapshot.state.resident_bytes(),
         }
     }
@@ -60,7 +69,7 @@ struct CachedSnapshot {
     expires_at: Instant,
 }
 
-/// A first-in, first-out cache with a byte budget. The latest read stays even if it exceeds the budget.
+/// A first-in, first-out cache with a byte budget.
 #[derive(Default)]
 pub struct SnapshotCache {
     /// By insertion number.
@@ -71,8 +80,6 @@ pub struct SnapshotCache {
     superseded: VecDeque<(Instant, u64)>,
     /// The insertion numbers of the forks above [`MAX_FORK_WEIGHT`], in the order of comparison.
     large_forks: VecDeque<u64>,
-    /// The insertion number of the latest state that is larger than its weight.
-    oversized: Option<u64>,
     next_comparison: Instant,
     inserted_count: u64,
     pub byte_count: usize,
@@ -104,11 +111,7 @@ impl SnapshotCache {
         if origin == Origin::Execution && snapshot.state.resident_bytes() > MAX_FORK_WEIGHT {
             self.large_forks.push_back(self.inserted_count);
         }
-        // One oversized state fits beside some others, and two do not.
-        let weight = origin.get_weight(&snapshot).min(self.budget / 3 * 2);
-        if weight < origin.get_weight(&snapshot) {
-            self.oversized = Some(self.inserted_count);
-        }
+        let weight = origin.get_weight(&snapshot, self.budget);
         let cached = CachedSnapshot { origin, snapshot, weight, expires_at: now + MAX_LIFETIME };
         self.snapshots.insert(self.inserted_count, Box::new(cached));
         self.inserted_count += 1;
@@ -150,16 +153,6 @@ impl SnapshotCache {
         }
         self.enforce_budget(&mut removed);
         removed
-    }
-
-    /// Removes an expired state that exceeds the budget. An idle lane has no insertion that would.
-    pub fn remove_oversized(&mut self, now: Instant) -> Option<Snapshot> {
-        self.get_deadline().filter(|deadline| *deadline <= now)?;
-        self.remove_snapshot(self.oversized?)
-    }
-
-    pub fn get_deadline(&self) -> Option<Instant> {
-        Some(self.snapshots.get(&self.oversized?)?.expires_at)
     }
 
     pub fn remove_process(&mut self, process: ProcessId) {

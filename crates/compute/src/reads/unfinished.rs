@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use veract_protocol::{ProcessId, SECOND, Slot};
 use veract_state_machine::Instant;
 
+use super::snapshots::compute_max_state_bytes;
 use crate::replay::{Replay, ReplayProgress, Snapshot};
 
 const MAX_REPLAY_COUNT: usize = 256;
 /// A replay without a retry for this long gives way to another.
-const MIN_LIFETIME: u64 = 10 * SECOND;
-const MAX_LIFETIME: u64 = 60 * SECOND;
+pub const MIN_LIFETIME: u64 = 10 * SECOND;
+pub const MAX_LIFETIME: u64 = 60 * SECOND;
 
 /// A process, and the slot whose state a read needs.
 type ReplayKey = (ProcessId, Slot);
@@ -39,7 +40,7 @@ impl UnfinishedReplays {
         }
     }
 
-    /// Keeps `progress` unless it has reached `slot`. Returns the states that are no longer kept.
+    /// Keeps `progress` unless it has reached `slot`, or is oversized. Returns the states that are no longer kept.
     pub fn record_progress(
         &mut self,
         now: Instant,
@@ -49,11 +50,10 @@ impl UnfinishedReplays {
         let key = (progress.snapshot.state.id(), slot);
         let mut removed =
             Vec::from_iter(self.replays.remove(&key).map(|saved| saved.progress.snapshot));
-        if progress.snapshot.slot() >= slot || !progress.has_work() {
+        let weight = progress.snapshot.state.resident_bytes();
+        if !progress.is_worth_keeping(slot) || weight > compute_max_state_bytes(self.budget) {
             return removed;
         }
-        // One oversized state fits beside some others, and two do not.
-        let weight = progress.snapshot.state.resident_bytes().min(self.budget / 3 * 2);
         if !self.has_capacity(weight) {
             removed.extend(self.remove_unused(now, MIN_LIFETIME));
         }

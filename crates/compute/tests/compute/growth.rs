@@ -244,16 +244,3 @@ fn small_dry_run_does_not_wait_for_a_large_one_in_another_lane() {
     let durations = Vec::from_iter(durations);
     assert_eq!(durations, [durations[0]; 7]);
 }
-
-#[test]
-fn idle_lane_frees_the_state_of_a_read_that_exceeds_its_budget() {
-    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
-    let mut harness = Harness::with_settings(20_000, options);
-    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
-    harness.list_members(process).into_iter().for_each(|member| harness.stop_unit(member));
-    harness.check_state_root(harness.list_non_members(process)[0], process, 1);
-    harness.run_for(50 * SECOND);
-    assert!(harness.get_peak_gauge("compute_snapshot_bytes") > 0);
-    harness.run_for(11 * SECOND);
-    assert_eq!(harness.get_peak_gauge("compute_snapshot_bytes"), 0);
-}

@@ -4,7 +4,6 @@
 #[path = "../../../cli/tests/known_issues/expect_failure.rs"]
 mod expect_failure;
 
-use veract_compute::ComputeOptions;
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 
@@ -94,26 +93,6 @@ fn timers_that_reach_a_second_owner_through_a_further_process_are_held() {
     assert_eq!(harness.list_throttled_owners(), ["target"]);
     let executed_count = harness.get_head_slot(sender) - 101;
     expect_failure!(assert!(executed_count <= 20, "{executed_count} of 100 requests have run"));
-}
-
-#[test]
-fn feed_keeps_no_state_above_the_budget_of_its_lane() {
-    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
-    let mut harness = Harness::with_settings(20_000, options);
-    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
-    harness.run_for(SECOND);
-    let request = Request::ReadFeedPage(PageQuery {
-        shard: process.shard(),
-        after: LanePosition::START,
-        last_height: harness.backend.get_status(LaneId(0)).height,
-        processes: ProcessFilter::default(),
-        results: ResultFilter::default(),
-        max_bytes: 1 << 20,
-        nonce: 0,
-    });
-    harness.send_read(harness.list_non_members(process)[0], process, request).unwrap();
-    let cached_bytes = harness.get_peak_gauge("compute_feed_state_bytes");
-    expect_failure!(assert!(cached_bytes <= 32 << 20, "{cached_bytes} bytes"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod growth;
 mod harness;
 mod joins;
 mod known_issues;
+mod large_reads;
 mod local_states;
 mod modules;
 mod owner_limits;

@@ -34,6 +34,23 @@ fn timer_fires_after_a_restart_at_the_process_limit_if_the_spawn_was_delivered()
     assert_eq!(harness.get_head_slot(process), 3);
 }
 
+#[test]
+fn held_slot_is_released_if_its_spawn_is_scheduled_long_after_the_restart() {
+    let mut harness = Harness::new();
+    let process = harness.spawn_process("owner", 0);
+    harness.drop_deliveries(true);
+    harness.send_command(process, &format!("spawn {} inherit; timer 20000000 echo", STRESS.hash()));
+    harness.run_for(SECOND);
+    reach_process_limit(&mut harness, 1);
+    harness.restart_all_units();
+    harness.run_for(20 * SECOND);
+    // A stalled scheduler has kept the attestations from before the limit.
+    let (_, spawn) = harness.replay_log(process, 2).1.pop().unwrap().deliveries.remove(0);
+    harness.backend.schedule_messages(vec![Message::Delivery(spawn)]);
+    harness.drop_deliveries(false);
+    harness.run_until(30 * SECOND, |harness| harness.get_head_slot(process) == 3);
+}
+
 /// Only one member executes the spawns before the limit applies, so they are never confirmed.
 #[test]
 fn spawns_in_flight_at_the_process_limit_do_not_block_other_processes() {

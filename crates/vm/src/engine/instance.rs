@@ -15,7 +15,7 @@ use crate::error::HostError;
 use crate::exports;
 use crate::host::Transaction;
 use crate::limits::PAGE_BYTES;
-use crate::memory::{CHUNK_BYTES, CHUNKS_PER_LEAF, CHUNKS_PER_PAGE, Chunk, SparseMemory, Version};
+use crate::memory::{CHUNKS_PER_PAGE, Chunk, SparseMemory, Version};
 use crate::packed::ProcessMemory;
 use crate::process::GuestState;
 use crate::rewrite::{node_local, tracing};
@@ -105,14 +105,17 @@ impl Instance {
 
     /// Returns an upper bound of the physical memory that the linear memory and the table occupy.
     pub fn get_physical_bytes(&self) -> usize {
-        self.module.image.get_byte_count() + self.module.table_bytes + self.view.get_written_bytes()
+        self.get_module_bytes() + self.view.get_written_bytes()
+    }
+
+    /// Returns the size of its copies of the module's image and table.
+    pub fn get_module_bytes(&self) -> usize {
+        self.module.image.get_byte_count() + self.module.table_bytes
     }
 
     /// Returns the physical memory beyond that of `guest`, which discarded writes and states have left.
     pub fn count_surplus_bytes(&self, guest: &GuestState) -> usize {
-        let groups = guest.memory.tree.iterate_groups();
-        let leaf_count: usize = groups.map(|(_, group)| group.mask.count_ones() as usize).sum();
-        self.view.get_written_bytes().saturating_sub(leaf_count * CHUNKS_PER_LEAF * CHUNK_BYTES)
+        self.view.get_written_bytes().saturating_sub(guest.memory.tree.get_covered_bytes())
     }
 
     /// Returns the number of chunks that the last transaction wrote.

@@ -18,4 +18,4 @@ mod view;
 pub use compile_plan::{CompileClass, classify_module};
 pub use instance::Instance;
 pub use module::{CompiledModule, Compiler, Globals};
-pub use pool::{InstanceCache, MAX_SMALL_CHUNK_COUNT, Residence};
+pub use pool::{InstanceCache, MAX_SMALL_CHUNK_COUNT, Residence, estimate_instance_bytes};

@@ -33,14 +33,46 @@ const MAX_SURPLUS_BYTES: usize = 256 << 20;
 const EXEMPT_SURPLUS_BYTES: usize = 64 << 10;
 /// This part of the state does not count either, so that no small call forces a large reload.
 const EXEMPT_SURPLUS_DIVISOR: usize = 8;
+/// Limit of what resident instances hold for their states, beyond [`estimate_instance_bytes`]: the module's
+/// image and table, and the gaps in a small state. Above it, the least used ones are evicted.
+const MAX_OVERHEAD_BYTES: usize = 512 << 20;
+/// Overheads are rounded down to this, so that most calls leave them unchanged.
+const OVERHEAD_STEP_BYTES: usize = 64 << 10;
 
 /// Instances are boxed so that taking and returning one moves a pointer.
 type InstanceList = Vec<Box<Instance>>;
 
-/// A part of [`MAX_SURPLUS_BYTES`], which dropping returns.
+/// Returns what an instance of its own adds to the size of `guest`, for a caller's budget.
+pub fn estimate_instance_bytes(guest: &GuestState) -> usize {
+    match guest.memory.tree.get_chunk_count() {
+        _ if guest.residence.is_none() => 0,
+        // Most such processes have no instance, so their gaps count as overhead.
+        chunk_count @ ..PROMOTION_CHUNK_COUNT => chunk_count * CHUNK_BYTES,
+        _ => guest.memory.tree.get_covered_bytes(),
+    }
+}
+
+fn compute_overhead(guest: &GuestState, instance: &Instance) -> usize {
+    let tree = &guest.memory.tree;
+    // No process with a large state should have to load it again because of a small image.
+    let exempt_bytes = tree.get_chunk_count() * CHUNK_BYTES / EXEMPT_SURPLUS_DIVISOR;
+    let byte_count = (instance.get_module_bytes() + tree.get_covered_bytes())
+        .saturating_sub(estimate_instance_bytes(guest) + exempt_bytes);
+    byte_count - byte_count % OVERHEAD_STEP_BYTES
+}
+
+/// A part of [`MAX_SURPLUS_BYTES`] or [`MAX_OVERHEAD_BYTES`], which dropping returns.
 struct SurplusReservation {
     total_bytes: Arc<AtomicUsize>,
     byte_count: usize,
+}
+
+impl SurplusReservation {
+    /// Also returns the new total.
+    fn new(total_bytes: &Arc<AtomicUsize>, byte_count: usize) -> (Self, usize) {
+        let previous_bytes = total_bytes.fetch_add(byte_count, Ordering::Relaxed);
+        (Self { total_bytes: total_bytes.clone(), byte_count }, previous_bytes + byte_count)
+    }
 }
 
 impl Drop for SurplusReservation {
@@ -67,6 +99,8 @@ struct ResidenceState {
     is_promoted: bool,
     /// Whether it was used since the eviction scan last passed it.
     is_referenced: bool,
+    /// The largest overhead of its instances since the promotion.
+    overhead: Option<SurplusReservation>,
 }
 
 /// Idle instances, least recently used first. The alignment keeps pools on separate cache lines.
@@ -116,6 +150,7 @@ pub struct InstanceCache {
     residences: Mutex<VecDeque<Weak<Residence>>>,
     max_resident_count: usize,
     surplus_bytes: Arc<AtomicUsize>,
+    overhead_bytes: Arc<AtomicUsize>,
 }
 
 impl InstanceCache {
@@ -126,6 +161,7 @@ impl InstanceCache {
             residences: Mutex::default(),
             max_resident_count,
             surplus_bytes: Arc::default(),
+            overhead_bytes: Arc::default(),
         }
     }
 
@@ -160,13 +196,20 @@ impl InstanceCache {
                 return self.get_thread_pool().lock().insert_instance(instance);
             }
         }
+        let overhead_bytes = compute_overhead(guest, &instance);
         if state.instances.len() < MAX_INSTANCES_PER_RESIDENCE {
             state.instances.extend(self.reserve_surplus(guest, instance));
         }
         state.is_referenced = true;
-        if !std::mem::replace(&mut state.is_promoted, true) {
-            drop(state);
-            self.register_residence(residence);
+        let overhead_bytes = overhead_bytes * state.instances.len();
+        let has_grown = overhead_bytes > state.overhead.as_ref().map_or(0, |held| held.byte_count);
+        if has_grown {
+            state.overhead = Some(SurplusReservation::new(&self.overhead_bytes, overhead_bytes).0);
+        }
+        let is_new = !std::mem::replace(&mut state.is_promoted, true);
+        drop(state);
+        if is_new || has_grown {
+            self.evict_residences(is_new.then_some(residence));
         }
     }
 
@@ -198,29 +241,34 @@ impl InstanceCache {
         if byte_count == 0 {
             return Some(ResidentInstance { instance, _reservation: None });
         }
-        let previous_bytes = self.surplus_bytes.fetch_add(byte_count, Ordering::Relaxed);
-        let reservation =
-            SurplusReservation { total_bytes: self.surplus_bytes.clone(), byte_count };
-        (previous_bytes + byte_count <= MAX_SURPLUS_BYTES)
+        let (reservation, total_bytes) = SurplusReservation::new(&self.surplus_bytes, byte_count);
+        (total_bytes <= MAX_SURPLUS_BYTES)
             .then(|| ResidentInstance { instance, _reservation: Some(reservation) })
     }
 
-    /// Adds `residence` to the eviction queue and evicts others beyond `max_resident_count`.
-    fn register_residence(&self, residence: &Arc<Residence>) {
+    /// Evicts residences beyond `max_resident_count` or [`MAX_OVERHEAD_BYTES`], after it has queued `added`.
+    fn evict_residences(&self, added: Option<&Arc<Residence>>) {
         // Declared before the guard, so the instances are unmapped after the lock is released.
         let mut evicted = Vec::new();
         let mut queue = self.residences.lock();
-        queue.push_back(Arc::downgrade(residence));
+        queue.extend(added.map(Arc::downgrade));
         let mut second_chance_count = queue.len();
-        while queue.len() > self.max_resident_count {
+        for _ in 0..2 * queue.len() {
+            let has_too_many = queue.len() > self.max_resident_count;
+            if !has_too_many && self.overhead_bytes.load(Ordering::Relaxed) <= MAX_OVERHEAD_BYTES {
+                break;
+            }
             let Some(candidate) = queue.pop_front().and_then(|weak| weak.upgrade()) else {
                 continue;
             };
             let mut state = candidate.0.lock();
-            if std::mem::take(&mut state.is_referenced) && second_chance_count > 0 {
+            if !has_too_many && state.overhead.is_none() {
+                queue.push_back(Arc::downgrade(&candidate));
+            } else if std::mem::take(&mut state.is_referenced) && second_chance_count > 0 {
                 second_chance_count -= 1;
                 queue.push_back(Arc::downgrade(&candidate));
             } else {
+                state.overhead = None;
                 evicted.push(std::mem::take(&mut *state));
             }
         }

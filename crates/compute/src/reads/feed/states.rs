@@ -15,11 +15,13 @@ struct Generation {
 }
 
 /// A state is removed when it is used, so that it is updated in place. Readers at different positions
-/// thus have their own states. Each generation exceeds half the budget by at most one state.
+/// thus have their own states. Each generation has at most half the budget.
 #[derive(Default)]
 pub struct StateCache {
     /// The current generation comes first.
     generations: [Generation; 2],
+    /// The larger states, until the lane moves them to its unit's cache.
+    pub oversized: Vec<Snapshot>,
     pub budget: usize,
 }
 
@@ -42,12 +44,17 @@ impl StateCache {
 
     /// Returns the displaced states, which the caller frees after it has released its lock.
     pub fn insert_state(&mut self, snapshot: Box<Snapshot>) -> impl Sized + use<> {
-        let displaced = (self.generations[0].byte_count > self.budget / 2).then(|| {
+        let weight = get_weight(&snapshot);
+        if weight > self.budget / 2 {
+            self.oversized.push(*snapshot);
+            return (None, None);
+        }
+        let displaced = (self.generations[0].byte_count + weight > self.budget / 2).then(|| {
             self.generations.swap(0, 1);
             std::mem::take(&mut self.generations[0])
         });
         let current = &mut self.generations[0];
-        current.byte_count += get_weight(&snapshot);
+        current.byte_count += weight;
         let replaced = current.states.insert((snapshot.state.id(), snapshot.slot()), snapshot);
         current.byte_count -= replaced.as_deref().map_or(0, get_weight);
         (displaced, replaced)
