@@ -26,3 +26,5 @@ The caches for reads [are now bounded too](read-caches-exceed-budget.md).
 **Still open.** Two slow reads can also delay a small dry run in any lane, and one can delay a read above 57 MiB: a model tester of the clients measured 9 s and over 30 s against 1 s, on busy cores.
 Finer steps would not help, since a stranger's guest can have 1 GiB, which leaves 384 MiB of the pool. A larger pool breaks the bound on memory. A fix has to interrupt the slow read,
 and was not built. `small_dry_run_does_not_wait_for_two_reads_in_another_lane` and `dry_run_above_the_first_step_does_not_wait_for_a_large_read_in_another_lane` are the expected failures.
+
+An interruption would not end that either. An interrupted call loses its work, since keeping it keeps its memory. If each may be interrupted, small reads starve an honest slow one, and if a retry may not, a stranger's retry delays as before.

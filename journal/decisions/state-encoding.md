@@ -55,6 +55,14 @@ Old logs must replay to their `out_of_fuel`, so the larger limits need a mark in
 The fuel is 2 × 10^10 plus 1,024 per byte of the old memory, for each call. The cost: a guest with 1 GiB of memory can now keep a worker
 for about 200 s in each call instead of 4 s, and make a unit hold 4 GiB of exported bytes instead of 1.
 
+Three ways to shorten that were considered, and none was built.
+
+| Bound | Why not |
+| --- | --- |
+| By the chunks that the state has written | A guest fills 1 GiB in one message, and an honest vector of zeros has no chunks. |
+| By the bytes that the call has transferred | A guest writes bytes as cheaply, and an honest migration may convert after it has read them all. |
+| A smaller factor | The accounts below need about 300 for both calls, named one-byte fields need more, and a module whose export fails can never be upgraded. |
+
 ## Memory
 
 The first version passed the fuel limit and then needed more memory than the old state. That was not expected.

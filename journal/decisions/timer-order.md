@@ -35,6 +35,7 @@ One run each, on a busy 32-core machine with three storage nodes: `aefc3b0d` as 
 
 - The last row: under a byte limit, a message waits 15 times as long behind a new loop for a past time. Order outranks delay, and an upgrade in a pause fires no timer. The expected failure is
   `loop_that_sends_messages_for_a_past_time_lets_a_message_through_within_three_slots`.
+  A lower bound only for limited owners, or one by bytes, would let a message overtake their finite chains, which changes results instead of times. [Metering cannot shorten the wait](../bugs/timer-loop-delays-message.md).
 - A periodic timer that catches up from its last wake time also counts, so beyond 255 slots messages pass it. Version 5 counted that as progress.
 - The harness's clock is exact, so four tests of the examples at first missed a timer at the end of their duration. It now adds the microsecond after a wake time to the duration, which also keeps a periodic timer at one call per period.
   Adding it for every timer made a step of 1 ms fire 501 timers that were 1 µs apart instead of one, and each later step 500 more. So only a timer that leads to a new one adds it.
