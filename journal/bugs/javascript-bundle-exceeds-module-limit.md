@@ -10,4 +10,14 @@ Functions now refer to one copy of their file, and the build zeroes free memory.
 | Three of them, minified | 706 | 8,189 | 7,315 |
 | 3,000 empty functions | 62 | 5,900 | 6,769 |
 
-The last grew by the description of its declarations. The rest is bytecode and objects, so 2 MiB of dense code still does not fit. Tests: `building::nested_functions_share_the_text_of_their_file`, and `known_issues` of `crates/javascript`.
+The last grew by the description of its declarations. Test: `building::nested_functions_share_the_text_of_their_file`.
+
+The rest is bytecode and objects. So a build that exceeds the limit now compresses the end of its memory, 1 MiB at a time, and the process's first call expands it. LZ4, which the nodes use, was not tried: even fast Zstandard left 43% of a heap, and DEFLATE 35%.
+
+| Parsers of Prettier | Source, kB | Module, KiB | Fuel of the spawn |
+| --- | --- | --- | --- |
+| Six, minified | 1,948 | 7,974 | 685 million |
+| Six, not minified | 1,694 | 7,519 | 499 million |
+
+Both were refused before. The engine grew by 13 kB, and the expanded memory is state of each such process. Test: `memory_that_exceeds_a_module_is_compressed_and_expanded_by_a_spawn_and_an_upgrade`.
+Top-level code can still build more than any module holds, which is an expected failure in `known_issues` of `crates/javascript`. That test had 5,000 functions, which now fit.

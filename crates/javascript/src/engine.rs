@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use veract_protocol::{Hash, hash_object};
-use wasm_encoder::{ConstExpr, DataSection, MemorySection, MemoryType, RawSection};
+use wasm_encoder::RawSection;
 use wasmparser::{Parser, Payload};
 
 use crate::error::{Error, Result};
 use crate::file::{ParsedFile, RUNTIME_PREFIX};
+use crate::image::Image;
 use crate::interpreter::run_build;
 use crate::program::Program;
 
@@ -40,13 +41,6 @@ const RUNTIME_FILES: [(&str, &str); 15] = embed_runtime!(
 const PROGRAM_FILE: &str = "program.js";
 /// The specifier by which the runtime imports the program's entry file.
 const ENTRY_SPECIFIER: &str = "veract:entry";
-/// The stack takes the first bytes of the memory, and is empty between calls.
-const STACK_BYTES: usize = 256 << 10;
-const PAGE_BYTES: usize = 1 << 16;
-/// The initial memory is a multiple of this, so that most modules share their compiled code.
-const PAGE_COUNT_STEP: usize = 16;
-/// Zeros of this length separate data segments. It keeps a module of 8 MiB within the segment limit.
-const BLOCK_BYTES: usize = 512;
 
 /// Everything that a build depends on, except for the program.
 pub struct Engine {
@@ -91,7 +85,7 @@ fn explain_failure(mut text: String) -> Error {
 /// The engine after it has evaluated a program.
 pub struct Snapshot {
     code: &'static [u8],
-    memory: Vec<u8>,
+    pub image: Image,
     /// The interface description. It is empty if the program has none.
     pub interface: Vec<u8>,
 }
@@ -116,7 +110,7 @@ impl Snapshot {
         }
         let files_json = serde_json::to_vec(&files).expect("the keys are strings");
         let (memory, interface) = run_build(engine.code, files_json).map_err(explain_failure)?;
-        Ok(Self { code: engine.code, memory, interface })
+        Ok(Self { code: engine.code, image: Image::new(memory), interface })
     }
 
     /// Returns the engine's module with this memory as its initial one.
@@ -126,8 +120,10 @@ impl Snapshot {
             Parser::new(0).parse_all(self.code).map(|payload| payload.expect("the engine is valid"))
         {
             match (&payload, payload.as_section()) {
-                (Payload::MemorySection(_), _) => module.section(&self.build_memory_section()),
-                (Payload::DataSection(_), _) => module.section(&self.build_data_section()),
+                (Payload::MemorySection(_), _) => {
+                    module.section(&self.image.build_memory_section())
+                }
+                (Payload::DataSection(_), _) => module.section(&self.image.build_data_section()),
                 (Payload::DataCountSection { .. }, _) | (_, None) => continue,
                 (_, Some((id, range))) => {
                     module.section(&RawSection { id, data: &self.code[range] })
@@ -135,35 +131,5 @@ impl Snapshot {
             };
         }
         module
-    }
-
-    fn build_memory_section(&self) -> MemorySection {
-        let minimum = (self.memory.len() / PAGE_BYTES).next_multiple_of(PAGE_COUNT_STEP) as u64;
-        let mut section = MemorySection::new();
-        section.memory(MemoryType {
-            minimum,
-            maximum: None,
-            memory64: false,
-            shared: false,
-            page_size_log2: None,
-        });
-        section
-    }
-
-    fn build_data_section(&self) -> DataSection {
-        let (mut section, mut address) = (DataSection::new(), STACK_BYTES);
-        let blocks = self.memory[STACK_BYTES..].as_chunks::<BLOCK_BYTES>().0;
-        let is_zero = |block: &[u8; BLOCK_BYTES]| *block == [0; BLOCK_BYTES];
-        for run in blocks.chunk_by(|left, right| is_zero(left) == is_zero(right)) {
-            if !is_zero(&run[0]) {
-                section.active(
-                    0,
-                    &ConstExpr::i32_const(address as i32),
-                    run.as_flattened().iter().copied(),
-                );
-            }
-            address += size_of_val(run);
-        }
-        section
     }
 }

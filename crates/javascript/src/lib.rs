@@ -7,6 +7,7 @@
 mod engine;
 mod error;
 mod file;
+mod image;
 mod interpreter;
 mod program;
 mod source;

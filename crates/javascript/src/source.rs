@@ -39,15 +39,12 @@ impl SourceSection {
 }
 
 fn build_with_engine(engine: &Engine, release: &str, program: &Program) -> Result<Vec<u8>> {
-    let snapshot = Snapshot::evaluate(engine, program, program.parse_files(engine)?)?;
-    let mut module = snapshot.encode_module();
-    let mut add_section = |name: &str, data: &[u8]| {
-        module.section(&CustomSection { name: name.into(), data: data.into() });
-    };
-    let interface = snapshot.interface.as_slice();
-    if !interface.is_empty() {
-        Interface::parse(interface).map_err(|error| Error::Evaluation(error.to_string()))?;
-        add_section(veract_interface::SECTION_NAME, interface);
+    let mut snapshot = Snapshot::evaluate(engine, program, program.parse_files(engine)?)?;
+    let mut sections = Vec::new();
+    if !snapshot.interface.is_empty() {
+        Interface::parse(&snapshot.interface)
+            .map_err(|error| Error::Evaluation(error.to_string()))?;
+        sections.push((veract_interface::SECTION_NAME, snapshot.interface.clone()));
     }
     let section = SourceSection {
         version: engine.version,
@@ -55,10 +52,17 @@ fn build_with_engine(engine: &Engine, release: &str, program: &Program) -> Resul
         release: release.to_owned(),
         program: program.clone(),
     };
-    add_section(SECTION_NAME, &serde_json::to_vec(&section).expect("the keys are strings"));
-    match module.len() > MAX_MODULE_BYTES {
-        true => Err(Error::TooLarge { subject: "the module", max_bytes: MAX_MODULE_BYTES }),
-        false => Ok(module.finish()),
+    sections.push((SECTION_NAME, serde_json::to_vec(&section).expect("the keys are strings")));
+    loop {
+        let mut module = snapshot.encode_module();
+        for (name, data) in &sections {
+            module.section(&CustomSection { name: (*name).into(), data: data.into() });
+        }
+        if module.len() <= MAX_MODULE_BYTES {
+            return Ok(module.finish());
+        } else if engine.version == 1 || !snapshot.image.compress_step() {
+            return Err(Error::TooLarge { subject: "the module", max_bytes: MAX_MODULE_BYTES });
+        }
     }
 }
 

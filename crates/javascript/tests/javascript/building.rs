@@ -152,3 +152,20 @@ fn failed_build_names_its_cause_and_position() {
         assert!(error.contains(expected), "{text:.60}: {error}");
     }
 }
+
+#[test]
+fn memory_that_exceeds_a_module_is_compressed_and_expanded_by_a_spawn_and_an_upgrade() {
+    let functions = String::from_iter(
+        (0..5_000).map(|index| format!("function f{index}() {{ return {index} }}\n")),
+    );
+    let module = crate::support::build_evaluator(&functions, "total = 0;");
+    let mut process = crate::support::ControlledProcess::spawn(&module);
+    process.send(
+        "this.total = f4999(); this.list = Array.from({ length: 200000 }, (_, index) => [index])",
+    );
+    process.upgrade(&module, "this.total += f1()").unwrap();
+    assert_eq!(
+        process.query("[this.total, this.list.at(-1), f2500]"),
+        "5000,199999,function f2500() { return 2500 }"
+    );
+}

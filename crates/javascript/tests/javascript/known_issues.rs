@@ -7,9 +7,9 @@ use crate::support::{ControlledProcess, build_text, format_evaluator};
 
 #[test]
 fn source_below_its_size_limit_fits_a_module() {
-    let functions =
-        String::from_iter((0..5_000).map(|index| format!("function f{index}() {{}}\n")));
-    let result = build_text("a.js", &(functions + "export default class {}"));
+    let table = "const table = new Uint32Array(1 << 21); let bits = 1;
+        for (let i = 0; i < table.length; i++) table[i] = bits = Math.imul(bits ^ (bits >>> 15), 0x2c1b3c6d) + i;";
+    let result = build_text("a.js", &format!("{table} export default class {{}}"));
     assert!(matches!(result, Ok(_) | Err(Error::TooLarge { subject: "the module", .. })));
     expect_failure!(assert!(result.is_ok()));
 }

@@ -15,6 +15,7 @@ mod host;
 mod internals;
 mod loader;
 mod memory;
+mod packed_image;
 mod queue;
 mod reflection;
 mod stream;
@@ -34,8 +35,10 @@ use crate::value::{CONTEXT, Global, Result, Value, get_context, throw_type_error
 /// Stack that QuickJS leaves for the frames between two of its checks.
 const STACK_RESERVE_BYTES: usize = 16 << 10;
 
+const INIT_KIND: u32 = 0;
 const QUERY_KIND: u32 = 3;
 const EXPORT_KIND: u32 = 4;
+const MIGRATE_KIND: u32 = 5;
 
 /// Undefined during the build.
 static DISPATCH: Global<Value> = Global::new(Value::UNDEFINED);
@@ -194,6 +197,9 @@ fn dispatch_call(kind: u32, payload_length: usize) {
 
 #[unsafe(no_mangle)]
 extern "C" fn veract_handle(kind: u32, payload_length: usize) {
+    if kind == INIT_KIND || kind == MIGRATE_KIND {
+        packed_image::expand_image();
+    }
     dispatch_call(kind, payload_length);
     memory::clear_stack();
 }

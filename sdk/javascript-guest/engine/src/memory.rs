@@ -71,6 +71,16 @@ fn get_memory_bytes() -> usize {
     core::arch::wasm32::memory_size(0).saturating_mul(PAGE_BYTES)
 }
 
+/// Records that `malloc` cannot use the pages that follow the build's memory.
+pub fn exclude_appended_memory() {
+    IMAGE.with(|image| {
+        if let Some(image) = image {
+            image.unavailable_bytes += get_memory_bytes() - image.memory_bytes;
+            image.memory_bytes = get_memory_bytes();
+        }
+    });
+}
+
 /// Returns the most bytes that the heap may have, and the size of the reserve beside it.
 fn divide_memory() -> (usize, usize) {
     let limit_bytes = (Limits::read().memory_pages as usize).saturating_mul(PAGE_BYTES);
