@@ -51,3 +51,6 @@ It also refuses correct upgrades, such as those of the last SDK, which had `Loss
 
 The tests are `upgrade_to_a_module_of_an_earlier_sdk_fails_and_keeps_every_value`, with two modules that such an SDK built, and
 `upgrade_needs_a_marked_module_and_the_acceptance_of_an_unmarked_export`, whose log TypeScript replays too.
+
+The overrides remain silent by necessity: nothing in an unmarked export or an unchecked field shows what is missing, and without an override those processes could never be upgraded.
+A message that is signed by hand skips only the clients' checks of the interface and of `export_state`. Every check of the state runs in the VM or in the migration.

@@ -213,8 +213,8 @@ Testers who had not written them reviewed the changes, apart from the last few c
 
 `burst_that_saturates_the_tier_starts_no_generation` fails with 1 of 16 other seeds, and `returning_nodes_fetch_from_no_leader_and_relay_nothing` with 1 of 8. So a change of timing can fail them.
 
-Two tests of large inputs failed once, while a full build ran beside them, and then passed seven times each. Their causes are unknown. In `process_with_nearly_the_largest_memory_runs_and_is_read` a unit
-reached 4,021 MiB instead of 2,076, which suggests a second copy of the state. The output of `watches_far_above_the_limits_use_bounded_memory` was lost.
+Two tests of large inputs failed once, while a full build ran beside them, and then passed seven times each. In `process_with_nearly_the_largest_memory_runs_and_is_read` a unit
+reached 4,021 MiB instead of 2,076, probably because [a lagging member built a second copy](../bugs/lagging-member-copies-state.md). The output of `watches_far_above_the_limits_use_bounded_memory` was lost.
 
 ## Not checked
 
