@@ -16,7 +16,7 @@ use veract_protocol::{
     BlockMetadata, Error, Height, Identity, LaneCertificate, LaneId, LaneValidators, NodeId,
     NodeRole, Registry, RegistryUpdate, RegistryVersion, Result, Timestamp,
     admission::{CacheLimits, ShardState},
-    ensure,
+    ensure, get_term_epoch,
 };
 use veract_replication::{
     DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica, WitnessStore,
@@ -295,7 +295,9 @@ impl SharedLane {
 
     /// Refuses a read while this replica catches up, so that its caller asks another at once.
     pub fn check_lag(&self) -> Result<()> {
-        match self.get_replica_state().is_far_behind && self.view.lock().backlog_bytes.is_none() {
+        let is_behind =
+            self.get_replica_state().is_far_behind && self.view.lock().backlog_bytes.is_none();
+        match is_behind || self.is_recovery_unrecorded() {
             true => Err(describe_unavailable_lane(self.id)),
             false => Ok(()),
         }
@@ -378,6 +380,18 @@ impl SharedLane {
             ("storage_backlog_bytes", backlog_bytes),
         ]);
         status
+    }
+
+    /// Whether the control lane has a certificate of a new history, and not yet the record that starts it.
+    /// A client would sign its commands for the abandoned one.
+    fn is_recovery_unrecorded(&self) -> bool {
+        let get_certified_epoch = || {
+            let certificate = self.view.lock().certificate.clone();
+            certificate.map_or(0, |last| get_term_epoch(last.certificate.vote.term))
+        };
+        self.id == LaneId::CONTROL
+            && get_certified_epoch()
+                > self.state_machine.read().registry_log.registry().recovery_epoch()
     }
 
     fn get_ungated_reader(&self) -> Option<Reader> {

@@ -4,7 +4,10 @@ use std::fs;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
+use veract_client::Client;
 use veract_cluster::Cluster;
+use veract_packets::{Request, Response};
+use veract_protocol::LaneId;
 
 use crate::health::*;
 use crate::load::Load;
@@ -12,19 +15,23 @@ use crate::support::*;
 
 /// Restarts `name` with `delay_syncs.c` preloaded.
 fn restart_with_sync_delays(cluster: &Cluster, name: &str) -> ChildGuard {
+    cluster.kill_node(name).unwrap();
+    let node = start_with_sync_delays(cluster, name);
+    wait_until_healthy(cluster, "scheduler-0");
+    node
+}
+
+fn start_with_sync_delays(cluster: &Cluster, name: &str) -> ChildGuard {
     let (directory, library) = (&cluster.directory().0, format!("{name}.so"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/operations/delay_syncs.c");
     let mut compiler = Command::new("cc");
     compiler.args(["-shared", "-fPIC", "-o", &library, source]).current_dir(directory);
     assert!(compiler.status().unwrap().success());
-    cluster.kill_node(name).unwrap();
     let mut command = build_command(directory, &format!("node --config nodes/{name}/node.toml"));
     command
         .env("LD_PRELOAD", directory.join(library))
         .env("SYNC_DELAY_FILE", format!("{name}.delay"));
-    let node = ChildGuard(command.stderr(Stdio::null()).spawn().unwrap());
-    wait_until_healthy(cluster, "scheduler-0");
-    node
+    ChildGuard(command.stderr(Stdio::null()).spawn().unwrap())
 }
 
 fn set_sync_delay(cluster: &Cluster, name: &str, delay_ms: u32) {
@@ -114,4 +121,35 @@ fn new_network_has_no_disk_forecast() {
     Load::start(&cluster).wait_for_progress();
     let metrics = fetch_from(&cluster, "storage-0", "/metrics").1;
     assert!(metrics.contains(r#"veract_disk_until_full_seconds{volume="0"} +Inf"#), "{metrics}");
+}
+
+/// Slow fsyncs lengthen the time between the first certificate and the recovery's record.
+#[tokio::test]
+async fn restored_node_serves_no_registry_without_its_recovery() {
+    let cluster = start_cluster(crate::user::MINIMAL_LAYOUT);
+    let (path, config) = (&cluster.directory().0, "--config nodes/storage-0/node.toml");
+    run_json(path, &format!("backup {config} --out saved"));
+    cluster.kill_all_nodes().unwrap();
+    fs::remove_dir_all(path.join("data")).unwrap();
+    run_json(path, &format!("restore saved {config}"));
+    run_json(path, &format!("network accept-data-loss {config} --yes"));
+    set_sync_delay(&cluster, "storage-0", 300);
+    let _node = start_with_sync_delays(&cluster, "storage-0");
+    let client = Client::new(cluster.registry().clone());
+    let node = cluster.registry().get_replicas(LaneId::CONTROL)[0];
+    let fetch_first_response = async {
+        loop {
+            let request = Request::GetRegistry { after_version: 0 };
+            match client.request_node(node, LaneId::CONTROL, request).await {
+                Ok(response) => break response,
+                Err(_) => tokio::time::sleep(Duration::from_millis(10)).await,
+            }
+        }
+    };
+    let response = tokio::time::timeout(TEST_TIMEOUT, fetch_first_response).await.unwrap();
+    assert!(
+        matches!(&response, Response::Registry(Some(update))
+            if update.records.iter().any(|record| record.change.as_recovery().is_some())),
+        "{response:?}"
+    );
 }
