@@ -43,10 +43,10 @@ async function findClosingSlot(
 async function isSellerPaid(client: Client, auction: Hex, slot: bigint): Promise<boolean> {
   let sender = (await readEntries(client, auction, slot, slot, { skipMarks: true }))[0]?.messageId;
   if (!sender) return false;
-  const { messages } = await client.readCascade(sender, { process: auction });
+  const { messages } = await client.readCascade(sender, { process: auction, skipMarks: true });
   for (const { messageId, process, parent, result } of messages) {
     if (parent !== sender || !result) continue;
-    const { message } = await client.findMessage(messageId, { process });
+    const { message } = await client.findMessage(messageId, { process, skipMarks: true });
     if (decodeMarketMessage(message, "escrow")?.name !== "Credit") continue;
     if (result.outcome.status !== "deferred") return result.outcome.status === "success";
     sender = messageId;

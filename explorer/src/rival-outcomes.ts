@@ -18,7 +18,10 @@ export async function loadRivalOutcomes(
   const loadOutcome = async (bid: Neighbor) => {
     const isDecided = bid.answer !== null || hasFailed(bid) || outcomes.has(bid.messageId);
     if (isDecided || !bid.status || !bid.module || !isBid(bid.message, code)) return;
-    const { messages, isSettled } = await client.readCascade(bid.messageId, { process });
+    const { messages, isSettled } = await client.readCascade(bid.messageId, {
+      process,
+      skipMarks: true,
+    });
     const outcome = findBidOutcome(
       messages.map((step) => ({ ...step, code, entry: step.parent ? undefined : bid })),
     );

@@ -27,4 +27,4 @@ The message then fails with the status `not_spawned`, and a request gets its fai
 | A committee of which all members collude and displace the spawn | Their cursors hide it, so successors would have to replay the shard's whole history before their first delivery. The colluders can also attest the later message themselves, before any conviction, so that replay would not close it. |
 
 `successors_of_three_colluders_correct_a_displaced_spawn_before_a_later_message` is the expected failure of the last row, and
-`result_of_a_paused_process_is_returned_although_its_spawn_is_held` shows the one before it. A feed's row [now waits](feed-row-precedes-spawn.md).
+`child_id_from_the_result_of_a_paused_parent_is_usable` that of the one before it. A feed's row [now waits](feed-row-precedes-spawn.md).

@@ -504,6 +504,8 @@ pub enum Request {
     ListShards,
     /// To any node. `Certificate`: the latest of the control lane that it has seen.
     GetControlCertificate,
+    /// Like `FindProcesses`. `ProcessList`.
+    SignProcessList { first: ProcessId, owner: Option<PublicKey>, minimum: LanePrefix },
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -577,4 +579,5 @@ pub enum Response {
         is_saturated: bool,
     },
     Certificate(Option<std::sync::Arc<veract_protocol::Certificate>>),
+    ProcessList(Box<Signed<veract_protocol::ProcessList>>),
 }

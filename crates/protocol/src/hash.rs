@@ -51,6 +51,7 @@ pub enum Domain {
     SlotDenial = 37,
     DryRun = 38,
     LaneReport = 40,
+    ProcessList = 41,
     PolicyCommand = 80,
     ModuleUpload = 81,
     PolicyConfirmation = 82,

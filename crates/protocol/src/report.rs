@@ -5,12 +5,14 @@
 //! replicas. Every certified block is in the log of one of them, and a replica reports only once
 //! its whole log is certified.
 
+mod process_list;
 mod tip;
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+pub use self::process_list::ProcessList;
 pub use self::tip::{ConfirmedHeight, LanePrefix, LaneTip, TipCollector};
 use crate::limits::{MAX_TIMESTAMP_SKEW, MAX_TTL, check_limit};
 use crate::{

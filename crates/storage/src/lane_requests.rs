@@ -3,7 +3,7 @@
 use std::{iter, mem, sync::Arc};
 
 use veract_packets::{Request, Response};
-use veract_protocol::{Error, HashedBlock, LaneId, Result};
+use veract_protocol::{BlockMetadata, Error, HashedBlock, LaneId, ProcessList, Result};
 use veract_state_machine::{Instant, Peer, TaskKind};
 
 use crate::{
@@ -11,7 +11,7 @@ use crate::{
     archive_reads::make_repeatable,
     deferred_steps::DeferredSteps,
     jobs::{JobQueues, MAX_READ_QUEUE_DELAY},
-    process_ranking::ProcessRanking,
+    process_ranking::{ProcessRanking, sign_process_list},
     report::require_prefix,
     requests::{accepts_committed_state, plan_request},
     shared_lane::{SharedLane, SharedNode},
@@ -234,6 +234,17 @@ impl LaneRequests {
                 let step =
                     self.process_ranking.find_processes(state, &registry, now, first, owner)?;
                 state.defer_step(step)
+            }
+            Request::SignProcessList { first, owner, minimum } => {
+                let BlockMetadata { term, time: block_time, .. } =
+                    state.read(0, |state_machine| {
+                        require_prefix(&registry, state_machine, minimum)?;
+                        Ok(*state_machine.committed())
+                    })?;
+                let step =
+                    self.process_ranking.find_processes(state, &registry, now, first, owner)?;
+                let list = ProcessList { first, owner, term, block_time, processes: Vec::new() };
+                state.defer_step(sign_process_list(step, list, self.node.clone()))
             }
             Request::ListHeads { first } => {
                 let step =

@@ -1,22 +1,33 @@
 //! Selects the processes with the latest entries or of one owner, in a bounded share of a thread.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, sync::Arc};
 
 use veract_packets::{PROCESS_PAGE_SIZE, Response};
 use veract_protocol::{
-    ProcessId, PublicKey, Registry, Result,
+    ProcessId, ProcessList, PublicKey, Registry, Result, Signed,
     admission::{Head, Row, RowKey},
     ensure,
     limits::MAX_BATCH_ITEMS,
 };
 use veract_state_machine::Instant;
 
-use crate::{state_reader::StateReader, step::Step};
+use crate::{shared_lane::SharedNode, state_reader::StateReader, step::Step};
 
 /// Microseconds for which a ranking is reused, for each head that its scan visited.
 const REUSE_TIME_PER_HEAD: u64 = 5;
 /// Heads that a search may visit for each microsecond until the next search.
 const SEARCHED_HEADS_PER_MICROSECOND: u64 = 4;
+
+/// Returns `step`, which is of [`ProcessRanking::find_processes`], with its page signed in `list`.
+pub fn sign_process_list(step: Step, mut list: ProcessList, node: Arc<SharedNode>) -> Step {
+    Step::ReadObjects(Box::new(move || {
+        let step = if let Step::ReadObjects(read_rows) = step { read_rows()? } else { step };
+        let Step::Respond(response) = step else { unreachable!("a search reads at most once") };
+        let Response::Processes(page) = *response else { unreachable!("a search yields a page") };
+        list.processes = page.into_iter().map(|(process, head)| (process, head.slot)).collect();
+        Ok(Response::ProcessList(Signed::new(&node.identity, list).into()).into())
+    }))
+}
 
 #[derive(Default)]
 pub struct ProcessRanking {

@@ -53,6 +53,7 @@ pub fn accepts_committed_state(request: &Request, lane: &SharedLane, is_forwarde
             | Request::WaitForSlot { .. }
             | Request::ListProcesses { .. }
             | Request::FindProcesses { .. }
+            | Request::SignProcessList { .. }
             | Request::ListHeads { .. }
             | Request::ReadLog { .. }
             | Request::FindMessage { .. }

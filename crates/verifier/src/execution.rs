@@ -48,6 +48,12 @@ impl Verifier<'_> {
     }
 
     pub(crate) fn apply_entry(&self, state: &mut Process, entry: &HashedEntry) -> Result<Applied> {
+        if self.replay_deadline.get().is_some_and(|deadline| *deadline <= std::time::Instant::now())
+        {
+            let (process, slot) = (entry.process(), entry.slot);
+            let cause = format!("the replay of process {process} timed out at slot {slot}");
+            return Err(crate::Error::Source(veract_protocol::Error::Unavailable(cause)));
+        }
         self.with_modules(|vm| vm.apply(state, entry))
     }
 

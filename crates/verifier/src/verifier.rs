@@ -2,7 +2,11 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    sync::{
+        OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Instant,
 };
 
 use parking_lot::RwLock;
@@ -23,6 +27,7 @@ pub struct Verifier<'a> {
     pub(crate) vm: &'a Vm,
     pub(crate) thread_count: usize,
     pub(crate) export_limits: ExportLimits,
+    pub(crate) replay_deadline: OnceLock<Instant>,
     /// The latest registry, and the update that leads to it from genesis.
     registry: RwLock<(Registry, Option<RegistryUpdate>)>,
     /// Whether any data has passed a check since the last recovery in `registry`.
@@ -37,6 +42,7 @@ impl<'a> Verifier<'a> {
             vm,
             thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             export_limits: ExportLimits::default(),
+            replay_deadline: OnceLock::new(),
             registry: RwLock::new((Registry::new(genesis)?, None)),
             has_accepted_data: AtomicBool::new(false),
         };
@@ -47,6 +53,11 @@ impl<'a> Verifier<'a> {
     /// Sets the parallelism. With 1, all reads and replays run on the calling thread, in a fixed order.
     pub fn set_thread_count(&mut self, thread_count: usize) {
         self.thread_count = thread_count.max(1);
+    }
+
+    /// Starts no slot after `deadline`, and gives no verdict instead. Only the first call counts.
+    pub fn set_replay_deadline(&self, deadline: Instant) {
+        _ = self.replay_deadline.set(deadline);
     }
 
     /// Bounds the proofs that this verifier builds.

@@ -66,7 +66,7 @@ class CascadeView {
 
   async reloadSteps(): Promise<void> {
     const { messageId, process } = this.entry;
-    const { messages } = await this.client.readCascade(messageId, { process });
+    const { messages } = await this.client.readCascade(messageId, { process, skipMarks: true });
     const known = new Map(this.steps.map((step) => [step.messageId, step]));
     const convertMessage = (message: CascadeMessage): Step => {
       const step = known.get(message.messageId);
@@ -93,7 +93,8 @@ class CascadeView {
       // The module of an earlier slot would cost a replay for each row.
       if (step.depth > 1)
         step.code = await getModuleCode(this.client, await findFixedModule(this.client, process));
-      if (step.result) step.entry ??= await this.client.findMessage(messageId, { process });
+      if (step.result)
+        step.entry ??= await this.client.findMessage(messageId, { process, skipMarks: true });
     };
     await Promise.all(steps.map(loadStep));
   }
@@ -145,7 +146,7 @@ export async function renderMessagePage(
   messageId: Hex,
   targetHint?: Hex,
 ): Promise<Content[]> {
-  const entry = await client.findMessage(messageId, { process: targetHint });
+  const entry = await client.findMessage(messageId, { process: targetHint, skipMarks: true });
   const { process, slot, message } = entry;
   const module = await findModule(client, process, slot);
   const code = await getModuleCode(client, module);

@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, stream};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
 use veract_packets::{EntryRange, Request};
 use veract_protocol::{
     CascadeId, Entry, ExecutionResult, HashedEntry, LaneId, ProcessId, Registry, Slot,
@@ -14,6 +15,8 @@ use crate::SlotMarks;
 
 /// A search may replay a source, and a gateway searches for anonymous callers.
 const MAX_CONCURRENT_SEARCHES: usize = 8;
+/// The searches of one page take this part of the timeout, since a stranger decides how slow a source is.
+const SEARCH_TIMEOUT_DIVISOR: u32 = 6;
 
 static SEARCH_PERMITS: Semaphore = Semaphore::const_new(MAX_CONCURRENT_SEARCHES);
 
@@ -103,9 +106,10 @@ impl Requester {
     /// A search that fails only leaves its `slots` undecided, so that no other log keeps one from being read.
     async fn search_slots(&self, mut slots: Vec<(ProcessId, Slot)>) -> SlotMarks {
         slots.sort_unstable();
+        let deadline = Instant::now() + self.timeout / SEARCH_TIMEOUT_DIVISOR;
         let searches = slots.chunk_by(|left, right| left.0 == right.0).map(|slots| {
             let ((process, first_slot), (_, last_slot)) = (slots[0], slots[slots.len() - 1]);
-            async move { (slots, self.search_range(process, first_slot, last_slot).await) }
+            async move { (slots, self.search_range(process, first_slot, last_slot, deadline).await) }
         });
         let mut searches =
             stream::iter(Vec::from_iter(searches)).buffer_unordered(MAX_CONCURRENT_SEARCHES);
@@ -125,21 +129,24 @@ impl Requester {
         process: ProcessId,
         first_slot: Slot,
         last_slot: Slot,
+        deadline: Instant,
     ) -> Result<RefutedMessages, String> {
         let describe_failure = |cause: &dyn std::fmt::Display| {
             format!(
                 "slots {first_slot} to {last_slot} of process {process} were not checked for refuted messages: {cause}"
             )
         };
-        let Ok(Ok(permit)) = tokio::time::timeout(self.timeout, SEARCH_PERMITS.acquire()).await
-        else {
-            return Err(describe_failure(&"overloaded: other searches are running"));
+        let search = async {
+            let permit = SEARCH_PERMITS.acquire().await.expect("the semaphore is never closed");
+            // The closure owns the permit, because it finishes its slot after the caller has left.
+            let search = self.run_verifier(move |verifier| {
+                let _permit = permit;
+                verifier.set_replay_deadline(deadline.into_std());
+                verifier.find_refuted_messages(process, first_slot..=last_slot, Level::Segment)
+            });
+            Box::pin(search).await.map_err(|error| describe_failure(&error))
         };
-        // The closure owns the permit, because it keeps running if the caller is cancelled.
-        let search = self.run_verifier(move |verifier| {
-            let _permit = permit;
-            verifier.find_refuted_messages(process, first_slot..=last_slot, Level::Segment)
-        });
-        Box::pin(search).await.map_err(|error| describe_failure(&error))
+        let timeout_cause = "the search timed out; a longer timeout or a verification decides them";
+        timeout_at(deadline, search).await.unwrap_or_else(|_| Err(describe_failure(&timeout_cause)))
     }
 }

@@ -9,7 +9,8 @@ use futures::stream::{self, StreamExt, TryStreamExt};
 use veract_packets::{PROCESS_PAGE_SIZE, ProcessFilter, Request};
 use veract_protocol::admission::Head;
 use veract_protocol::{
-    ConfirmedHeight, Hash, LaneId, ProcessId, PublicKey, Registry, ShardId, Slot, ensure,
+    ConfirmedHeight, Hash, LaneId, LanePrefix, ProcessId, ProcessList, PublicKey, Registry,
+    ShardId, Signed, Slot, ensure,
 };
 
 use super::{Requester, expect_response};
@@ -58,13 +59,47 @@ impl ProcessSearch {
         Ok(Some(page))
     }
 
-    async fn request_page(&mut self, first: ProcessId) -> Result<ProcessPage> {
-        let Self { requester, filter, heights, .. } = self;
-        let (lane, shard) = (requester.resolve_process_lane(first).await?, first.shard());
-        let minimum = match heights.entry(lane) {
-            Entry::Occupied(entry) => entry.get().prefix(),
-            Entry::Vacant(entry) => entry.insert(requester.confirm_height(lane).await?).prefix(),
+    /// Returns the next page of one shard as a replica signs it, or `None` after the last. A replica
+    /// knows no modules, so only the filter's owner applies.
+    pub async fn read_signed_page(&mut self) -> Result<Option<Signed<ProcessList>>> {
+        let Some(first) = self.next else { return Ok(None) };
+        let ((lane, minimum), owner) = (self.confirm_prefix(first).await?, self.filter.owner);
+        let verify = |registry: &Registry, response| {
+            let signed = *expect_response!(response, ProcessList)?;
+            let is_match = (signed.statement.first, signed.statement.owner) == (first, owner);
+            ensure!(
+                is_match,
+                Malformed,
+                "the list answers another request than that from {first} on"
+            );
+            signed.verify(registry).map(|()| signed)
         };
+        let request = Request::SignProcessList { first, owner, minimum };
+        let signed = self.requester.request_leader_first(lane, request, verify).await?;
+        let last = signed.statement.processes.get(PROCESS_PAGE_SIZE - 1);
+        self.next = last.map(|(id, _)| *id).or_else(|| self.find_next_shard(first));
+        Ok(Some(signed))
+    }
+
+    /// Returns the lane of `process`, and a prefix with the blocks that preceded this search.
+    async fn confirm_prefix(&mut self, process: ProcessId) -> Result<(LaneId, LanePrefix)> {
+        let lane = self.requester.resolve_process_lane(process).await?;
+        let height = match self.heights.entry(lane) {
+            Entry::Occupied(entry) => *entry.get(),
+            Entry::Vacant(entry) => *entry.insert(self.requester.confirm_height(lane).await?),
+        };
+        Ok((lane, height.prefix()))
+    }
+
+    /// Returns the lowest id after the shard of `process`. The confirmation has loaded the added lanes.
+    fn find_next_shard(&self, process: ProcessId) -> Option<ProcessId> {
+        let shard = ShardId(process.shard().0 + 1);
+        (shard.0 < self.requester.registry().parameters().shard_count)
+            .then(|| ProcessId::new(shard, Hash::ZERO))
+    }
+
+    async fn request_page(&mut self, first: ProcessId) -> Result<ProcessPage> {
+        let ((lane, minimum), shard) = (self.confirm_prefix(first).await?, first.shard());
         let verify = |_: &Registry, response| {
             let processes = expect_response!(response, Processes)?;
             let is_in_range = |(id, _): &(ProcessId, Head)| *id >= first && id.shard() == shard;
@@ -77,13 +112,11 @@ impl ProcessSearch {
             );
             Ok(processes)
         };
-        let request = Request::FindProcesses { first, owner: filter.owner, minimum };
-        let mut processes = requester.request_leader_first(lane, request, verify).await?;
+        let request = Request::FindProcesses { first, owner: self.filter.owner, minimum };
+        let mut processes = self.requester.request_leader_first(lane, request, verify).await?;
         let next = match processes.len() {
             PROCESS_PAGE_SIZE => processes.pop().map(|(id, _)| id),
-            // The confirmation has loaded the added lanes.
-            _ => (shard.0 + 1 < requester.registry().parameters().shard_count)
-                .then(|| ProcessId::new(ShardId(shard.0 + 1), Hash::ZERO)),
+            _ => self.find_next_shard(first),
         };
         Ok(ProcessPage { processes, next })
     }

@@ -90,6 +90,9 @@ pub(super) struct SearchParameters {
     /// The `next` of the previous page.
     #[param(value_type = Option<String>)]
     from: Option<ProcessId>,
+    /// Returns only `proof`, which cannot select by `module`.
+    #[serde(default)]
+    proof_only: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -99,18 +102,42 @@ pub(super) struct SearchResponse {
     /// Null after the last page.
     #[schema(value_type = Option<String>)]
     next: Option<ProcessId>,
+    /// With `proof_only`, `Vec<Signed<ProcessList>>`: consecutive pages, which tell their successor.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    proof: Option<Base64>,
 }
 
-/// List a page of the processes of an owner or module, without proof
+/// A response with `proof_only` has at most this many pages, so that empty shards do not use up its timeout.
+const MAX_SIGNED_PAGE_COUNT: usize = 64;
+
+/// List a page of the processes of an owner or module
 #[utoipa::path(get, path = "/v1/processes/search", tag = "processes", params(SearchParameters),
     responses((status = OK, body = SearchResponse), ApiError))]
 pub(super) async fn search_processes(
     State(client): State<Client>,
-    Query(SearchParameters { owner, module, from }): Query<SearchParameters>,
+    Query(SearchParameters { owner, module, from, proof_only }): Query<SearchParameters>,
 ) -> ApiResult<Json<SearchResponse>> {
-    let page = client.find_processes(ProcessFilter { owner, module }, from).await?;
+    let filter = ProcessFilter { owner, module };
+    if proof_only {
+        if module.is_some() {
+            let cause = "a proof cannot select by module; omit module or proof_only";
+            return Err(ApiError::new(axum::http::StatusCode::BAD_REQUEST, cause));
+        }
+        let (mut search, mut pages) = (client.open_process_search(filter, from), Vec::new());
+        let mut process_count = 0;
+        while pages.len() < MAX_SIGNED_PAGE_COUNT
+            && process_count < veract_packets::PROCESS_PAGE_SIZE
+            && let Some(page) = search.read_signed_page().await?
+        {
+            process_count += page.statement.processes.len();
+            pages.push(page);
+        }
+        let proof = Some(Base64::encode(&pages));
+        return Ok(Json(SearchResponse { processes: Vec::new(), next: None, proof }));
+    }
+    let page = client.find_processes(filter, from).await?;
     let processes = page.processes.into_iter().map(Into::into).collect();
-    Ok(Json(SearchResponse { processes, next: page.next }))
+    Ok(Json(SearchResponse { processes, next: page.next, proof: None }))
 }
 
 /// Get the head of a process's log, without proof

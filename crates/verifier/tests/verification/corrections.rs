@@ -304,3 +304,17 @@ fn committed_files_with_refutations_keep_their_verdicts() {
         build_vectors(&build_files())
     }));
 }
+
+#[test]
+fn search_whose_replay_passes_its_deadline_gives_no_verdict() {
+    let (mut network, source) = Network::with_log(2);
+    let target = network.spawn_process(1);
+    network.send_message(source, &target.0);
+    network.deliver_all();
+    convict_attesters(&mut network, source, 2);
+    let found = network.with_verifier(|verifier| {
+        verifier.set_replay_deadline(std::time::Instant::now());
+        verifier.find_refuted_messages(target, 1..=2, Level::Full)
+    });
+    crate::assert_error(found, "timed out");
+}

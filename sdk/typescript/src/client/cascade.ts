@@ -15,6 +15,7 @@ import {
   type Outcome,
 } from "../protocol/statements.js";
 import { findQuorum } from "./answers.js";
+import type { Marked } from "./log.js";
 import { decodeField } from "./gateway.js";
 
 const signerCodec = defineStruct(signerFields);
@@ -66,7 +67,7 @@ export interface CascadeMessage {
 
 export interface Cascade {
   /** The certified entry of the first message. */
-  entry: HashedEntry;
+  entry: Marked<HashedEntry>;
   /** In depth-first order. */
   messages: CascadeMessage[];
   /** Whether every message has an attested result. */

@@ -60,7 +60,7 @@ import {
   subscribeLog,
   type SubscribeOptions,
 } from "./log.js";
-import { markEntries, markResults } from "./marks.js";
+import { markEntries, markEntry, markResults } from "./marks.js";
 import { restoreProof } from "./published-proof.js";
 import { getMessagePath, getProcessPath, validateId } from "./paths.js";
 import { defineMessageRule, defineReadRule, loadShard } from "./refusals.js";
@@ -362,27 +362,38 @@ export class Client {
   }
 
   /** Returns the certified entry of a message. Its target `process` speeds up the search. */
-  async findMessage(messageId: Hex, options?: { process?: Hex }): Promise<HashedEntry> {
-    const { process } = parseOptions(options, { process: "a string" });
-    return this.#fetchEntry(
+  async findMessage(
+    messageId: Hex,
+    options?: { process?: Hex } & MarkOptions,
+  ): Promise<Marked<HashedEntry>> {
+    const { process, skipMarks } = parseOptions(options, {
+      process: "a string",
+      skipMarks: "a boolean",
+    });
+    const entry = await this.#fetchEntry(
       { path: getMessagePath(messageId), query: { process } },
       defineReadRule(this.#connection, { process }),
       messageId,
     );
+    return skipMarks ? entry : markEntry(this, this.#connection, entry);
   }
 
   /** Returns a message's descendants so far, or with `wait` once they are settled. */
-  async readCascade(messageId: Hex, options?: { process?: Hex; wait?: boolean }): Promise<Cascade> {
-    const { process, wait = false } = parseOptions(options, {
-      process: "a string",
-      wait: "a boolean",
-    });
-    return this.#fetchCascade(
+  async readCascade(
+    messageId: Hex,
+    options?: { process?: Hex; wait?: boolean } & MarkOptions,
+  ): Promise<Cascade> {
+    const schema = { process: "a string", wait: "a boolean", skipMarks: "a boolean" } as const;
+    const { process, wait = false, skipMarks } = parseOptions(options, schema);
+    const cascade = await this.#fetchCascade(
       { path: `${getMessagePath(messageId)}/cascade`, query: { process } },
       defineReadRule(this.#connection, { process }),
       messageId,
       wait,
     );
+    return skipMarks
+      ? cascade
+      : { ...cascade, entry: await markEntry(this, this.#connection, cascade.entry) };
   }
 
   /** Throws a {@link HistoryChangedError} unless the log of `process` contains `cursor`. */
@@ -411,7 +422,9 @@ export class Client {
       readLog(this.#connection, process, range, slot),
     );
     for (const entry of page.entries.slice(-1)) this.#recordSlot(entry);
-    return range?.skipMarks ? page : { ...page, entries: await markEntries(this, page.entries) };
+    return range?.skipMarks
+      ? page
+      : { ...page, entries: await markEntries(this, this.#connection, page.entries) };
   }
 
   /** Yields each entry once, in order, as the log grows. It resumes at another gateway on failure. */
@@ -420,7 +433,7 @@ export class Client {
     options?: SubscribeOptions,
   ): AsyncGenerator<Marked<HashedEntry>, void> {
     const entries = subscribeLog(this.#connection, process, options, (page) =>
-      markEntries(this, page),
+      markEntries(this, this.#connection, page),
     );
     return this.#recordSlots(entries, options?.signal);
   }
@@ -441,7 +454,7 @@ export class Client {
       this.#recordSlot(last);
       const matches = results.filter((result) => isMatch(result, { tags, failed }));
       if (matches.length > 0 || last.slot === start.to)
-        return skipMarks ? matches : markResults(this, matches);
+        return skipMarks ? matches : markResults(this, this.#connection, matches);
       remaining = { after: last, to: start.to };
     }
   }
@@ -452,7 +465,7 @@ export class Client {
     options?: ResultSubscription,
   ): AsyncGenerator<Marked<AttestedResult>, void> {
     const results = subscribeResults(this.#connection, process, options, (page) =>
-      markResults(this, page),
+      markResults(this, this.#connection, page),
     );
     return this.#recordSlots(results, options?.signal);
   }
@@ -462,13 +475,15 @@ export class Client {
    * order. The committees sign that none is missing.
    */
   readProcessFeed(options?: FeedOptions): AsyncGenerator<FeedItem, void> {
-    const items = readProcessFeed(this.#connection, options, (page) => markResults(this, page));
+    const items = readProcessFeed(this.#connection, options, (page) =>
+      markResults(this, this.#connection, page),
+    );
     return this.#recordSlots(items, options?.signal);
   }
 
-  /** Yields the ids of the spawned processes that match `filter`, ascending. They are not verified. */
+  /** Yields the ids of the spawned processes that match `filter`, ascending. Storage nodes sign that none is missing. */
   findProcesses(filter?: ProcessFilter): AsyncGenerator<Hex, void> {
-    return findProcesses(this.#connection, filter);
+    return findProcesses(this, this.#connection, filter);
   }
 
   async readState(process: Hex, options?: ReadOptions): Promise<Answer & { stateRoot: Hex }> {

@@ -117,6 +117,8 @@ async function fetchUpToVersion(
 
 export class Connection {
   #refreshTime = -Infinity;
+  /** When a storage majority was last asked for the registry, and whether it has confirmed it. */
+  #confirmation = { time: -Infinity, isConfirmed: Promise.resolve(false) };
   /** The wall clock at `#refreshTime`. */
   #refreshWallTime = 0;
   /** From this machine's clock to the network's. */
@@ -193,6 +195,26 @@ export class Connection {
         `gateway ${gateway.url} lacks registry version ${version} of recovery epoch ${epoch}`,
       );
     return this.registry;
+  }
+
+  /** Returns whether a storage majority has recently confirmed the registry, and asks one unless that is known. */
+  confirmRecentRegistry(timeoutMs: number): Promise<boolean> {
+    const time = performance.now();
+    if (time - this.#confirmation.time > MAX_REGISTRY_AGE_MS) {
+      const options = { signal: AbortSignal.timeout(Math.ceil(timeoutMs)) };
+      const confirmation = this.pool.runOperation(
+        (gateway) => this.confirmRegistry(gateway),
+        options,
+      );
+      this.#confirmation = {
+        time,
+        isConfirmed: confirmation.then(
+          () => true,
+          () => false,
+        ),
+      };
+    }
+    return this.#confirmation.isConfirmed;
   }
 
   /** Applies every registry update that `gateway` has. Fails if a recovery has lost a known record. */

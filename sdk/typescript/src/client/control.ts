@@ -65,7 +65,7 @@ export async function settleControl(
   const { messageId, slot } = await client.submitSigned(message);
   const readOutcome = async () => {
     await client.readResults(process, { from: slot, to: slot, skipMarks: true });
-    const cascade = await client.readCascade(messageId, { process });
+    const cascade = await client.readCascade(messageId, { process, skipMarks: true });
     const outcome = findFinalOutcome(cascade);
     if (outcome) return { ...cascade, outcome };
     throw new UnavailableError(`message ${messageId} has slot ${slot}, but no result yet`);

@@ -185,12 +185,6 @@ export class GatewayPool {
     );
   }
 
-  /** Returns a pool of the gateways besides `url`, if there are any. */
-  excludeGateway(url: string): GatewayPool | undefined {
-    const urls = this.#urls.filter((other) => other !== url);
-    return urls.length > 0 ? new GatewayPool(urls, this.timeoutMs) : undefined;
-  }
-
   /** Moves `url` behind the other gateways. */
   demoteGateway(url: string): void {
     this.#urls = [...this.#urls.filter((other) => other !== url), url];

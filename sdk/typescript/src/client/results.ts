@@ -157,6 +157,6 @@ export async function* subscribeResults(
   for await (const page of pages) {
     const results = page.filter(({ slot }) => slot <= (to ?? slot));
     yield* await markPage(results.filter((result) => isMatch(result, options)));
-    if (results.at(-1)?.slot === to) return;
+    if (results.some(({ slot }) => slot === to)) return;
   }
 }

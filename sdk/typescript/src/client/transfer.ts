@@ -15,8 +15,6 @@ import type { Client } from "./client.js";
 import type { Connection } from "./connection.js";
 import { validateId } from "./paths.js";
 import { waitForEnforcement } from "./policy.js";
-import { readProcessFeed } from "./process-feed.js";
-import { findProcesses } from "./search.js";
 
 const CONCURRENT_PROCESS_COUNT = 16;
 
@@ -66,27 +64,6 @@ async function recordTransfer(
   return (await client.changePolicy(key, { kind: "transferOwnerV2", ...keys, acceptance })).policy;
 }
 
-/**
- * Yields every process of `owner` once. One gateway's list may omit any, so it is then completed from
- * the owner's feed, which the committees sign. That replays the owner's logs, so the list comes first.
- */
-async function* listOwnedProcesses(connection: Connection, owner: Hex): AsyncGenerator<Hex, void> {
-  const listed = new Set<Hex>();
-  let singleSourceCount = 0;
-  for await (const process of findProcesses(connection, { owner }, () => singleSourceCount++)) {
-    listed.add(process);
-    yield process;
-  }
-  if (singleSourceCount === 0) return;
-  for await (const { process } of readProcessFeed(connection, { owner }, (page) =>
-    Promise.resolve(page),
-  )) {
-    if (listed.has(process)) continue;
-    listed.add(process);
-    yield process;
-  }
-}
-
 export async function transferOwner(
   client: Client,
   connection: Connection,
@@ -126,7 +103,7 @@ export async function transferOwner(
     transfer.passed.push(process);
   };
   for (const owner of listHeldOwners(policy, keys.new)) {
-    const processes = listOwnedProcesses(connection, owner);
+    const processes = client.findProcesses({ owner });
     const passProcesses = async () => {
       for await (const process of processes) {
         if (isImmutable(process)) continue;

@@ -4,6 +4,7 @@ import {
   ensure,
   ensureEqual,
   InvalidInputError,
+  ResourceError,
   UnavailableError,
   VerificationError,
 } from "../errors.js";
@@ -67,6 +68,11 @@ function ensureByReplay(state: VerifiedState, condition: boolean, message: strin
 export interface VerifyOptions extends ReplayOptions {
   /** Default: `full` for `verifyProcess`, and otherwise `segment`. */
   level?: Level;
+}
+
+interface SearchOptions extends VerifyOptions {
+  /** No source's replay continues after this value of `performance.now()`. */
+  deadline?: number;
 }
 
 const VERIFY_OPTIONS: OptionSchema<VerifyOptions> = {
@@ -314,13 +320,14 @@ async function judgeSource(
   client: Client,
   source: Hex,
   disputed: RefutedMessage[],
-  { level = "segment", maxFuel, knownConvictions }: VerifyOptions,
+  { level = "segment", maxFuel, knownConvictions, deadline = Infinity }: SearchOptions,
 ): Promise<RefutedMessages> {
   const sourceSlots = new Set(disputed.map(({ sourceSlot }) => sourceSlot));
   const ascending = [...sourceSlots].sort((first, second) => Number(first - second));
   const [sentIds, trustedStates] = [new Map<bigint, Hex[]>(), [] as TrustedState[]];
   // The accepted bundle comes last, so it replaces the values of a refused one.
   const onSlot = (slot: ReplayedSlot) => {
+    if (performance.now() > deadline) throw new ResourceError(`the replay of ${source} timed out`);
     if (sourceSlots.has(slot.entry.slot)) sentIds.set(slot.entry.slot, listSentIds(slot));
   };
   const unsentIds = new Set(disputed.map(({ messageId }) => messageId));
@@ -340,7 +347,12 @@ async function judgeSource(
   const isUndecided = ({ sourceSlot }: RefutedMessage) => trustingSlots.has(sourceSlot);
   const undecided = disputed.filter(isUndecided);
   if (undecided.some(isUnsent) && [...trustingSlots].every((slot) => slot <= MAX_CONFIRMING_SLOT))
-    return judgeSource(client, source, disputed, { level: "full", maxFuel, knownConvictions });
+    return judgeSource(client, source, disputed, {
+      level: "full",
+      maxFuel,
+      knownConvictions,
+      deadline,
+    });
   return collectRefuted(
     disputed.filter((message) => isUnsent(message) && !isUndecided(message)),
     undecided.map(({ slot }) => slot),
@@ -352,7 +364,7 @@ async function judgeSource(
 export async function searchRefuted(
   client: Client,
   process: Hex,
-  { from = 1n, to, ...options }: VerifyOptions & { from?: bigint; to?: bigint },
+  { from = 1n, to, ...options }: SearchOptions & { from?: bigint; to?: bigint },
 ): Promise<RefutedMessages> {
   if (!hasDisputes(client.registry)) return collectRefuted();
   to ??= (await client.readLog(process, { from, to: from, confirmEnd: true, skipMarks: true }))
@@ -527,19 +539,21 @@ async function waitForCascade(
   messageId: Hex,
   options: VerifyOptions & { process?: Hex },
 ): Promise<Cascade> {
-  const entry = await client.findMessage(messageId, { process: options.process });
+  const entry = await client.findMessage(messageId, { process: options.process, skipMarks: true });
   // Its descendants stay valid: any entry would run the same timers, those that are due.
   if (entry.message.kind === "timer") await checkTimer(client, entry.message, options);
   const ancestors = await listAncestors(client, entry);
   const { messageId: firstId, process } = ancestors.at(-1) ?? entry;
-  let cascade = await client.readCascade(firstId, { process }).catch(async (error: unknown) => {
-    await checkSenders(client, entry, ancestors, options);
-    throw error;
-  });
+  let cascade = await client
+    .readCascade(firstId, { process, skipMarks: true })
+    .catch(async (error: unknown) => {
+      await checkSenders(client, entry, ancestors, options);
+      throw error;
+    });
   if (!cascade.isSettled) {
     await checkSenders(client, entry, ancestors, options);
     await checkNotHeld(client, cascade);
-    cascade = await client.readCascade(firstId, { process, wait: true });
+    cascade = await client.readCascade(firstId, { process, wait: true, skipMarks: true });
   }
   ensure(
     cascade.messages.some((message) => message.messageId === messageId),

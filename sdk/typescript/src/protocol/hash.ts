@@ -34,6 +34,7 @@ export const HashTag = {
   feedPage: 36,
   slotDenial: 37,
   laneReport: 40,
+  processList: 41,
   policyCommand: 80,
   moduleUpload: 81,
   policyConfirmation: 82,

@@ -11,7 +11,7 @@ import {
   u32,
   u64,
 } from "./codec.js";
-import { defineHash, hashCodec, HashTag, processIdCodec } from "./hash.js";
+import { defineHash, hashCodec, HashTag, processIdCodec, publicKeyCodec } from "./hash.js";
 import { isStrictlyAscending } from "./merkle.js";
 import { type ClientMessage, getShard } from "./message.js";
 import { CONTROL_LANE } from "./placement.js";
@@ -43,6 +43,17 @@ const reportCodec = defineStruct({
 export const reportsCodec = defineList(defineSigned(reportCodec));
 export const hashReport = defineHash(HashTag.laneReport, reportCodec);
 
+const processListCodec = defineStruct({
+  first: processIdCodec,
+  owner: defineOption(publicKeyCodec),
+  term: u64,
+  blockTime: u64,
+  processes: defineList(defineStruct({ process: processIdCodec, lastSlot: u64 })),
+});
+export const processListsCodec = defineList(defineSigned(processListCodec));
+export const hashProcessList = defineHash(HashTag.processList, processListCodec);
+
+export type ProcessList = Decoded<typeof processListCodec>;
 export type ReportQuery = Decoded<typeof queryCodec>;
 type Report = Decoded<typeof reportCodec>;
 
@@ -103,6 +114,15 @@ export class ReportQuorum {
     const getVersion = (report: Report) =>
       getEpoch(report) === epoch ? report.registryVersion : 0n;
     return { epoch, version: this.getMaximum(getVersion) };
+  }
+
+  /** Whether the block with `term` and `blockTime` is at least the last of every report. */
+  isCoveredBy({ term, blockTime }: Pick<Report, "term" | "blockTime">): boolean {
+    const epoch = term >> ELECTION_BIT_COUNT;
+    return this.reports.every(({ statement }) => {
+      const reportedEpoch = statement.term >> ELECTION_BIT_COUNT;
+      return reportedEpoch === epoch ? statement.blockTime <= blockTime : reportedEpoch < epoch;
+    });
   }
 
   /** Returns the network's time: the median of the reported clocks, or the last block's if later. */

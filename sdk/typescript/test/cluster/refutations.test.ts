@@ -61,6 +61,7 @@ test("an altered message, an invented one and a false timer are refuted", async 
 test("every reader of logs and results marks a refuted message", async (context) => {
   const readLog = client.readLog.bind(client);
   let hasOutage = false;
+  await client.getCurrentRegistry();
   context.mock.method(client, "readLog", async (id: string, range?: LogRange) => {
     const page = await readLog(id, range);
     if (!range?.skipMarks) return page;
@@ -85,6 +86,9 @@ test("every reader of logs and results marks a refuted message", async (context)
     subscribeResults: () => client.subscribeResults(process),
     readProcessFeed: () => client.readProcessFeed({ owner: key.publicKey }),
   };
+  const [{ messageId } = { messageId: "" }] = await readEntries(client, process, 3n, 3n);
+  assert.equal((await client.findMessage(messageId)).isRefuted, true);
+  assert.equal((await client.readCascade(messageId)).entry.isRefuted, true);
   for (const [name, readItems] of Object.entries(readers)) {
     hasOutage = false;
     const expected = [undefined, undefined, true, undefined];

@@ -1,6 +1,8 @@
 import assert from "node:assert/strict";
+import { get } from "node:http";
 import { after, test } from "node:test";
 import {
+  Client,
   decodeText,
   hashObject,
   InvalidInputError,
@@ -10,6 +12,7 @@ import {
 } from "@veract/sdk";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
+import { forwardRequest, startMockGateway, startServer } from "../support/mock-gateway.js";
 
 const cluster = await TestCluster.start();
 after(() => cluster.stop());
@@ -95,4 +98,37 @@ test("the feed of an owner has each slot once, from any cursor", async () => {
   const listNames = (items: { name: string }[]) => items.map(({ name }) => name).sort();
   assert.deepEqual(listNames(items), expected.sort());
   assert.deepEqual(listNames(await readFeed(items[2]?.cursor)), listNames(items.slice(3)));
+});
+
+test("a keep-alive comment does not end a subscription", async (context) => {
+  const { process } = await client.spawnProcess(key, await readModule("counter"));
+  const url = await startServer(context, (request, response) => {
+    const forwarded = get(cluster.getNode("storage-0").http_url + (request.url ?? ""), (answer) => {
+      response.writeHead(answer.statusCode ?? 500, answer.headers);
+      if (request.url?.includes("/events")) response.write(":\n\n");
+      answer.on("error", () => undefined).pipe(response);
+    });
+    response.on("close", () => forwarded.destroy());
+  });
+  const results = (await cluster.connectClient([url])).subscribeResults(process);
+  assert.equal((await results.next()).value?.slot, 1n);
+  await results.return();
+});
+
+test("a delivery is undecided unless a storage majority confirms the convictions", async (context) => {
+  const { process } = await client.spawnProcess(key, await readModule("stress"));
+  await client.settleMessage(key, process, "relay 1");
+  const url = await startMockGateway(context, (request) =>
+    request.url?.startsWith("/v1/reports") && !request.url.includes("process=") && isSilent
+      ? Promise.resolve({ status: 503, json: {} })
+      : forwardRequest(request, cluster.getNode("storage-0").http_url),
+  );
+  let isSilent = false;
+  const { genesis } = client.registry;
+  const reader = await Client.connect({ genesis, gatewayUrls: [url], timeoutMs: 6000 });
+  isSilent = true;
+  const listMarks = async (source: Client) =>
+    (await source.readLog(process)).entries.map(({ isRefuted }) => isRefuted);
+  assert.deepEqual(await listMarks(reader), [undefined, undefined, null]);
+  assert.deepEqual(await listMarks(client), [undefined, undefined, undefined]);
 });

@@ -12,6 +12,9 @@ import {
   readEntries,
   SecretKey,
 } from "@veract/sdk";
+import { decodeField } from "../../src/client/gateway.js";
+import { encode } from "../../src/protocol/codec.js";
+import { processListsCodec } from "../../src/protocol/report.js";
 import { TestCluster } from "../support/cluster.js";
 import { readModule } from "../support/fixtures.js";
 import { forwardRequest, startMockGateway } from "../support/mock-gateway.js";
@@ -169,12 +172,42 @@ test("readEntries does not end at a stale gateway's last slot", async (context) 
   assert.equal((await readEntries(client, process, 1n, slot + 9n)).at(-1)?.messageId, messageId);
 });
 
-test("the only gateway cannot omit a process from a transfer", async (context) => {
-  const url = await startMockGateway(context, (request) =>
-    request.url?.startsWith("/v1/processes/search")
-      ? Promise.resolve({ status: 200, json: { processes: [], next: null } })
-      : forwardRequest(request, honestUrl),
-  );
-  const client = await cluster.connectClient([url]);
-  assert.equal(await countPassedProcesses(client), 1);
+test("the only gateway cannot omit a process from a list", async (context) => {
+  const newKey = SecretKey.generate();
+  const query = { owner: newKey.publicKey, proof_only: "true" };
+  const fetchLists = async (parameters: Record<string, string>) => {
+    const url = `${honestUrl}/v1/processes/search?${new URLSearchParams(parameters)}`;
+    return decodeField(processListsCodec, await (await fetch(url)).json());
+  };
+  const oldLists = await fetchLists(query);
+  const spawned = await spawnProcess(newKey);
+  const lists = await fetchLists(query);
+  const answers = {
+    "an old list": oldLists,
+    "no list": [],
+    "another owner's list": await fetchLists({ ...query, owner: "00".repeat(32) }),
+    "no list of its shard": lists.filter(({ statement }) => statement.processes.length === 0),
+    "an altered list": lists.map((list) => ({
+      ...list,
+      statement: { ...list.statement, processes: [] },
+    })),
+  };
+  const listProcesses = async (answer: typeof lists) => {
+    const proof = Buffer.from(encode(processListsCodec, answer)).toString("base64");
+    const url = await startMockGateway(context, (request) =>
+      request.url?.startsWith("/v1/processes/search")
+        ? Promise.resolve({ status: 200, json: { proof } })
+        : forwardRequest(request, honestUrl),
+    );
+    const client = await Client.connect({
+      genesis: honestClient.registry.genesis,
+      gatewayUrls: [url],
+      timeoutMs: 5000,
+    });
+    return collectItems(client.findProcesses({ owner: newKey.publicKey }));
+  };
+  assert.deepEqual(await listProcesses(lists), [spawned]);
+  const checkAnswer = ([name, answer]: [string, typeof lists]) =>
+    assert.rejects(listProcesses(answer), /list|signature/, name);
+  await Promise.all(Object.entries(answers).map(checkAnswer));
 });
