@@ -11,13 +11,11 @@ use veract_protocol::{Error, LaneId, NodeId};
 
 use super::Requester;
 use super::connection::{Connection, Reservation, TrafficClass};
-use crate::timing::Backoff;
+use crate::timing::{Backoff, compute_max_upload_time};
 use crate::{ClientError, Result};
 
 /// Time beyond the hedge delay for reading and transmitting a page or blob.
 const BULK_ALLOWANCE: Duration = Duration::from_secs(1);
-/// The slowest uplink, in bytes per second, on which a request is not hedged against its own upload.
-const MIN_UPLOAD_RATE: f64 = 32_768.0;
 
 type NodeResponse = (NodeId, Result<Response, Error>);
 type NodeStep = (NodeId, Result<Step, Error>);
@@ -336,15 +334,13 @@ impl<'a, F: Fn() -> Vec<NodeId>> Failover<'a, F> {
     }
 }
 
-/// Returns the transmission time of the blob in `request` at [`MIN_UPLOAD_RATE`].
+/// Returns the longest transmission time of the blob in `request`.
 fn get_max_upload_time(request: &Request) -> Duration {
     match request {
         Request::UploadModule(blob)
         | Request::UploadSignedModule(blob, _)
         | Request::RepeatRevocations(blob)
-        | Request::SubmitFraudProof(blob) => {
-            Duration::from_secs_f64(blob.len() as f64 / MIN_UPLOAD_RATE)
-        }
+        | Request::SubmitFraudProof(blob) => compute_max_upload_time(blob.len()),
         _ => Duration::ZERO,
     }
 }
