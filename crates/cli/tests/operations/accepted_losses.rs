@@ -101,7 +101,7 @@ fn only_start_of_the_slots_after_an_accepted_loss_outlives_a_retirement() {
 
     // The log is so short that a unit looks for that checkpoint only after a read has failed.
     run_json(path, "cluster up --dir . --timeout 90");
-    let state = user.run_lines(&format!("state {process} --slot 45 --timeout 90")).remove(0);
+    let state = user.run_lines(&format!("state {process} --slot 45 --timeout 2")).remove(0);
     assert_eq!(state["state_root"], expected_root);
 
     let report = run_json(path, "audit");

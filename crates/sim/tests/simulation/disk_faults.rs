@@ -39,9 +39,9 @@ impl Simulation {
     #[track_caller]
     fn assert_has_no_duties(&mut self, node: NodeId) {
         let registry = self.world.oracle.registry();
-        let lanes = registry.parameters().lanes();
-        for lane in lanes.filter(|lane| registry.get_replicas(*lane).contains(&node)) {
-            assert_eq!(self.world.get_gauge(node, lane, "replication_is_leader"), Some(0));
+        for lane in registry.parameters().lanes() {
+            let expected = registry.get_replicas(lane).contains(&node).then_some(0);
+            assert_eq!(self.world.get_gauge(node, lane, "replication_is_leader"), expected);
         }
         let status = self.request_status(node);
         assert!(status.as_ref().is_err_and(|error| error.is_retryable()), "{status:?}");
