@@ -48,6 +48,8 @@ One window per owner suspended processes that the units were running.
 
 A suspended slot is now one that the rule may hold too: it sends many messages, behind a backlog of its own queue.
 
+With these windows and the permits below, a catch-up of 120,200 small slots took 0.83, 0.97 and 0.94 s of CPU time, against 0.92, 0.86 and 0.94 s before. `audit` took 1.53, 1.71 and 1.46 s, against 1.46, 1.50 and 1.65 s. The runs alternated on a loaded host.
+
 ## Long slots
 
 The VM cannot interrupt a slot, and a thread for each would have no bound. So a slot first gets 500 million fuel, and runs again with a permit if that does not suffice. The slot after a long one asks for the permit first.
@@ -61,5 +63,6 @@ while the catch-up replays about 100,000 slots a second from whole blocks. It wo
 ## Left
 
 - Fuel that is spread over very many processes cannot be told from a large market's catch-up. So only slots of the last 10 s have a bound, where an honest load that the auditor can follow stays far below it.
+- By reading, late checkpoints still run in one batch at a time. A process causes them once the auditor is 64 checkpoints ahead of its units. Their replays would need permits too.
 - Sixteen long slots, of five or more keys, delay other long slots.
 - Each further owner has its own window, so many keys can fill the store with held messages. They do not stay in memory.

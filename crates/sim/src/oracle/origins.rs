@@ -1,6 +1,6 @@
-//! Checks the origins that honest units name in their attestations.
+//! Checks the origins that honest units name in their attestations and answers.
 
-use veract_protocol::{Attested, ExecutionResult, Message, Parent, ProcessId, Slot};
+use veract_protocol::{Attested, ExecutionResult, Message, Parent, ProcessId, Slot, StateAnswer};
 
 use super::{
     Oracle,
@@ -20,6 +20,20 @@ impl Oracle {
         })
     }
 
+    /// Storage would deny any other parent, which then no longer protects its signer.
+    pub(super) fn check_parent(&self, answer: &StateAnswer) -> Verdict {
+        let is_counted = answer.parent.is_none_or(|parent| self.is_counted(answer.process, parent));
+        require!(is_counted, "P3: the parent of {answer:?} is no counted checkpoint")
+    }
+
+    fn is_counted(&self, process: ProcessId, origin: Parent) -> bool {
+        let mut checkpoints =
+            self.processes[&process].checkpoints.iter().map(|counted| counted.checkpoint);
+        checkpoints.any(|checkpoint| {
+            Parent { slot: checkpoint.slot, state_root: checkpoint.state_root } == origin
+        })
+    }
+
     /// `get_position` returns the process of a value, and a slot that its origin must precede.
     fn check_origins<T>(
         &self,
@@ -33,11 +47,7 @@ impl Oracle {
             else {
                 return Ok(());
             };
-            let mut checkpoints =
-                self.processes[&process].checkpoints.iter().map(|counted| counted.checkpoint);
-            let is_counted = checkpoints.any(|checkpoint| {
-                Parent { slot: checkpoint.slot, state_root: checkpoint.state_root } == origin
-            });
+            let is_counted = self.is_counted(process, origin);
             require!(
                 is_counted && origin.slot < slot,
                 "P3: {origin:?} is no counted checkpoint before slot {slot} of {process}"

@@ -95,6 +95,11 @@ impl Oracle {
         )
     }
 
+    fn check_answer(&self, answer: &StateAnswer, version: RegistryVersion) -> Verdict {
+        self.check_state(answer, version)?;
+        self.check_parent(answer)
+    }
+
     fn compare_state(
         &self,
         answer: &StateAnswer,
@@ -177,11 +182,11 @@ impl Oracle {
             Response::Processes(heads) => heads.iter().try_for_each(|(process, head)| {
                 self.check_log_hash("P5", *process, head.slot, head.log_hash)
             }),
-            Response::State(signed) => self.check_state(&signed.statement, version),
+            Response::State(signed) => self.check_answer(&signed.statement, version),
             Response::Answers(answers) => answers
                 .iter()
                 .flatten()
-                .try_for_each(|signed| self.check_state(&signed.statement, version)),
+                .try_for_each(|signed| self.check_answer(&signed.statement, version)),
             Response::FeedPage(page) => self.check_feed_page(page),
             Response::DryRun(signed) => {
                 let DryRunAnswer { process, slot, log_hash, .. } = signed.statement;
