@@ -19,7 +19,7 @@ use crate::{
     execution::Executor,
     join_queue::JoinQueue,
     preload::Preloader,
-    reads::{FinishedRead, Reads},
+    reads::{FinishedRead, OversizedStates, Reads},
     site::SiteMonitor,
     standby::Standby,
     subscription::{GapRead, Subscription},
@@ -82,6 +82,7 @@ impl LaneUnit {
     pub(crate) fn new(
         io: Io,
         options: ComputeOptions,
+        oversized_states: OversizedStates,
         seed: u64,
         is_registry_cached: bool,
         has_asked_other_site: Arc<AtomicBool>,
@@ -107,7 +108,7 @@ impl LaneUnit {
             piggyback: Piggyback::default(),
             cursors: CursorWriter::new(io.clone(), seed),
             monitor: Some(PeerMonitor::default()),
-            reads: Reads::new(io.clone()),
+            reads: Reads::new(io.clone(), oversized_states),
             deferred_since: None,
             io,
         }

@@ -9,10 +9,7 @@ use std::sync::{Arc, atomic::AtomicUsize};
 use async_lock::{Semaphore, SemaphoreGuardArc};
 use veract_state_machine::TaskKind;
 
-use crate::{
-    memory_pool::{MemoryPool, PoolShare},
-    reads::OversizedStates,
-};
+use crate::memory_pool::{MemoryPool, PoolShare};
 
 pub const MAX_SMALL_REPLAY_BYTES: usize = 16 << 20;
 /// Enough to fill 32 MB.
@@ -27,7 +24,6 @@ pub struct UnitMemory {
     execution: MemoryPool,
     /// It does not grow with the lanes, because any client can read.
     reads: MemoryPool,
-    oversized_states: OversizedStates,
 }
 
 /// The permits of one lane. Each kind of work has its own, so that readers cannot delay a load.
@@ -35,7 +31,6 @@ pub struct ReplayGate {
     semaphores: [Arc<Semaphore>; 5],
     pub execution_memory: PoolShare,
     pub read_memory: MemoryPool,
-    pub oversized_states: OversizedStates,
     /// The size of the lane's states beyond their budget.
     pub excess_bytes: AtomicUsize,
     /// The `excess_bytes` that states in use can sustain.
@@ -64,7 +59,6 @@ impl ReplayGate {
             semaphores,
             execution_memory,
             read_memory,
-            oversized_states: memory.oversized_states.clone(),
             excess_bytes,
             tolerated_bytes,
             pinned_bytes,

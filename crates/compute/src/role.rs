@@ -14,6 +14,7 @@ use crate::{
     committee_memberships::list_served_lanes,
     lane::LaneUnit,
     modules::ModuleCache,
+    reads::OversizedStates,
     replay_gate::{ReplayGate, UnitMemory},
     tasks::Io,
 };
@@ -23,6 +24,7 @@ pub struct ComputeRole {
     options: ComputeOptions,
     modules: OnceLock<Result<Arc<ModuleCache>>>,
     memory: UnitMemory,
+    oversized_states: OversizedStates,
     startup_registry_version: OnceLock<RegistryVersion>,
     has_asked_other_site: Arc<AtomicBool>,
 }
@@ -34,6 +36,7 @@ impl ComputeRole {
             options,
             modules: OnceLock::new(),
             memory: UnitMemory::default(),
+            oversized_states: OversizedStates::default(),
             startup_registry_version: OnceLock::new(),
             has_asked_other_site: Arc::default(),
         }
@@ -79,6 +82,7 @@ impl Role for ComputeRole {
         let unit = LaneUnit::new(
             io,
             self.options.clone(),
+            self.oversized_states.clone(),
             seed,
             is_registry_cached,
             self.has_asked_other_site.clone(),

@@ -145,13 +145,13 @@ pub struct Reads {
 }
 
 impl Reads {
-    pub fn new(io: Io) -> Self {
+    pub fn new(io: Io, oversized: OversizedStates) -> Self {
         let create_queue =
             |_| ReadQueue { waiting: FairQueue::new(MAX_WAITING_BYTES_PER_PEER), active_count: 0 };
         let (active, answers, recent, replayed, snapshots) = Default::default();
         Self {
             feed: FeedReads::new(io.clone()),
-            oversized: io.replay_gate.oversized_states.clone(),
+            oversized,
             oversized_expire_at: None,
             awaiting: Vec::new(),
             io,
