@@ -41,6 +41,7 @@ fn idle_lane_frees_the_state_of_a_read_that_exceeds_its_budget() {
     assert!(harness.get_peak_gauge("compute_oversized_state_bytes") > 0);
     harness.run_for(11 * SECOND);
     assert_eq!(harness.get_peak_gauge("compute_oversized_state_bytes"), 0);
+    assert_eq!(harness.get_peak_gauge("compute_snapshot_bytes"), 0);
 }
 
 #[test]
