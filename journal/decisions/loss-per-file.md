@@ -14,6 +14,8 @@ That [lost data](../bugs/emptied-node-ready-after-accepted-loss.md), and made [d
 | | Fetch the first chunk of `k` fragments | Chosen. A pass takes one round trip per file, and all files wait out their 10 s together. At first a fragment with known damage in a later chunk answered too, and a run of real nodes then gave up nothing. |
 | The other blocks of a lost segment | Leave them to the later repair | Rejected: a backup in between would omit them, and that repair never read past a lost file within a segment. |
 | | Salvage them before the commit | Chosen, with the Merkle nodes for their proofs. The repair now also steps to the next file. |
+| The readable blocks of a lost file | Give them up with it | Tried. With one damaged chunk per fragment, a run of real nodes had four unreadable processes after the acceptance, and two before. |
+| | Salvage them too | Chosen, up to 256 MiB per acceptance, because salvaged blocks stay in memory. |
 | Which files are exempt | Those that overlap a lost segment, as before | Rejected: that includes up to two intact neighbours per loss. |
 | | Those whose blocks are all missing | Rejected: it is also true of an intact file whose segments were lost with a volume. |
 | | A stored set of the files' roots | Chosen. Outlines and backups carry it. Heights would repeat after a restore. |

@@ -21,6 +21,8 @@ struct MemoryFile {
     bytes: Vec<u8>,
     request_count: AtomicUsize,
     is_resident: Arc<AtomicBool>,
+    /// The bytes that lack fragments.
+    lost_range: Mutex<Range<u64>>,
 }
 
 impl ArchivedBytes for MemoryFile {
@@ -43,6 +45,12 @@ impl ArchivedBytes for MemoryFile {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         self.is_resident.load(Ordering::Relaxed).then_some(()).ok_or(ErrorKind::WouldBlock)?;
+        let lost_range = self.lost_range.lock().clone();
+        if offset < lost_range.end && lost_range.start < offset + buffer.len() as u64 {
+            return Err(
+                IoErrorClass::MissingFragments.create_error(ErrorKind::Other, "lost".to_owned())
+            );
+        }
         io::Read::read_exact(&mut &self.bytes[offset as usize..], buffer)
     }
 }
@@ -79,6 +87,7 @@ impl Scenario {
                 bytes,
                 request_count: 0.into(),
                 is_resident: is_resident.clone(),
+                lost_range: Mutex::new(0..0),
             }));
             archived_height = file.last_height;
         }
@@ -280,7 +289,12 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
     let (store, log) = scenario.delete_segments();
     let (deleted_height, last_height) = (log.get_deleted_height(), log.get_last_height());
     let files = Vec::from_iter(scenario.archive.0.iter().map(|file| file.file));
+    let lose_bytes = |range: Range<u64>| {
+        scenario.archive.0.iter().for_each(|file| *file.lost_range.lock() = range.clone());
+    };
+    lose_bytes(0..u64::MAX);
     log.give_up_deleted_segments(&mut ArchiveLoss::new(&files, None)).unwrap();
+    lose_bytes(0..0);
     assert_eq!(log.get_deleted_height(), 0);
     let ranges = log.list_lost_ranges();
     assert_eq!([*ranges[0].start(), *ranges.last().unwrap().end()], [1, deleted_height]);
@@ -299,20 +313,19 @@ fn deleted_segments_that_were_given_up_are_accepted_losses_until_their_repair() 
 
 #[test]
 fn lost_file_takes_no_other_block_from_the_log_its_backup_or_its_outline() {
-    let mut resumed_count = 0;
     for (file_bytes, index) in [(9 << 10, 0), (9 << 10, 3), (9 << 10, 6), (30 << 10, 1)] {
-        let mut scenario = Scenario::new(file_bytes);
+        let scenario = Scenario::new(file_bytes);
         let deleted_heights = scenario.delete_segments().1.get_deleted_heights();
-        let mut files = scenario.archive.0.clone();
-        let lost_file = files.remove(index).file;
-        scenario.archive = MemoryArchive(files).into();
+        *scenario.archive.0[index].lost_range.lock() = 0..u64::MAX;
+        let lost_file = scenario.archive.0[index].file;
         let lost_heights = lost_file.first_height..=lost_file.last_height;
         assert_eq!(deleted_heights.gaps(&lost_heights).next(), None);
         let assert_loss = |log: &LaneLog| {
             let damaged = HeightSet::from_iter(log.get_damaged_ranges());
             assert_eq!(damaged, HeightSet::from_iter([lost_heights.clone()]));
-            assert!(log.is_file_given_up(&lost_file));
-            assert!(!scenario.archive.0.iter().any(|other| log.is_file_given_up(&other.file)));
+            for file in scenario.archive.0.iter().map(|file| file.file) {
+                assert_eq!(log.is_file_given_up(&file), file == lost_file);
+            }
             for block in &scenario.model.blocks {
                 if !lost_heights.contains(&block.height()) {
                     assert_eq!(log.read_block_bytes(block.height()).as_ref(), Ok(block.bytes()));
@@ -325,13 +338,9 @@ fn lost_file_takes_no_other_block_from_the_log_its_backup_or_its_outline() {
         let loss = &mut ArchiveLoss::new(&[lost_file], None);
         scenario.is_resident.store(false, Ordering::Relaxed);
         let result = log.give_up_deleted_segments(loss);
+        assert_eq!((result, log.list_lost_ranges()), (Err(StoreError::Fetching), vec![]));
         scenario.is_resident.store(true, Ordering::Relaxed);
-        // A file whose ends are those of segments needs no read.
-        if result.is_err() {
-            assert_eq!((result, log.list_lost_ranges()), (Err(StoreError::Fetching), vec![]));
-            log.give_up_deleted_segments(loss).unwrap();
-            resumed_count += 1;
-        }
+        log.give_up_deleted_segments(loss).unwrap();
         assert_loss(&log);
         assert!(log.list_lost_ranges().iter().all(|heights| {
             *heights.start() <= lost_file.last_height && lost_file.first_height <= *heights.end()
@@ -371,7 +380,31 @@ fn lost_file_takes_no_other_block_from_the_log_its_backup_or_its_outline() {
         }
         assert_loss(&follower);
     }
-    assert!(resumed_count > 1);
+}
+
+#[test]
+fn blocks_of_a_lost_file_that_were_readable_stay_readable_and_provable() {
+    let scenario = Scenario::new(30 << 10);
+    let (_store, log) = scenario.delete_segments();
+    let file = &scenario.archive.0[1];
+    *file.lost_range.lock() = file.length() / 3..file.length() / 3 + 1;
+    let heights = file.file.first_height..=file.file.last_height;
+    let (readable, lost): (Vec<_>, Vec<_>) =
+        heights.partition(|height| log.read_block_bytes(*height).is_ok());
+    assert!(!lost.is_empty() && readable.last() > lost.last() && readable[0] < lost[0]);
+    log.give_up_deleted_segments(&mut ArchiveLoss::new(&[file.file], None)).unwrap();
+    scenario.disk.simulate_power_loss();
+
+    let store = open_store(&scenario.disk);
+    let log = scenario.attach_archive(&store);
+    finish_maintenance(&store);
+    assert_eq!(Vec::from_iter(log.get_damaged_ranges().into_iter().flatten()), lost);
+    for height in readable {
+        let block = &scenario.model.blocks[height as usize - 1];
+        assert_eq!(log.read_block_bytes(height).as_ref(), Ok(block.bytes()));
+        let proof = log.prove_blocks(height..=height, scenario.model.get_height());
+        assert_eq!(proof, Ok(scenario.model.prove_block(height)));
+    }
 }
 
 #[test]

@@ -1,15 +1,16 @@
 //! Turns the deleted segments of the archive's lost files into accepted losses.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use veract_protocol::merkle::{NodeSource, hash_node};
-use veract_protocol::{Hash, Height};
+use veract_protocol::{Hash, HashedBlock, Height};
 
 use super::prefix::ArchivedPrefix;
 use crate::archive_reader::ArchiveFile;
-use crate::error::Result;
+use crate::error::{IoErrorClass, Result, StoreError, create_damage_error};
 use crate::lane::boundary_nodes::list_boundary_positions;
 use crate::lane::proofs::StoredTree;
 use crate::lane::repair::SegmentDamage;
@@ -17,12 +18,30 @@ use crate::lane::tree::{NodePosition, list_peak_positions, list_spanning_positio
 use crate::lane::{HeightSet, LaneLog, SharedResources};
 use crate::segment::IndexedBlock;
 
+/// Salvaged blocks stay in memory, so a loss takes at most this many bytes from the lost files themselves.
+const MAX_RECOVERED_BYTES: usize = 256 << 20;
+
+/// Returns `None` if `result` is a read that lacks fragments.
+fn ignore_missing_fragments<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(StoreError::Io { class: IoErrorClass::MissingFragments, .. }) => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 /// The lost files of a lane, and what [`LaneLog::give_up_deleted_segments`] has read for them so far.
 #[derive(Default)]
 pub struct ArchiveLoss {
     file_roots: BTreeSet<Hash>,
     heights: HeightSet,
-    /// The blocks of intact files that share a segment with a lost one.
+    /// The rest of each lost file that has not been read yet, the last file first.
+    unread_heights: Vec<RangeInclusive<Height>>,
+    /// The blocks of the lost files that could still be read, and their size.
+    recovered_heights: HeightSet,
+    recovered_bytes: usize,
+    /// The segments whose boundary nodes are in `nodes`.
+    read_segments: BTreeSet<u32>,
+    /// Those at `recovered_heights`, and the blocks of intact files that share a segment with a lost one.
     blocks: BTreeMap<Height, Arc<IndexedBlock>>,
     /// `None` for a node that is lost.
     nodes: BTreeMap<NodePosition, Option<Hash>>,
@@ -34,6 +53,7 @@ impl ArchiveLoss {
         let heights = files.iter().map(|file| file.first_height..=file.last_height);
         Self {
             file_roots: files.iter().map(|file| file.root).collect(),
+            unread_heights: heights.clone().rev().collect(),
             heights: heights.chain(uncataloged_height.map(|first| first..=Height::MAX)).collect(),
             ..Self::default()
         }
@@ -66,13 +86,14 @@ impl LaneLog {
             .any(|(_, damage)| damage.is_loss_accepted && damage.missing_heights.overlaps(&heights))
     }
 
-    /// Durably gives up the deleted segments with a block of `loss`, and salvages their other blocks. Like any
+    /// Durably gives up the deleted segments with a block of `loss`, and salvages their readable blocks. Like any
     /// accepted loss, each is still repaired if a peer or the archive has its blocks. After
-    /// [`crate::StoreError::Fetching`], a call with the same `loss` continues. Blocking.
+    /// [`StoreError::Fetching`], a call with the same `loss` continues. Blocking.
     pub fn give_up_deleted_segments(&self, loss: &mut ArchiveLoss) -> Result<()> {
         let _deletion_guard = self.0.archived.removed_count.lock();
         let (mut prefix, manifest) =
             (ArchivedPrefix::clone(&self.get_archived_prefix()), self.get_manifest());
+        self.read_lost_files(loss)?;
         let numbers = self.select_lost_segments(loss)?;
         self.read_surviving_blocks(loss, &numbers)?;
 
@@ -108,6 +129,30 @@ impl LaneLog {
         Ok(())
     }
 
+    /// Reads what is left of the lost files. A file that cannot be reconstructed may lack only some chunks.
+    fn read_lost_files(&self, loss: &mut ArchiveLoss) -> Result<()> {
+        while let Some(heights) = loss.unread_heights.last_mut() {
+            let (height, last_height) = heights.clone().into_inner();
+            if height > last_height
+                || loss.recovered_bytes >= MAX_RECOVERED_BYTES
+                || ignore_missing_fragments(self.read_archive_file(height, |_| Ok(())))?.is_none()
+            {
+                loss.unread_heights.pop();
+                continue;
+            }
+            if self.is_segment_deleted(self.get_manifest().find_segment(height))
+                && let Some(bytes) = ignore_missing_fragments(self.read_block_bytes(height))?
+            {
+                loss.recovered_bytes += bytes.len();
+                loss.recovered_heights.insert(height..=height);
+                let block = HashedBlock::decode(bytes).map_err(create_damage_error)?;
+                loss.blocks.insert(height, Arc::new(IndexedBlock::new(&block)));
+            }
+            *heights = height + 1..=last_height;
+        }
+        Ok(())
+    }
+
     /// Returns the deleted segments to give up, and reads their boundary nodes. A backup cannot rebuild
     /// a segment that follows a lost peak, so that one is included, and its repair makes it a full copy.
     fn select_lost_segments(&self, loss: &mut ArchiveLoss) -> Result<BTreeSet<u32>> {
@@ -119,10 +164,13 @@ impl LaneLog {
             if !loss.heights.overlaps(&heights) && !follows_lost_peak {
                 continue;
             }
-            let stored = self.read_boundary_nodes(number)?.into_iter();
-            loss.nodes.extend(stored.map(|(position, node)| (position, Some(node))));
-            for position in list_boundary_positions(heights) {
-                self.read_surviving_node(loss, position)?;
+            if !loss.read_segments.contains(&number) {
+                let stored = self.read_boundary_nodes(number)?.into_iter();
+                loss.nodes.extend(stored.map(|(position, node)| (position, Some(node))));
+                for position in list_boundary_positions(heights) {
+                    self.read_surviving_node(loss, position)?;
+                }
+                loss.read_segments.insert(number);
             }
             numbers.insert(number);
         }
@@ -135,7 +183,7 @@ impl LaneLog {
         let segments = numbers.iter().map(|number| manifest.get_heights(*number));
         let segments = segments.filter(|heights| loss.heights.overlaps(heights));
         let gaps = segments.flat_map(|heights| Vec::from_iter(loss.heights.gaps(&heights)));
-        for heights in Vec::from_iter(gaps) {
+        for heights in Vec::from_iter(gaps.chain(loss.recovered_heights.iter().cloned())) {
             if !loss.blocks.contains_key(heights.start()) {
                 let blocks = self.read_indexed_blocks(heights.clone())?;
                 loss.blocks.extend(blocks.into_iter().map(|block| (block.height, block)));
@@ -161,6 +209,18 @@ impl LaneLog {
         Ok(node)
     }
 
+    /// Whether a block of the lost file with the block at `height` has been recovered.
+    fn is_file_partly_readable(&self, loss: &ArchiveLoss, height: Height) -> Result<bool> {
+        match self.0.shared.archive.find_file(self.0.id, height) {
+            Ok(bytes) => {
+                let ArchiveFile { first_height, last_height, .. } = bytes.file();
+                Ok(loss.recovered_heights.overlaps(&(first_height..=last_height)))
+            }
+            Err(StoreError::Archived { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
     fn compute_surviving_node(
         &self,
         loss: &ArchiveLoss,
@@ -177,7 +237,10 @@ impl LaneLog {
                 node => node.map(Some),
             };
         }
-        let node = self.find_cached_node(level, index);
+        let mut node = self.find_cached_node(level, index);
+        if node.is_none() && self.is_file_partly_readable(loss, height)? {
+            node = ignore_missing_fragments(self.read_archived_node(level, index))?;
+        }
         let Some(level) = level.checked_sub(1).filter(|_| node.is_none()) else { return Ok(node) };
         let Some(right) = self.compute_surviving_node(loss, (level, 2 * index + 1))? else {
             return Ok(None);
