@@ -15,10 +15,4 @@ continues the last one.
 
 **Cost.** None.
 
-**Still open.** After all storage nodes restart on full disks, reads can fail with "has not caught up" until space is freed. No data is lost. An
-independent model tester found it, in 6 of 15 runs under load. If the leader's disk fills last, it appends a block with records that its full followers
-refuse. After the restart it has the longest log and wins the election, but cannot commit its election block behind that block, so no replica passes its
-restart gate. A fix would need followers to take an earlier term's blocks into their reserve, up to a bound, or a leader to yield to a majority with a
-shorter log. The first, without a bound, makes the test's assertion hold, but was not tested further and is not applied. The expected failure
-`tier_restarts_on_full_disks_with_a_block_that_only_the_leader_holds` shows it on the log of cuts, with free space below the reserve. Its replicas are
-ready without that block, and once space is freed.
+The tier could [still refuse reads](full-tier-restart-refuses-reads.md) after that.

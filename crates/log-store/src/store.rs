@@ -172,6 +172,11 @@ impl Store {
         }
     }
 
+    /// Returns the free space below which [`Self::is_full`] holds.
+    pub fn get_reserve_bytes(&self) -> u64 {
+        self.shared.options.reserve_bytes
+    }
+
     /// Returns the state of the disks at the last [`Self::run_maintenance`]. Does no I/O.
     pub fn get_health(&self) -> StoreHealth {
         StoreHealth {

@@ -11,6 +11,9 @@ use crate::{
     witness::DurableState,
 };
 
+/// A start on a full disk takes blocks until it has written this fraction of the reserve.
+const RESERVE_DIVISOR: u64 = 4;
+
 const METADATA_VERSION: u8 = 1;
 
 /// The lane's metadata record. It needs no election vote: a restarted member never casts one in its
@@ -51,11 +54,22 @@ impl Replica {
         self.sync_queue.is_disk_full() || self.store.is_full()
     }
 
-    /// Returns whether the disk can take more blocks. Its reserve is only for those without records.
+    /// Returns whether the disk can take more blocks. Its reserve is for those without records, and for a restart.
     pub fn can_write_blocks(&self, has_records: bool) -> bool {
         self.sync_queue.has_capacity()
             && !self.is_disk_hung()
-            && !(has_records && self.store.is_full())
+            && !(has_records && self.store.is_full() && !self.may_use_reserve())
+    }
+
+    /// Whether this follower has started on a full disk, and its leader has no certificate of its term.
+    /// No replica serves reads until a majority has the blocks that were in flight before that term.
+    fn may_use_reserve(&self) -> bool {
+        let mut certificates = self.get_certificate().into_iter().chain(&self.pending_certificates);
+        !self.is_past_gate()
+            && self.get_leader().is_some_and(|leader| leader != self.identity.node_id)
+            && certificates.all(|certificate| certificate.vote.term < self.get_term())
+            && self.sync_queue.get_written_offset()
+                < self.store.get_reserve_bytes() / RESERVE_DIVISOR
     }
 
     /// Returns the recent microseconds from a write until this replica handles its fsync.

@@ -1,7 +1,7 @@
 //! Damaged, full and failing disks.
 
-use veract_log_store::Disk;
-use veract_protocol::{MILLISECOND, SECOND};
+use veract_log_store::{Disk, StoreOptions};
+use veract_protocol::{LaneId, MILLISECOND, SECOND};
 use veract_replication::GateStatus;
 
 use crate::cluster::Cluster;
@@ -194,4 +194,61 @@ fn member_that_hears_no_leader_is_not_reported_ready() {
     assert!(!is_ready(&cluster, index));
     cluster.blocked_links.clear();
     cluster.wait_until(2 * SECOND, |cluster| is_ready(cluster, index));
+}
+
+/// Fills the followers' disks, submits `block_count` blocks with records, fills the leader's disk,
+/// and restarts all nodes.
+fn restart_on_full_disks(block_count: u64) -> Cluster {
+    let fill_disk = |cluster: &Cluster, index: usize| {
+        // Half the reserve stays free, so that the writes of an election succeed.
+        let disk = &cluster.nodes[index].disk;
+        disk.set_capacity(disk.get_used_bytes() + StoreOptions::for_simulation().reserve_bytes / 2);
+        cluster.run_maintenance();
+        assert!(cluster.get_replica(index).get_status().is_disk_full);
+    };
+    let mut cluster = Cluster::new(3, LaneId::CUTS, 1);
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.wait_until_converged(SECOND);
+    assert_eq!(cluster.find_leader(), Some(0));
+    cluster.commit_blocks(1);
+    cluster.wait_until_converged(SECOND);
+    (1..3).for_each(|index| fill_disk(&cluster, index));
+    cluster.submit_blocks(block_count);
+    cluster.run_for(100 * MILLISECOND);
+    fill_disk(&cluster, 0);
+    (0..3).for_each(|index| cluster.kill_node(index));
+    (0..3).for_each(|index| cluster.start_node(index));
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.halt_reasons, [""; 0]);
+    cluster
+}
+
+#[test]
+fn tier_restarts_on_full_disks_with_a_block_that_only_the_leader_holds() {
+    for block_count in [0, 1, 3] {
+        let mut cluster = restart_on_full_disks(block_count);
+        // A replica refuses reads until it is ready.
+        assert!((0..3).all(|index| cluster.get_replica(index).is_ready()));
+        assert!((0..3).all(|index| !cluster.get_replica(index).can_write_blocks(true)));
+        assert_eq!(cluster.get_count("replication_full_disk_syncs"), 0);
+        cluster.nodes.iter().for_each(|node| node.disk.set_capacity(u64::MAX));
+        cluster.commit_blocks(1);
+    }
+}
+
+#[test]
+fn full_follower_that_no_commit_needs_keeps_its_reserve_at_a_start() {
+    let mut cluster = Cluster::start(3);
+    let index = (cluster.find_leader().unwrap() + 1) % 3;
+    cluster.commit_blocks(1);
+    cluster.wait_until_converged(SECOND);
+    let disk = &cluster.nodes[index].disk;
+    disk.set_capacity(disk.get_used_bytes() + StoreOptions::for_simulation().reserve_bytes / 2);
+    cluster.run_maintenance();
+    let height = cluster.get_process(index).log.get_last_height();
+    cluster.commit_blocks(20);
+    cluster.kill_node(index);
+    cluster.start_node(index);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.get_process(index).log.get_last_height(), height);
 }
