@@ -15,3 +15,4 @@ A follower that the commit does not need sees a certificate, and keeps its reser
 **Limits.** The blocks in flight must fit 32 MiB, and the free space or the log's preallocated file.
 
 **Tests.** `tier_restarts_on_full_disks_with_a_block_that_only_the_leader_holds`, which was an expected failure, and `full_follower_that_no_commit_needs_keeps_its_reserve_at_a_start`.
+Three real nodes whose disks fill in turn under load refused reads in 6 of 6 runs before, and in none of 3 after.

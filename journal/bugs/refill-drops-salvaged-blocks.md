@@ -10,4 +10,5 @@
 
 **Test.** `lost_file_takes_no_other_block_from_the_log_its_backup_or_its_outline`, whose follower loses power right after the installation.
 
-**Cost.** An outline grows by less than a segment at each edge of a loss.
+**Cost.** An outline grows by the salvaged blocks, which it sends in parts of 128 KiB, one per round trip. Four emptied nodes of ten took 15 to 30 s at a load
+average of 200, and once over 60 s, whose cause was not traced.
