@@ -90,7 +90,7 @@ impl LaneLog {
     /// accepted loss, each is still repaired if a peer or the archive has its blocks. After
     /// [`StoreError::Fetching`], a call with the same `loss` continues. Blocking.
     pub fn give_up_deleted_segments(&self, loss: &mut ArchiveLoss) -> Result<()> {
-        let _deletion_guard = self.0.archived.removed_count.lock();
+        let mut removed_count = self.0.archived.removed_count.lock();
         let (mut prefix, manifest) =
             (ArchivedPrefix::clone(&self.get_archived_prefix()), self.get_manifest());
         self.read_lost_files(loss)?;
@@ -114,7 +114,12 @@ impl LaneLog {
         wal.wait_until_durable(files, wal.get_next_position())?;
         losses.write(files, self.0.id)?;
         self.extend_saved_salvage(loss.blocks.values().map(|block| block.bytes.clone()))?;
-        prefix.write(files, self.0.id)?;
+        if prefix.count_deleted() > 0 {
+            prefix.write(files, self.0.id)?;
+        } else {
+            ArchivedPrefix::remove(files, self.0.id)?;
+            (prefix, *removed_count) = (ArchivedPrefix::default(), 0);
+        }
         *self.0.retained_nodes.lock() = losses.nodes.clone();
         *self.0.saved_losses.lock() = losses;
         let mut damaged_segments = self.0.damaged_segments.lock();

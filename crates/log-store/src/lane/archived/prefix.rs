@@ -127,6 +127,12 @@ impl ArchivedPrefix {
         })
     }
 
+    pub(super) fn remove(files: &Files, lane: LaneId) -> Result<()> {
+        Ok(COPY_NAMES
+            .iter()
+            .try_for_each(|name| files.disk.remove_file(&get_lane_path(lane, name)))?)
+    }
+
     /// Rewrites the copies if one is unreadable or earlier.
     pub(super) fn scrub(&self, files: &Files, lane: LaneId) -> Result<()> {
         let is_intact = |name: &&str| {
