@@ -36,4 +36,4 @@ Uncollected garbage can therefore cause a needless refusal.
 The VM only gained `read_previous_memory`, and refuses fields for a module with the old engine, which cannot compare. The comparison is guest code, so it has fuel, exists once, and a later release can correct it without changing a stored result.
 The scan, the clients' evaluation and the migration's guess from its own program are removed.
 
-**Cost.** The engine grew by 56 kB, to 846 kB. The upgrade of an old program whose build leaves 10,000 objects took 190 million fuel instead of 109. An upgrade to a module that `e4fe83b4` built is refused, also where it would have lost nothing, so a controlling process with such a fixed hash cannot upgrade to it.
+**Cost.** The engine grew by about 70 kB, from 790. The upgrade of an old program whose build leaves 10,000 objects took 190 million fuel instead of 109. An upgrade to a module that `e4fe83b4` built is refused unless it declares `acceptsStateLoss`, also where it would have lost nothing, so a controlling process with such a fixed hash cannot upgrade to it.

@@ -3,7 +3,8 @@
 
 import { listFields, writeGraph } from "./graph.js";
 import { host } from "./host.js";
-import { initialVariables } from "./variables.js";
+import { PROGRAM_ID } from "./program.js";
+import { initialVariables, TEMPLATE_PREFIX } from "./variables.js";
 
 const GROUP_COUNT = 3;
 
@@ -98,6 +99,9 @@ export function resolveConstants(constants, instance, mapping, defects) {
       return { defect: { description: `an object of ${name}, which the new code ${change}` } };
     }
     if (isDeclared) return { variable };
+    const isRepeated = name.startsWith(TEMPLATE_PREFIX) && variable.value.length > 1;
+    if (isRepeated && mapping.programId !== PROGRAM_ID)
+      return { defect: { description: "the strings of one of several equal tagged templates" } };
     const rivals = aliases.map((alias) => findVariable(mapping.resolveVariable(alias).name));
     if (rivals.some((rival) => rival !== variable && isEqual(rival)))
       return { defect: mapping.describeAmbiguity(name) };

@@ -30,6 +30,13 @@ export function createCollection(kind, items) {
   return collection;
 }
 
+/** Returns the getter and setter of a field, or undefined if it has a value. */
+function listAccessors({ layer, key, flags }) {
+  if (!(flags & ACCESSOR_FLAGS)) return undefined;
+  const { get, set } = Object.getOwnPropertyDescriptor(layer, key);
+  return [get, set];
+}
+
 export class Instance {
   /** `process` is what the constructor returned. */
   constructor(process) {
@@ -57,7 +64,8 @@ export class Instance {
       const { name, flags } = field;
       const isCode =
         typeof value === "function" || (describeSpecialField(name, flags) && name[0] !== "#");
-      this.initialFields.set(name, isCode ? { ...field, isCode: true, value } : field);
+      const code = isCode && { isCode: true, value, accessors: listAccessors(field) };
+      this.initialFields.set(name, code ? { ...field, ...code } : field);
     }
   }
 
@@ -67,9 +75,11 @@ export class Instance {
   }
 
   /** Functions, accessors and private methods that the constructor defined are code, not state. */
-  isCode({ name, value }) {
-    const initial = this.initialFields.get(name);
-    return initial?.isCode === true && initial.value === value;
+  isCode(field) {
+    const initial = this.initialFields.get(field.name);
+    if (initial?.isCode !== true || initial.value !== field.value) return false;
+    const accessors = listAccessors(field);
+    return [0, 1].every((index) => accessors?.[index] === initial.accessors?.[index]);
   }
 
   /** Returns the name and value of each field that is code. An accessor's value is its descriptor. */

@@ -29,13 +29,16 @@ function readRemainingBytes() {
   return host.readRawState(offset, host.getStateSize() - offset);
 }
 
-/** Version 1 of the export shows no trace of what it omits, so the engine examines the old memory. */
+/** Version 1 of the export shows no trace of what it omits, so the engine examines the old memory. That also completes `root.code`. */
 function checkVersion1(root) {
   const omission = host.findVersion1Omission(root.variables.map(([name]) => name));
   if (omission)
     throw new Error(
       `the old module's engine does not export ${omission}: query that state in a pause, pass it in the upgrade's payload, and give the new class the field static acceptsStateLoss = true`,
     );
+  const names = host.listVersion1Functions();
+  for (let index = 0; index < names.length; index += 2)
+    root.code.push([names[index], 0, 0, { name: names[index + 1], fingerprint: null }]);
 }
 
 /** Returns the root of an export of fields. */

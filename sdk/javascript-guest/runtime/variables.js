@@ -9,6 +9,8 @@ import { host } from "./host.js";
 import * as sdk from "./index.js";
 import { Type } from "./schema.js";
 
+export const TEMPLATE_PREFIX = "the tagged template ";
+
 /** By name: the `value` that the build left, three `groups` of the objects that it owns, and their `fingerprint`. */
 export const initialVariables = new Map();
 /** Each `field` whose initial value has `objects` that the constructor also gave to a `variable` or closure. */
@@ -103,7 +105,7 @@ function listOtherRoots({ initialPrototype, proxyHandlers }) {
   }
   // Only templates with the same text share a name, so a change of another one affects no reference.
   const getName = ({ raw }) =>
-    `the tagged template ${host.computeStreamDigest(() => host.writeRawState(JSON.stringify(raw))).slice(0, 16)}`;
+    `${TEMPLATE_PREFIX}${host.computeStreamDigest(() => host.writeRawState(JSON.stringify(raw))).slice(0, 16)}`;
   for (const entry of Map.groupBy(host.listTemplates(), getName)) roots.push(entry);
   return roots;
 }

@@ -63,11 +63,14 @@ const HIDDEN: &str =
 #[rustfmt::skip]
 const OMISSIONS: &[[&str; 5]] = &[
     ["", "extends Map", "", "this.set(1, 5)", "the contents of this"],
+    ["", "extends Map", "constructor() { super([[1, 5]]) }", "", "the contents of this"],
+    ["const create = [() => (x) => x, () => (x) => x / 2], hidden = Object.create({ rule: create[0]() });", "", "",
+        "hidden.__proto__.rule = null; void (hidden.__proto__.rule = create[1]())", "a change of"],
     ["", "extends Array", "", "this.push(5)", "the contents of this"],
     ["", "extends eval('Ma' + 'p')", "", "this.set(1, 5)", "the contents of this"],
     ["", "", "constructor() { return Object.assign(new Map(), { handleMessage: this.handleMessage,
         handleQuery: this.handleQuery }) }", "this.set(1, 5)", "the contents of this"],
-    ["", "", "total = 0; constructor() { return new globalThis['Pro' + 'xy'](this, {}) }", "this.total = 5", "property total"],
+    ["", "", "total = 0; constructor() { return new globalThis['Pro' + 'xy'](this, {}) }", "", "the contents of this"],
     [MIXIN, WITH_LIST, "", "Main.list.push(5)", "of the object in list"],
     [MIXIN, WITH_LIST, "", "Object.getPrototypeOf(Main).text = 0; Object.getPrototypeOf(Main).text = 'a' + 2", "property text"],
     [MIXIN, WITH_LIST, "", "this.list = Main.list", "a reference to the object in list"],
@@ -84,6 +87,10 @@ const OMISSIONS: &[[&str; 5]] = &[
     ["Math.SIDE = {};", "", "", "this.side = Math.SIDE", "a reference to the object in SIDE"],
     ["Math.SIDE = {};", "", "side = Math.SIDE;", "", "a reference to the object in SIDE"],
     ["const getMeta = () => import.meta;", "", "", "getMeta().total = 5", "import.meta"],
+    ["const getMeta = () => import.meta;", "", "", "Object.setPrototypeOf(getMeta(), { total: 5 })", "import.meta"],
+    ["const [first, second] = [Symbol(), Symbol()];", "", "[first] = false; [second] = true;", "this[first] = true", "of this"],
+    ["const [first, second] = [Symbol(), Symbol()];", "", "[first] = true; [second] = true;", "delete this[first]", "of this"],
+    ["const hidden = Object.create({ Money: function () {} });", "", "", "hidden.Money.prototype.total = 5", "property prototype"],
     ["", "", "static limit;", "delete Main.limit", "property limit of Main"],
     ["globalThis.limit = undefined;", "", "", "delete globalThis.limit", "property limit of globalThis"],
     ["", "", "static limit = 1;", "Object.defineProperty(Main, 'limit', { writable: false })", "property limit of Main"],
@@ -132,7 +139,9 @@ fn upgrade_that_the_old_exporter_would_truncate_is_refused_until_the_new_class_a
 fn old_module_whose_hidden_state_is_unchanged_is_upgraded_directly() {
     let (declarations, members) = (
         format!(
-            "{MIXIN} {COUNTER} {HIDDEN} await 0; let count = 0; const generator = [1].values();
+            "{MIXIN} {COUNTER} {HIDDEN} await 0; let count = 0; const library = Object.create({{ Money: function () {{}} }});
+             const terms = 'x'.repeat(50000), products = Array.from({{ length: 1000 }}, (_, id) => [terms, terms + id, terms.slice(id)]);
+             const generator = [1].values();
              const Amounts = veract.schema.list(veract.schema.u64);"
         ),
         "static sum = 1; static #calls = 0; static interface = { message: Amounts };
@@ -147,7 +156,8 @@ fn old_module_whose_hidden_state_is_unchanged_is_upgraded_directly() {
          console.log(new Date(0), /a/.test('a'), JSON.stringify(Math.max(1)), veract.decodeJson(veract.encodeText('1')));
          try { atob('?') } catch (error) { String(error) }
          void (async () => { for await (const item of [1]); for await (const item of (async function* () { yield 1 })()); })();
-         void context.request(context.process, '0').catch(() => {}); count++; Main.#calls++; globalThis.added = 1",
+         void (async () => veract.schema.u64.decode(await context.request(context.process, '0')))().catch(() => {});
+         new library.Money(); count++; Main.#calls++; globalThis.added = 1",
     );
     // The export has the changes of the variables, so `migrate` can take them.
     let takes = "previous.abandonAwaits(); this.taken = ['count', 'Main.#calls', 'globalThis.added'].map((name) => previous.take(name))";
@@ -186,4 +196,15 @@ fn upgrade_of_a_script_that_awaits_to_an_earlier_rust_sdk_is_refused() {
     assert!(check_state_transfer(&script, earlier).unwrap_err().to_string().contains("Rust SDK"));
     check_state_transfer(&build_evaluator("", ""), earlier).unwrap();
     check_state_transfer(&script, veract_examples::LEDGER.bytes).unwrap();
+}
+
+#[test]
+fn old_field_with_another_initial_function_fails_the_upgrade_and_an_old_module_can_accept_losses() {
+    let declarations = "function open() { return 1 } function closed() { return 0 }";
+    let mut process = ControlledProcess::spawn(&build_old(declarations, "", "state = closed;"));
+    let accepting = build_old(declarations, "", "state = closed; static acceptsStateLoss = true;");
+    process.upgrade(&accepting, "").unwrap();
+    let error = process.upgrade(&build_evaluator(declarations, "state = open;"), "").unwrap_err();
+    assert!(error.contains("this.state was the function closed"), "{error}");
+    process.upgrade(&build_evaluator(declarations, "state = closed;"), "").unwrap();
 }

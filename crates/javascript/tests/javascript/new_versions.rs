@@ -169,3 +169,30 @@ fn contents_of_an_instance_must_be_taken_if_the_new_class_cannot_hold_them() {
     process.respawn(&module);
     assert!(process.upgrade(&module, "").unwrap_err().contains("built-in base class"));
 }
+
+#[test]
+fn accessor_that_a_handler_has_replaced_fails_the_upgrade() {
+    let members = "constructor() { Object.defineProperty(this, 'total', { get: () => 0, configurable: true }) }";
+    let module = build_evaluator("", members);
+    let mut process = ControlledProcess::spawn(&module);
+    process.upgrade(&module, "").unwrap();
+    process.send("void Object.defineProperty(this, 'total', { get: () => 100 })");
+    assert!(process.upgrade(&module, "").unwrap_err().contains("the getter or setter total"));
+    assert_eq!(process.query("this.total"), "100");
+}
+
+#[test]
+fn reference_to_one_of_two_equal_templates_is_kept_only_by_the_same_program() {
+    let (first, second) = ("const getBuy = () => tag`a`;", "const getSell = () => tag`a`;");
+    let build_module = |left: &str, right: &str| {
+        build_evaluator(&format!("const tag = (strings) => strings; {left} {right}"), "")
+    };
+    let module = build_module(first, second);
+    let mut process = ControlledProcess::spawn(&module);
+    process.send("this.side = getBuy()");
+    process.upgrade(&module, "").unwrap();
+    assert!(
+        process.upgrade(&build_module(second, first), "").unwrap_err().contains("equal tagged")
+    );
+    assert_eq!(process.query("this.side === getBuy()"), "true");
+}

@@ -17,7 +17,7 @@ use crate::error::{HostError, LoadError};
 use crate::limits::STACK_UNIT_LIMIT;
 use crate::memory::{CHUNK_BYTES, Chunk};
 use crate::rewrite::{ModuleInfo, Target, analyze_module, encode_module};
-use crate::script_source::has_first_script_engine;
+use crate::script_source::refuses_script_fields;
 use crate::trace::{ModuleTracer, TraceBuffer};
 
 /// The bits of a guest's mutable globals, in index order.
@@ -78,7 +78,7 @@ pub struct CompiledModule {
     pub interface_section: Box<[u8]>,
     /// Whether the module declares that an upgrade loses none of its values.
     pub is_marked: bool,
-    pub has_first_script_engine: bool,
+    pub refuses_script_fields: bool,
 }
 
 impl CompiledModule {
@@ -132,7 +132,7 @@ impl Compiler {
         Ok(CompiledModule {
             interface_section: interface_section.unwrap_or_default().into(),
             is_marked: info.is_marked,
-            has_first_script_engine: has_first_script_engine(bytes),
+            refuses_script_fields: refuses_script_fields(bytes),
             code,
             image: MemoryImage::from_segments(&info.data_segments),
             initial_globals: info

@@ -25,7 +25,8 @@ const UNMARKED_EXPORT_TEXT: &str = "the current module lacks the export `veract_
     without some values, such as `#[serde(skip)]` fields; check its source, then call \
     `accept_unmarked_export` in the new module's `migrate`";
 const FIRST_SCRIPT_ENGINE_TEXT: &str = "the new module has version 1 of the JavaScript engine, which cannot \
-    check that the state is complete; build its source again with the current release";
+    check that the state is complete; build its source again with the current release, or give \
+    its class the field `static acceptsStateLoss = true`";
 
 /// A state may outgrow the limits of one message, and must remain upgradable.
 fn compute_transfer_limits(guest: &GuestState, flags: EntryFlags) -> TransferLimits {
@@ -169,7 +170,7 @@ impl Executor<'_> {
         }
         if self.flags.contains(EntryFlags::CHECKED_EXPORT)
             && transfer.starts_with(SCRIPT_EXPORT_MARK)
-            && self.vm.get_module(module)?.has_first_script_engine
+            && self.vm.get_module(module)?.refuses_script_fields
         {
             let output = FIRST_SCRIPT_ENGINE_TEXT.into();
             return Ok(Outcome { status: Status::NotUpgradable, output, ..export });

@@ -86,6 +86,11 @@ pub const FUNCTIONS: &[NativeFunction] = &[
         let omission = veract_javascript_export_check::find_omission(names);
         omission.map_or(Ok(Value::UNDEFINED), |text| Value::from_text(text.as_bytes()))
     }),
+    (c"listVersion1Functions", 0, |_| {
+        let fields = veract_javascript_export_check::list_function_fields();
+        let names = fields.iter().flatten().map(|name| Value::from_text(name.as_bytes()));
+        build_array(names.collect::<Result<Vec<_>>>()?)
+    }),
     (c"writeSourceOutline", 1, |arguments| {
         write_source_outline(&arguments[0]);
         Ok(Value::UNDEFINED)

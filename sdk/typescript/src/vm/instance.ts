@@ -14,7 +14,7 @@ import {
 } from "./host.js";
 import { Interpreter, type StateExports } from "./interpreter.js";
 import { rewriteModule, type RewrittenModule } from "./rewrite.js";
-import { hasFirstScriptEngine } from "./script-source.js";
+import { refusesScriptFields } from "./script-source.js";
 
 const STACK_UNITS = 65_536;
 const LARGER_STACK_ADVICE =
@@ -24,7 +24,7 @@ export interface CompiledModule extends RewrittenModule {
   compiled: WebAssembly.Module;
   /** Undefined if the module has no valid description. */
   moduleInterface: ModuleInterface | undefined;
-  hasFirstScriptEngine: boolean;
+  refusesScriptFields: boolean;
   readsPreviousMemory: boolean;
 }
 
@@ -65,7 +65,7 @@ export async function compileModule(module: Uint8Array): Promise<CompiledModule>
     return {
       ...rewritten,
       moduleInterface,
-      hasFirstScriptEngine: hasFirstScriptEngine(module),
+      refusesScriptFields: refusesScriptFields(module),
       readsPreviousMemory,
       compiled,
     };

@@ -12,6 +12,8 @@ export function findScriptSource(module: Uint8Array): string | undefined {
   return section && new TextDecoder("latin1").decode(section);
 }
 
-/** Results depend on this, so it parses no JSON. */
-export const hasFirstScriptEngine = (module: Uint8Array): boolean =>
-  findScriptSource(module)?.startsWith('{"version":1,') ?? false;
+/** Whether the source has version 1, and accepts no loss of state. Results depend on this, so it parses no JSON. */
+export function refusesScriptFields(module: Uint8Array): boolean {
+  const section = findScriptSource(module) ?? "";
+  return section.startsWith('{"version":1,') && !section.includes("static acceptsStateLoss = true");
+}

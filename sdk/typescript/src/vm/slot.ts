@@ -55,7 +55,7 @@ type Input = Pick<
   limits?: Pick<Transaction, "fuelLimit" | "maxStateBytes">;
 };
 const FIRST_SCRIPT_ENGINE_TEXT =
-  "the new module has version 1 of the JavaScript engine, which cannot check that the state is complete; build its source again with the current release";
+  "the new module has version 1 of the JavaScript engine, which cannot check that the state is complete; build its source again with the current release, or give its class the field `static acceptsStateLoss = true`";
 const UNMARKED_MODULE_TEXT =
   "the new module lacks the export `veract_lossless`, so its migration could lose values; " +
   "rebuild it with the current guest SDK, or add that export if it uses no SDK";
@@ -299,7 +299,7 @@ export class Executor {
     const prefix = exported.subarray(0, SCRIPT_EXPORT_MARK.length);
     return (
       areBytesEqual(prefix, SCRIPT_EXPORT_MARK) &&
-      (await this.context.loadModule(module)).hasFirstScriptEngine
+      (await this.context.loadModule(module)).refusesScriptFields
     );
   }
 

@@ -7,11 +7,12 @@ use crate::harness::{PARAMETERS, SHARED_VM};
 
 const OLD: usize = 0;
 const NEW: usize = 1;
+const ACCEPTING: usize = 2;
 
 /// Returns a module whose export is the mark of a script, less one byte for each of the payload. Its
 /// migration outputs the previous memory: initial bytes, changed bytes across a chunk's end, and absent ones.
-fn build_module(version: u32) -> Vec<u8> {
-    let section = format!(r#"{{"version":{version},"entry":"a.js"}}"#);
+fn build_module(version: u32, source: &str) -> Vec<u8> {
+    let section = format!(r#"{{"version":{version},"files":{{"a.js":"{source}"}}}}"#);
     let text = format!(
         r#"(module
           (import "veract" "write_state" (func $write_state (param i32 i32)))
@@ -44,7 +45,11 @@ fn build_module(version: u32) -> Vec<u8> {
 #[test]
 fn migration_reads_the_previous_memory_and_the_first_engine_gets_no_fields_except_in_an_older_log()
 {
-    let modules = [build_module(1), build_module(2)];
+    let modules = [
+        build_module(1, ""),
+        build_module(2, ""),
+        build_module(1, "static acceptsStateLoss = true"),
+    ];
     let hashes = modules.each_ref().map(|module| SHARED_VM.load_module(module).unwrap());
     let mut process = create_process(0, Some(Controller::Process(PEER)));
     process.spawn = Spawn { module: hashes[OLD], ..process.spawn };
@@ -56,6 +61,7 @@ fn migration_reads_the_previous_memory_and_the_first_engine_gets_no_fields_excep
         (true, NEW, "", Some("abc1ab51")),
         (true, OLD, "", None),
         (true, NEW, "", Some("abc2ab52")),
+        (true, ACCEPTING, "", Some("abc2ab52")),
     ] {
         let body = Body::new(Action::Upgrade(hashes[index]), payload);
         let message = process.build_delivery(PEER, body);

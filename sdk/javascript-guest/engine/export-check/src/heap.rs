@@ -3,8 +3,10 @@
 //! That engine never changes, so the addresses and offsets are those of its binary, and not of this one.
 
 use alloc::boxed::Box;
+use alloc::collections::BTreeSet;
 use alloc::string::String;
 use alloc::vec;
+use core::cell::RefCell;
 use core::iter::{empty, from_fn, once, successors};
 
 #[link(wasm_import_module = "veract")]
@@ -27,6 +29,8 @@ pub const VARIABLE_TAG: i32 = -4;
 pub const OBJECT_TAG: i32 = -1;
 const INTEGER_TAG: i32 = 0;
 pub const UNDEFINED_TAG: i32 = 3;
+/// Shorter strings and integers are compared again for each reference.
+const MIN_CACHED_LENGTH: u32 = 128;
 const FLOAT_OFFSET: u64 = 0x7ff8_000a << 32;
 
 pub const ENUMERABLE_FLAG: u8 = 4;
@@ -36,6 +40,7 @@ const BINDING_KIND: u8 = 32;
 /// The first read of such a property creates its value.
 pub const LAZY_KIND: u8 = 48;
 
+const OBJECT_CLASS: u16 = 1;
 pub const ARRAY_CLASS: u16 = 2;
 pub const NATIVE_FUNCTION_CLASS: u16 = 12;
 
@@ -177,6 +182,9 @@ impl Heap {
     pub fn iterate_contents(self, object: u32) -> Option<Slots> {
         let [data, items, count] = [24, 28, 32].map(|offset| self.read_word(object + offset));
         let read_flag = |address| HeapValue::from_bits(self.read_word(address) & 0xff);
+        let read_words = |offsets: [u32; 2]| {
+            box_values(offsets.map(|offset| HeapValue::from_bits(self.read_word(data + offset))))
+        };
         Some(match self.get_class(object) {
             // Objects, namespaces, native functions, and other classes without mutable contents.
             1 | 11 | 12 | 16 | 40 | 64..=66 => Box::new(empty()),
@@ -189,12 +197,13 @@ impl Heap {
                 tag: VARIABLE_TAG,
                 address: self.read_word(items + 4 * index),
             })),
-            // Functions with bytecode, and their home objects.
+            // Functions with bytecode, and their home objects. Another can take a freed one's address.
             13 | 17 | 55 | 59 => {
                 let is_local = move |slot: &Slot| {
                     self.read_word(slot.value.address + 8) as u8 != TOP_LEVEL_VARIABLE_MARK
                 };
-                let home = box_values([HeapValue::from_object(count)]);
+                let code = [data, self.read_word(data + 16)].map(HeapValue::from_bits);
+                let home = box_values(code.into_iter().chain([HeapValue::from_object(count)]));
                 Box::new(self.iterate_variables(object).filter(is_local).chain(home))
             }
             // Bound functions.
@@ -203,12 +212,18 @@ impl Heap {
                     .chain(self.read_values(data + 24, self.read_word(data + 16))),
             ),
             // Native functions with data.
-            15 => self.read_values(data + 8, self.read_word(data + 4) >> 8 & 0xff),
+            15 => Box::new(
+                read_words([0, 4])
+                    .chain(self.read_values(data + 8, self.read_word(data + 4) >> 8 & 0xff)),
+            ),
             // The pattern and the bytecode of a regular expression.
             19 => box_values([data, items].map(|address| HeapValue { tag: STRING_TAG, address })),
             20 => box_values([HeapValue { tag: BUFFER_TAG, address: data }]),
-            // The buffer of a view.
-            22..=34 => box_values([HeapValue::from_object(self.read_word(data + 12))]),
+            // The offset, length and buffer of a view.
+            22..=34 => Box::new(
+                read_words([16, 20])
+                    .chain(box_values([HeapValue::from_object(self.read_word(data + 12))])),
+            ),
             // Maps and sets, without the deleted records that an iterator holds.
             36..=39 => {
                 let links = self.iterate_links(data + 4);
@@ -232,6 +247,18 @@ impl Heap {
     /// Whether `object` is an iterator or generator, whose position the old exporter can compare.
     pub fn is_iterator(self, object: u32) -> bool {
         matches!(self.get_class(object), 41..=49 | 60)
+    }
+
+    /// Returns the length and halves of a rope, or the length, start and parent of a slice.
+    fn split_string(self, HeapValue { tag, address }: HeapValue) -> Option<[HeapValue; 3]> {
+        let length = HeapValue::from_bits(self.read_word(address));
+        if tag == ROPE_TAG {
+            return Some([length, self.read_value(address + 8), self.read_value(address + 16)]);
+        }
+        (self.read_word(address + 4) >> 28 & 3 == 1).then(|| {
+            let parent = HeapValue { tag: STRING_TAG, address: self.read_word(address + 16) };
+            [length, HeapValue::from_bits(self.read_word(address + 20)), parent]
+        })
     }
 
     /// Returns the code units of a string or rope.
@@ -284,22 +311,47 @@ impl Heap {
 }
 
 /// Compares objects and symbols by identity, and all else by contents, because addresses are reused.
-pub fn are_values_equal(initial: HeapValue, current: HeapValue) -> bool {
-    let (before, after) = (Heap::Initial, Heap::Current);
-    match initial.tag {
-        STRING_TAG | ROPE_TAG => {
-            current.is_string() && before.iterate_units(initial).eq(after.iterate_units(current))
+#[derive(Default)]
+pub struct ValueComparer {
+    /// The long strings and integers that are equal, which many objects can share.
+    equal_pairs: RefCell<BTreeSet<(HeapValue, HeapValue)>>,
+}
+
+impl ValueComparer {
+    pub fn are_equal(&self, initial: HeapValue, current: HeapValue) -> bool {
+        let (before, after) = (Heap::Initial, Heap::Current);
+        match initial.tag {
+            STRING_TAG | ROPE_TAG | BIGINT_TAG => {
+                if self.equal_pairs.borrow().contains(&(initial, current)) {
+                    return true;
+                }
+                let is_equal = self.are_contents_equal(initial, current);
+                if is_equal && before.read_word(initial.address) & 0x7fff_ffff >= MIN_CACHED_LENGTH
+                {
+                    self.equal_pairs.borrow_mut().insert((initial, current));
+                }
+                is_equal
+            }
+            BUFFER_TAG => self.are_contents_equal(initial, current),
+            VARIABLE_TAG => {
+                let address = initial.address;
+                current == initial
+                    && self.are_equal(before.read_variable(address), after.read_variable(address))
+            }
+            _ => initial.normalize_bits() == current.normalize_bits(),
         }
-        BIGINT_TAG | BUFFER_TAG => {
-            current.tag == initial.tag
-                && before.iterate_words(initial).eq(after.iterate_words(current))
+    }
+
+    fn are_contents_equal(&self, initial: HeapValue, current: HeapValue) -> bool {
+        let (before, after) = (Heap::Initial, Heap::Current);
+        if !initial.is_string() || !current.is_string() {
+            return current.tag == initial.tag
+                && before.iterate_words(initial).eq(after.iterate_words(current));
         }
-        VARIABLE_TAG => {
-            let address = initial.address;
-            current == initial
-                && are_values_equal(before.read_variable(address), after.read_variable(address))
-        }
-        _ => initial.normalize_bits() == current.normalize_bits(),
+        let parts = before.split_string(initial).zip(after.split_string(current));
+        parts.is_some_and(|(old, new)| {
+            old.into_iter().zip(new).all(|(old, new)| self.are_equal(old, new))
+        }) || before.iterate_units(initial).eq(after.iterate_units(current))
     }
 }
 
@@ -323,13 +375,31 @@ impl HeapContext {
         Heap::Initial.read_word(self.0 + 256)
     }
 
+    /// Whether `object` is extensible, has no hidden contents, and inherits from `Object.prototype` or nothing.
+    pub fn is_plain_object(self, object: u32, has_prototype: bool) -> bool {
+        let prototype = Heap::Initial.read_word(Heap::Initial.read_word(self.0 + 48) + 8);
+        let flags = u32::from(OBJECT_CLASS) << 16 | 2;
+        Heap::Current.read_header(object)
+            == (OBJECT_TYPE, flags, if has_prototype { prototype } else { 0 })
+    }
+
+    /// Returns the string of an atom, unless that is an integer.
+    fn find_string(self, heap: Heap, atom: u32) -> Option<u32> {
+        let atoms = heap.read_word(heap.read_word(self.0 + 8) + 568);
+        (atom >> 31 == 0).then(|| heap.read_word(atoms + 4 * atom))
+    }
+
+    /// Whether an atom is a symbol or a private name.
+    pub fn is_symbol(self, heap: Heap, atom: u32) -> bool {
+        self.find_string(heap, atom).is_some_and(|string| heap.read_word(string + 4) >> 30 >= 2)
+    }
+
     /// Returns the text of an atom.
     pub fn read_name(self, heap: Heap, atom: u32) -> String {
-        if atom >> 31 == 1 {
-            return alloc::format!("{}", atom & 0x7fff_ffff);
+        match self.find_string(heap, atom) {
+            Some(address) => heap.read_text(HeapValue { tag: STRING_TAG, address }),
+            None => alloc::format!("{}", atom & 0x7fff_ffff),
         }
-        let atoms = heap.read_word(heap.read_word(self.0 + 8) + 568);
-        heap.read_text(HeapValue { tag: STRING_TAG, address: heap.read_word(atoms + 4 * atom) })
     }
 
     /// Returns the address of each module's `import.meta`, which its first use creates.

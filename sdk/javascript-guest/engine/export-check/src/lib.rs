@@ -20,14 +20,14 @@ use alloc::{format, vec};
 use crate::heap::Heap::{Current, Initial};
 use crate::heap::{
     ACCESSOR_KIND, ARRAY_CLASS, ENUMERABLE_FLAG, Heap, HeapContext, HeapValue, KIND_FLAGS,
-    LAZY_KIND, NATIVE_FUNCTION_CLASS, OBJECT_TAG, Slot, UNDEFINED_TAG, VARIABLE_TAG,
-    are_values_equal, iterate_initial_objects,
+    LAZY_KIND, NATIVE_FUNCTION_CLASS, OBJECT_TAG, Slot, UNDEFINED_TAG, VARIABLE_TAG, ValueComparer,
+    iterate_initial_objects,
 };
 
 /// What the old exporter does with an object of the build. It ignores one without a role.
 #[derive(Clone, Copy, PartialEq)]
 enum Role {
-    /// It has a fingerprint, and a field's reference to it moves to the new code's object.
+    /// It has a fingerprint, and a field's reference to it moves to the new code's object, or fails.
     Constant,
     /// It has a fingerprint, but a field's reference to it becomes a copy.
     Builtin,
@@ -44,6 +44,7 @@ struct Comparison {
     /// The first variable whose value is each object.
     names: BTreeMap<u32, HeapValue>,
     reported_names: Vec<String>,
+    values: ValueComparer,
 }
 
 fn iterate_slots(object: u32) -> impl Iterator<Item = Slot> {
@@ -55,43 +56,58 @@ fn iterate_items(collection: u32) -> impl Iterator<Item = HeapValue> {
     Initial.iterate_contents(collection).into_iter().flatten().map(|slot| slot.value)
 }
 
-fn are_slots_equal(initial: &Slot, current: &Slot) -> bool {
-    // The first read of a built-in object's method creates that function.
-    let is_created = || {
-        initial.flags == current.flags | LAZY_KIND
-            && current.flags & KIND_FLAGS == 0
-            && current.value.tag == OBJECT_TAG
-            && Current.get_class(current.value.address) == NATIVE_FUNCTION_CLASS
-    };
-    initial.name == current.name
-        && match initial.flags == current.flags {
-            true => are_values_equal(initial.value, current.value),
-            false => is_created(),
-        }
-}
-
-/// Returns the first slot that differs, and the heap that has it.
-fn find_difference(
-    mut initial: impl Iterator<Item = Slot>,
-    mut current: impl Iterator<Item = Slot>,
-) -> Option<(Heap, Slot)> {
-    loop {
-        match (initial.next(), current.next()) {
-            (Some(before), Some(after)) if are_slots_equal(&before, &after) => {}
-            (Some(before), _) => return Some((Initial, before)),
-            (None, after) => return after.map(|slot| (Current, slot)),
-        }
-    }
-}
-
 impl Comparison {
     fn new(reported_names: Vec<String>) -> Option<Self> {
         let context = HeapContext::find()?;
         let instance = context.find_variable("veract:main.js", "process")?;
-        let (roles, names) = Default::default();
-        let mut comparison = Self { context, instance, roles, names, reported_names };
+        let (roles, names, values) = Default::default();
+        let mut comparison = Self { context, instance, roles, names, reported_names, values };
         comparison.add_variables()?;
         Some(comparison)
+    }
+
+    /// Returns the first slot that differs, and the heap that has it.
+    fn find_difference(
+        &self,
+        mut initial: impl Iterator<Item = Slot>,
+        mut current: impl Iterator<Item = Slot>,
+    ) -> Option<(Heap, Slot)> {
+        loop {
+            match (initial.next(), current.next()) {
+                (Some(before), Some(after)) if self.are_slots_equal(&before, &after) => {}
+                (Some(before), _) => return Some((Initial, before)),
+                (None, after) => return after.map(|slot| (Current, slot)),
+            }
+        }
+    }
+
+    fn are_slots_equal(&self, initial: &Slot, current: &Slot) -> bool {
+        initial.name == current.name
+            && match initial.flags == current.flags {
+                true => self.values.are_equal(initial.value, current.value),
+                false => initial.flags == current.flags | LAZY_KIND && self.is_lazy_value(current),
+            }
+    }
+
+    /// Whether the first read of a property can have created `slot`: a built-in method, or a prototype
+    /// that has only the constructor that refers to it.
+    fn is_lazy_value(&self, slot: &Slot) -> bool {
+        let object = slot.value.address;
+        let is_constructor = |property: Slot| {
+            let is_link = |other: Slot| (other.name, other.value) == (slot.name, slot.value);
+            self.context.read_name(Current, property.name) == "constructor"
+                && Current.is_function(property.value)
+                && Current.iterate_properties(property.value.address).any(is_link)
+        };
+        let is_new_prototype = || {
+            let mut properties = Current.iterate_properties(object);
+            self.context.is_plain_object(object, true)
+                && properties.next().is_some_and(is_constructor)
+                && properties.next().is_none()
+        };
+        slot.flags & KIND_FLAGS == 0
+            && slot.value.tag == OBJECT_TAG
+            && (Current.get_class(object) == NATIVE_FUNCTION_CLASS || is_new_prototype())
     }
 
     fn find_property(&self, object: u32, name: &str) -> Option<Slot> {
@@ -111,8 +127,9 @@ impl Comparison {
                     .is_some_and(|slot| slot.flags & ENUMERABLE_FLAG == 0);
             let role = match has_builtins {
                 _ if self.reported_names.contains(&name) => Role::Reported,
-                true => Role::Builtin,
-                false => Role::Constant,
+                // The migration refuses a copy of the SDK's objects, whose classes it does not know.
+                true if !name.starts_with("veract.") => Role::Builtin,
+                _ => Role::Constant,
             };
             // Its properties are `value`, `groups`, `owner` and `fingerprint`.
             let mut properties = Initial.iterate_properties(variable.address);
@@ -225,26 +242,59 @@ impl Comparison {
                 !self.reported_names.contains(&name)
             })
         };
-        find_difference(iterate_unreported(Initial), iterate_unreported(Current))
+        self.find_difference(iterate_unreported(Initial), iterate_unreported(Current))
     }
 
-    /// The export has every field, except for the accessors, and the functions that the constructor set.
+    fn compare_field(&self, name: u32) -> Option<(Heap, Slot)> {
+        let iterate_named = |heap: Heap| {
+            heap.iterate_properties(self.instance).filter(move |slot| slot.name == name)
+        };
+        self.find_difference(iterate_named(Initial), iterate_named(Current))
+    }
+
+    /// The export has every field, except for the accessors, functions and symbol keys that the constructor set.
     fn compare_code_fields(&self) -> Option<(Heap, Slot)> {
         let is_accessor = |slot: &Slot| slot.flags & KIND_FLAGS == ACCESSOR_KIND;
-        let is_code = |slot: &Slot| is_accessor(slot) || Initial.is_function(slot.value);
-        let mut code = Initial.iterate_properties(self.instance).filter(is_code);
-        let has_changed = |before: &Slot| {
-            let iterate_named = |heap: Heap| {
-                heap.iterate_properties(self.instance).filter(|slot| slot.name == before.name)
-            };
-            let is_omitted = |after: Slot| match is_accessor(before) {
-                true => is_accessor(&after) || after.value.tag == UNDEFINED_TAG,
-                false => after.value == before.value,
-            };
-            iterate_named(Current).next().is_some_and(is_omitted)
-                && find_difference(iterate_named(Initial), iterate_named(Current)).is_some()
+        let is_code = |slot: &Slot| {
+            is_accessor(slot)
+                || Initial.is_function(slot.value)
+                || self.find_symbol(Initial, slot).is_some()
         };
-        code.find(has_changed).map(|slot| (Initial, slot))
+        let is_omitted = |before: &Slot| {
+            let is_undefined = |slot: &Slot| is_accessor(slot) || slot.value.tag == UNDEFINED_TAG;
+            let after =
+                Current.iterate_properties(self.instance).find(|slot| slot.name == before.name);
+            after.is_some_and(|after| match is_undefined(before) {
+                true => is_undefined(&after),
+                false => after.value == before.value,
+            })
+        };
+        let code = Initial.iterate_properties(self.instance).filter(is_code);
+        code.filter(is_omitted).find_map(|slot| self.compare_field(slot.name))
+    }
+
+    /// Returns the description of the key of `slot`, if that is a symbol.
+    fn find_symbol(&self, heap: Heap, slot: &Slot) -> Option<String> {
+        let text = self
+            .context
+            .is_symbol(heap, slot.name)
+            .then(|| self.context.read_name(heap, slot.name));
+        text.filter(|text| !text.starts_with('#'))
+    }
+
+    /// The exporter knows a symbol key by its description, and so confuses it with another key of that text.
+    fn compare_ambiguous_fields(&self) -> Option<(Heap, Slot)> {
+        let compare_rivals = |heap: Heap, slot: Slot| {
+            let text = self.find_symbol(heap, &slot)?;
+            let is_rival = |other: &Slot| {
+                other.name != slot.name && self.context.read_name(Initial, other.name) == text
+            };
+            let rival = Initial.iterate_properties(self.instance).find(is_rival)?;
+            self.compare_field(slot.name).or_else(|| self.compare_field(rival.name))
+        };
+        [Initial, Current].into_iter().find_map(|heap| {
+            heap.iterate_properties(self.instance).find_map(|slot| compare_rivals(heap, slot))
+        })
     }
 
     fn check_object(&self, object: u32) -> Option<String> {
@@ -257,14 +307,20 @@ impl Comparison {
         if !is_instance && Initial.read_header(object) != Current.read_header(object) {
             return Some(format!("a change of {}", describe_object()));
         }
-        let property =
-            if is_instance { self.compare_code_fields() } else { self.compare_properties(object) };
+        // The new constructor may create other items, or another target for a proxy.
+        if is_instance && iterate_items(object).next().is_some() {
+            return Some("the contents of this".to_owned());
+        }
+        let property = match is_instance {
+            true => self.compare_code_fields().or_else(|| self.compare_ambiguous_fields()),
+            false => self.compare_properties(object),
+        };
         if let Some((heap, slot)) = property {
             let name = self.context.read_name(heap, slot.name);
             return Some(format!("a change of the property {name} of {}", describe_object()));
         }
         let difference = match Initial.iterate_contents(object) {
-            Some(initial) => find_difference(initial, Current.iterate_contents(object)?),
+            Some(initial) => self.find_difference(initial, Current.iterate_contents(object)?),
             None if role.is_some() && Initial.is_iterator(object) => None,
             None => return Some(format!("the unknown contents of {}", describe_object())),
         };
@@ -289,7 +345,8 @@ impl Comparison {
         self.context.iterate_metadata_addresses().any(|address| {
             let current = Current.read_value(address);
             current != Initial.read_value(address)
-                && (Current.iterate_properties(current.address).next().is_some()
+                && (!self.context.is_plain_object(current.address, false)
+                    || Current.iterate_properties(current.address).next().is_some()
                     || Current.count_references(current.address) > 1)
         })
     }
@@ -314,4 +371,18 @@ pub fn find_omission(reported_names: Vec<String>) -> Option<String> {
         Some(comparison) => comparison.find_omission(),
         None => Some("the state of an unknown engine".to_owned()),
     }
+}
+
+/// Returns the name of each field that still has its initial function, and that function's name.
+pub fn list_function_fields() -> Vec<[String; 2]> {
+    let Some(comparison) = Comparison::new(Vec::new()) else { return Vec::new() };
+    let describe_field = |slot: Slot| {
+        let is_kept = slot.flags & KIND_FLAGS == 0
+            && Initial.is_function(slot.value)
+            && comparison.compare_field(slot.name).is_none();
+        let name = is_kept.then(|| comparison.find_property(slot.value.address, "name"))??.value;
+        let field = comparison.context.read_name(Initial, slot.name);
+        name.is_string().then(|| [field, Initial.read_text(name)])
+    };
+    Initial.iterate_properties(comparison.instance).filter_map(describe_field).collect()
 }
