@@ -122,7 +122,7 @@ Why Veract is built as it is, with the options that lost and their numbers. Each
 ### Failures
 
 - [restart-gate](decisions/restart-gate.md): A restarted node proves that its disk is current before it votes.
-- [restart-witness](decisions/restart-witness.md): A record in shared memory lets a restarted process trust its disk.
+- [restart-witness](decisions/restart-witness.md): A failed attempt to let a restarted process trust its disk.
 - [generations](decisions/generations.md): Only silence replaces a leader, so that a disturbance does not feed itself.
 - [stalled-replicas](decisions/stalled-replicas.md): When a node that cannot store the next cut stops leading, and counts as behind.
 - [terms-and-generations](decisions/terms-and-generations.md): Terms and generations have distinct types.

@@ -17,10 +17,10 @@ In each row the running members have the same bytes and get the same messages in
 The positions beside a key return with the snapshot. Workers' [certificates](all-hosts-rolled-back.md) can prove a loss but not its absence: the only scheduler that saw the block may be silent too.
 The same argument covers a tier that stops [during a removal](upgrade-during-removal.md), or [beside an added node](cancelled-additions-block-lanes.md) that never started.
 
-**Fix.** Both runs assume that a restart clears all memory. After a restart of only the process, [a witness](../decisions/restart-witness.md) now tells them apart. The rest applies after a reboot.
+**Failed attempt.** A [witness in shared memory](../decisions/restart-witness.md) told the runs apart after a restart of only the process. It let a slot be bound twice, and was removed.
 
 **The way on.** Starting a silent member's key on an empty disk lets the gate count that disk as lost, and needs no consent. Without the key, `accept-data-loss` states what only the operator
 knows, that the running disks are intact, and then loses nothing.
 
-**Tests.** The module `resumption` of `veract-replication`, and `absent_members::reboot_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing`. The wait after a reboot stays the expected failure
+**Tests.** `absent_members::restart_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing`. The wait itself stays the expected failure
 `majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes` in `veract-sim`.

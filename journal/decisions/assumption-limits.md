@@ -12,7 +12,7 @@ Independent model testers listed these. Each row links to the manual's statement
 | One lying storage node | [Trust model](../../docs/promises.md#trust-model) | [It needs Byzantine consensus](trust-gaps.md#one-lying-storage-leader), and [below](#one-lying-storage-node) | No fix under these quorums |
 | The keys of a past majority or administrator | [Other assumptions](../../docs/promises.md#other-assumptions) | [Saved proofs must stay valid](trust-gaps.md#keys-of-a-past-majority); [both registries follow from the genesis](../bugs/replaced-administrator-forges-registry.md) | No fix for a reader with only the genesis file |
 | A scheduler front-runs, shifts timestamps and delays. | [Trust model](../../docs/promises.md#trust-model) | [Below](#a-schedulers-order) | By design |
-| An intact majority waits after a restart, also during a membership change. | [Restarts](../../docs/operations.md#restarts) | [A witness in memory](restart-witness.md); after a reboot [no gate can tell](../bugs/restart-beside-lost-members.md) | Fixed for restarts of a process |
+| An intact majority waits after a restart, also during a membership change. | [Restarts](../../docs/operations.md#restarts) | [No gate can tell an intact disk](../bugs/restart-beside-lost-members.md); [a witness in memory](restart-witness.md) was built and removed | No safe fix |
 | Intact disks return after their snapshots have run. | [Disk snapshots](../../docs/operations.md#disk-snapshots) | [Below](#later-disks) | No safe fix; the manual's steps need no override. |
 | Four of a lane's five validators fail. | [Validators](../../docs/validators.md#failures) | [Standbys](standbys.md) | The lane stops until they take over. |
 

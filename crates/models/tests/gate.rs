@@ -136,26 +136,3 @@ fn exceeding_the_rollback_tolerance_loses_a_certified_block() {
     };
     assert_violation(model, CERTIFIED_BLOCKS_SURVIVE);
 }
-
-const WITNESSES: GateModel = GateModel {
-    max_restart_count: 2,
-    max_campaign_count: 1,
-    disks: &[Disk::Empty, Disk::Intact, Disk::Witnessed, Disk::FormerHost],
-    ..THREE_MEMBERS
-};
-
-#[test]
-fn three_members_are_safe_with_current_and_outdated_witnesses() {
-    assert_safe(WITNESSES);
-}
-
-#[test]
-fn five_members_are_safe_with_a_witness() {
-    assert_safe(GateModel { disks: &[Disk::Witnessed], ..FIVE_MEMBERS });
-}
-
-#[test]
-fn resuming_under_a_new_number_loses_a_certified_block() {
-    let mutation = Some(Mutation::ResumeWithNewNumber);
-    assert_violation(GateModel { mutation, ..WITNESSES }, CERTIFIED_BLOCKS_SURVIVE);
-}

@@ -24,7 +24,6 @@ pub mod retention;
 mod roles;
 mod state_store;
 mod stop_signals;
-mod witness_file;
 
 pub use checkpoint_copier::{CheckpointCopier, CopyError, CopyOutcome, CopySources};
 pub use error::NodeError;
@@ -36,7 +35,6 @@ pub use pid_file::lock_pid_file;
 pub use refill_markers::REFILL_MARKER_NAME;
 pub use roles::run_node;
 pub use stop_signals::SignalThread;
-pub use witness_file::get_witness_path;
 
 const _: () = assert!(
     !veract_protocol::HAS_SIGNATURE_CACHE,

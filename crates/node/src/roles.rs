@@ -17,7 +17,6 @@ use crate::refill_markers::{has_refill_markers, remove_refill_marker};
 use crate::resources::{get_disk_reserve_bytes, get_state_store_bytes};
 use crate::restored_disk::read_disk_origin;
 use crate::state_store::{self, DiskStateStore, StateStoreLimits};
-use crate::witness_file::open_witness_store;
 use crate::{Node, NodeError};
 
 /// Runs the node configured at `config_file` until it is signalled or halts.
@@ -92,10 +91,8 @@ pub fn run_node(config_file: &Path, signal_thread: crate::SignalThread) -> Resul
                 Arc::new(CertificateQuerier::new(store.clone(), node.registry.clone()));
             let observed_certificates =
                 node.certificate_querier.insert(certificate_querier).observed_certificates.clone();
-            let witness_store = open_witness_store(identity.network_id, node.descriptor.public_key);
             let role = StorageRole::new(identity, store)
                 .with_disk_origin(disk_origin)
-                .with_witness_store(witness_store)
                 .with_archive(ArchiveOptions { delay: archive_delay, ..ArchiveOptions::default() })
                 .with_observed_certificates(observed_certificates);
             node.sources.archive = role.archive().cloned();

@@ -66,8 +66,6 @@ impl DiskOrigin {
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PollAnswer {
     pub is_ready: bool,
-    /// Whether the witness of the member's host shows that its disk is intact.
-    pub is_resumed: bool,
     /// Whether an operator has accepted data loss on the member, which is not past its gate yet.
     pub is_overridden: bool,
     pub origin: DiskOrigin,
@@ -187,17 +185,6 @@ impl Poll {
         let has_answered = |node| self.answers.contains_key(&node);
         let sets = self.select_sets(replica_sets);
         sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, has_answered)))
-    }
-
-    /// Returns whether `poller` has resumed, and a majority of each reported set has forgotten nothing.
-    /// One of those would know an incarnation of `poller` that has voted on another disk since.
-    pub fn can_resume(&self, poller: NodeId, replica_sets: &[Vec<NodeId>]) -> bool {
-        let is_intact = |node| {
-            self.answers.get(&node).is_some_and(|answer| answer.is_ready || answer.is_resumed)
-        };
-        let sets = self.select_sets(replica_sets);
-        self.answers.get(&poller).is_some_and(|answer| answer.is_resumed)
-            && sets.is_some_and(|sets| sets.iter().all(|members| has_majority(members, is_intact)))
     }
 
     /// Like [`Self::is_complete`], if disks whose loss an operator has accepted count as intact.
@@ -360,7 +347,6 @@ mod tests {
         let sets = [(0..member_count).map(NodeId).collect::<Vec<_>>()];
         let answer = PollAnswer {
             is_ready,
-            is_resumed: false,
             is_overridden: false,
             origin: DiskOrigin::Live,
             initial_epoch: 0,

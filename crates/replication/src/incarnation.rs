@@ -42,14 +42,6 @@ impl Incarnations {
         self.digest
     }
 
-    /// Returns a number that rises with each entry.
-    pub fn compute_sum(&self) -> u128 {
-        let to_number = |Incarnation { number, nonce }: &Incarnation| {
-            u128::from(*number) << u64::BITS | u128::from(*nonce)
-        };
-        self.map.values().map(to_number).sum()
-    }
-
     /// Records `reported`, and returns the nodes whose incarnation rose.
     pub fn merge(
         &mut self,

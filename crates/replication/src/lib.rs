@@ -19,7 +19,6 @@ mod sync_queue;
 pub mod timing;
 mod transfer_rate;
 mod wire;
-mod witness;
 
 use std::sync::Arc;
 
@@ -37,7 +36,6 @@ use veract_protocol::{
     Certificate, Error, HashedBlock, Height, LaneId, Registry, Result, encode, hash_object,
 };
 pub use wire::{OtherRoles, Prepared};
-pub use witness::{MemoryWitnessStore, WitnessRecord, WitnessStore};
 
 /// What became of a valid block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

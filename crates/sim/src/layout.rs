@@ -31,8 +31,6 @@ pub struct Layout {
     pub cache_limits: CacheLimits,
     /// Whether leaders send blocks to compute units before they are certified.
     pub is_speculative: bool,
-    /// Whether storage hosts keep witnesses. Without them, each restart is like a reboot.
-    pub has_witnesses: bool,
     /// A Raft log with more replicas has relays.
     pub max_fan_out: usize,
     /// Upper bounds, in microseconds, of a one-way trip, a worker task and the wait for a round.
@@ -76,7 +74,6 @@ impl Default for Layout {
             compute_memory_bytes: 64 << 20,
             cache_limits: CacheLimits::default(),
             is_speculative: true,
-            has_witnesses: false,
             max_fan_out: veract_storage::DEFAULT_MAX_FAN_OUT,
             network_delay: 300,
             task_delay: MILLISECOND,
@@ -125,7 +122,6 @@ impl Layout {
             task_delay: choose_value(random, &[MILLISECOND, 4 * MILLISECOND, 15 * MILLISECOND]),
             round_delay: choose_value(random, &[500, 2 * MILLISECOND, 5 * MILLISECOND]),
             is_speculative: random.random_bool(0.85),
-            has_witnesses: seed.is_multiple_of(2),
             max_fan_out: choose_value(random, &[2, veract_storage::DEFAULT_MAX_FAN_OUT]),
             ..Self::default()
         };

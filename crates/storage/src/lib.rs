@@ -53,4 +53,4 @@ pub use role::StorageRole;
 pub use state_machine::LaneStateMachine;
 pub use stored_registry::read_stored_registry;
 pub use veract_archive::{Archive, ArchiveOptions};
-pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, MemoryWitnessStore};
+pub use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin};

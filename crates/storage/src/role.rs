@@ -6,7 +6,7 @@ use veract_archive::{Archive, ArchiveOptions};
 use veract_log_store::Store;
 use veract_packets::{Packet, Request};
 use veract_protocol::{Identity, LaneId, Registry, Result, admission::CacheLimits};
-use veract_replication::{DiskOrigin, ObservedCertificates, WitnessStore};
+use veract_replication::{DiskOrigin, ObservedCertificates};
 use veract_state_machine::{Peer, Role};
 
 use crate::{
@@ -55,12 +55,6 @@ impl StorageRole {
         observed_certificates: Arc<ObservedCertificates>,
     ) -> Self {
         self.get_unshared_node().observed_certificates = Some(observed_certificates);
-        self
-    }
-
-    /// Lets the restart gates recognize an intact disk by the records of `store`.
-    pub fn with_witness_store(mut self, store: Option<Arc<dyn WitnessStore>>) -> Self {
-        self.get_unshared_node().witness_store = store;
         self
     }
 

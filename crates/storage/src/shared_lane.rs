@@ -18,9 +18,7 @@ use veract_protocol::{
     admission::{CacheLimits, ShardState},
     ensure, get_term_epoch,
 };
-use veract_replication::{
-    DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica, WitnessStore,
-};
+use veract_replication::{DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica};
 use veract_state_machine::{Context, Instant, MachineStatus, Peer};
 
 use crate::{
@@ -40,7 +38,6 @@ pub struct SharedNode {
     /// The registry when the control lane had passed its gate. It has every record from before the process.
     pub gate_registry: OnceLock<Arc<Registry>>,
     pub observed_certificates: Option<Arc<ObservedCertificates>>,
-    pub witness_store: Option<Arc<dyn WitnessStore>>,
     pub archive: Option<Arc<Archive>>,
     /// The lanes whose logs have been replayed.
     lanes: RwLock<BTreeMap<LaneId, Arc<SharedLane>>>,
@@ -59,7 +56,6 @@ impl SharedNode {
             disk_origin,
             gate_registry: OnceLock::new(),
             observed_certificates,
-            witness_store: None,
             archive,
             lanes,
         }
@@ -82,8 +78,7 @@ impl SharedNode {
             Replica::new(lane, self.identity.clone(), self.store.clone(), registry, seed)
                 .with_max_fan_out(registry, self.max_fan_out)
                 .with_disk_origin(self.disk_origin)
-                .with_observed_certificates(self.observed_certificates.clone())
-                .with_witness_store(self.witness_store.clone());
+                .with_observed_certificates(self.observed_certificates.clone());
         if self.has_joined_after_gate(registry, lane) {
             replica.end_disk_origin();
         }

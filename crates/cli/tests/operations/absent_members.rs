@@ -78,41 +78,9 @@ async fn last_running_storage_node_is_not_drained_and_serves_if_it_was() {
     assert_eq!(user.run_lines(&format!("send {process} --wait"))[0]["slot"], 2);
 }
 
+/// The restarted node cannot rule out that only it and the lost ones stored a block.
 #[test]
-fn majority_continues_after_restarts_of_its_processes_beside_two_lost_members() {
-    let cluster = start_cluster(Layout { storage_count: 5, ..SMALL_LAYOUT });
-    let user = User::new(&cluster);
-    let send = format!("send {} --wait --timeout 60", user.spawn_process("example:counter --wait"));
-    ["storage-3", "storage-4"].into_iter().for_each(|name| cluster.kill_node(name).unwrap());
-    let names = ["storage-0", "storage-1", "storage-2"];
-    for (slot, names) in [(2, &names[..1]), (3, &names), (4, &names)] {
-        names.iter().for_each(|name| cluster.kill_node(name).unwrap());
-        names.iter().for_each(|name| cluster.start_node(name).unwrap());
-        names.iter().for_each(|name| wait_for_report(&cluster, name));
-        assert_eq!(user.run_lines(&send)[0]["slot"], slot);
-    }
-    wait_until("the node is ready", || {
-        crate::health::fetch_from(&cluster, names[0], "/ready").0 == 200
-    });
-    let accept = "network accept-data-loss --config nodes/storage-0/node.toml --yes";
-    assert_eq!(run_json(user.directory, accept)["lanes"], serde_json::json!([]));
-}
-
-#[test]
-fn only_storage_node_restarts_without_an_added_node_that_never_started() {
-    let cluster = start_cluster(MINIMAL_LAYOUT);
-    let user = User::new(&cluster);
-    let process = user.spawn_process("example:counter --wait");
-    run_json(user.directory, "network add-node --role storage --host 127.0.0.1");
-    cluster.kill_node("storage-0").unwrap();
-    cluster.start_node("storage-0").unwrap();
-    wait_for_report(&cluster, "storage-0");
-    assert_eq!(user.run_lines(&format!("send {process} --wait --timeout 60"))[0]["slot"], 2);
-}
-
-/// The rebooted node cannot rule out that only it and the lost ones stored a block.
-#[test]
-fn reboot_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() {
+fn restart_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() {
     for has_keys in [true, false] {
         let cluster = start_cluster(Layout { storage_count: 5, ..SMALL_LAYOUT });
         let user = User::new(&cluster);
@@ -124,7 +92,6 @@ fn reboot_beside_two_lost_members_of_five_has_two_remedies_that_lose_nothing() {
         let send = format!("send {process} --wait --timeout 90");
         assert_eq!(user.run_lines(&send)[0]["slot"], 2);
         cluster.kill_node("storage-0").unwrap();
-        remove_witnesses(&cluster);
         cluster.start_node("storage-0").unwrap();
         wait_for_report(&cluster, "storage-0");
         if has_keys {

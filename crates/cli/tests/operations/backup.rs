@@ -289,7 +289,6 @@ fn workers_restart_at_a_recovery_without_their_program_file() {
     cluster.restart_all_nodes().unwrap();
     let names = ["storage-0", "storage-1", "storage-2"];
     names.iter().for_each(|name| cluster.kill_node(name).unwrap());
-    remove_witnesses(&cluster);
     for name in &names[..2] {
         cluster.start_node(name).unwrap();
         wait_for_report(&cluster, name);

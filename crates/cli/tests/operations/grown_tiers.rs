@@ -139,7 +139,6 @@ fn removal_does_not_count_a_replica_that_waits_at_its_gate() {
         .map(|index| &registry.get_node(registry.get_replicas(LaneId(0))[index]).unwrap().name);
     cluster.kill_node(stopped).unwrap();
     cluster.kill_node(gated).unwrap();
-    remove_witnesses(&cluster);
     cluster.start_node(gated).unwrap();
     wait_for_problem(path, &format!("{gated} is not ready"));
     let removal = format!("network remove-node {stopped} --no-wait");

@@ -71,7 +71,6 @@ fn five_node_tier_waits_for_its_last_member_or_for_the_operator() {
     let directory = &cluster.directory().0;
     let load = Load::start(&cluster);
     cluster.kill_all_nodes().unwrap();
-    remove_witnesses(&cluster);
     for node in cluster.nodes().iter().filter(|node| node.name != "storage-4") {
         cluster.start_node(&node.name).unwrap();
     }
@@ -123,7 +122,6 @@ fn recover_with_worker_fault(cluster: &Cluster, fault: &str) -> Child {
 
     let names = ["storage-0", "storage-1", "storage-2"];
     names.iter().for_each(|name| cluster.kill_node(name).unwrap());
-    remove_witnesses(cluster);
     for name in &names[..2] {
         cluster.start_node(name).unwrap();
         wait_for_report(cluster, name);

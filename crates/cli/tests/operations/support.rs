@@ -122,17 +122,6 @@ pub fn assert_failure(directory: &Path, arguments: &str, exit_code: i32, expecte
     assert!(text.contains(expected_text), "veract {arguments}: {text}");
 }
 
-/// Makes the next start of each storage node like one after a reboot of its host.
-pub fn remove_witnesses(cluster: &Cluster) {
-    let registry = cluster.registry();
-    for node in registry.nodes() {
-        _ = std::fs::remove_file(veract_node::get_witness_path(
-            registry.network_id(),
-            node.public_key,
-        ));
-    }
-}
-
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
     let start_time = Instant::now();
     while !condition() {

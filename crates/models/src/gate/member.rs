@@ -58,13 +58,13 @@ impl Tally {
 pub(crate) enum Gate {
     Polling {
         ready_responders: u8,
-        /// Those that are ready or resumed, if the poller is resumed.
-        intact_responders: u8,
         term: u8,
         min_log_position: (u8, u8),
     },
     /// The member votes only for logs at or above `min_log_position`.
-    CatchingUp { min_log_position: (u8, u8) },
+    CatchingUp {
+        min_log_position: (u8, u8),
+    },
     #[default]
     Ready,
 }
@@ -86,10 +86,6 @@ pub(crate) struct Member<L> {
     pub gate: Gate,
     pub role: Role,
     pub tally: Tally,
-    /// The witness has shown the disk to be intact, and no later incarnation is known.
-    pub is_resumed: bool,
-    /// The term, log and incarnations of a disk whose host still has their witness.
-    pub former_host: Option<(u8, L, Incarnations)>,
     /// History variable: the disk went back, and the member has not passed its gate since.
     pub is_rolled_back: bool,
 }
@@ -107,12 +103,7 @@ impl<L: Positioned> Member<L> {
     }
 
     pub fn start_poll(&mut self) {
-        self.gate = Gate::Polling {
-            ready_responders: 0,
-            intact_responders: 0,
-            term: 0,
-            min_log_position: (0, 0),
-        };
+        self.gate = Gate::Polling { ready_responders: 0, term: 0, min_log_position: (0, 0) };
         self.role = Role::Follower;
         self.tally = Tally::default();
     }
@@ -120,19 +111,7 @@ impl<L: Positioned> Member<L> {
     /// Takes a new incarnation and closes the gate.
     pub fn restart(&mut self, index: usize, nonce: u8) {
         self.incarnations[index] = get_next_incarnation(self.incarnations[index], nonce);
-        self.is_resumed = false;
         self.start_poll();
-    }
-
-    /// Takes the incarnation that directly follows the last one, and closes the gate.
-    pub fn resume(&mut self, index: usize) {
-        self.incarnations[index] += 1;
-        self.is_resumed = true;
-        self.start_poll();
-    }
-
-    pub fn is_intact(&self) -> bool {
-        self.gate == Gate::Ready || self.is_resumed
     }
 
     pub fn start_campaign(&mut self) {
@@ -216,26 +195,20 @@ impl GateRules {
         let member = &mut members[from];
         if recorded > proposed {
             member.incarnations[from] = get_next_incarnation(recorded, proposed % NONCE_COUNT);
-            member.is_resumed = false;
             return member.start_poll();
         }
-        let Gate::Polling { ready_responders, intact_responders, term, min_log_position } =
-            &mut member.gate
-        else {
+        let Gate::Polling { ready_responders, term, min_log_position } = &mut member.gate else {
             return;
         };
         let is_ready = responder.gate == Gate::Ready
             || self.has_mutation(Mutation::ReadyBeforeCatchUp) && !responder.is_polling();
         *ready_responders =
             (*ready_responders | u8::from(is_ready) << to) & member.tally.responders;
-        let intact = u8::from(responder.is_intact() && member.is_resumed) << to;
-        *intact_responders = (*intact_responders | intact) & member.tally.responders;
         *term = responder.term.max(*term);
         *min_log_position = responder.log.get_position().max(*min_log_position);
 
         let minority = self.member_count - self.get_quorum();
         if ready_responders.count_ones() as usize > minority
-            || intact_responders.count_ones() as usize + 1 >= self.get_quorum()
             || self.is_restart_quorum(from, member.tally)
         {
             let (term, min_log_position) = (*term, *min_log_position);

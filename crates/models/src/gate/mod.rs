@@ -32,8 +32,6 @@ pub enum Mutation {
     NoMinLogPosition,
     /// A member reports that it is past its gate as soon as its poll is complete.
     ReadyBeforeCatchUp,
-    /// A resumed member takes a new incarnation number, like any other.
-    ResumeWithNewNumber,
 }
 
 /// The bounds of one check.
@@ -66,10 +64,6 @@ pub enum Disk {
     OldMetadata,
     /// Nothing.
     Empty,
-    /// Everything that it wrote, with the witness that shows it.
-    Witnessed,
-    /// The disk and the witness of the host that it left at an earlier restart.
-    FormerHost,
 }
 
 /// One step of the model. Members are renamed after each step, so an index is valid for one step.
@@ -96,13 +90,8 @@ impl GateModel {
 
     fn restart_member(&self, state: &mut State, index: usize, disk: Disk, nonce: u8) -> Option<()> {
         let member = &mut state.members[index];
-        let is_witnessed = member.is_intact();
-        let host = (member.term, member.log, member.incarnations);
-        let is_leaving = is_witnessed && self.disks.contains(&Disk::FormerHost);
-        let former_host = member.former_host.or(is_leaving.then_some(host));
         match disk {
             Disk::Intact => {}
-            Disk::Witnessed => is_witnessed.then_some(())?,
             Disk::Truncated => member.log = member.log.remove_last_block(),
             Disk::OldMetadata => {
                 *member = Member {
@@ -112,21 +101,9 @@ impl GateModel {
                 }
             }
             Disk::Empty => *member = Member::default(),
-            Disk::FormerHost => {
-                let (term, log, incarnations) = member.former_host?;
-                *member = Member { term, log, incarnations, ..Member::default() }
-            }
         }
-        member.is_rolled_back |= !matches!(disk, Disk::Intact | Disk::Witnessed);
-        if matches!(disk, Disk::Witnessed | Disk::FormerHost) {
-            if self.has_mutation(Mutation::ResumeWithNewNumber) {
-                member.restart(index, nonce);
-            }
-            member.resume(index);
-        } else {
-            member.former_host = former_host;
-            member.restart(index, nonce);
-        }
+        member.is_rolled_back |= disk != Disk::Intact;
+        member.restart(index, nonce);
         if self.has_mutation(Mutation::NoGate) {
             member.gate = Gate::Ready;
         }

@@ -61,12 +61,8 @@ impl State {
             member.incarnations = order.map(|source| member.incarnations[source]);
             member.tally.incarnations = order.map(|source| member.tally.incarnations[source]);
             member.tally.responders = rename_set(member.tally.responders);
-            if let Gate::Polling { ready_responders, intact_responders, .. } = &mut member.gate {
+            if let Gate::Polling { ready_responders, .. } = &mut member.gate {
                 *ready_responders = rename_set(*ready_responders);
-                *intact_responders = rename_set(*intact_responders);
-            }
-            if let Some((_, _, incarnations)) = &mut member.former_host {
-                *incarnations = order.map(|source| incarnations[source]);
             }
             member
         });

@@ -6,10 +6,7 @@ use veract_protocol::{Height, NodeId, Term, decode, encode};
 use veract_state_machine::{Context, TaskKind};
 
 use super::{Completion, Replica, TaskResult};
-use crate::{
-    incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body,
-    witness::DurableState,
-};
+use crate::{incarnation::IncarnationMap, log::Log, sync_queue::WriteOffset, wire::Body};
 
 /// A start on a full disk takes blocks until it has written this fraction of the reserve.
 const RESERVE_DIVISOR: u64 = 4;
@@ -103,7 +100,6 @@ impl Replica {
         let current = (self.get_term(), self.incarnations.digest());
         if current != self.written_metadata {
             self.written_metadata = current;
-            self.record_written_metadata(self.get_term());
             let metadata = Metadata {
                 term: self.get_term(),
                 incarnations: self.incarnations.as_map().clone(),
@@ -116,9 +112,9 @@ impl Replica {
 
     pub(super) fn flush_writes<C: From<Completion>>(&mut self, context: &mut Context<C>) {
         if let Some(offset) = self.sync_queue.start_sync(self.clock.uptime) {
-            let (store, state) = (self.store.clone(), self.get_written_state());
+            let store = self.store.clone();
             context.spawn(TaskKind::Sync, move || {
-                Completion(TaskResult::Sync { offset, state, result: store.sync() }).into()
+                Completion(TaskResult::Sync { offset, result: store.sync() }).into()
             });
         }
         self.release_outputs(context);
@@ -128,11 +124,10 @@ impl Replica {
         &mut self,
         context: &mut Context<C>,
         offset: WriteOffset,
-        state: DurableState,
         result: Result<(), StoreError>,
     ) {
         match &result {
-            Ok(()) => self.record_durable_state(offset, state),
+            Ok(()) => {}
             Err(StoreError::Full) => context.count("replication_full_disk_syncs", 1),
             Err(error) => {
                 return context.halt(format!("fsync of lane {} failed: {error}", self.lane));

@@ -20,7 +20,6 @@ mod recovery;
 mod refill;
 mod relay;
 mod repair;
-mod resumption;
 mod rollback;
 mod stalls;
 
@@ -62,7 +61,6 @@ use crate::{
     membership::Membership,
     sync_queue::{SyncQueue, WriteOffset},
     wire::{Body, decode_message},
-    witness::DurableState,
 };
 
 /// Unacknowledged appends per follower.
@@ -74,7 +72,7 @@ pub struct Completion(TaskResult);
 
 #[derive(Debug)]
 enum TaskResult {
-    Sync { offset: WriteOffset, state: DurableState, result: Result<(), StoreError> },
+    Sync { offset: WriteOffset, result: Result<(), StoreError> },
     Verification { certificate: Arc<Certificate>, invalid_signers: Vec<NodeId> },
     RefillRead { term: Term, first_height: Height, blocks: Vec<Bytes> },
     RepairRead { requester: NodeId, response: Body, blocks: Vec<Bytes> },
@@ -120,7 +118,6 @@ pub struct Replica {
     diverged_height: Option<Height>,
     epochs: Epochs,
     rollback: rollback::RollbackCheck,
-    resumption: resumption::Resumption,
 
     sync_queue: SyncQueue<Output>,
     /// The term and incarnations digest that were last written.
@@ -211,7 +208,6 @@ impl Replica {
             diverged_height: None,
             epochs: Epochs::default(),
             rollback: rollback::RollbackCheck::default(),
-            resumption: Default::default(),
             sync_queue: SyncQueue::new(),
             written_metadata: Default::default(),
             election: Election::default(),
@@ -319,9 +315,7 @@ impl Replica {
     ) {
         self.observe_context(context);
         match completion.0 {
-            TaskResult::Sync { offset, state, result } => {
-                self.handle_sync(context, offset, state, result)
-            }
+            TaskResult::Sync { offset, result } => self.handle_sync(context, offset, result),
             TaskResult::Verification { certificate, invalid_signers } => {
                 self.handle_verification(context, certificate, &invalid_signers)
             }
@@ -379,7 +373,6 @@ impl Replica {
             self.send_deferred_appends(context);
         }
         self.advance_gate(context);
-        self.update_witness();
         self.measure_lag();
     }
 

@@ -65,15 +65,12 @@ impl Replica {
             number = number.max((wall_time / SECOND) as u32);
         }
         let nonce = compute_short_hash(&(self.seed, wall_time));
-        let resumed = if self.is_started { None } else { self.find_resumed_incarnation() };
-        self.resumption.is_resumed = resumed.is_some();
-        self.incarnations.merge([(node_id, resumed.unwrap_or(Incarnation { number, nonce }))]);
+        self.incarnations.merge([(node_id, Incarnation { number, nonce })]);
         self.step_down(self.get_term());
         self.sync_queue.clear_outputs();
         self.gate = Gate::Polling;
         self.poll = None;
         self.rollback.discard_certificate_query();
-        self.update_witness();
     }
 
     /// Returns whether the gate allows an election vote for a candidate whose log ends at `last`.
@@ -88,7 +85,6 @@ impl Replica {
     fn build_poll_answer(&self) -> PollAnswer {
         PollAnswer {
             is_ready: self.is_past_gate(),
-            is_resumed: self.resumption.is_resumed,
             is_overridden: (self.is_gate_overridden || self.is_data_loss_accepted)
                 && !self.is_past_gate(),
             origin: self.disk_origin,
@@ -198,7 +194,6 @@ impl Replica {
         let mut may_have_loss = true;
         if has_all_segments
             && (self.is_first_incarnation && poll.has_majority(replica_sets)
-                || poll.can_resume(self.identity.node_id, replica_sets)
                 || poll.is_complete(self.identity.node_id, replica_sets)
                     && poll.has_latest_membership(self.identity.node_id, &registry, self.lane))
         {
@@ -283,9 +278,6 @@ impl Replica {
             );
             self.raft.vote = self.raft.id;
             context.count("replication_polls", 1);
-            if self.resumption.is_resumed {
-                context.count("replication_resumed_polls", 1);
-            }
         } else {
             context.count("replication_repeated_polls", 1);
         }
@@ -311,10 +303,6 @@ impl Replica {
                 .get_certificate()
                 .is_some_and(|certificate| certificate.vote.term == self.get_term())
         {
-            if self.resumption.store.is_some() {
-                // The witness must cover the incarnations that the poll has reported.
-                self.write_metadata();
-            }
             self.gate = Gate::Syncing { offset: self.sync_queue.get_written_offset() };
         }
         if let Gate::Syncing { offset } = self.gate

@@ -110,7 +110,6 @@ impl Cluster {
     pub fn cut_power(&mut self, index: usize) {
         self.nodes[index].process = None;
         self.nodes[index].disk.simulate_power_loss();
-        self.nodes[index].witness_store.iter_mut().for_each(|store| *store = Arc::default());
     }
 
     pub fn restart_with_empty_disk(&mut self, index: usize) {

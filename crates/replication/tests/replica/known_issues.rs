@@ -10,7 +10,7 @@ use crate::cluster::Cluster;
 use crate::membership::{add_node, remove_node};
 use crate::rollbacks::{restart_with_observed_certificates, run_certificate_queries};
 
-/// Restarts `indexes` with intact disks and no witnesses, as after a reboot, and returns whether all pass their gates.
+/// Restarts `indexes` with intact disks, and returns whether all pass their gates.
 fn is_ready_after_restart(mut cluster: Cluster, indexes: &[usize]) -> bool {
     (0..cluster.nodes.len()).for_each(|index| cluster.kill_node(index));
     indexes.iter().for_each(|index| cluster.start_node(*index));
@@ -19,7 +19,7 @@ fn is_ready_after_restart(mut cluster: Cluster, indexes: &[usize]) -> bool {
 }
 
 #[test]
-fn tier_reboots_before_it_has_left_the_set_of_a_removed_node() {
+fn tier_restarts_before_it_has_left_the_set_of_a_removed_node() {
     let is_ready_after = |delay: u64| {
         let mut cluster = Cluster::start(3);
         remove_node(&mut cluster, 1);
@@ -31,7 +31,7 @@ fn tier_reboots_before_it_has_left_the_set_of_a_removed_node() {
 }
 
 #[test]
-fn only_node_reboots_without_an_added_node_that_never_started() {
+fn only_node_restarts_without_an_added_node_that_never_started() {
     let mut cluster = Cluster::start(1);
     add_node(&mut cluster);
     let is_ready = is_ready_after_restart(cluster, &[0]);

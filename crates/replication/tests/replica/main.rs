@@ -14,7 +14,6 @@ mod random_faults;
 mod relay;
 mod restart_gate;
 mod restores;
-mod resumption;
 mod rollbacks;
 mod skipped_sets;
 mod storage_faults;

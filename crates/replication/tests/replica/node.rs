@@ -7,8 +7,7 @@ use veract_protocol::{
     BlockMetadata, HashedBlock, Height, LaneId, NodeId, Registry, Result, testing::build_identity,
 };
 use veract_replication::{
-    Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, MemoryWitnessStore,
-    ObservedCertificates, Replica,
+    Admission, Application, DEFAULT_MAX_FAN_OUT, DiskOrigin, ObservedCertificates, Replica,
 };
 
 /// Asserts that the replica reports each block once, in order.
@@ -53,8 +52,7 @@ impl Process {
             Replica::new(lane, build_identity(registry, node.id), store.clone(), registry, seed)
                 .with_max_fan_out(registry, node.max_fan_out)
                 .with_disk_origin(node.disk_origin)
-                .with_observed_certificates(node.observed_certificates.clone())
-                .with_witness_store(node.witness_store.clone().map(|store| store as _));
+                .with_observed_certificates(node.observed_certificates.clone());
         Self {
             replica,
             store,
@@ -74,8 +72,6 @@ pub struct Node {
     pub disk: Arc<MemoryDisk>,
     pub disk_origin: DiskOrigin,
     pub observed_certificates: Option<Arc<ObservedCertificates>>,
-    /// Without one, each restart is like a reboot of the host.
-    pub witness_store: Option<Arc<MemoryWitnessStore>>,
     /// If present, the node has this registry instead of the cluster's.
     pub stale_registry: Option<Arc<Registry>>,
     pub process: Option<Process>,
@@ -96,7 +92,6 @@ impl Node {
             disk,
             disk_origin: DiskOrigin::Live,
             observed_certificates: None,
-            witness_store: None,
             stale_registry: None,
             process: None,
             start_count: 0,

@@ -129,36 +129,6 @@ fn change_membership(injector: &mut FaultInjector) {
     }
 }
 
-/// Kills and restarts processes on hosts with witnesses, and rolls disks back without a reboot.
-fn restart_with_witnesses(injector: &mut FaultInjector) {
-    let cluster = &mut injector.cluster;
-    cluster.nodes.iter_mut().for_each(|node| _ = node.witness_store.get_or_insert_default());
-    let index = cluster.random.random_range(0..cluster.nodes.len());
-    match cluster.random.random_range(0..6) {
-        0 => {
-            for index in 0..cluster.nodes.len() {
-                cluster.kill_node(index);
-                if cluster.random.random_bool(0.8) {
-                    cluster.start_node(index);
-                }
-            }
-        }
-        1 | 2 => {
-            cluster.kill_node(index);
-            cluster.start_node(index);
-        }
-        3 => {
-            let store = cluster.nodes[index].witness_store.clone();
-            injector.roll_back_disk(index);
-            let cluster = &mut injector.cluster;
-            cluster.kill_node(index);
-            cluster.nodes[index].witness_store = store;
-            cluster.start_node(index);
-        }
-        _ => {}
-    }
-}
-
 /// `after_fault` runs after each fault.
 fn run_seed(
     seed: u64,
@@ -221,14 +191,6 @@ fn certified_blocks_survive_random_faults_with_relays() {
 #[test]
 fn certified_blocks_survive_random_faults_with_cancelled_changes_and_stale_registries() {
     run_seeds(DEFAULT_MAX_FAN_OUT, change_membership);
-}
-
-#[test]
-fn certified_blocks_survive_random_faults_with_witnesses() {
-    assert!(
-        run_seeds(DEFAULT_MAX_FAN_OUT, restart_with_witnesses)
-            .contains_key("replication_resumed_polls")
-    );
 }
 
 /// Returns the sums of the counters.

@@ -177,7 +177,6 @@ impl World {
                 for node in nodes {
                     self.crash_node(*node, false);
                     self.nodes[node].disk.simulate_power_loss();
-                    self.get_node_mut(*node).witness_store = Default::default();
                 }
             }
             Fault::Pause(node) => self.pause_node(node),

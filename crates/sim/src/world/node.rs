@@ -25,8 +25,6 @@ pub(crate) struct Node {
     pub role: NodeRole,
     pub disk: MemoryDisk,
     pub backup: DiskSnapshot,
-    /// The memory that outlasts a process, and not a power loss.
-    pub witness_store: Arc<veract_storage::MemoryWitnessStore>,
     /// The disk of a compute unit, and its contents at an earlier start.
     pub states: Arc<MemoryStateStore>,
     pub earlier_states: StateRecords,
@@ -134,7 +132,6 @@ impl World {
                 role: registered.role,
                 disk: MemoryDisk::new(self.random.random()),
                 backup: DiskSnapshot::default(),
-                witness_store: Arc::default(),
                 states: Arc::default(),
                 earlier_states: StateRecords::new(),
                 generation: 0,
@@ -193,9 +190,6 @@ impl World {
                         let mut role = StorageRole::new(identity, store.insert(opened).clone());
                         if let Some(options) = self.layout.archive.clone() {
                             role = role.with_archive(options);
-                        }
-                        if self.layout.has_witnesses {
-                            role = role.with_witness_store(Some(node.witness_store.clone()));
                         }
                         archive = role.archive().cloned();
                         Box::new(

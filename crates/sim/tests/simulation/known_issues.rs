@@ -14,17 +14,11 @@ use crate::support::Simulation;
 
 #[test]
 fn majority_with_intact_disks_continues_after_a_restart_beside_two_lost_nodes() {
-    let mut simulation =
-        Simulation::with_layout(1, Layout { has_witnesses: true, ..Layout::default() });
+    let mut simulation = Simulation::new(1);
     let storage_nodes = simulation.world.list_nodes(NodeRole::Storage);
     simulation.world.start_fault(Fault::Kill(storage_nodes[3..].to_vec()));
     assert!(simulation.is_assigned_within(10 * SECOND));
-    for nodes in [&storage_nodes[..1], &storage_nodes[..3]] {
-        simulation.world.inject_fault(Fault::Kill(nodes.to_vec()), SECOND);
-        assert!(simulation.is_assigned_within(10 * SECOND));
-    }
-    // A reboot clears the witness.
-    simulation.world.inject_fault(Fault::PowerLoss(vec![storage_nodes[0]]), SECOND);
+    simulation.world.inject_fault(Fault::Kill(vec![storage_nodes[0]]), SECOND);
     expect_failure!(assert!(simulation.is_assigned_within(45 * SECOND)));
 }
 

@@ -66,16 +66,6 @@ pub fn run(arguments: Arguments, options: &GlobalOptions) -> CommandResult {
     if lanes.is_empty() && report.archive.is_some_and(|archive| archive.has_lost_file()) {
         return accept_archive_loss(&config, name, arguments.yes, options);
     }
-    // The same steps then work whether or not the hosts have rebooted.
-    let has_resumed = |lane: &LaneReport| lane.counters.contains_key("replication_resumed_polls");
-    if lanes.is_empty() && unchecked.has_storage_node() && report.lanes.iter().any(has_resumed) {
-        let result =
-            json!({ "name": name, "lanes": lanes, "unchecked_nodes": unchecked.list_names() });
-        options.output.print_result(&result, || {
-            format!("{name} has passed its restart gates on an intact disk, and accepts no loss.")
-        });
-        return Ok(());
-    }
     let reason = report.get_unready_reason();
     let reason = reason.filter(|_| report.role == NodeRole::Storage && !lanes.is_empty());
     let reason = reason.ok_or(anyhow!("{name} is not a gated storage node")).or_invalid_input()?;

@@ -19,10 +19,6 @@ impl<'a> UncheckedNodes<'a> {
         Self(reports.filter(|(_, report)| report.is_err()).map(|(node, _)| node).collect())
     }
 
-    pub fn has_storage_node(&self) -> bool {
-        self.0.iter().any(|node| node.role == NodeRole::Storage)
-    }
-
     pub fn list_names(&self) -> Vec<&str> {
         self.0.iter().map(|node| node.name.as_str()).collect()
     }
