@@ -139,3 +139,15 @@ Five followers of a tier of 11 were restarted after 16 files and after 151, on a
   segment does no I/O today, and many callers depend on that. Each segment also keeps its file of boundary nodes.
 - Every node kept all indexes until [validators](validators.md), and an empty node refilled every block before it voted until [bases](bases.md).
 - No tool reads fragments from stopped nodes' directories, so a network that cannot start has only its backups.
+
+## What still grows
+
+Ten storage nodes, one lane, development build, one run on a loaded machine: 20 s idle, then 120 s of the market at 4,000 messages/s with 4,000 processes.
+
+| Part | Measured |
+| --- | --- |
+| Cuts | 3 in the idle 20 s, and 85 per second under load. None was sealed, so their size is still the [earlier](bases.md) 4 GB a day. |
+| A validator's index | 4.5 MB, about 10 bytes per message |
+| A validator's snapshot | 1.9 MB |
+
+Nothing was changed. The growth of the manifests and of a base remains an estimate, and the manual states all of them.

@@ -206,6 +206,25 @@ fn drain_exempts_no_file_whose_holders_are_down() {
 }
 
 #[test]
+fn intact_deleted_files_keep_a_drain_waiting_for_their_holders_after_an_accepted_loss() {
+    let (mut simulation, nodes, _) = lose_first_file();
+    let world = &mut simulation.world;
+    // The two nodes that keep their fragments cannot reconstruct a file, so none is encoded again.
+    let outage = world.start_fault(Fault::Kill(nodes[4..].to_vec()));
+    nodes[2..4].iter().for_each(|node| world.erase_archive(*node));
+    world.run_for(10 * SECOND);
+    drain_nodes(world, &nodes[6..]);
+    for _ in 0..150 {
+        assert!(!allows_drain(world, nodes[0]));
+        world.run_for(200 * MILLISECOND);
+    }
+    assert!(world.get_count("archive_drain_checked_files") > 0, "the lost file is not exempt");
+    world.end_fault(outage);
+    world.wait_until("the check", 120 * SECOND, |world| allows_drain(world, nodes[0]));
+    world.read_deleted_blocks(&nodes[..6]);
+}
+
+#[test]
 fn file_with_damage_behind_its_first_chunks_is_given_up() {
     let (mut simulation, nodes) = create_simulation_after_deletion(6, 7);
     let (world, lane) = (&mut simulation.world, simulation.lane);
