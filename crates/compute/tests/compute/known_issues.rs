@@ -167,3 +167,26 @@ fn load_of_a_quiet_process_replays_few_slots_of_earlier_hours() {
     let slot_count = (harness.get_counter("compute_replayed_slots") - first_count) / 3;
     expect_failure!(assert!(slot_count <= 32, "each member has replayed {slot_count} slots"));
 }
+
+/// A pause holds the outbox and leaves the results readable, and a message without a process fails.
+#[test]
+fn child_id_from_the_result_of_a_paused_parent_is_usable() {
+    use crate::spawns::{CHILD_SHARD, derive_child_id, drop_spawns, list_statuses};
+
+    let mut harness = Harness::new();
+    let [parent, sender] = [0, 2].map(|shard| harness.spawn_process("owner", shard));
+    let (child, scope) = (derive_child_id(&harness, parent, 0, ""), policy::Scope::Process(parent));
+    drop_spawns(&mut harness);
+    let module = veract_examples::STRESS.hash();
+    harness.send_command(parent, &format!("spawn {module} {}", CHILD_SHARD.0));
+    harness.change_policy("owner", policy::PolicyAction::Pause(scope));
+    harness.run_for(SECOND);
+    harness.drop_deliveries(false);
+    let (unit, request) = (harness.list_members(parent)[0], Request::GetResults(vec![(parent, 2)]));
+    harness.send_read(unit, parent, request).unwrap();
+    harness.send_command(sender, &format!("send {child}"));
+    harness.run_for(SECOND);
+    harness.change_policy("owner", policy::PolicyAction::Resume(scope));
+    harness.run_until(3 * SECOND, |harness| harness.get_head_slot(child) == 2);
+    expect_failure!(assert_eq!(list_statuses(&harness, child), [Status::Success; 2]));
+}

@@ -10,12 +10,22 @@ import { buildEvidence, type Evidence, summarizeSlot } from "../verifier/evidenc
 import type { AttestedResult } from "./cascade.js";
 import type { Client } from "./client.js";
 import { raceWithTimeout } from "./gateway-pool.js";
-import type { Marked, MarkOptions } from "./log.js";
+import type { LogEntries, LogRange, Marked, MarkOptions } from "./log.js";
 
 /** Slots on each side of a message that are searched for its rivals. */
 export const SEARCHED_SLOT_COUNT = 32n;
 /** A position needs no compute unit, so results that take longer are reported as unknown. */
 const RESULT_TIMEOUT_MS = 3000;
+
+/** Returns a page that is empty only if a storage majority confirms the end of the log. */
+export async function readConfirmedPage(
+  client: Client,
+  process: Hex,
+  range: LogRange,
+): Promise<LogEntries> {
+  const page = await client.readLog(process, range);
+  return page.entries.length > 0 ? page : client.readLog(process, { ...range, confirmEnd: true });
+}
 
 /** Returns the entries from `from` to `to` or to the end of the log, from as many pages as it takes. */
 export async function readEntries(
@@ -30,10 +40,7 @@ export async function readEntries(
   const entries: HashedEntry[] = [];
   while (from + BigInt(entries.length) <= to) {
     const start = entries.length > 0 ? { after: entries.at(-1) } : { from };
-    const range = { ...options, ...start, to };
-    let page = await client.readLog(process, range);
-    if (page.entries.length === 0)
-      page = await client.readLog(process, { ...range, confirmEnd: true });
+    const page = await readConfirmedPage(client, process, { ...options, ...start, to });
     entries.push(...page.entries);
     if (page.entries.length === 0) break;
   }
@@ -48,7 +55,7 @@ export async function* readLogPages(
   to: bigint,
 ): AsyncGenerator<HashedEntry[], void> {
   while (from <= to) {
-    const { entries } = await client.readLog(process, { from, to, skipMarks: true });
+    const { entries } = await readConfirmedPage(client, process, { from, to, skipMarks: true });
     if (entries.length === 0)
       throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
     from += BigInt(entries.length);

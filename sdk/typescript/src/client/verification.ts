@@ -46,7 +46,7 @@ import { Process } from "../vm/process.js";
 import type { AttestedResult, Cascade } from "./cascade.js";
 import type { Client } from "./client.js";
 import { isProcessPaused } from "./control.js";
-import { listAncestors, readLogPages } from "./evidence.js";
+import { listAncestors, readConfirmedPage, readLogPages } from "./evidence.js";
 
 /** Each costs one request while any process is paused. */
 const MAX_EXAMINED_SENDER_COUNT = 20;
@@ -244,7 +244,12 @@ async function readDisputed(
   const candidates = entries.filter(({ message }) => mayBeDisputed(registry, message));
   const [pages, to] = [[] as RefutedMessage[][], candidates.at(-1)?.slot ?? 0n];
   for (let from = candidates[0]?.slot ?? 1n; from <= to;) {
-    const page = await client.readLog(process, { from, to, provenance: true, skipMarks: true });
+    const page = await readConfirmedPage(client, process, {
+      from,
+      to,
+      provenance: true,
+      skipMarks: true,
+    });
     if (page.entries.length === 0)
       throw new UnavailableError(`the gateway lacks slot ${from} of ${process}`);
     pages.push(listDisputed(registry, page.entries, page.attesters));

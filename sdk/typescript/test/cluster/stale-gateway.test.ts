@@ -211,3 +211,14 @@ test("the only gateway cannot omit a process from a list", async (context) => {
     assert.rejects(listProcesses(answer), /list|signature/, name);
   await Promise.all(Object.entries(answers).map(checkAnswer));
 });
+
+test("a transfer fails if its only gateway omits a process", async (context) => {
+  const { genesis } = honestClient.registry;
+  const url = await startMockGateway(context, (request) =>
+    request.url?.startsWith("/v1/processes/search")
+      ? Promise.resolve({ status: 200, json: { processes: [], next: null, proof: "AAAAAA==" } })
+      : forwardRequest(request, honestUrl),
+  );
+  const client = await Client.connect({ genesis, gatewayUrls: [url], timeoutMs: 10_000 });
+  await assert.rejects(countPassedProcesses(client), /no list of processes/);
+});

@@ -83,3 +83,16 @@ fn feed_passes_a_parent_whose_spawn_the_policy_holds() {
         request_page(&mut harness, unit, query).unwrap();
     }
 }
+
+#[test]
+fn feed_passes_a_spawn_that_waits_behind_the_traffic_of_its_parent() {
+    let mut harness = Harness::new();
+    let [parent, sink] = [0, 1].map(|shard| harness.spawn_process("owner", shard));
+    harness.drop_deliveries(true);
+    harness.send_commands(parent, &format!("fanout 4000 {sink}"), 8);
+    harness.send_command(parent, &format!("spawn {} 2", STRESS.hash()));
+    harness.run_for(SECOND);
+    let (unit, query) = (harness.list_members(parent)[0], build_query(&harness, "owner", 1 << 20));
+    let (_, rows) = crate::reads::feed::read_pages(&mut harness, unit, query);
+    assert_eq!((rows.len(), harness.backend.logs.len()), (10, 2));
+}
