@@ -309,3 +309,23 @@ fn continue_after_segment_loss(layout: Layout, create_process: fn(&User) -> Stri
     assert_eq!(user.run_lines(&format!("send {neighbor} --wait --timeout 90"))[0]["slot"], 2);
     run_json(path, "cluster down --dir .");
 }
+
+/// The units' last full cursors are in the lost segment, so they execute every process from slot 1.
+#[test]
+fn process_with_a_checkpoint_after_an_accepted_loss_executes_again() {
+    let cluster = start_cluster(Layout { checkpoint_slots: Some(2), ..MINIMAL_LAYOUT });
+    let user = User::new(&cluster);
+    let (path, process) = (user.directory, user.spawn_process("example:counter --wait"));
+    seal_first_segment(&cluster, &user, &process);
+    (0..4).for_each(|_| drop(user.run_lines(&format!("send {process} --wait --timeout 90"))));
+    let get_start_slot =
+        || user.run_lines(&format!("verify {process} --level segment"))[0]["start_slot"].clone();
+    wait_until("the checkpoint counts", || get_start_slot().as_u64() > Some(41));
+    kill_units(&cluster);
+    accept_loss_of_first_segment(&cluster, &user, get_lane(&cluster, &process));
+    run_json(path, "cluster up --dir . --timeout 90");
+    assert!(get_start_slot().as_u64() > Some(41));
+    let output =
+        user.build_command(&format!("send {process} --wait --timeout 10")).output().unwrap();
+    expect_failure!(assert!(output.status.success()));
+}
