@@ -219,7 +219,8 @@ fn paused_process_does_not_suspend_a_running_process_of_its_owner() {
 #[test]
 fn forged_message_from_behind_undelivered_ones_is_a_suspect_after_a_restart() {
     // With 24 slots, the forged message is more than two send windows behind the first one.
-    for slot_count in [14, 24] {
+    // Without memory, it then takes more turns than one window has room for.
+    for (slot_count, options) in [(14, OPTIONS), (24, OPTIONS), (24, WITHOUT_MEMORY)] {
         let ((mut network, processes), store) = (build_broadcasts(1, slot_count), Arc::default());
         let mut follower = open_follower(&network, &store, OPTIONS);
         poll_after(&mut network, &mut follower, 3);
@@ -227,7 +228,8 @@ fn forged_message_from_behind_undelivered_ones_is_a_suspect_after_a_restart() {
             network.schedule_message(forge_payload(&network.outbox[(slot_count - 3) * 4096]));
         poll_after(&mut network, &mut follower, 3);
         assert!(follower.get_progress().audited_time <= forged.timestamp);
-        let mut follower = restart_follower(&network, &store, follower);
+        follower.save().unwrap();
+        let mut follower = open_follower(&network, &store, options);
         replay_slow_processes(&mut network, &mut follower);
         let suspects = Vec::from_iter(follower.suspects.select_due());
         assert!(
