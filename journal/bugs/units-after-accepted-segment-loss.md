@@ -18,3 +18,6 @@ Rejected: skipping the lost heights. Proofs of intact neighbouring blocks also n
 
 **Later.** That list had only spawned processes, so an id without a spawn never sent the failure replies for its surviving messages. The unit now lists all heads.
 The compute tests' storage had always listed them, which hid the bug; `id_without_a_spawn_sends_its_failure_reply_although_the_feed_is_lost` has a faithful one.
+
+**Open.** An independent model tester found that this cost also hits a process with an intact checkpoint behind the loss, presumably because the units' last full cursor is in the lost segment. No fix was tried.
+A start from that checkpoint would drop any message that its earlier slots have not delivered. `process_with_a_checkpoint_after_an_accepted_loss_executes_again` is the expected failure.
