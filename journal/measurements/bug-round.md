@@ -220,7 +220,7 @@ reached 4,021 MiB instead of 2,076, probably because [a lagging member built a s
 
 - Many new tests were never run without their fix. For those, the evidence is a mutation, or the finder's script on the release.
 - `leader_that_lags_behind_the_next_generation_stops_leading` also passes without the rule for a missed generation. Only the test with faulty disks catches that mutation.
-- The table of calls beside a stale replica has no rows for the Rust and Python clients, and only classifies TypeScript's writes.
+- The table of calls beside a stale replica only classifies TypeScript's writes.
 - `/ready`, the status and `network restart` use the nodes' inventories, and read no fragment. The simulator frees and copies checkpoints in two tests, and not in its random runs.
 - The fixed archive has met no power loss, and no tester has tried its sites or drains after a restore.
 - No tester has attacked the fixes of 26, 29, 37, 39, 40, 43, 45, 47, 54 and 56, or the fixes of the testers' own finds beyond their scripts.

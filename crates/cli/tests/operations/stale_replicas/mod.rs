@@ -1,6 +1,7 @@
-//! Every command and route beside a storage node that answers from an old state. Each gives the true
+//! Every command and route, and the clients' calls, beside a storage node that answers from an old state. Each gives the true
 //! answer, a prefix that names its end, or "unavailable".
 
+mod clients;
 mod network;
 mod table;
 
@@ -32,6 +33,8 @@ enum Answer {
 enum Caller<'a> {
     /// The command line, with the file that lists the ports which it cannot reach.
     Command(&'a str),
+    /// The Rust or Python client, with such a file.
+    Client(&'a str),
     /// The gateway of the node with this name.
     Gateway(&'a str),
 }
@@ -45,6 +48,19 @@ fn run_command(network: &StaleNetwork, port_file: &str, arguments: &str) -> Answ
         Some(2) => Answer::Refusal(stdout + &stderr),
         Some(3) => Answer::Unavailable(stdout + &stderr),
         _ => Answer::Other(stdout + &stderr),
+    }
+}
+
+fn run_client_call(network: &StaleNetwork, port_file: &str, text: &str) -> Answer {
+    let mut command = clients::build_call(text);
+    network::set_partition(&mut command, port_file);
+    let output = command.current_dir(network.path()).output().unwrap();
+    let text = String::from_utf8(output.stderr).unwrap();
+    match output.status.code() {
+        Some(0) => Answer::Success(text),
+        Some(2) => Answer::Refusal(text),
+        Some(3) => Answer::Unavailable(text),
+        _ => Answer::Other(text),
     }
 }
 
@@ -89,6 +105,7 @@ fn call_all(network: &StaleNetwork, caller: Caller, rows: &[(&str, Claim)]) -> V
         let text = network.fill_template(template);
         match caller {
             Caller::Command(port_file) => run_command(network, port_file, &text),
+            Caller::Client(port_file) => run_client_call(network, port_file, &text),
             Caller::Gateway(name) => send_request(network, name, &text),
         }
     };
@@ -193,14 +210,16 @@ fn assert_no_wrong_answer(fault: Fault) {
     let network = StaleNetwork::start(fault);
     let is_selected = |caller: Caller, claim| {
         let is_in_minority = match caller {
-            Caller::Command(port_file) => port_file == network::ONLY_STALE,
+            Caller::Command(port_file) | Caller::Client(port_file) => {
+                port_file == network::ONLY_STALE
+            }
             Caller::Gateway(name) => name == network.stale_name && fault != Fault::FullDisk,
         };
         match claim {
             Claim::NeedsMajority => is_in_minority,
             // No node that the stale node's gateway reaches knows of the restore.
             Claim::Entries(_) | Claim::Prefix(_) | Claim::Diagnosis => {
-                let is_command = matches!(caller, Caller::Command(_));
+                let is_command = !matches!(caller, Caller::Gateway(_));
                 !is_in_minority
                     || fault != Fault::MissedRestore
                     || is_command && claim != Claim::Diagnosis
@@ -208,8 +227,9 @@ fn assert_no_wrong_answer(fault: Fault) {
             _ => true,
         }
     };
-    let commands =
-        [network::ALL, network::WITHOUT_LEADER, network::ONLY_STALE].map(Caller::Command);
+    let port_files = [network::ALL, network::WITHOUT_LEADER, network::ONLY_STALE];
+    let (commands, clients) = (port_files.map(Caller::Command), port_files.map(Caller::Client));
+    let client_calls = clients::list_calls();
     let gateways = [Caller::Gateway(&network.stale_name)];
     let mut violations = Vec::new();
     // Writes change what the reads return, so they follow them.
@@ -225,6 +245,8 @@ fn assert_no_wrong_answer(fault: Fault) {
             violations.extend(list_violations(&network, (COMMANDS, reference), &commands, is_due));
             violations.extend(routes.join().unwrap());
         });
+        let table = (&client_calls[..], Caller::Client(network::HEALTHY));
+        violations.extend(list_violations(&network, table, &clients, is_due));
     }
     assert!(violations.is_empty(), "{}", violations.join("\n"));
     if fault == Fault::MissedRestore {

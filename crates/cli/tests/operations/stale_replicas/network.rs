@@ -294,7 +294,7 @@ impl Drop for StaleNetwork {
 }
 
 /// [`inject_fault`] has compiled the library.
-fn set_partition(command: &mut Command, port_file: &str) {
+pub fn set_partition(command: &mut Command, port_file: &str) {
     command.env("LD_PRELOAD", "./host_faults.so").env("HOST_FAULT", "partition");
     command.env("HOST_FAULT_PATH", port_file);
 }
