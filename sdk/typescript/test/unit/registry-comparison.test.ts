@@ -180,12 +180,25 @@ test("registries relate as in the vectors", async () => {
   );
 });
 
-test("a record of lost revocations revokes its keys, and transfers nothing", async () => {
-  const encoded = decodeHex(`${networkId}0901000000${newKey.publicKey}`);
-  const registry = new Registry(genesis);
-  await runChecks(registry, (context) => {
-    registry.applyRecord(context, decode(registryRecordCodec, encoded));
-  });
-  assert.deepEqual([...registry.policy.revokedKeys], [newKey.publicKey]);
-  assert.equal(registry.policy.successors.size, 0);
+test("a record of lost revocations revokes or reverts its keys, and transfers nothing", async () => {
+  const [versions, empty] = ["00".repeat(16), "00000000"];
+  const encodeKey = (isAdmitted: boolean) => `01000000${newKey.publicKey}0${Number(isAdmitted)}`;
+  const applyLists = async (registry: Registry, lists: string) => {
+    const record = decode(registryRecordCodec, decodeHex(`${networkId}09${versions}${lists}`));
+    await runChecks(registry, (context) => {
+      registry.applyRecord(context, record);
+    });
+  };
+  for (const isAdmitted of [false, true]) {
+    const registry = new Registry(genesis);
+    await applyLists(registry, encodeKey(isAdmitted) + empty);
+    assert.deepEqual([...registry.policy.revokedKeys], [newKey.publicKey]);
+    assert.equal(registry.policy.successors.size, 0);
+
+    // A record applies both lists in order.
+    const reverted = new Registry(genesis);
+    await applyLists(reverted, encodeKey(isAdmitted).repeat(2));
+    assert.deepEqual([...reverted.policy.revokedKeys], []);
+    assert.equal(reverted.policy.admittedKeys.has(newKey.publicKey), isAdmitted);
+  }
 });
