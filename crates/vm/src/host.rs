@@ -55,8 +55,6 @@ pub struct SlotContext {
     pub version: u8,
     /// False in a query, and in a slot that follows the legacy rules.
     pub allows_retirement: bool,
-    /// Whether the guest gets another id for each child. Such a call is always rolled back.
-    pub masks_child_ids: bool,
 }
 
 /// One call of the guest's entry point.

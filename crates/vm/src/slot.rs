@@ -1,6 +1,5 @@
 //! The rules of one slot: which transactions run, and what each does to the state.
 
-mod child_ids;
 mod control;
 pub mod copies;
 mod order;
@@ -40,9 +39,6 @@ pub struct Applied {
     pub total_fuel: u64,
     /// Whether the state after this slot is a checkpoint. It depends only on the log and genesis.
     pub is_checkpoint_slot: bool,
-    /// For a prefix of `deliveries`, whether each is known not to depend on the ids of this slot's children.
-    /// It is no part of the result, and can differ between hosts.
-    pub id_free_messages: Box<[bool]>,
 }
 
 /// What a message would do.
@@ -89,7 +85,6 @@ pub(crate) fn apply_entry(
     let cascade = entry.message.get_cascade(entry.message_id());
     let (timers, events) =
         (std::mem::take(&mut executor.timers), std::mem::take(&mut executor.events));
-    let id_free_messages = std::mem::take(&mut executor.id_free_messages);
     let deliveries = executor.into_deliveries(&mut process.channels, cascade);
     let result = ExecutionResult {
         process: process.id(),
@@ -102,7 +97,7 @@ pub(crate) fn apply_entry(
         timers,
         events,
     };
-    Ok((Applied { result, deliveries, total_fuel, is_checkpoint_slot, id_free_messages }, cost))
+    Ok((Applied { result, deliveries, total_fuel, is_checkpoint_slot }, cost))
 }
 
 pub(crate) fn run_query(
@@ -208,10 +203,6 @@ fn compute_growth_fuel(guest: &GuestState, growth_bytes: usize) -> u64 {
     }
 }
 
-fn get_budget_divisor(guest: &GuestState) -> u64 {
-    if guest.page_count > LARGE_MEMORY_PAGE_COUNT { LARGE_MEMORY_BUDGET_DIVISOR } else { 1 }
-}
-
 pub(crate) fn build_outcome(Failure { status, output }: Failure, fuel_used: u64) -> Outcome {
     Outcome { status, fuel_used, output }
 }
@@ -237,9 +228,8 @@ pub(crate) struct Executor<'a> {
     pub sent_bytes: usize,
     total_fuel: u64,
     written_chunk_count: u64,
-    /// The host's cost of comparing interface descriptions and outboxes, in fuel.
+    /// The host's cost of comparing interface descriptions, in fuel.
     comparison_cost: u64,
-    id_free_messages: Box<[bool]>,
     /// Whether a timer in a loop has got a later wake time than it asked for.
     pub has_moved_timer: bool,
     /// Whether a transaction has asked for a wake time before the slot's time.
@@ -267,7 +257,6 @@ impl<'a> Executor<'a> {
             delay: 0,
             version: EntryFlags::default().version(),
             allows_retirement: false,
-            masks_child_ids: false,
         };
         Self {
             vm,
@@ -283,7 +272,6 @@ impl<'a> Executor<'a> {
             total_fuel: 0,
             written_chunk_count: 0,
             comparison_cost: 0,
-            id_free_messages: Box::default(),
             has_moved_timer: false,
             has_past_wake_time: false,
             timer_bytes: 0,
@@ -380,7 +368,7 @@ impl<'a> Executor<'a> {
     }
 
     fn run_and_commit(&mut self, guest: &mut GuestState, call: Call) -> Result<Outcome, HostError> {
-        let (outcome, uncommitted) = self.run_call_and_compare_ids(guest, call)?;
+        let (outcome, uncommitted) = self.run_call(guest, call)?;
         let Some((mut instance, mut transaction)) = uncommitted else { return Ok(outcome) };
         instance.commit_writes(guest);
         self.vm.instances.release_instance(self.retained_guest.unwrap_or(guest), instance);
@@ -422,7 +410,11 @@ impl<'a> Executor<'a> {
             Some(transfer) => transfer.limits.fuel,
             None => guest.spawn.limits.fuel_per_message,
         };
-        let divisor = get_budget_divisor(guest);
+        let divisor = if guest.page_count > LARGE_MEMORY_PAGE_COUNT {
+            LARGE_MEMORY_BUDGET_DIVISOR
+        } else {
+            1
+        };
         let growth_bytes =
             self.max_growth_bytes.saturating_sub(self.written_chunk_count as usize * CHUNK_BYTES);
         let growth_fuel = compute_growth_fuel(guest, growth_bytes);

@@ -24,8 +24,6 @@ struct IndexedBytes {
 /// The message of the slot that has sent an outbox. It is indexed on first use.
 pub struct SlotInput<'a> {
     message: &'a Message,
-    /// See [`veract_vm::Applied::id_free_messages`].
-    id_free_messages: &'a [bool],
     index: OnceCell<IndexedBytes>,
 }
 
@@ -37,13 +35,8 @@ fn count_equal<'a>(
 }
 
 impl<'a> SlotInput<'a> {
-    pub fn new(message: &'a Message, id_free_messages: &'a [bool]) -> Self {
-        Self { message, id_free_messages, index: OnceCell::new() }
-    }
-
-    /// Whether the slot's message at `outbox_index` is known to hold no id of the slot's own children.
-    pub fn is_id_free(&self, outbox_index: u16) -> bool {
-        self.id_free_messages.get(usize::from(outbox_index)) == Some(&true)
+    pub fn new(message: &'a Message) -> Self {
+        Self { message, index: OnceCell::new() }
     }
 
     fn build_index(&self) -> IndexedBytes {
@@ -130,7 +123,7 @@ mod tests {
                 |number| [&b"link "[..], &encode_id(build_id(number)), b" end"].concat();
             let others = Vec::from_iter((1_000..2_000).flat_map(build_payload));
             let message = build_input(build_id(1), others);
-            let input = SlotInput::new(&message, &[]);
+            let input = SlotInput::new(&message);
             for number in 2..1_000 {
                 let payload = build_payload(number);
                 let are_copied = input.mark_copied_bytes(&payload);
@@ -139,7 +132,7 @@ mod tests {
             for (source, expected) in [(build_id(1), false), (build_id(0), true)] {
                 let (message, payload) =
                     (build_input(source, encode_id(build_id(5))), build_payload(5));
-                let are_copied = SlotInput::new(&message, &[]).mark_copied_bytes(&payload);
+                let are_copied = SlotInput::new(&message).mark_copied_bytes(&payload);
                 assert_eq!(is_novel(&payload, &are_copied, &build_payload(4)), expected);
             }
         }

@@ -45,8 +45,6 @@ struct UnconfirmedSpawns {
     runs: VecDeque<SpawnRun>,
     /// The payload of the source's last spawn, and the dependency of that spawn.
     last_spawn: (Payload, SpawnNumber),
-    /// The last slot that has spawned, and its first spawn.
-    last_slot: (Slot, SpawnNumber),
     /// The latest novel payloads, each with the last spawn whose child it may name.
     references: VecDeque<(Payload, SpawnNumber)>,
     /// The spawns of `runs`, by child.
@@ -73,11 +71,7 @@ impl UnconfirmedSpawns {
         if minimum == last_number {
             return minimum;
         }
-        let last_known_number = match input.is_id_free(delivery.outbox_index) {
-            true if self.last_slot.0 == delivery.source_slot => self.last_slot.1 - 1,
-            _ => last_number,
-        };
-        let encoded = self.find_encodable_spawn(payload, input, last_known_number);
+        let encoded = self.find_encodable_spawn(payload, input, last_number);
         self.find_named_spawn(payload).max(encoded).max(minimum)
     }
 
@@ -238,15 +232,11 @@ impl SpawnOrder {
         let source = self.sources.entry(delivery.source).or_insert_with(|| UnconfirmedSpawns {
             runs: VecDeque::with_capacity(1),
             last_spawn: last_spawn.clone(),
-            last_slot: (0, 0),
             references: VecDeque::new(),
             numbers: HashMap::default(),
             stage_starts: VecDeque::new(),
         });
         source.last_spawn = last_spawn;
-        if source.last_slot.0 != delivery.source_slot {
-            source.last_slot = (delivery.source_slot, self.last_number);
-        }
         let suffix =
             IdSuffix::from_be_bytes(*delivery.target.0.last_chunk().expect("an id has 24 bytes"));
         let (shard, spawn) = (

@@ -95,7 +95,7 @@ impl SliceEffects {
         self.entry_bytes += entry.message.estimate_size();
         self.usage.add_slot(&entry, &applied);
         self.fuel += applied.result.outcomes().map(|outcome| outcome.fuel_used).sum::<u64>();
-        let input = SlotInput::new(&entry.message, &applied.id_free_messages);
+        let input = SlotInput::new(&entry.message);
         for (message_id, delivery) in applied.deliveries {
             self.delivery_bytes += outbox.add_delivery(
                 self.now,

@@ -1,9 +1,5 @@
 //! Expected failures, for issues in `docs/known-issues.md` or the README.
 
-#[macro_use]
-#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
-mod expect_failure;
-
 use veract_packets::*;
 use veract_protocol::{testing::derive_key, *};
 

@@ -1,5 +1,9 @@
 //! Runs compute units against scripted storage and schedulers, in simulated time.
 
+#[macro_use]
+#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 mod attribution;
 mod checkpoints;
 mod cold_loads;

@@ -122,11 +122,7 @@ impl Transaction {
             let shard = (u32::from_le_bytes([a, b, c, d]) % u32::from(shard_count)) as u16;
             child.0[..2].copy_from_slice(&shard.to_be_bytes());
         }
-        let returned_id = match self.context.masks_child_ids {
-            true => ProcessId::new(child.shard(), veract_protocol::hash_object(&child.0)),
-            false => child,
-        };
-        let written = write_bytes(memory, id_pointer, &returned_id.0)?;
+        let written = write_bytes(memory, id_pointer, &child.0)?;
         self.push_message(child, Body::from_spawn(spawn, payload), length);
         Ok(written)
     }

@@ -115,13 +115,7 @@ impl ReferenceProcess {
             timers,
             events: Vec::new(),
         };
-        Applied {
-            result,
-            deliveries,
-            total_fuel,
-            is_checkpoint_slot,
-            id_free_messages: Box::default(),
-        }
+        Applied { result, deliveries, total_fuel, is_checkpoint_slot }
     }
 
     pub fn run_query(&self, payload: &[u8]) -> Outcome {
