@@ -1,7 +1,11 @@
 //! What a recovery's record changes in the registry.
 
+#[macro_use]
+#[path = "../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
 use veract_protocol::{
-    policy::{PolicyAction, PolicyCommand},
+    policy::{OwnerLimits, PolicyAction, PolicyCommand, Scope},
     testing::{TestNetwork, build_descriptor, derive_key},
     *,
 };
@@ -204,5 +208,29 @@ fn longest_part_of_an_abandoned_history_decides_in_either_order() {
         backup.change_policy("administrator", PolicyAction::SetAdmitted(key, false)).unwrap();
         repeat_revocations(&mut backup, &whole);
         assert!(backup.registry.policy().is_revoked(&key));
+    }
+}
+
+#[test]
+fn late_copy_of_an_abandoned_history_restores_its_pauses_and_limits() {
+    let owner = derive_key("owner").public_key();
+    let limits = OwnerLimits { bytes_per_second: Some(4_000), ..OwnerLimits::default() };
+    let mut network = TestNetwork::new(Parameters::default());
+    let mut lost = network.clone();
+    certify_action(&mut lost, PolicyAction::Pause(Scope::Owner(owner)));
+    let abandoned = certify_action(&mut lost, PolicyAction::SetLimits(owner, limits));
+    let list_effects = |registry: &Registry| {
+        let policy = registry.policy();
+        [
+            policy.find_owner_pause(owner).is_some(),
+            policy.find_owner(&owner).is_some_and(|owner| owner.limits == limits),
+        ]
+    };
+    assert_eq!(list_effects(&abandoned), [true; 2]);
+
+    network.record_recovery(EPOCH);
+    assert!(repeat_revocations(&mut network, &abandoned));
+    for has_effect in list_effects(&network.registry) {
+        expect_failure!(assert!(has_effect));
     }
 }

@@ -7,7 +7,7 @@ use veract_protocol::hash_object;
 
 use crate::support::{ControlledProcess, build_evaluator, format_evaluator, get_sdk_directory};
 
-fn build_old(declarations: &str, heritage: &str, members: &str) -> Vec<u8> {
+pub fn build_old(declarations: &str, heritage: &str, members: &str) -> Vec<u8> {
     let text = format_evaluator(declarations, heritage, members);
     build_version_1_module(&Program::from_text("a.js", &text)).unwrap()
 }
@@ -51,10 +51,10 @@ fn export_of_version_1_migrates_with_its_classes_and_constants() {
     assert_eq!(process.query("this.type === Amount"), "true");
 }
 
-const MIXIN: &str =
+pub const MIXIN: &str =
     "const withList = (Base) => class extends Base { static list = []; static text = 'a' + 1 };";
 const COUNTER: &str = "const ids = ((last) => new (class { next() { return ++last } })())(0);";
-const WITH_LIST: &str = "extends withList(Object)";
+pub const WITH_LIST: &str = "extends withList(Object)";
 const HIDDEN: &str =
     "const hidden = Object.create({ bytes: new Uint8Array(5), big: 2n ** 70n, date: new Date(0),
     long: 'a'.repeat(9000) + 'b'.repeat(9000), weak: new WeakMap(), set: new Set([1]) });";

@@ -301,10 +301,16 @@ fn empty_disk_that_is_smaller_than_the_history_is_refilled() {
 /// The delay of the node's tasks decides whether it has its blocks before or after a check.
 #[test]
 fn empty_node_discards_nothing_once_it_is_ready() {
-    [300, 400, 500, 600].map(|delay| delay * MILLISECOND).into_iter().for_each(check_ready_node);
+    for delay_ms in [300, 400, 500, 600] {
+        check_ready_node(delay_ms * MILLISECOND, SECOND);
+    }
+    // With these delays the check ends seconds after the blocks have arrived, but a discard is slow too.
+    for delay_ms in [1_000, 1_500] {
+        check_ready_node(delay_ms * MILLISECOND, 5 * SECOND);
+    }
 }
 
-fn check_ready_node(task_delay: u64) {
+fn check_ready_node(task_delay: u64, full_disk_duration: u64) {
     let (mut simulation, nodes) = create_simulation_after_deletion(15, 5);
     let (world, lane) = (&mut simulation.world, simulation.lane);
     let node = find_follower(world);
@@ -319,7 +325,7 @@ fn check_ready_node(task_delay: u64) {
     world.start_fault(Fault::FullDisk(node, 100 << 10));
     let others = Vec::from_iter(nodes.iter().copied().filter(|other| *other != node).take(2));
     others.iter().for_each(|other| _ = world.start_fault(Fault::Pause(*other)));
-    world.run_for(SECOND);
+    world.run_for(full_disk_duration);
     assert_eq!(world.get_deleted_height(node, lane), 0, "P1: a ready node has discarded blocks");
     world.end_all_faults();
     for other in others {

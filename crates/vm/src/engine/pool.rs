@@ -305,8 +305,50 @@ impl Drop for ThreadIndex {
 }
 
 #[cfg(test)]
+#[macro_use]
+#[path = "../../../cli/tests/known_issues/expect_failure.rs"]
+mod expect_failure;
+
+#[cfg(test)]
 mod tests {
+    use veract_protocol::testing::{TestNetwork, derive_key};
+    use veract_protocol::{Parameters, ShardId};
+
     use super::*;
+    use crate::{Process, Vm};
+
+    #[test]
+    fn size_of_a_process_counts_the_instance_of_a_concurrent_read() {
+        let parameters = Parameters::default();
+        let (mut network, vm) = (TestNetwork::new(parameters), Vm::new(&parameters).unwrap());
+        let text = r#"(module (memory (export "memory") 128)
+            (func (export "veract_handle") (param $kind i32) (param i32)
+              (br_if 0 (local.get $kind))
+              (memory.fill (i32.const 0) (i32.const 1) (i32.const 0x800000))))"#;
+        let module = vm.load_module(&wat::parse_str(text).unwrap()).unwrap();
+        let spawn = network.sign_spawn(&derive_key("owner"), ShardId(0), module, b"");
+        let mut process =
+            Process::new(network.registry.network_id(), parameters.shard_count, spawn.target);
+        let assignment = network.append_messages(vec![spawn.into()]);
+        vm.apply(&mut process, assignment.entries().next().unwrap()).unwrap();
+        vm.query(&process, b"").unwrap();
+        let guest = process.guest.as_ref().unwrap();
+        // The tree and each instance hold a copy of the state.
+        let count_held_bytes = || {
+            let instance_count = guest.residence.as_ref().unwrap().0.lock().instances.len();
+            (1 + instance_count) * guest.memory.tree.get_chunk_count() * CHUNK_BYTES
+        };
+        assert!(count_held_bytes() <= process.resident_bytes());
+
+        let executing = InstanceCache::take_resident_instance(guest).unwrap();
+        vm.query(&process, b"").unwrap();
+        vm.instances.release_instance(guest, executing);
+        let (held_bytes, counted_bytes) = (count_held_bytes(), process.resident_bytes());
+        expect_failure!(assert!(
+            held_bytes <= counted_bytes,
+            "{held_bytes} bytes are held, and {counted_bytes} counted"
+        ));
+    }
 
     #[test]
     fn threads_that_follow_each_other_share_a_pool() {
