@@ -6,13 +6,8 @@ use veract_protocol::*;
 
 use crate::harness::Harness;
 
-#[test]
-fn feed_keeps_no_state_above_the_budget_of_its_lane() {
-    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
-    let mut harness = Harness::with_settings(20_000, options);
-    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
-    harness.run_for(SECOND);
-    let request = Request::ReadFeedPage(PageQuery {
+fn build_page_request(harness: &Harness, process: ProcessId) -> Request {
+    Request::ReadFeedPage(PageQuery {
         shard: process.shard(),
         after: LanePosition::START,
         last_height: harness.backend.get_status(LaneId(0)).height,
@@ -20,7 +15,30 @@ fn feed_keeps_no_state_above_the_budget_of_its_lane() {
         results: ResultFilter::default(),
         max_bytes: 1 << 20,
         nonce: 0,
-    });
+    })
+}
+
+/// The last slot needs two raises of the page's permit, on a state from the unit's cache.
+#[test]
+fn feed_passes_a_slot_that_needs_a_large_permit_on_an_oversized_state() {
+    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
+    let mut harness = Harness::with_settings(20_000, options);
+    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
+    harness.send_command(process, "grow 70000");
+    harness.run_for(SECOND);
+    let request = build_page_request(&harness, process);
+    let response = harness.send_read(harness.list_non_members(process)[0], process, request);
+    let Ok(Response::FeedPage(page)) = response else { panic!("{response:?}") };
+    assert_eq!(page.rows[..4], 2u32.to_le_bytes());
+}
+
+#[test]
+fn feed_keeps_no_state_above_the_budget_of_its_lane() {
+    let options = ComputeOptions { memory_budget_bytes: 32 << 20, ..ComputeOptions::default() };
+    let mut harness = Harness::with_settings(20_000, options);
+    let process = harness.spawn_processes("owner", 1, "grow 17000")[0];
+    harness.run_for(SECOND);
+    let request = build_page_request(&harness, process);
     harness.send_read(harness.list_non_members(process)[0], process, request).unwrap();
     let cached_bytes = harness.get_peak_gauge("compute_feed_state_bytes");
     assert!(cached_bytes <= 32 << 20, "{cached_bytes} bytes");

@@ -72,6 +72,8 @@ pub struct RowWriter {
     cost: u64,
     /// The size by which the states in `bases` have grown.
     grown_bytes: usize,
+    /// Whether a step has run on `bases`. Releasing them earlier would only load them again.
+    has_replayed_step: bool,
 }
 
 impl RowWriter {
@@ -93,6 +95,7 @@ impl RowWriter {
             row_count,
             cost,
             grown_bytes,
+            has_replayed_step: false,
         }
     }
 
@@ -185,7 +188,7 @@ impl RowWriter {
 
     /// Moves the states of `bases` to `cache`.
     pub fn release_states(&mut self, cache: &Mutex<StateCache>) {
-        self.grown_bytes = 0;
+        (self.grown_bytes, self.has_replayed_step) = (0, false);
         for base in std::mem::take(&mut self.bases).into_values() {
             let snapshot = match base {
                 Base::Ready(snapshot) => snapshot,
@@ -222,7 +225,7 @@ impl RowWriter {
         max_growth_bytes: usize,
         slice_fuel: &mut u64,
     ) -> Result<(Option<SlotCode>, ExecutionResult), Stop> {
-        if self.grown_bytes > MAX_SMALL_REPLAY_BYTES {
+        if self.has_replayed_step && self.grown_bytes > MAX_SMALL_REPLAY_BYTES {
             return Err(Stop::Memory);
         }
         if *slice_fuel == 0 {
@@ -248,6 +251,7 @@ impl RowWriter {
         let initial_bytes = snapshot.state.resident_bytes();
         let output = vm.apply_with_limits(&mut snapshot.state, entry, u64::MAX, max_growth_bytes);
         let (applied, cost) = output.map_err(Stop::Failed)?;
+        self.has_replayed_step = true;
         self.spawns.add_slot(&applied);
         let Applied { result, .. } = applied;
         *slice_fuel = slice_fuel.saturating_sub(cost);
